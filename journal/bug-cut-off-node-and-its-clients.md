@@ -10,3 +10,5 @@ It cannot tell a cut from the loss of most others, in which the advice is needed
 **Test.** `a_node_that_is_cut_off_keeps_no_client_of_another_cell_waiting` and `a_node_that_is_cut_off_says_so_before_it_speaks_of_forgetting_the_others`.
 
 **Cost.** Up to 256 probes, four times a second, while a node is in a minority.
+
+**Attacked.** An independent review only read the probes and the advice, and found nothing.

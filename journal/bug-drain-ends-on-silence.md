@@ -9,3 +9,5 @@
 **Test.** `a_drain_does_not_end_because_its_cell_falls_silent` and `no_node_of_a_cell_that_does_not_answer_is_said_to_be_empty`.
 
 **Cost.** Two more fields in `GET /v1/fleet`.
+
+**Attacked.** An independent review only read how a node is judged to be empty, and found nothing.

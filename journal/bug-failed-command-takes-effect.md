@@ -9,3 +9,5 @@
 **Test.** `a_call_that_fails_for_want_of_a_cell_changes_nothing`.
 
 **Cost.** While a cell's directory is down, the autopilot cannot be switched in the others either.
+
+**Attacked.** An independent review only read how the autopilot is switched, and found nothing.

@@ -13,3 +13,5 @@ is erased, the home is asked once more. One that its layout uses stays, as do al
 `a_retired_partition_is_not_erased_while_the_homes_layout_has_it`.
 
 **Cost.** A database is woken once, two minutes after a merge. `Progress` has one more field.
+
+**Attacked.** An independent review read the fix, and salvaged the directory at eight moments of a split, with another split and two retirements afterwards (`a_split_outlives_the_salvage_of_the_directory_at_any_stage`). No row was lost.

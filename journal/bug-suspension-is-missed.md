@@ -12,3 +12,5 @@ So a node that reaches a database's leader but neither a directory nor a peer th
 **Test.** `a_suspension_reaches_the_nodes_of_a_cell_whose_directory_is_down` and `a_node_that_wakes_serves_no_session_whose_right_has_ended_meanwhile`.
 
 **Cost.** Each message of a session reads the clock once more; not measured. After a pause or a cut, sessions wait for one round trip, or for three seconds if the directory is down. A sighting has one more field.
+
+**Attacked.** An independent review read the fix, and showed what remains on real processes: a database's nodes are down while a password is retired, and return when the directory's are down. The retired password then reads rows.

@@ -217,6 +217,11 @@ impl Cluster {
         self.tell(Event::Salvage { partitions });
     }
 
+    /// Whether every follower of a partition that this node leads has the log up to `index`.
+    pub async fn is_on_every_follower(&self, partition: PartitionId, index: u64) -> bool {
+        self.ask(move |host| host.is_on_every_follower(partition, index)).await
+    }
+
     /// The partitions of which this node is the only voter.
     pub async fn held_alone(&self) -> Vec<PartitionId> {
         self.ask(|host| host.held_alone().collect()).await

@@ -3,9 +3,10 @@
 //! The survivor goes on alone (`partition/src/host/salvage.rs`), tells the directory so, and is then
 //! repaired like any partition with too few replicas. The danger is a replica that only seems to be the
 //! last, because it missed its own removal. So every node of the cell that is not forgotten must first
-//! say that it knows no later list of members, and a tenant that is changing cells is left alone.
+//! say that it knows no later list of members, and a tenant that is changing cells is left alone. The
+//! other cells are asked too, since a mirror that is behind may not know that a tenant has left.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use crate::cells::directory_of;
 use crate::directory;
 use crate::placement::Health;
 use crate::record::PartitionRecord;
-use crate::upkeep::PATIENCE;
+use crate::upkeep::{PARTITIONS_PER_REQUEST_MAX, PATIENCE};
 use crate::{Error, Result};
 
 const POLL_PAUSE: Duration = Duration::from_millis(50);
@@ -77,7 +78,18 @@ impl Agent {
                 }
             }
         }
-        silent.first().map_or(Ok(partitions), |node| Err(Error::silent(node)))
+        if let Some(node) = silent.first() {
+            return Err(Error::silent(node));
+        }
+        let (asked, own) = (Vec::from_iter(partitions.clone()), BTreeMap::from_iter(candidates));
+        for asked in asked.chunks(PARTITIONS_PER_REQUEST_MAX) {
+            for (partition, theirs) in self.find_members_in(self.other_cells(), asked).await {
+                if own.get(&partition).is_some_and(|&ours| theirs.made_at() > ours) {
+                    partitions.remove(&partition);
+                }
+            }
+        }
+        Ok(partitions)
     }
 
     /// Corrects the records that still name replicas which this node has gone on without.

@@ -22,6 +22,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use rookery_cluster::Members;
 use rookery_layout::PartitionId;
+use rookery_runtime::CellId;
 use serde::{Deserialize, Serialize};
 
 use crate::agent::{self, Agent};
@@ -79,19 +80,23 @@ impl Agent {
         }
     }
 
-    async fn ask_fates(&self, strays: Lists) -> impl Iterator<Item = Fates> {
-        let answers = self.ask_cells(self.cells(), &Errand::Trace(strays), CELL_PATIENCE).await;
+    async fn ask_fates(&self, cells: Vec<CellId>, strays: Lists) -> impl Iterator<Item = Fates> {
+        let answers = self.ask_cells(cells, &Errand::Trace(strays), CELL_PATIENCE).await;
         answers.into_iter().flat_map(|(_, fates)| fates)
     }
 
     /// The members of those of `partitions` whose holders answer, in whichever cell.
     pub async fn find_members(&self, partitions: &[PartitionId]) -> Lists {
+        self.find_members_in(self.cells(), partitions).await
+    }
+
+    pub async fn find_members_in(&self, cells: Vec<CellId>, partitions: &[PartitionId]) -> Lists {
         let unknown = partitions.iter().map(|&partition| (partition, Members::default())).collect();
-        latest(self.ask_fates(unknown).await.flat_map(|fates| fates.members))
+        latest(self.ask_fates(cells, unknown).await.flat_map(|fates| fates.members))
     }
 
     async fn trace(&self, strays: &[(PartitionId, Members)]) {
-        for Fates { dropped, members } in self.ask_fates(strays.to_vec()).await {
+        for Fates { dropped, members } in self.ask_fates(self.cells(), strays.to_vec()).await {
             dropped.into_iter().for_each(|partition| self.cluster.destroy(partition));
             for (partition, members) in members {
                 self.cluster.hear_members(partition, members);

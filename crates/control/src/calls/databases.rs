@@ -151,6 +151,11 @@ impl Control {
                 entered_at_leader: report.entered.0,
                 entered_elsewhere: report.entered.1,
             };
+        let mut partitions = Vec::from_iter(reports.iter().map(describe));
+        // The home first, and the others by age, which ids do not tell.
+        partitions.sort_by_key(|shown| {
+            record.partitions.iter().position(|it| it.id.0 == shown.id).unwrap_or(usize::MAX)
+        });
         let suspended = self.mirror.read().suspended.contains(&record.id);
         Ok(DatabaseDetail {
             database: Database { moves_done, ..summary(&record) },
@@ -158,7 +163,7 @@ impl Control {
             retire_connections: self.mirror.retire_policy(record.id),
             cell: self.cell().unwrap_or(CellId::FIRST).0,
             used_bytes: reports.values().map(|it| it.1.counted_bytes).sum(),
-            partitions: reports.iter().map(describe).collect(),
+            partitions,
             committed: tally.committed,
             committed_cross_partition: tally.cross_partition,
             committed_cross_node: tally.cross_node,

@@ -20,6 +20,9 @@ use crate::record::{Change, Version};
 /// How long a mirror's request for news is kept waiting when there is none.
 pub const NEWS_WAIT: Duration = Duration::from_secs(10);
 const PAGE_CHANGES_MAX: usize = 1024;
+/// Waiting this long is cheaper than having three mirrors flushed.
+const LAST_REPLICA_PATIENCE: Duration = Duration::from_millis(20);
+const POLL_PAUSE: Duration = Duration::from_millis(2);
 /// A node that is away for longer than this may have to read the whole feed again.
 const REMOVAL_LIFETIME: Duration = Duration::from_secs(3600);
 
@@ -32,7 +35,7 @@ pub struct Page {
     pub is_last: bool,
     /// A mirror that has not come this far may have missed a removal, and must start afresh.
     pub floor: Version,
-    /// A replica of the directory is away, so these may outlive the directory's own copies in mirrors alone.
+    /// A replica of the directory lacks them, so these tenants may outlive the directory's own copies in mirrors alone.
     pub is_exposed: bool,
 }
 
@@ -80,6 +83,7 @@ impl Feed {
 
 impl Office {
     pub(super) async fn changes(&self, after: Version) -> Result<Page> {
+        self.check_cursor(after).await?;
         let fence = self.directory.feed.fence(Rows::locking(&self.leader).await?).await?;
         let mut rows = Rows::snapshot(&self.leader)?;
         let floor = rows.floor().await?;
@@ -87,10 +91,24 @@ impl Office {
         let is_last = entries.len() < PAGE_CHANGES_MAX;
         let last = entries.last().map_or(after, |entry| entry.0);
         let through = if is_last { last.max(floor) } else { last };
-        let changes = entries.into_iter().map(|(_, change)| change).collect();
-        let linked = self.agent().linked();
-        let is_exposed = self.leader.voters().iter().any(|voter| !linked.contains(voter));
-        rows.conclude(Ok(Page { changes, through, is_last, floor, is_exposed })).await
+        let changes = Vec::from_iter(entries.into_iter().map(|(_, change)| change));
+        rows.conclude(Ok(())).await?;
+        let has_tenants = changes.iter().any(|change| matches!(change, Change::Tenant(_)));
+        let is_exposed = has_tenants && !self.reaches_every_replica().await;
+        Ok(Page { changes, through, is_last, floor, is_exposed })
+    }
+
+    /// Whether all that has been committed is on every replica, or is within a moment.
+    async fn reaches_every_replica(&self) -> bool {
+        let (cluster, linked) = (self.cluster(), self.agent().linked());
+        let (directory, index) = (self.leader.partition(), self.leader.state().applied.index);
+        let reached = async {
+            while !cluster.is_on_every_follower(directory, index).await {
+                cluster.env().sleep(POLL_PAUSE).await;
+            }
+        };
+        self.leader.voters().iter().all(|voter| linked.contains(voter))
+            && cluster.env().timeout(LAST_REPLICA_PATIENCE, reached).await.is_ok()
     }
 
     pub(super) async fn await_news(&self, after: Version) -> Result<bool> {

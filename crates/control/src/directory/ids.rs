@@ -18,11 +18,11 @@ use rookery_transaction::Leader;
 
 use super::Office;
 use super::authority::Authority;
-use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
+use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS, Single};
 use crate::cells::birthplace;
 use crate::{Error, Result};
 
-/// From the first id of a block to how often the directory had been salvaged when it was taken.
+/// From the first id of a block to how often the directory had lost commits when it was taken.
 const BLOCKS: IndexId = IndexId(SUBJECTS.0 + 50);
 const BLOCK_IDS: u64 = 256;
 /// Blocks lie in the upper half of a cell's ids.
@@ -72,14 +72,15 @@ impl Office {
     }
 
     async fn take_block(&self) -> Result<Range<u64>> {
-        let IdRange { directory, salvages } = IdRange::of(&self.leader);
+        let directory = self.leader.partition();
         // It is no part of the order that needs an id, and must not count as that order's commit.
         let mut rows = Rows::locking(&Authority::own(Arc::clone(&self.leader))).await?;
         loop {
             let chance = self.cluster().env().random_u64() % IN_A_BLOCK;
             let first = block_of(directory.0 + IN_A_BLOCK + chance);
             if rows.get::<u64>(BLOCKS, &first.to_be_bytes(), EXCLUSIVE).await?.is_none() {
-                rows.set(BLOCKS, &first.to_be_bytes(), Some(&salvages)).await?;
+                let losses = rows.losses().await?;
+                rows.set(BLOCKS, &first.to_be_bytes(), Some(&losses)).await?;
                 return rows.commit().await.map(|()| first..first + BLOCK_IDS);
             }
         }
@@ -89,16 +90,28 @@ impl Office {
 impl Rows {
     /// Whether the directory may have recorded `partition`, and lost the record.
     pub async fn may_have_lost(&mut self, partition: PartitionId) -> Result<bool> {
-        let IdRange { directory, salvages } = self.id_range();
+        let (directory, losses) = (self.id_range().directory, self.losses().await?);
         if birthplace(partition) != birthplace(directory) {
-            return Ok(salvages > 0);
+            return Ok(losses > 0);
         }
-        let salvages_then = if partition.0 & IN_A_BLOCK == 0 {
+        let losses_then = if partition.0 & IN_A_BLOCK == 0 {
             Some((partition.0 - directory.0) >> COUNTED_BITS)
         } else {
             self.get(BLOCKS, &block_of(partition.0).to_be_bytes(), SHARED).await?
         };
-        Ok(salvages_then != Some(salvages))
+        Ok(losses_then != Some(losses))
+    }
+
+    /// From now on, a partition that was made before is erased only on a record of its removal (P3).
+    pub async fn count_loss(&mut self) -> Result<()> {
+        self.replace_single(Single::Losses, |count: Option<u64>| count.unwrap_or_default() + 1)
+            .await
+    }
+
+    /// How often the directory knows that it may have lost commits.
+    async fn losses(&mut self) -> Result<u64> {
+        let shown: u64 = self.single(Single::Losses).await?.unwrap_or_default();
+        Ok(self.id_range().salvages + shown)
     }
 }
 

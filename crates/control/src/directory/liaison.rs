@@ -11,7 +11,7 @@ use super::rows::{Rows, Single};
 use super::{Office, RootRequest};
 use crate::Result;
 use crate::placement::{Health, Node, REPLICAS};
-use crate::record::{CellRecord, Change, Version};
+use crate::record::{CellRecord, Change, Subject, Version};
 use crate::upkeep::PATIENCE;
 
 const REPORT_PAUSE: Duration = Duration::from_secs(2);
@@ -60,6 +60,8 @@ impl Office {
         let mut present: BTreeMap<_, _> = present.map(|it| (it.subject().key(), it)).collect();
         let mut changes = records;
         changes.retain(|record| present.remove(&record.subject().key()).as_ref() != Some(record));
+        // It is only ever amended, but a recovery may have left the root without one, or this cell with one.
+        present.remove(&Subject::Charter.key());
         let at = self.cluster().env().wall_clock();
         changes.extend(present.values().map(|it| Change::Removed { subject: it.subject(), at }));
         for change in changes {

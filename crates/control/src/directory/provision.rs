@@ -4,8 +4,8 @@
 //!     lock on its id meanwhile. So a tenant that is recorded has a working partition.
 //! P2. A node destroys a replica only once it has taken that lock and found no row. The id is never
 //!     drawn again, so by then the tenant was dropped, or its creation failed for good.
-//! P3. A salvage may have lost the row, so a partition from before one is destroyed only on a record of
-//!     its removal. So is one whose id the directory does not remember drawing (`ids`).
+//! P3. A salvage or an old disk may have lost the row, so a partition from before is destroyed only on a
+//!     record of its removal. So is one whose id the directory does not remember drawing (`ids`).
 //! P4. A partition is bound to its tenant's nonce as it is created, and then refuses any other's. So
 //!     even an id that was drawn twice opens no other tenant's rows.
 //!

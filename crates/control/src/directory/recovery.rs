@@ -7,6 +7,10 @@
 //! RECOVER-2. After a salvage it waits for every node that is not forgotten, as the salvage did.
 //! RECOVER-3. It takes over that state in one commit, after which every mirror reads the feed afresh.
 //! RECOVER-4. It disowns no partition. A tenant that the mirror lacks is only no longer listed.
+//! RECOVER-5. After a salvage they read it afresh even if none knew more, since a forgotten node may return.
+//! RECOVER-6. A tenant that another cell has taken stays there, even if no mirror here knows that it left.
+//! RECOVER-7. Without a salvage, only a forgotten node may have the proof. So the *gap* in which lost versions
+//!     would lie is recorded, and every mirror reads the feed afresh once one shows a cursor in it.
 //!
 //! What does not go down the feed stays lost: usage, profiles, and the scheme of a split, which is called off.
 
@@ -15,17 +19,24 @@ use std::collections::BTreeMap;
 use rookery_layout::Scheme;
 use rookery_runtime::{CellId, NodeInfo};
 
-use super::Office;
 use super::rows::{Rows, SHARED, Single};
+use super::{Destination, Office};
 use crate::api::Database;
-use crate::cells::Errand;
+use crate::cells::{Errand, Sighting};
 use crate::lost_disks::advice;
 use crate::placement::Health;
-use crate::record::{Change, Subject, TenantRecord, Version};
+use crate::record::{Change, Passage, Subject, TenantRecord, Version};
 use crate::upkeep::PATIENCE;
 use crate::{Error, Result, Scope, agent};
 
 const CANCELLATION: &str = "the directory lost the order, with the nodes that were forgotten";
+
+/// The latest first, each without its ends.
+type Gaps = Vec<(Version, Version)>;
+const GAPS_MAX: usize = 64;
+
+/// From a name to the cells that list it.
+type Holders = BTreeMap<String, Vec<CellId>>;
 
 impl Office {
     /// RECOVER-1. Those that arrive during an attempt share its outcome.
@@ -60,21 +71,79 @@ impl Office {
         let roster = rows.members(SHARED).await?.into_iter().map(|member| member.info);
         drop(rows);
         let reached = feed.last().map_or(floor, |(version, _)| floor.max(*version));
-        let awaited = if is_salvaged { roster.collect() } else { Vec::new() };
-        let latest = self.latest_mirror(reached, awaited).await?;
-        if self.cell() == CellId::FIRST && (is_salvaged || latest.is_some()) {
-            self.recover_deeds(latest.as_deref().unwrap_or_default()).await?;
+        let (latest, silent) = self.latest_mirror(reached, roster.collect()).await;
+        self.await_mirrors(if is_salvaged { &silent } else { &[] })?;
+        if !is_salvaged && latest.is_none() {
+            // A node that is only away may serve a tenant by its mirror, and must keep that.
+            return if silent.is_empty() { self.note_gap(reached).await } else { Ok(()) };
         }
-        let Some(latest) = latest else { return Ok(()) };
-        self.take_over(feed.into_iter().map(|(_, change)| change), latest).await
+        let mut own = Vec::from_iter(feed.into_iter().map(|(_, change)| change));
+        own.retain(|change| !matches!(change, Change::Removed { .. }));
+        let (abroad, mut state) = (self.names_abroad().await, Vec::new());
+        for change in latest.unwrap_or_else(|| own.clone()) {
+            state.extend(match change {
+                Change::Tenant(record) => {
+                    self.allow_for_departure(record, &abroad).await.map(Change::Tenant)
+                }
+                other => Some(other),
+            });
+        }
+        if self.cell() == CellId::FIRST {
+            self.recover_deeds(&state, abroad).await?;
+        }
+        self.take_over(own, state).await
     }
 
-    /// That which has come furthest, if any is `beyond`. Nodes that are `awaited` must answer (RECOVER-2).
+    /// The names that the other cells list, as far as they answer.
+    async fn names_abroad(&self) -> Holders {
+        let (agent, list) = (self.agent(), Errand::List(Scope::Operator));
+        let mut holders = Holders::new();
+        for (cell, listed) in
+            agent.ask_cells::<Vec<Database>>(agent.other_cells(), &list, PATIENCE).await
+        {
+            for database in listed.unwrap_or_default() {
+                holders.entry(database.name).or_default().push(cell);
+            }
+        }
+        holders
+    }
+
+    /// RECOVER-6. Returns `None` if the tenant has arrived elsewhere.
+    async fn allow_for_departure(
+        &self,
+        mut record: TenantRecord,
+        abroad: &Holders,
+    ) -> Option<TenantRecord> {
+        let find = Errand::Find { name: record.name.to_string(), id: Some(record.id) };
+        let cells = abroad.get(&*record.name).filter(|_| record.passage.is_none());
+        for &cell in cells.into_iter().flatten() {
+            let seen = self.agent().ask_cell::<Option<Sighting>>(cell, &find, PATIENCE).await;
+            let Some(Sighting { record: theirs, .. }) = seen.ok().flatten() else { continue };
+            if theirs.id != record.id {
+                continue;
+            }
+            if let Some(&Passage::Arriving { offer, .. }) = theirs.passage.as_deref()
+                && offer.cell == self.cell()
+            {
+                let to = Destination { cell, lead: None };
+                record.passage = Some(Box::new(Passage::Leaving { to, offer }));
+                break;
+            }
+            // Each arrival counts as a move, so a cell that it has left for this one has fewer.
+            let has_gone_on = theirs.moves_done > record.moves_done;
+            if has_gone_on {
+                return None;
+            }
+        }
+        Some(record)
+    }
+
+    /// That which has come furthest, if any is `beyond`. And those of `awaited` that are silent, and not forgotten.
     async fn latest_mirror(
         &self,
         mut beyond: Version,
         mut awaited: Vec<NodeInfo>,
-    ) -> Result<Option<Vec<Change>>> {
+    ) -> (Option<Vec<Change>>, Vec<NodeInfo>) {
         let (health, mut latest) = (self.agent().health(Default::default()), None);
         awaited.retain(|node| health(node.id) != Health::Forgotten);
         // One that had no cell when it was linked may mirror another directory by now.
@@ -88,11 +157,16 @@ impl Office {
                 (latest, beyond) = (Some(changes), cursor);
             }
         }
+        (latest, awaited)
+    }
+
+    /// RECOVER-2.
+    fn await_mirrors(&self, awaited: &[NodeInfo]) -> Result<()> {
         *self.agent().awaited_mirrors.lock() = awaited.iter().map(|node| node.id).collect();
         if awaited.is_empty() {
-            return Ok(latest);
+            return Ok(());
         }
-        let names = Vec::from_iter(awaited.into_iter().map(|node| node.name));
+        let names = Vec::from_iter(awaited.iter().map(|node| node.name.as_str()));
         Err(Error::Unavailable(format!(
             "the directory goes on from one replica, and waits for node {}, which may know of \
              databases that it missed. {}",
@@ -101,15 +175,37 @@ impl Office {
         )))
     }
 
+    /// RECOVER-7.
+    async fn note_gap(&self, reached: Version) -> Result<()> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let gap = (reached, Version(rows.draw()?));
+        let add = |gaps: Option<Gaps>| {
+            Gaps::from_iter([gap].into_iter().chain(gaps.unwrap_or_default()).take(GAPS_MAX))
+        };
+        rows.replace_single(Single::Gaps, add).await?;
+        rows.commit().await
+    }
+
+    /// RECOVER-7. To be called before a mirror is told anything.
+    pub(super) async fn check_cursor(&self, cursor: Version) -> Result<()> {
+        let gaps: Option<Gaps> = Rows::snapshot(&self.leader)?.single(Single::Gaps).await?;
+        if gaps.iter().flatten().all(|&(from, to)| cursor <= from || to <= cursor) {
+            return Ok(());
+        }
+        tracing::warn!("a mirror has changes that the directory lost, and starts afresh");
+        let mut rows = Rows::locking(&self.leader).await?;
+        rows.count_loss().await?;
+        rows.replace_single(Single::Gaps, |_| Gaps::new()).await?;
+        rows.outdate_mirrors().await
+    }
+
     /// RECOVER-3, RECOVER-4.
-    async fn take_over(
-        &self,
-        own: impl Iterator<Item = Change>,
-        latest: Vec<Change>,
-    ) -> Result<()> {
-        let own = own.filter(|change| !matches!(change, Change::Removed { .. }));
-        let mut own = BTreeMap::from_iter(own.map(|change| (change.subject().key(), change)));
+    async fn take_over(&self, own: Vec<Change>, latest: Vec<Change>) -> Result<()> {
+        let mut own =
+            BTreeMap::from_iter(own.into_iter().map(|change| (change.subject().key(), change)));
         let (mut rows, feed) = (Rows::locking(&self.leader).await?, &self.directory.feed);
+        // A node that did not answer may hold a tenant that even the latest mirror lacks.
+        rows.count_loss().await?;
         let mut changes = Vec::new();
         for change in latest {
             let former = own.remove(&change.subject().key());
@@ -143,11 +239,13 @@ impl Office {
         for change in changes {
             rows.append(feed, change).await?;
         }
-        let floor = Version(rows.draw()?);
-        rows.trim(&[floor]).await?;
-        let details = format!("the directory had lost {count} changes, and has them from a mirror");
-        tracing::warn!("{details}");
-        self.agent().note_in_audit_log("RECOVER", &self.agent().me().name, details).await;
+        rows.outdate_mirrors().await?;
+        if count > 0 {
+            let details =
+                format!("the directory had lost {count} changes, and has them from a mirror");
+            tracing::warn!("{details}");
+            self.agent().note_in_audit_log("RECOVER", &self.agent().me().name, details).await;
+        }
         Ok(())
     }
 
@@ -170,19 +268,10 @@ impl Office {
 
     /// Deeds are in no mirror, so the root asks each cell for its names. One that two cells list is on
     /// its way between them, and they hand its deed on themselves.
-    async fn recover_deeds(&self, own: &[Change]) -> Result<()> {
-        let mut holders = BTreeMap::<String, Vec<CellId>>::new();
+    async fn recover_deeds(&self, own: &[Change], mut holders: Holders) -> Result<()> {
         for change in own {
             if let Change::Tenant(record) = change {
-                holders.entry(record.name.to_string()).or_default().push(self.cell());
-            }
-        }
-        let (agent, list) = (self.agent(), Errand::List(Scope::Operator));
-        for (cell, listed) in
-            agent.ask_cells::<Vec<Database>>(agent.other_cells(), &list, PATIENCE).await
-        {
-            for database in listed.unwrap_or_default() {
-                holders.entry(database.name).or_default().push(cell);
+                holders.entry(record.name.to_string()).or_default().insert(0, self.cell());
             }
         }
         let mut rows = Rows::locking(&self.leader).await?;
@@ -190,5 +279,13 @@ impl Office {
             rows.ensure_deed(&name, &cells).await?;
         }
         rows.commit().await
+    }
+}
+
+impl Rows {
+    /// Commits, and has every mirror start afresh.
+    async fn outdate_mirrors(mut self) -> Result<()> {
+        let floor = Version(self.draw()?);
+        self.trim(&[floor]).await
     }
 }

@@ -60,6 +60,10 @@ pub enum Single {
     Copied,
     /// `u16`: the id that the root last drew for a cell.
     LastCell,
+    /// `u64`: how often a mirror has shown that the directory had lost commits.
+    Losses = 32,
+    /// `Gaps`: where the versions of commits would lie that were lost unnoticed.
+    Gaps,
 }
 
 pub const SHARED: Access = Access::read(ColumnSet::ALL);

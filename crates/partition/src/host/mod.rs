@@ -446,6 +446,12 @@ impl Host {
             && !replica.is_sending_snapshot()
     }
 
+    /// Whether every follower of a partition that this node leads has the log up to `index`.
+    pub fn is_on_every_follower(&self, partition: PartitionId, index: u64) -> bool {
+        let Some(Slot::Loaded(replica)) = self.slots.get(&partition) else { return false };
+        replica.is_on_every_follower(index)
+    }
+
     pub fn hosted(&self) -> impl Iterator<Item = PartitionId> {
         let members = self.slots.iter().filter(|(_, it)| it.record().standing == Standing::Member);
         members.map(|(&partition, _)| partition)

@@ -206,6 +206,10 @@ impl Replica {
                 })
     }
 
+    pub fn is_on_every_follower(&self, index: u64) -> bool {
+        self.is_leader() && self.followers().all(|(_, progress)| progress.matched >= index)
+    }
+
     fn progress(&self, goal: &Goal, out: &Outside) -> Progress {
         let (members, wanted) = (self.members(), goal.voters.iter().copied());
         Progress {

@@ -135,7 +135,12 @@ impl Office {
         });
         places.extend(unlisted.iter().map(|node| Place::of(node, CellId::FIRST)));
         let (now, size) = (self.cluster().env().now(), self.agent().joining.cell_nodes);
-        let verdict = self.directory.root.lock().queue.judge(now, &node, &places, size);
+        // A founder may have asked before it pledged itself. Dealt another cell, it would not be counted.
+        let is_founder = unlisted.iter().any(|it| it.id == node.id);
+        let verdict = match is_founder {
+            true => Verdict::Join(CellId::FIRST),
+            false => self.directory.root.lock().queue.judge(now, &node, &places, size),
+        };
         match verdict {
             Verdict::Wait => Ok(None),
             Verdict::Join(cell) => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rookery_control::api::{
     ChangeCell, CreateDatabase, Cut, Database, IssueToken, ResizeDatabase, SplitDatabase,
 };
-use rookery_control::{Control, Error, Scope};
+use rookery_control::{Control, Error, Scope, directory_of};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Scheme};
 use rookery_runtime::CellId;
 use rookery_transaction::{Insistence, is_half_moved};
@@ -16,6 +16,7 @@ use tokio_postgres::Config;
 use super::{SqlSession, SqlStack, name, voters_of};
 use crate::fleet::Fleet;
 use crate::run;
+use crate::stack::Operator;
 use crate::world::{Process, World};
 
 /// Long enough for every mirror to be flushed.
@@ -23,6 +24,8 @@ const REST: Duration = Duration::from_secs(6);
 /// Long enough for a retired partition to be erased.
 const RETIREMENT: Duration = Duration::from_secs(200);
 const ROWS: u64 = 100;
+/// A crash keeps what was not flushed about every other time.
+const POWER_CUTS: u64 = 12;
 
 struct Scene {
     fleet: Arc<Fleet>,
@@ -33,7 +36,15 @@ fn play<F: Future<Output = ()> + Send + 'static>(
     (machines, cell_nodes): (usize, usize),
     act: impl FnOnce(Scene) -> F + Send + 'static,
 ) {
-    let (world, stack) = (World::new(0), SqlStack::new(1, cell_nodes));
+    play_seed(0, (machines, cell_nodes), act);
+}
+
+fn play_seed<F: Future<Output = ()> + Send + 'static>(
+    seed: u64,
+    (machines, cell_nodes): (usize, usize),
+    act: impl FnOnce(Scene) -> F + Send + 'static,
+) {
+    let (world, stack) = (World::new(seed), SqlStack::new(1, cell_nodes));
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, machines, Box::new(stack.clone()));
     let scene = Scene { fleet: fleet.clone(), stack };
@@ -130,11 +141,43 @@ impl Scene {
         fleet.machines().filter(|it| !root[1..].contains(it)).for_each(|it| fleet.start(it));
         fleet.outside.sleep(REST).await;
         for &machine in &root[1..] {
-            fleet.redundancy.set_forgotten(fleet.id(machine), true);
-            let forget =
-                move |it: Arc<Control>| async move { it.forget(&machine.to_string()).await };
-            self.call(forget).await.unwrap();
+            self.forget(machine).await;
         }
+    }
+
+    async fn forget(&self, machine: usize) {
+        self.fleet.redundancy.set_forgotten(self.fleet.id(machine), true);
+        let forget = move |it: Arc<Control>| async move { it.forget(&machine.to_string()).await };
+        self.call(forget).await.unwrap();
+    }
+
+    async fn send_to(&self, CellId(cell): CellId) {
+        let send = move |it: Arc<Control>, name: String| async move {
+            it.change_cell(&name, ChangeCell { cell }).await
+        };
+        let (fleet, stack) = (&*self.fleet, &self.stack);
+        fleet.insist("leave", async || stack.about(fleet, name(0), send).await?.ok()).await;
+        fleet.insist("arrive", || stack.settled(fleet, 0)).await;
+    }
+
+    fn control(&self, machine: usize) -> Arc<Control> {
+        self.stack.listing.nodes.lock()[&machine].control.clone()
+    }
+
+    async fn create_at(&self, machine: usize, name: &str) {
+        let order =
+            CreateDatabase { name: name.into(), size_bytes: 1 << 20, tps: 1, customer: None };
+        let control = self.control(machine);
+        let create = async move { control.create_database(&Scope::Operator, order, None).await };
+        self.fleet.on(machine, |_| create).await.unwrap().unwrap();
+    }
+
+    async fn hosted(&self) -> BTreeSet<PartitionId> {
+        let mut hosted = BTreeSet::new();
+        for machine in self.fleet.machines() {
+            hosted.extend(self.fleet.hosted(machine).await.into_iter().flatten());
+        }
+        hosted
     }
 
     async fn check_login(&self, credentials: &Config) {
@@ -199,13 +242,15 @@ fn a_salvaged_directory_takes_what_it_missed_from_the_mirrors() {
 
 #[test]
 fn a_database_that_the_directory_missed_is_listed_again_after_a_power_cut() {
-    play((6, 6), async |scene: Scene| {
-        let mut login = None;
-        let create = async || login = Some(scene.create("missed", b"first").await.unwrap());
-        scene.salvage_after(true, create).await;
-        assert_eq!(scene.list().await.len(), 2);
-        scene.check_login(&login.unwrap()).await;
-    });
+    for seed in 0..POWER_CUTS {
+        play_seed(seed, (6, 6), async |scene: Scene| {
+            let mut login = None;
+            let create = async || login = Some(scene.create("missed", b"first").await.unwrap());
+            scene.salvage_after(true, create).await;
+            assert_eq!(scene.list().await.len(), 2);
+            scene.check_login(&login.unwrap()).await;
+        });
+    }
 }
 
 #[test]
@@ -329,5 +374,265 @@ fn a_salvaged_directory_waits_for_a_node_that_may_know_more_and_says_so() {
         assert!(status.nodes.iter().filter(|node| node.holds_directory).count() == 1);
         fleet.start(witness);
         assert_eq!(scene.list().await.len(), 2);
+    });
+}
+
+/// The replica that misses it has only just fallen silent, so its links are still up.
+#[test]
+fn a_database_that_a_lagging_replica_of_the_directory_missed_is_listed_again_after_a_power_cut() {
+    for seed in 0..POWER_CUTS {
+        play_seed(seed, (6, 6), async |scene: Scene| {
+            let (fleet, root) = (&*scene.fleet, scene.root().await);
+            fleet.outside.sleep(REST).await;
+            fleet.node(root[0]).unwrap().process.set_paused(true);
+            scene.create_at(root[2], "missed").await;
+            fleet.machines().for_each(|machine| fleet.crash(machine));
+            fleet.machines().filter(|it| !root[1..].contains(it)).for_each(|it| fleet.start(it));
+            fleet.outside.sleep(REST).await;
+            scene.forget(root[1]).await;
+            scene.forget(root[2]).await;
+            assert_eq!(scene.list().await.len(), 2);
+        });
+    }
+}
+
+#[test]
+fn a_salvaged_directory_erases_no_tenant_that_only_a_forgotten_node_holds() {
+    play((3, 3), async |scene: Scene| {
+        let (fleet, root) = (&*scene.fleet, scene.root().await);
+        let mut before = BTreeSet::new();
+        let create = async || {
+            scene.create("missed", b"first").await.unwrap();
+            before = scene.hosted().await;
+        };
+        scene.salvage_after(false, create).await;
+        assert_eq!(scene.list().await.len(), 1);
+        for &machine in &root[1..] {
+            fleet.redundancy.set_forgotten(fleet.id(machine), false);
+            fleet.start(machine);
+        }
+        fleet.outside.sleep(REST * 10).await;
+        assert!(scene.hosted().await.is_superset(&before));
+    });
+}
+
+#[test]
+fn a_forgotten_node_that_returns_honours_no_token_that_the_directory_has_lost() {
+    play((3, 3), async |scene: Scene| {
+        let (fleet, root, operator) = (&*scene.fleet, scene.root().await, &Scope::Operator);
+        let order =
+            || IssueToken { customer: None, operator: true, read_only: false, label: "".into() };
+        let issue = async || {
+            scene.call(|it| async move { it.issue_token(operator, order()).await }).await.unwrap();
+            fleet.outside.sleep(REST).await;
+        };
+        scene.salvage_after(false, issue).await;
+        scene.create("later", b"first").await.unwrap();
+        for &machine in &root[1..] {
+            fleet.redundancy.set_forgotten(fleet.id(machine), false);
+            fleet.start(machine);
+        }
+        fleet.outside.sleep(REST).await;
+        for machine in fleet.machines() {
+            let control = scene.control(machine);
+            let tokens = fleet.on(machine, |_| async move { control.list_tokens(operator).await });
+            assert!(tokens.await.unwrap().unwrap().is_empty(), "at machine {machine}");
+        }
+    });
+}
+
+/// Two of its replicas remain, so nothing is salvaged. One was away, and the other is on an old disk.
+/// The mirror that it takes over is not the latest, which is on a node that is away.
+#[test]
+fn a_directory_that_has_lost_commits_erases_no_database_that_an_absent_node_holds() {
+    play((5, 5), async |scene: Scene| {
+        let (fleet, root) = (&*scene.fleet, scene.root().await);
+        let witness = fleet.machines().find(|machine| !root.contains(machine)).unwrap();
+        let absent = fleet.machines().rfind(|machine| !root.contains(machine)).unwrap();
+        fleet.outside.sleep(REST).await;
+        let old_disk = fleet.back_up(root[1]);
+        fleet.crash(root[0]);
+        fleet.outside.sleep(Duration::from_secs(2)).await;
+        scene.create("seen", b"first").await.unwrap();
+        fleet.outside.sleep(REST).await;
+        fleet.crash(witness);
+        fleet.outside.sleep(Duration::from_secs(2)).await;
+        scene.create("unseen", b"first").await.unwrap();
+        fleet.outside.sleep(REST).await;
+        let before = scene.hosted().await;
+        [absent, root[2]].into_iter().for_each(|machine| fleet.crash(machine));
+        fleet.restore(root[1], &old_disk);
+        [root[0], root[1], witness].into_iter().for_each(|machine| fleet.start(machine));
+        fleet.outside.sleep(REST).await;
+        scene.forget(root[2]).await;
+        assert_eq!(scene.list().await.len(), 2);
+        fleet.start(absent);
+        fleet.outside.sleep(REST * 10).await;
+        assert!(scene.hosted().await.is_superset(&before));
+    });
+}
+
+/// Either cell's directory is salvaged, with the passage at one stage after another.
+#[test]
+fn a_passage_outlives_the_salvage_of_either_directory() {
+    for (cell, millis) in [10, 30, 100, 400].into_iter().flat_map(|it| [(0, it), (1, it)]) {
+        play((14, 7), move |scene: Scene| async move {
+            let fleet = &*scene.fleet;
+            let from = scene.call(async |it| it.cell_of_tenant(&name(0)).await).await;
+            let to = 1 - from.unwrap().unwrap().0;
+            let directory = directory_of(CellId(cell));
+            let voters = fleet.insist("find a directory", || voters_of(fleet, directory)).await;
+            let lost = Vec::from_iter(voters.into_iter().map(Fleet::machine_named_in));
+            fleet.outside.sleep(REST).await;
+            fleet.crash(lost[0]);
+            fleet.outside.sleep(Duration::from_secs(2)).await;
+            let send = move |it: Arc<Control>, name: String| async move {
+                it.change_cell(&name, ChangeCell { cell: to }).await
+            };
+            let leave = async || scene.stack.about(fleet, name(0), send).await?.ok();
+            fleet.insist("leave", leave).await;
+            fleet.outside.sleep(Duration::from_millis(millis)).await;
+            lost[1..].iter().for_each(|&machine| fleet.crash(machine));
+            fleet.start(lost[0]);
+            fleet.outside.sleep(REST).await;
+            scene.forget(lost[1]).await;
+            scene.forget(lost[2]).await;
+            fleet.outside.sleep(REST * 5).await;
+            fleet.insist("arrive", || scene.stack.settled(fleet, 0)).await;
+            let cell = scene.call(async |it| it.cell_of_tenant(&name(0)).await).await;
+            assert_eq!(cell, Ok(Some(CellId(to))));
+            assert_eq!(scene.list().await.len(), 1);
+            scene.check_rows().await;
+        });
+    }
+}
+
+#[test]
+fn a_split_outlives_the_salvage_of_the_directory_at_any_stage() {
+    for (seed, millis) in (0..).zip([0, 5, 20, 50, 100, 200, 400, 1000]) {
+        play_seed(seed, (9, 9), move |scene: Scene| async move {
+            let (fleet, root) = (&*scene.fleet, scene.root().await);
+            fleet.outside.sleep(REST).await;
+            fleet.crash(root[0]);
+            fleet.outside.sleep(Duration::from_secs(2)).await;
+            scene.order_split(3).await;
+            fleet.outside.sleep(Duration::from_millis(millis)).await;
+            root[1..].iter().for_each(|&machine| fleet.crash(machine));
+            fleet.start(root[0]);
+            fleet.outside.sleep(REST).await;
+            scene.forget(root[1]).await;
+            scene.forget(root[2]).await;
+            fleet.outside.sleep(RETIREMENT).await;
+            scene.check_rows().await;
+            scene.split(2).await;
+            fleet.outside.sleep(RETIREMENT).await;
+            scene.check_rows().await;
+        });
+    }
+}
+
+#[test]
+fn the_home_is_shown_first_whatever_ids_the_other_partitions_have() {
+    play((3, 3), async |scene: Scene| {
+        let fleet = &*scene.fleet;
+        let change_leader = async || {
+            let leader = scene.root().await[2];
+            fleet.crash(leader);
+            fleet.outside.sleep(REST).await;
+            fleet.start(leader);
+            fleet.outside.sleep(REST).await;
+        };
+        let mut earlier = scene.split(2).await;
+        for count in 3..8 {
+            change_leader().await;
+            let later = scene.split(count).await;
+            assert!(later.starts_with(&earlier), "{earlier:?} became {later:?}");
+            earlier = later;
+        }
+    });
+}
+
+/// The cell's one node that remains was away during the passage, and has a replica from before it.
+#[test]
+fn a_salvaged_cell_takes_back_no_database_that_had_left_it() {
+    for (from, to) in [(CellId(0), CellId(1)), (CellId(1), CellId(0))] {
+        play((6, 3), move |scene: Scene| async move {
+            let (fleet, old) = (&*scene.fleet, scene.fleet.machines_in(from));
+            scene.send_to(from).await;
+            fleet.outside.sleep(REST).await;
+            fleet.crash(old[0]);
+            fleet.outside.sleep(Duration::from_secs(2)).await;
+            scene.send_to(to).await;
+            let write = || scene.stack.run_script(&scene.fleet, 0, "CREATE TABLE later ()");
+            fleet.insist("write", write).await;
+            old[1..].iter().for_each(|&machine| fleet.crash(machine));
+            fleet.start(old[0]);
+            fleet.outside.sleep(REST).await;
+            scene.forget(old[1]).await;
+            scene.forget(old[2]).await;
+            let alone = fleet.on(old[0], |node| async move { node.cluster.held_alone().await });
+            assert_eq!(alone.await.unwrap(), [directory_of(from)]);
+
+            fleet.outside.sleep(REST * 5).await;
+            let credentials = scene.stack.listing.tenants.lock()[0].credentials.clone();
+            for machine in fleet.machines().filter(|machine| !old[1..].contains(machine)) {
+                let read = async || {
+                    let client =
+                        scene.stack.listing.log_in(fleet, &credentials, machine).await.ok()?;
+                    client.batch_execute("SELECT * FROM later").await.ok()
+                };
+                fleet.insist("read what was written in the new cell", read).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_forgotten_node_that_returns_beside_an_old_disk_honours_no_lost_token_and_erases_nothing() {
+    play((3, 3), async |scene: Scene| {
+        let (fleet, root, operator) = (&*scene.fleet, scene.root().await, &Scope::Operator);
+        fleet.outside.sleep(REST).await;
+        let old_disk = fleet.back_up(root[1]);
+        fleet.crash(root[0]);
+        fleet.outside.sleep(Duration::from_secs(2)).await;
+        let order =
+            || IssueToken { customer: None, operator: true, read_only: false, label: "".into() };
+        scene.call(|it| async move { it.issue_token(operator, order()).await }).await.unwrap();
+        scene.create("missed", b"first").await.unwrap();
+        fleet.outside.sleep(REST).await;
+        let before = scene.hosted().await;
+        fleet.crash(root[2]);
+        fleet.restore(root[1], &old_disk);
+        root[..2].iter().for_each(|&machine| fleet.start(machine));
+        fleet.outside.sleep(REST).await;
+        scene.forget(root[2]).await;
+        scene.create("later", b"first").await.unwrap();
+
+        fleet.redundancy.set_forgotten(fleet.id(root[2]), false);
+        fleet.start(root[2]);
+        fleet.outside.sleep(REST * 10).await;
+        let control = scene.control(root[2]);
+        let tokens = fleet.on(root[2], |_| async move { control.list_tokens(operator).await });
+        assert!(tokens.await.unwrap().unwrap().is_empty());
+        assert!(scene.hosted().await.is_superset(&before));
+    });
+}
+
+#[test]
+fn no_cell_honours_a_token_that_a_salvaged_root_has_lost() {
+    play((6, 3), async |scene: Scene| {
+        let (fleet, operator) = (&*scene.fleet, &Scope::Operator);
+        let order =
+            || IssueToken { customer: None, operator: true, read_only: false, label: "".into() };
+        let issue = async || {
+            scene.call(|it| async move { it.issue_token(operator, order()).await }).await.unwrap();
+        };
+        scene.salvage_after(false, issue).await;
+        let machine = fleet.machines_in(CellId(1))[0];
+        let list = async || {
+            let control = scene.control(machine);
+            fleet.on(machine, |_| async move { control.list_tokens(operator).await }).await?.ok()
+        };
+        assert!(fleet.insist("list the tokens", list).await.is_empty());
     });
 }

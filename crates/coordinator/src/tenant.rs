@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use rookery_kv::{self as kv, IndexId, Transaction};
 use rookery_layout::{Account, KeyHash, Layout, PartitionId};
 use rookery_runtime::NodeId;
-use rookery_transaction::{Leader, LocalTransaction, Owner, Receipt};
+use rookery_transaction::{Leader, LocalTransaction, Owner, PresentLeaders, Receipt};
 
 use crate::Coordinator;
 use crate::op::{Mark, Op};
+use crate::participant::Request;
 use crate::party::Party;
 use crate::router::Mooring;
 use crate::split::SplitTransaction;
@@ -54,6 +56,7 @@ impl Coordinator {
         let layout = anchorage.layout();
         if layout.is_whole() && layout.home() == leader.partition() {
             transaction.moor(anchorage);
+            transaction.reach_leaders_by(self.clone());
             return Ok(Begun::Here(TenantTransaction(Kind::Whole(transaction))));
         }
         if !layout.scheme.partitions.contains(&leader.partition()) {
@@ -65,6 +68,25 @@ impl Coordinator {
         let split =
             SplitTransaction::new(party, if loose { Mooring::Loose } else { Mooring::Fast });
         Ok(Begun::Here(TenantTransaction(Kind::Split(Box::new(split)))))
+    }
+}
+
+#[async_trait]
+impl PresentLeaders for Coordinator {
+    async fn sequence_state(
+        &self,
+        partition: PartitionId,
+        id: kv::SequenceId,
+    ) -> kv::Result<Option<kv::SequenceState>> {
+        self.ask(partition, &Request::SequenceState(id)).await
+    }
+
+    async fn status_of(
+        &self,
+        partition: PartitionId,
+        id: kv::TransactionId,
+    ) -> kv::Result<kv::TransactionStatus> {
+        self.ask(partition, &Request::StatusOf(id)).await
     }
 }
 

@@ -13,6 +13,10 @@ use tokio::sync::watch;
 
 use crate::keys::cryptography;
 
+/// As PostgreSQL's are. libpq reads this much and then polls the socket, so it would wait for ever
+/// for the rest of a larger record, which OpenSSL has already taken from there.
+const SQL_RECORD_BYTES_MAX: usize = 8 << 10;
+
 /// Whichever is in force. A connection keeps the one that it began with.
 pub type Certificates = watch::Receiver<Arc<Certificate>>;
 
@@ -34,6 +38,7 @@ impl Certificate {
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(SingleCertAndKey::from(key.clone())));
         sql_server.alpn_protocols = vec![b"postgresql".to_vec()];
+        sql_server.max_fragment_size = Some(SQL_RECORD_BYTES_MAX);
         let binding = binding(key.end_entity_cert()?);
         Ok(Certificate { key, sql_server: Arc::new(sql_server), binding })
     }
@@ -60,4 +65,56 @@ fn binding(certificate: &[u8]) -> Option<Vec<u8>> {
     let names = |id: &[u8]| certificate.windows(id.len()).any(|window| window == id);
     let (_, function) = signatures.into_iter().find(|(id, _)| names(id))?;
     Some(digest::digest(function, certificate).as_ref().to_vec())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConnection};
+
+    use super::*;
+
+    /// Delivers all that `from` has to send, and returns it.
+    fn deliver(from: &mut Connection, to: &mut Connection) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        while from.write_tls(&mut bytes).unwrap() > 0 {}
+        let mut unread = &bytes[..];
+        while !unread.is_empty() {
+            to.read_tls(&mut unread).unwrap();
+            to.process_new_packets().unwrap();
+            _ = std::io::copy(&mut to.reader(), &mut std::io::sink());
+        }
+        bytes
+    }
+
+    #[test]
+    fn no_record_of_the_sql_port_is_larger_than_libpq_reads_at_once() {
+        const HEADER_BYTES: usize = 5;
+        /// The record's true type, and its tag.
+        const SEAL_BYTES: usize = 17;
+        let pem = Certificate::self_signed_pem("localhost").unwrap();
+        let certificate = Certificate::from_pem(pem.as_bytes(), pem.as_bytes()).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate.key.cert[0].clone()).unwrap();
+        let config = ClientConfig::builder_with_provider(cryptography());
+        let config = config.with_safe_default_protocol_versions().unwrap();
+        let config = Arc::new(config.with_root_certificates(roots).with_no_client_auth());
+        let mut client: Connection =
+            ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap().into();
+        let mut server: Connection = ServerConnection::new(certificate.sql_server).unwrap().into();
+        while server.is_handshaking() {
+            deliver(&mut client, &mut server);
+            deliver(&mut server, &mut client);
+        }
+        server.writer().write_all(&[0; 40_000]).unwrap();
+        let sent = deliver(&mut server, &mut client);
+        let mut rest = &sent[..];
+        assert!(rest.len() > 40_000);
+        while let [_, _, _, high, low, ..] = *rest {
+            let length = usize::from(u16::from_be_bytes([high, low]));
+            assert!(length <= 8192 + SEAL_BYTES, "a record of {length} bytes");
+            rest = &rest[HEADER_BYTES + length..];
+        }
+    }
 }

@@ -12,11 +12,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use rookery_kv::{self as kv, SequenceId, SequenceState, TransactionId, TransactionStatus};
+use rookery_layout::PartitionId;
 use rookery_runtime::Moment;
 use serde::{Deserialize, Serialize};
 
 use crate::leader::Shared;
-use crate::{Leader, Owner};
+use crate::{Leader, LocalTransaction, Owner};
 
 const WAVE_INTERVAL: Duration = Duration::from_millis(150);
 /// A transaction that has only read, and still runs after this long, must give way.
@@ -37,6 +40,33 @@ pub enum Insistence {
     Firm,
     /// The autopilot thought of it, so it waits.
     Sparing,
+}
+
+/// Whoever leads a partition now. Sequences and outcomes are in no view, so a reader that may have
+/// outlived its own leader asks there. The answers are confirmed.
+#[async_trait]
+pub trait PresentLeaders: Send + Sync {
+    async fn sequence_state(
+        &self,
+        partition: PartitionId,
+        id: SequenceId,
+    ) -> kv::Result<Option<SequenceState>>;
+    async fn status_of(
+        &self,
+        partition: PartitionId,
+        id: TransactionId,
+    ) -> kv::Result<TransactionStatus>;
+}
+
+impl LocalTransaction {
+    pub fn reach_leaders_by(&mut self, leaders: Arc<dyn PresentLeaders>) {
+        self.present_leaders = Some(leaders);
+    }
+
+    pub(crate) fn leaders_for_a_viewer(&self) -> Option<Arc<dyn PresentLeaders>> {
+        let is_viewer = self.leader.shared().viewers.contains(&self.owner());
+        self.present_leaders.clone().filter(|_| is_viewer)
+    }
 }
 
 /// While it lives, the leader holds locks that a handover or a change of layout would take away.

@@ -57,7 +57,7 @@ mod working_set;
 pub use anchorage::Anchorage;
 pub use counters::Counters;
 pub use disks::Disks;
-pub use handover::{Draining, Insistence, Plea};
+pub use handover::{Draining, Insistence, Plea, PresentLeaders};
 pub use latency::{Latencies, LatencyCounter};
 pub use leader::{Leader, Nudge};
 pub use locks::{ListedLock, Owner, Reason, Wait};

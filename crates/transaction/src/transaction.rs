@@ -28,6 +28,7 @@ use tokio::sync::oneshot;
 
 use crate::ahead::Ahead;
 use crate::buffer::{Buffer, Pending};
+use crate::handover::PresentLeaders;
 use crate::leader::{Hold, Kept, Sequel, Shared};
 use crate::loan::{LENDER_BYTES_MAX, Loans};
 use crate::locks::{Claim, Owner, Role};
@@ -92,6 +93,7 @@ pub struct LocalTransaction {
     began_at_round: u64,
     /// When it last set out to use a sequence, unless [`LocalTransaction::confirm_sequences`] has seen to that.
     sequence_round: Option<u64>,
+    pub(crate) present_leaders: Option<Arc<dyn PresentLeaders>>,
     calls: usize,
 }
 
@@ -152,6 +154,7 @@ impl LocalTransaction {
             held_up_by: None,
             confirmed: false,
             sequence_round: None,
+            present_leaders: None,
             calls: 0,
         }
     }
@@ -992,8 +995,13 @@ impl Transaction for LocalTransaction {
     }
 
     async fn sequence_state(&mut self, id: SequenceId) -> kv::Result<Option<SequenceState>> {
-        self.sequence_round = Some(self.leader.count.load(Ordering::SeqCst));
-        match self.leader.sequence_state(id).await? {
+        let state = if let Some(leaders) = self.leaders_for_a_viewer() {
+            leaders.sequence_state(self.leader.partition(), id).await?
+        } else {
+            self.sequence_round = Some(self.leader.count.load(Ordering::SeqCst));
+            self.leader.sequence_state(id).await?
+        };
+        match state {
             None => self.sequence_in_view(id).await,
             state => Ok(state),
         }
@@ -1033,7 +1041,12 @@ impl Transaction for LocalTransaction {
     }
 
     async fn status_of(&mut self, id: TransactionId) -> kv::Result<TransactionStatus> {
-        self.leader.status_of(id).await
+        match (self.leader.status_of(id).await, self.leaders_for_a_viewer()) {
+            (Err(kv::Error::LeaderLost), Some(leaders)) if self.leader.is_deposed() => {
+                leaders.status_of(self.leader.partition(), id).await
+            }
+            (status, _) => status,
+        }
     }
 
     async fn yield_now(&mut self) {

@@ -132,6 +132,23 @@ fn a_reader_outlives_leaders_that_leave_and_come_back() {
 }
 
 #[test]
+fn a_reader_whose_leader_has_moved_hears_of_sequences_and_outcomes_from_the_present_one() {
+    let cluster = Cluster::start();
+    cluster.run("fleet autopilot off");
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t DEFAULT VALUES");
+    let mut reader = connect(&url).unwrap();
+    reader.batch_execute("BEGIN READ ONLY; SELECT count(*) FROM t").unwrap();
+    cluster.run(&(move_command(&cluster, "shop", (cluster.leader("shop") + 1) % 3) + " --wait"));
+    let id =
+        sql(&url, "INSERT INTO t SELECT setval('t_id_seq', 77) RETURNING pg_current_xact_id()");
+    let question = format!(
+        "SELECT concat_ws(' ', last_value, pg_xact_status('{id}'), (SELECT count(*) FROM t)) FROM t_id_seq"
+    );
+    assert_eq!(reader.query_one(&question, &[]).unwrap().get::<_, &str>(0), "77 committed 1");
+}
+
+#[test]
 fn orders_for_which_there_is_no_room_are_refused() {
     let cluster = Cluster::start_with("--nodes 4 --disk size=1MB");
     cluster.run("fleet autopilot off");

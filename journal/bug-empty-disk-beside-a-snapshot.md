@@ -11,3 +11,5 @@ row. In the same way, a snapshot and a long-absent node revived members that the
 `an_empty_disk_after_a_power_cut_waits_until_it_is_forgotten_and_then_has_every_commit`.
 
 **Cost.** A power cut that takes one disk needs `fleet forget`. Killed processes need none. Each write to the log carries a stamp; not measured.
+
+**Attacked.** An independent review reran the case, saw the model fail without the fix, and ran kills in mid-start beside empty disks under load. Nothing was lost, and no kill needed a command.

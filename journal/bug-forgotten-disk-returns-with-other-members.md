@@ -10,3 +10,5 @@ index, and the two erased themselves.
 **Test.** `model_of_a_forgotten_disk_that_returns_with_other_members`.
 
 **Cost.** None that is known. No stored type changes.
+
+**Attacked.** An independent review read the fix, reran the case, and saw the model fail without it. It held.

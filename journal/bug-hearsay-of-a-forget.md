@@ -10,3 +10,5 @@ them that its third member was forgotten, and they went on from their old rows.
 **Test.** `model_of_an_old_disk_and_an_absent_node_whose_members_were_left`.
 
 **Cost.** A new record in the log. A forget from before this format may have to be repeated once.
+
+**Attacked.** An independent review reran the case, which held, and upgraded a cluster with a forgotten node, which [did not](bug-upgrade-lost-a-forget.md).

@@ -10,3 +10,5 @@ majority of some partition.
 **Test.** `a_node_that_was_out_of_touch_has_not_caught_up_while_a_voter_has_a_longer_log`.
 
 **Cost.** A node is not `up` for a round trip after a peer returns.
+
+**Attacked.** An independent review reran the case, which held. Reading found [a wait without end](bug-succeeded-peer-never-expired.md) after a pause.

@@ -9,3 +9,5 @@
 **Test.** `restarts_beside_a_forgotten_voter_do_not_use_up_the_terms`.
 
 **Cost.** None.
+
+**Attacked.** An independent review read the fix, and saw its test fail without it. It found nothing.

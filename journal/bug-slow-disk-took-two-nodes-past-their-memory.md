@@ -10,3 +10,5 @@ were lost, and at 64 MiB all of them (`GroupCommit::has_room_for`). Its leader r
 **Test.** `a_follower_whose_log_stalls_takes_bounded_memory_of_every_node_and_then_catches_up`, which has an entry in `tests/mended-bugs` for each bound.
 
 **Cost.** A follower that is far behind is fed from the leader's disk sooner, and some appends cross the network twice. Not measured.
+
+**Attacked.** An independent review read the fix, saw its test fail without each bound, and swept some 4,400 fresh seeds of the simulator, which does not aim at these bounds. It found nothing.

@@ -11,3 +11,5 @@ counts only from the run that the leader heeds.
 **Test.** `model_of_a_copy_that_runs_beside_its_original`, `only_a_voter_that_has_seen_no_later_term_is_a_witness`.
 
 **Cost.** A node flushes once before it speaks, and once for each restart of a peer. Envelopes are a byte longer, and a witness four.
+
+**Attacked.** An independent review reran the case, and ran two processes of one node under load while any one or two of the four were frozen. No read was stale and no commit lost.

@@ -7,6 +7,8 @@ had stayed on, so its disk was known to be old. In the second, all lost power, b
 reached its disk only when a peer restarted, so a power cut erased them however old the snapshots were.
 
 **Fix.** A disk that is known to be old waits if it makes a majority with unproved ones (P13). The marks go to the log with a write that starts anyway, twice a second at most.
+At first this also made a sound disk wait that came back in place of an old one, whose run had voided its proof. Its machine still knows it for no snapshot, so it now ends the wait
+(`two_old_disks_need_no_command_once_one_of_the_latest_is_back`).
 
 **Test.** `model_of_a_disk_that_is_seen_to_be_old_beside_a_snapshot` and `model_of_two_snapshots_that_a_peer_has_on_its_disk_as_overtaken`. The story `old_disk_after_a_power_cut` waits, and then has every commit.
 

@@ -14,3 +14,5 @@ A directory that has leapt looks for what it lost in the mirrors, as after a sal
 `two_old_disks_wait_for_a_person_who_is_told_which_databases_may_lose_commits`.
 
 **Cost.** A cluster that is started on copies of its disks waits for `fleet forget` of two nodes, unless its machines prove the copies current.
+
+**Attacked.** An independent review broke it on real processes [in two ways](bug-trace-of-an-old-disk-was-not-used.md), both now fixed.

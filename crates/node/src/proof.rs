@@ -72,7 +72,9 @@ fn check_in(
         // Whatever fails below, no proof is left that this run does not keep up.
         fs::remove_file(&path)?;
     }
-    let origin = found.judge(kept).unwrap_or(files);
+    let has_returned = files == DiskOrigin::LastUsed && found.is_latest(kept);
+    let origin =
+        found.judge(kept).unwrap_or(if has_returned { DiskOrigin::Returned } else { files });
     let kept = if origin == DiskOrigin::Proved { found } else { kept.voided() };
     let file = File::create_new(&path)?;
     file.lock()?;

@@ -222,6 +222,29 @@ fn two_old_disks_wait_for_a_person_who_is_told_which_databases_may_lose_commits(
 }
 
 #[test]
+fn two_old_disks_need_no_command_once_one_of_the_latest_is_back() {
+    let cluster = Cluster::start();
+    let url = shop(&cluster, "shop");
+    let copies = [0, 1].map(|node| copy_disk(&cluster, node));
+    overtake_copies(&cluster, &url);
+    (0..3).for_each(|node| cluster.kill(node));
+    let (disk, latest) = (cluster.data_dir(0), cluster.dir.path().join("latest"));
+    fs::rename(&disk, &latest).unwrap();
+    fs::rename(&copies[0], &disk).unwrap();
+    roll_back(&cluster, 1, &copies[1]);
+    (0..3).for_each(|node| cluster.restart(node));
+    let command = "`rookery fleet forget 0` and `rookery fleet forget 1`";
+    await_advice(&cluster, &url, "the latest disks of node 0 and node 1", command);
+
+    cluster.kill(0);
+    fs::remove_dir_all(&disk).unwrap();
+    fs::rename(&latest, &disk).unwrap();
+    cluster.restart(0);
+    await_all_up(&cluster);
+    assert_eq!(rows(&url), "1");
+}
+
+#[test]
 fn two_empty_disks_wait_until_both_are_forgotten_and_then_the_third_is_enough() {
     let cluster = Cluster::start();
     let url = shop(&cluster, "shop");

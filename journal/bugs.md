@@ -671,3 +671,14 @@ Those that can be reproduced are in the README's [known issues](../README.md#kno
 - **Two cells stay apart if both lose all their contacts at once, no node of the later cell has a contact's address, and its nodes have kept their own.** One that has moved [dials its seeds](bug-cells-stay-apart.md).
 - **All nodes were once `up` while a partition was in mid-swap** (`a_zone_counts_until_it_is_forgotten...`, seed 11, on a build that was never committed). It may only be that the test reads the leader's applied state.
 - **The wait for every node to be `up` reached 68 s once more,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known.
+
+These have no test yet. Most were found by reading:
+- **A snapshot starts again if over 4 GiB is logged while it is copied.**
+- **One very large row is in memory in about four uncharged forms during a move.** Rows of 115 MiB took a node of 1 GiB to 1,054 MiB.
+- **A database that no mirror had flushed before its directory was salvaged is kept, and not listed again** ([the conditions](bug-salvaged-directory-misses-changes.md)).
+- **Two series of backups that 371472b wrote into one folder are still ordered by their clocks.** A backup that is renamed to another well-formed name of its series is still pruned, and a restore whose order ends in 503 can leave its hold.
+- **A commit that lands between a customer's shrinking of a database and the count of its size gets in.**
+- **An index that 371472b let depend on the session's time zone is not noticed,** and one that it left invalid is not built again.
+- **A temporary enum in a primary key survives a backup,** under a made-up name.
+- **A reader that needs over half a second to give way is aborted by a forced handover,** and one that needs over three seconds by a split's last fence.
+- **A power loss in chaos leaves the proofs in `/dev/shm`,** so only the simulator, the model and the end-to-end tests try a restart without them.

@@ -12,3 +12,7 @@ its own.
 **Test.** `a_session_has_the_advisory_lock_that_it_is_told_of_after_a_commit_that_was_resolved`.
 
 **Cost.** One more round trip for such a statement, and the gateway does not retry its commit by itself.
+
+**Attacked.** An independent review had twelve sessions take and free locks along with writes to three partitions, in six forms (scripts,
+pipelines, blocks, WITH, `unlock_all`), about 4,000 times, while a node that led some of the partitions was killed twice. A second session
+tried each lock. Each answer was true, or else the holder's next statement ended its connection, as documented.

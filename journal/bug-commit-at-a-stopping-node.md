@@ -10,3 +10,6 @@ unknown.
 **Test.** `a_commit_is_answered_in_full_by_a_node_that_is_stopping`.
 
 **Cost.** A client that withholds its Sync keeps a stopping node for its five seconds of grace.
+
+**Attacked.** An independent review ended ten transactions in ten ways after SIGTERM (a late Sync, statements after the COMMIT, AND CHAIN,
+COPY, no block), at a leader and at another node. Each got its ReadyForQuery, and the rows were as the answers said.

@@ -17,3 +17,6 @@ restated the queries of `tests/sql` as views over changed tables. It found three
 captured, so **the restored view gave other rows**. Two tables of one name got the same alias, and a whole row beside any join alias was refused; both stopped the dump.
 Each reference now knows its source, which gets a name of its own where needed, and only the sources within an aliased join become subqueries. The test has all three.
 Still 0A000: the whole row of a changed table that is itself within an aliased join, or whose changed fields are taken from that row after a subquery has passed it on.
+
+A second review restated 15 views over tables of one name after each of seven renames and additions. None gave other rows, and one was
+refused as described above.

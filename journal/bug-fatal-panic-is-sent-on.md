@@ -14,3 +14,6 @@ warning is only a message: if the lock is the link's own, or the gateway is of a
 
 **Cost.** At such a death, other tenants' first steps too get a 40001 that would have been retried, and the failover begins 200 ms later.
 One more kind of message between nodes.
+
+**Attacked.** An independent review only read it: the order of the hooks, the count of guards when a budget interrupts work, and both places
+that send a step again. It found nothing.

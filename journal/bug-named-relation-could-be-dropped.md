@@ -10,3 +10,6 @@ CASCADE drops them. An index or a generated column that names a relation still d
 **Test.** `tests/sql/object_names.slt`.
 
 **Cost.** A drop searches the text of every default and check. Not measured.
+
+**Attacked.** An independent review compared 14 cases with PostgreSQL 15: arrays, copies by LIKE, views, schemas, renames, several tables in
+one DROP. One differed: an index that a default names can still be dropped.

@@ -16,5 +16,8 @@ TEMP` commits only if it is the last.
 
 **Attacked.** An independent review ran about 1,500 random scripts of pipelines, savepoints, portals, cursors, COPY, temporary tables and
 advisory locks, on whole and split databases beside PostgreSQL 15. No difference that it found was in a row. `DISCARD ALL` in the middle of a
-pipeline is still accepted where PostgreSQL refuses it, and commits nothing. By reading, it found that a later fix could [silence a
+pipeline was [still accepted](bug-discard-all-in-a-pipeline.md) where PostgreSQL refuses it, and committed nothing. By reading, it found that a later fix could [silence a
 pipeline's COMMIT](bug-portal-silences-a-commit.md).
+
+A portal that was only bound counted as a statement that had run, so `CREATE INDEX CONCURRENTLY` after it was refused, which PostgreSQL
+allows. It now counts from its first Execute. The same story tests it.

@@ -11,3 +11,6 @@ portals before it ran the queue, and when that failed, it dropped the queue with
 **Test.** The end of the story `tests/protocol/portals`.
 
 **Cost.** None. PostgreSQL gives such an error in answer to the Bind; here it still comes with the next statement.
+
+**Attacked.** An independent review read the other callers of `open_bound_portals`, which hold no answers back, and ran pipelines with a
+COMMIT before an error, and with portals that cannot be opened, beside PostgreSQL 15. No answer was lost.

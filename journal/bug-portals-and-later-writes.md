@@ -22,3 +22,6 @@ advisory locks, on whole and split databases beside PostgreSQL 15, and saw no wr
 open [silenced a COMMIT](bug-portal-silences-a-commit.md), and that cursors which had worked were now refused: those with a lock in the
 select list, and those with `WHERE pg_try_advisory_xact_lock(id)`. It mended these, and the early `nextval`s of a select list. A session's
 lock in WHERE, and `setval` around a subquery, are still refused after a write.
+
+A second review ran 23 cursors with effects across a write, and found that putting off the select list [broke
+`currval`](bug-currval-of-a-later-row.md). `set_config` is refused after a write in the select list too.

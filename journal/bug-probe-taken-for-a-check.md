@@ -12,3 +12,7 @@ pause than any since the last check. An application that itself sends it exactly
 
 **Cost.** A saturated pool that checks with `SELECT 1`, and whose checkouts have many transactions, is retired later or not at all, and its
 statements are forwarded meanwhile. Not measured.
+
+**Attacked.** An independent review sent the probe twice in a row, once in forty statements, and got FATAL 57P01 again: the second came
+after no transactions, and so hid that the first had come amid other work. Now a probe that is out of place ends the run at once
+(`two_probes_in_a_row_are_no_pools_check`).

@@ -18,3 +18,6 @@ Layers are folded from the bottom up, and the smaller map is moved into the larg
 **Attacked.** An independent review alternated SAVEPOINT and INSERT under deferred checks on a node of 512 MiB, which got 53200 at about
 6,000. It then went on making savepoints after that error, each of which still adds a copy: the transaction was rolled back some 400 later.
 The node peaked at 461 MiB, and no request took over 0.3 s.
+
+Since then, savepoints that follow a `ROLLBACK TO`, as any must after an error, share the copy of the one returned to
+(`a_savepoint_that_follows_a_rollback_does_not_copy_the_checks_that_are_pending`).

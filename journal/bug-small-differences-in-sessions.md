@@ -13,3 +13,7 @@ another, whatever the transaction's mode is by then. A BindComplete that has not
 **Test.** The stories `tests/protocol/sessions` and `tests/protocol/portals`.
 
 **Cost.** None known.
+
+**Attacked.** An independent review compared 16 more cases with PostgreSQL 15, whole and split: `search_path` under savepoints, SHOW around
+errors, ON COMMIT with each action of a foreign key, a changed result in mid-pipeline. No row differed. A named portal whose columns have
+changed still gets its error after BindComplete, if other messages have followed its Bind.

@@ -10,3 +10,7 @@ safe.
 **Test.** `a_transaction_that_has_written_has_an_id`.
 
 **Cost.** None, for transactions that do not call them.
+
+**Attacked.** An independent review compared 28 cases with PostgreSQL 15, whole and split: DDL, RETURNING, a WITH that writes, pipelines,
+writes that match no row. None said NULL with a write outstanding. It is still NULL, where PostgreSQL has an id, after `FOR UPDATE`, `LOCK
+TABLE`, or a write that failed or (in a whole database) was rolled back to a savepoint.

@@ -251,6 +251,8 @@ pub struct Effects {
     pub lingers: bool,
     /// It has only read copies so far, so its next step may begin it again at another partition.
     pub is_adrift: bool,
+    /// Whether the transaction has run a statement that PostgreSQL would not have committed at once.
+    pub has_run_statement: bool,
     /// If its first row was at another partition: how to go straight there next time.
     pub hint: Option<Box<Hint>>,
     pub notices: Vec<Notice>,

@@ -177,6 +177,7 @@ impl Backend {
             Ok(ran) => ran,
             Err(reply) => return encoded(&reply),
         };
+        reply.effects.has_run_statement = open.has_run_statement;
         let then = if reply.effects.finished.len() == following { then } else { Then::Stay };
         if let (Then::Commit(ticket), Ok(Progress::Done { .. } | Progress::Suspended { .. })) =
             (then, &reply.result)

@@ -88,7 +88,10 @@ impl Worker<'_, '_, '_> {
                 progress?
             }
             (Work::Open(query, portal), _) => Box::pin(self.open_portal(&query, portal)).await?,
-            (Work::Fetch(output), _) => Box::pin(self.fetch(output)).await?,
+            (Work::Fetch(output), _) => {
+                self.open.has_run_statement = true;
+                Box::pin(self.fetch(output)).await?
+            }
             (Work::Continue, Some(stream)) => Box::pin(self.pump(stream)).await?,
             (Work::Copy { data, last }, Some(Stream::CopyIn(copy))) => {
                 Box::pin(self.copy(copy, data, last)).await?
@@ -133,15 +136,17 @@ impl Worker<'_, '_, '_> {
         }
         let mut savepoints = std::mem::take(&mut self.open.savepoints);
         let (mut sql, _) = self.sql();
-        if let Some(depth) = backlog.rollback_to {
+        let restored = backlog.rollback_to.map(|depth| {
             sql.rollback_to(&savepoints[depth]);
             savepoints.truncate(depth + 1);
-        }
+            savepoints[depth].clone()
+        });
         if let Some(released) = savepoints.get(backlog.savepoints_kept) {
             sql.release(released);
             savepoints.truncate(backlog.savepoints_kept);
         }
-        savepoints.extend(sql.savepoints(backlog.savepoints.saturating_sub(savepoints.len())));
+        let count = backlog.savepoints.saturating_sub(savepoints.len());
+        savepoints.extend(sql.savepoints(count, restored));
         self.open.savepoints = savepoints;
         Ok(())
     }
@@ -214,8 +219,12 @@ impl Worker<'_, '_, '_> {
             return Ok(done(""));
         }
         let (formats, preface) = (Formats::default(), Preface::Nothing);
-        self.execute(query, Output { portal, limit: Some(0), formats, preface, skip: false }, false)
-            .await
+        let output = Output { portal, limit: Some(0), formats, preface, skip: false };
+        // It counts as having run only once it is fetched from.
+        let has_run_statement = self.open.has_run_statement;
+        let progress = self.execute(query, output, false).await;
+        self.open.has_run_statement = has_run_statement;
+        progress
     }
 
     /// For a query that is better begun at another partition.

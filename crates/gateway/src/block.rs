@@ -21,6 +21,8 @@ pub struct Block {
     pub start: Option<UnixMicros>,
     /// From then on, its modes are fixed.
     pub has_queried: bool,
+    /// As the leader last said.
+    pub has_run_statement: bool,
     /// The statement is one of several in a simple query.
     pub in_script: bool,
     savepoints: Vec<(String, Snapshot)>,

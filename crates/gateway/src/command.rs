@@ -202,13 +202,18 @@ impl Session {
                 let message = "DISCARD ALL cannot run inside a transaction block";
                 return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
             }
+            Discard::All if self.block.has_run_statement && self.remote.is_begun() => {
+                let message = "DISCARD ALL cannot be executed within a pipeline";
+                return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+            }
             Discard::All => {
                 self.close_cursor(None)?;
                 self.statements.deallocate(None)?;
                 self.settings.reset_all()?;
                 self.remote.unlock().await;
-                // As in PostgreSQL, it commits at once at the head of a pipeline.
                 self.discard_temporary(true).await?;
+                // As in PostgreSQL, it commits at once, or a later error would bring the settings back.
+                self.end_implicit().await?;
                 self.drawn = Default::default();
                 "DISCARD ALL"
             }
@@ -399,6 +404,7 @@ impl Session {
 
     pub fn absorb(&mut self, reply: Reply) -> Result<Progress> {
         let Effects { rejected, notices, settings, drawn, sequel, .. } = reply.effects;
+        self.block.has_run_statement = reply.effects.has_run_statement;
         self.sequel = sequel.filter(|_| reply.result.is_ok());
         if let Some(parse_complete) = self.unvouched_parse.take().filter(|_| rejected) {
             self.client.output.truncate(parse_complete);

@@ -97,9 +97,24 @@ impl Context<'_> {
         if self.session.prolong(lock)? {
             return Ok(answer(true, wait));
         }
-        let is_taken = lock.take(self.kv, wait).await?;
+        let is_taken = match lock.take(self.kv, wait).await {
+            Err(error) if error.state == SqlState::READ_ONLY_SQL_TRANSACTION => {
+                return self.lock_through_session(lock, wait).await;
+            }
+            taken => taken?,
+        };
         self.state.asked_for_lock = true;
         self.state.advisory.extend(is_taken.then_some(lock));
+        Ok(answer(is_taken, wait))
+    }
+
+    /// For a transaction that runs on a snapshot, and so can hold no lock itself.
+    async fn lock_through_session(&mut self, lock: AdvisoryLock, wait: Wait) -> Result<Value> {
+        let is_taken = self.session.lock(lock, wait).await?;
+        if is_taken {
+            self.session.prolong(lock)?;
+            self.session.unlock(lock)?;
+        }
         Ok(answer(is_taken, wait))
     }
 

@@ -96,11 +96,14 @@ impl TransactionState {
 
 impl Context<'_> {
     /// Makes `count` savepoints. They share one copy of the pending checks, which may be large.
-    pub fn savepoints(&mut self, count: usize) -> Vec<Savepoint> {
+    /// If one has just been `restored`, as it must be after an error, they share its copy. So a
+    /// transaction that has been refused memory cannot go on taking more this way.
+    pub fn savepoints(&mut self, count: usize, restored: Option<Savepoint>) -> Vec<Savepoint> {
         if count == 0 {
             return Vec::new();
         }
-        let (private, duties) = (&self.state.private, Arc::new(self.state.duties.clone()));
+        let duties = restored.map_or_else(|| Arc::new(self.state.duties.clone()), |it| it.duties);
+        let private = &self.state.private;
         let savepoint = |_| Savepoint {
             kv: self.kv.savepoint(),
             private: private.clone(),

@@ -247,6 +247,23 @@ fn savepoints_do_not_each_copy_the_checks_that_are_pending() {
     assert_eq!(wire.query("ROLLBACK TO a; COMMIT"), "ROLLBACK | ERROR 23503 | ready I");
 }
 
+/// As after a 53200, when no statement can run any more, and only savepoints could take memory.
+#[test]
+fn a_savepoint_that_follows_a_rollback_does_not_copy_the_checks_that_are_pending() {
+    let cluster = Cluster::start_with("--nodes 1 --node-memory 256MiB");
+    let mut wire = Wire::open(&cluster.create("shop"));
+    wire.query(
+        "CREATE TABLE parent (id int PRIMARY KEY);
+         CREATE TABLE child (parent int REFERENCES parent DEFERRABLE INITIALLY DEFERRED)",
+    );
+    wire.query("BEGIN; INSERT INTO child SELECT generate_series(1, 2000); SAVEPOINT a");
+    for _ in 0..5000 {
+        let answer = wire.query("ROLLBACK TO a; SAVEPOINT a; SELECT FROM parent");
+        assert_eq!(answer, "ROLLBACK | SAVEPOINT | columns | SELECT 0 | ready T");
+    }
+    assert_eq!(wire.query("COMMIT"), "ERROR 23503 | ready I");
+}
+
 #[test]
 fn a_fetch_that_there_is_no_room_for_skips_no_rows() {
     let cluster = Cluster::start_with("--nodes 1 --node-memory 160MiB");

@@ -173,6 +173,25 @@ fn a_commit_is_answered_in_full_by_a_node_that_is_stopping() {
 }
 
 #[test]
+fn a_read_only_transaction_holds_its_advisory_locks_until_it_ends() {
+    on_both(|url| {
+        let (mut reader, _rival) = (Wire::open(url), locking(url, 3));
+        reader.query("BEGIN READ ONLY; SELECT FROM pg_class");
+        let locks = "SELECT FROM pg_advisory_xact_lock(1), pg_advisory_xact_lock_shared(2)";
+        assert_eq!(reader.query(locks), "columns | row | SELECT 1 | ready T");
+        assert!(reader.query("SELECT pg_try_advisory_xact_lock(3)").contains("row f"));
+        reader.query("SELECT pg_advisory_unlock_all()");
+        assert!(!is_free(url, 1) && !is_free(url, 2));
+        assert_eq!(sql(url, "SELECT pg_try_advisory_xact_lock_shared(2)"), "t");
+        assert_eq!(reader.query("COMMIT"), "COMMIT | ready I");
+        sql(
+            url,
+            "SET lock_timeout = '60s'; SELECT pg_advisory_xact_lock(1), pg_advisory_xact_lock(2)",
+        );
+    });
+}
+
+#[test]
 fn a_transaction_that_has_written_has_an_id() {
     on_both(|url| {
         sql(url, "CREATE TABLE t (id int PRIMARY KEY)");

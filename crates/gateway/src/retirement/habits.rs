@@ -93,10 +93,14 @@ impl Habits {
         if (self.latest, latest) == (Latest::Check, Latest::Other) {
             self.alternations = self.alternations.saturating_add(1);
             self.timely_alternations =
-                if self.was_check_timely { self.timely_alternations.saturating_add(1) } else { 0 };
+                self.timely_alternations.saturating_add(self.was_check_timely.into());
         }
         if latest == Latest::Check {
             self.was_check_timely = self.could_begin_checkout();
+            // At once, or a second probe straight after this one would hide it.
+            if !self.was_check_timely {
+                self.timely_alternations = 0;
+            }
             (self.transactions_since_check, self.longest_silence) = Default::default();
         } else if let Some(silence) = self.silence {
             self.transactions_since_check = self.transactions_since_check.saturating_add(1);
@@ -198,5 +202,16 @@ mod tests {
         assert!(is_taken_for_a_pool(1, 2), "a busy pool");
         assert!(is_taken_for_a_pool(500, 40), "long checkouts with pauses between");
         assert!(!is_taken_for_a_pool(10, 40), "a probe amid other work");
+    }
+
+    #[test]
+    fn two_probes_in_a_row_are_no_pools_check() {
+        let mut habits = Habits::default();
+        for n in 0..400 {
+            let text = if n % 40 < 2 { "SELECT 1" } else { "TABLE t" };
+            habits.note_silence(Duration::from_millis(10));
+            assert!(!habits.is_pools_check(&Class::Run, text), "at {n}");
+            habits.note_statement(&Class::Run, text);
+        }
     }
 }

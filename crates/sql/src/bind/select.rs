@@ -61,9 +61,11 @@ impl Binder<'_> {
     /// Gives the slots of outer queries that it reads too.
     pub(super) fn plan_select(&mut self, select: Select) -> (Query, SlotSet) {
         let Select { relation, outputs, .. } = select;
-        let (plan, free) =
-            self.plan_for(relation, outputs.iter().map(|output| &output.expr), false);
-        (Query { plan, outputs }, free)
+        let exprs = || outputs.iter().map(|output| &output.expr);
+        let is_volatile_within =
+            relation.is_volatile() || exprs().any(|it| it.is_volatile() && it.has_subquery());
+        let (plan, free) = self.plan_for(relation, exprs(), false);
+        (Query { plan, outputs, is_volatile_within }, free)
     }
 
     /// The rows that WHERE is applied to, and the select list.

@@ -123,10 +123,6 @@ impl Cursor {
     const ENDED: usize = 0;
 }
 
-fn can_wait(output: &Expr) -> bool {
-    !output.is_pure() && output.is_volatile() && !output.has_subquery()
-}
-
 impl Query {
     /// Appends the outputs of the current row.
     pub async fn row(
@@ -142,10 +138,16 @@ impl Query {
         bounded(into).map(drop)
     }
 
-    /// The outputs that have effects and read no table. They can wait until their row is asked for.
+    /// Whether it has effects and reads no table, and so can wait until its row is asked for. One
+    /// that uses a sequence must keep its place among any such calls that cannot wait.
+    fn can_wait(&self, output: &Expr) -> bool {
+        let is_tied = output.has_subquery() || self.is_volatile_within && output.uses_sequence();
+        !output.is_pure() && output.is_volatile() && !is_tied
+    }
+
     fn postponed(&self) -> impl Iterator<Item = (usize, &Expr)> {
         let outputs = self.outputs.iter().map(|output| &output.expr).enumerate();
-        outputs.filter(|(_, expr)| can_wait(expr))
+        outputs.filter(|(_, expr)| self.can_wait(expr))
     }
 
     pub fn postpones(&self) -> bool {
@@ -164,7 +166,11 @@ impl Query {
     ) -> Result<Vec<Value>> {
         let mut row = Vec::with_capacity(self.outputs.len());
         for Output { expr, .. } in &self.outputs {
-            row.push(if can_wait(expr) { Value::Null } else { expr.value(context, frame).await? });
+            row.push(if self.can_wait(expr) {
+                Value::Null
+            } else {
+                expr.value(context, frame).await?
+            });
         }
         row.extend(frame.save(&self.postponed_slots()));
         bounded(&row)?;

@@ -33,6 +33,8 @@ pub struct Effect {
     pub depends_on_catalog: bool,
     /// Its caller must not give way: a snapshot may name a counter that has since been replaced.
     pub moves_sequence: bool,
+    /// It moves a sequence or says where one stands, so the order of such calls matters.
+    pub uses_sequence: bool,
     is_strict: bool,
     body: Body,
 }
@@ -56,8 +58,8 @@ macro_rules! action {
 fn table() -> Vec<Effect> {
     vec![
         action!("nextval(regclass) -> int8", |a, c| c.nextval(oid(&a[0])).await?).moving_sequence(),
-        action!("currval(regclass) -> int8", |a, c| c.currval(oid(&a[0])).await?),
-        action!("lastval() -> int8", |_, c| c.lastval().await?),
+        action!("currval(regclass) -> int8", |a, c| c.currval(oid(&a[0])).await?).using_sequence(),
+        action!("lastval() -> int8", |_, c| c.lastval().await?).using_sequence(),
         action!("setval(regclass, int8) -> int8", |a, c| {
             c.setval(oid(&a[0]), int(&a[1]), true).await?
         })
@@ -78,7 +80,8 @@ fn table() -> Vec<Effect> {
         action!("txid_status(int8) -> text", |a, c| status(&a[0], c).await?),
         action!("pg_sleep(float8) -> void", |a, c| sleep(&a[0], c).await),
         action!("pg_sequence_last_value(regclass) -> int8", |a, c| last_value(oid(&a[0]), c)
-            .await?),
+            .await?)
+        .using_sequence(),
     ]
 }
 
@@ -97,6 +100,7 @@ impl Effect {
             volatility,
             depends_on_catalog: false,
             moves_sequence: false,
+            uses_sequence: false,
             is_strict: true,
             body,
         }
@@ -111,6 +115,7 @@ impl Effect {
             volatility,
             depends_on_catalog: false,
             moves_sequence: false,
+            uses_sequence: false,
             is_strict: true,
             body,
         }
@@ -122,7 +127,11 @@ impl Effect {
     }
 
     fn moving_sequence(self) -> Effect {
-        Effect { moves_sequence: true, ..self }
+        Effect { moves_sequence: true, ..self.using_sequence() }
+    }
+
+    fn using_sequence(self) -> Effect {
+        Effect { uses_sequence: true, ..self }
     }
 
     pub fn taking_nulls(self) -> Effect {

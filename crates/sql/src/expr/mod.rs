@@ -229,6 +229,14 @@ impl Expr {
         })
     }
 
+    /// Not counting its subqueries.
+    pub fn uses_sequence(&self) -> bool {
+        self.as_apply().is_some_and(|(op, operands)| {
+            matches!(op, Op::Effect(effect) if effect.uses_sequence)
+                || operands.iter().any(Expr::uses_sequence)
+        })
+    }
+
     pub fn size(&self) -> u32 {
         self.application().map_or(1, |application| application.size)
     }

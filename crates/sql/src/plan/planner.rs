@@ -173,7 +173,7 @@ impl<'a> Planner<'a> {
             let sorted = Relation::Filter(Box::new(input.clone()), conditions);
             let demand = Demand { conditions: Vec::new(), ..demand.clone() };
             let plan = self.meet(sorted.then(Stage::Sort(vec![end])).then(first), demand).plan;
-            Query { plan, outputs: Vec::new() }
+            Query { plan, outputs: Vec::new(), is_volatile_within: false }
         };
         let arms: Vec<_> = ends.into_iter().map(arm).collect();
         let rows = arms.len() as f64;

@@ -46,6 +46,8 @@ pub enum Step {
 pub struct Query {
     pub plan: Plan,
     pub outputs: Vec<Output>,
+    /// Whether it calls a volatile function in its plan, or in an output that has a subquery.
+    pub is_volatile_within: bool,
 }
 
 #[derive(Clone)]

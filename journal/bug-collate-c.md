@@ -14,3 +14,4 @@ expressions keep to ASCII. So they do in an index, and one that an earlier build
 **Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, the collation through views, unions, WITH, joins, groups and indexes. It
 was lost in `unnest` in FROM, and in a table that a query fills; both are mended, and in `arguments.slt`. Regular expressions and indexes were mended after that
 review. A cast to `name` does not bring the collation "C".
+A second review compared 1,596 lists in brackets under "C" with PostgreSQL 15, with and without regard to case. No difference.

@@ -11,3 +11,5 @@ three it said that it was full, and the root believed that until the next report
 **Test.** `the_first_cell_is_given_tenants_though_it_last_reported_before_its_nodes_had_registered`.
 
 **Cost.** One pass over the first cell's nodes for each new database. Not measured.
+
+**Attacked.** An independent review only read the fix, and found nothing.

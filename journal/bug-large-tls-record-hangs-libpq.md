@@ -9,3 +9,5 @@
 **Test.** `no_record_of_the_sql_port_is_larger_than_libpq_reads_at_once`.
 
 **Cost.** 22 more bytes for each 16 KiB of a large answer. Speed was not measured.
+
+**Attacked.** An independent review reran the case, and read some 1,500 answers of other lengths with psycopg, 40 of them by COPY. None hung.

@@ -19,3 +19,5 @@ about a new kind of transaction.
 
 **Cost.** Such a statement may wait for a round trip to the home, 100 ms at most, and again after the serial lock. Not measured. What is stored
 keeps its shape; the request to store it also carries the former bytes.
+
+**Attacked.** An independent review read the fix, and ran [one load](bug-update-locks-of-a-scan-across-partitions.md) on a newly split tenant. It found nothing.

@@ -9,3 +9,6 @@
 **Test.** `a_reader_whose_leader_has_moved_hears_of_sequences_and_outcomes_from_the_present_one`.
 
 **Cost.** A round of confirmation for each sequence that a reader of a snapshot looks at. Not measured.
+
+**Attacked.** An independent review kept a reader open through moves to other nodes, splits, merges, a kill of the new leader and a drop of the sequence, and ran `pg_dump` ten times during moves,
+a split and a merge. None was aborted, and the values were the present ones.

@@ -11,3 +11,5 @@ is in use at all.
 **Test.** `a_neighbour_that_slows_down_is_still_one_until_it_stops`.
 
 **Cost.** Beside such a tenant, load beyond the declared rate is no longer split for. Not measured.
+
+**Attacked.** An independent review only read the fix, and found nothing.

@@ -15,3 +15,6 @@ same transaction. Any other attempt to compute an entry for one is 55000.
 **Cost.** Until the first write or `REINDEX`, queries scan instead. That write takes as long as `REINDEX`, holds the same lock until it commits, and loses the work
 if it rolls back. A unique index whose rows are duplicates by the new meaning stops writes to its table until it is dropped. Not measured.
 An index that 371472b left invalid is not built again: it is never read, but a unique one may refuse a key for an old entry.
+
+**Attacked.** An independent review upgraded disks of 371472b with 29 formulas over text, names, numbers and intervals. The one whose value changed was not read. It made the first write by COPY, a view,
+WITH, MERGE, ON CONFLICT, six clients at once and during a split, and had it roll back, return to a savepoint and time out. Every lookup found its row, and the unique key held.

@@ -13,3 +13,6 @@ At first this also made a sound disk wait that came back in place of an old one,
 **Test.** `model_of_a_disk_that_is_seen_to_be_old_beside_a_snapshot` and `model_of_two_snapshots_that_a_peer_has_on_its_disk_as_overtaken`. The story `old_disk_after_a_power_cut` waits, and then has every commit.
 
 **Cost.** One old disk now needs `fleet forget` if another holder's machine restarted at the same time. After mere kills it needs none. A busy node logs about 60 bytes for each peer twice a second. Not measured.
+
+**Attacked.** An independent review read the changes to the simulator, and ran two old disks on real processes. They waited. But to trust a disk that returns in place of an old one lost a commit:
+a node can acknowledge one on the old disk without ever becoming current, while another of its partitions waits for an absent node.

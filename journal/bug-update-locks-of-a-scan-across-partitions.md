@@ -12,3 +12,5 @@ were in a deadlock. That is ended by letting one go on without, so both read the
 **Test.** `those_that_search_every_partition_and_then_add_a_row_take_turns`.
 
 **Cost.** Such a read takes a round trip for each partition instead of one for all. Other reads are as they were. Not measured.
+
+**Attacked.** An independent review had six clients read a maximum and add the next, on three partitions and real processes. None of 2,015 transactions failed before a leader was killed, and no number was lost or doubled after.

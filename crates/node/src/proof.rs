@@ -72,9 +72,7 @@ fn check_in(
         // Whatever fails below, no proof is left that this run does not keep up.
         fs::remove_file(&path)?;
     }
-    let has_returned = files == DiskOrigin::LastUsed && found.is_latest(kept);
-    let origin =
-        found.judge(kept).unwrap_or(if has_returned { DiskOrigin::Returned } else { files });
+    let origin = found.judge(kept).unwrap_or(files);
     let kept = if origin == DiskOrigin::Proved { found } else { kept.voided() };
     let file = File::create_new(&path)?;
     file.lock()?;

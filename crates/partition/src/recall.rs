@@ -67,8 +67,6 @@ pub enum DiskOrigin {
     Proved,
     /// It seems to be the one that the node last ran on. It may be old all the same.
     LastUsed,
-    /// Its machine knows it for the last that was current, but the node has since run on an old one.
-    Returned,
     /// Its files are copies or were put back, and the node has not caught up since.
     Copy,
 }
@@ -192,7 +190,6 @@ impl Recall {
             _ if self.sightings.get(node).is_some_and(|it| began < it.earlier) => Trust::Old,
             DiskOrigin::New | DiskOrigin::Proved => Trust::Current,
             DiskOrigin::LastUsed => Trust::Unproved,
-            DiskOrigin::Returned => Trust::Unproved,
             DiskOrigin::Copy => Trust::Old,
         }
     }
@@ -215,11 +212,7 @@ impl Recall {
         self.trust_in(node, recollection) == Some(Trust::Old)
     }
 
-    /// A disk that has returned is no snapshot, and is just what a partition of old disks waits for.
     fn may_be_old(&self, node: NodeId, recollection: &Recollection) -> bool {
-        if self.disks.get(&node).is_some_and(|it| it.origin == DiskOrigin::Returned) {
-            return self.is_old(node, recollection);
-        }
         self.trust_in(node, recollection).is_some_and(|it| it != Trust::Current)
     }
 

@@ -64,13 +64,6 @@ impl Stamp {
         (self.mark < kept.mark).then_some(DiskOrigin::Copy)
     }
 
-    /// Whether no disk has been current since this one was, by the stamp that its machine has `kept`.
-    pub fn is_latest(self, kept: Stamp) -> bool {
-        self.is_current
-            && kept.mark != Mark::default()
-            && [self.mark, self.previous].contains(&kept.mark)
-    }
-
     /// What a machine is to keep after a write with this stamp. A run on a disk that is not current
     /// may promise things too, so it voids the proof, but it leaves the mark that shows the disk old.
     pub fn keep_after(self, kept: Stamp) -> Stamp {
@@ -173,8 +166,6 @@ mod tests {
         let [.., on_old_disk] = run_on(first, 2, false);
         let kept = on_old_disk.keep_after(third);
         assert_eq!([on_old_disk, third].map(|disk| disk.judge(kept)), [old, None]);
-        assert_eq!([on_old_disk, first, third].map(|it| it.is_latest(kept)), [false, false, true]);
-        assert!(!first.is_latest(Stamp::default()));
 
         let [caught_up, ..] = run_on(on_old_disk, 3, true);
         let kept = caught_up.keep_after(kept);

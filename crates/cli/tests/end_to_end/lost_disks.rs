@@ -221,8 +221,9 @@ fn two_old_disks_wait_for_a_person_who_is_told_which_databases_may_lose_commits(
     assert_eq!(rows(&url), "1");
 }
 
+/// Its node has run on another disk meanwhile, and may have acknowledged commits there.
 #[test]
-fn two_old_disks_need_no_command_once_one_of_the_latest_is_back() {
+fn a_disk_that_returns_in_place_of_an_old_one_proves_nothing_and_then_all_replicas_agree() {
     let cluster = Cluster::start();
     let url = shop(&cluster, "shop");
     let copies = [0, 1].map(|node| copy_disk(&cluster, node));
@@ -240,8 +241,15 @@ fn two_old_disks_need_no_command_once_one_of_the_latest_is_back() {
     fs::remove_dir_all(&disk).unwrap();
     fs::rename(&latest, &disk).unwrap();
     cluster.restart(0);
+    await_advice(&cluster, &url, "the latest disks of node 1,", "`rookery fleet forget 1`");
+
+    cluster.run("fleet forget 1");
     await_all_up(&cluster);
-    assert_eq!(rows(&url), "1");
+    let partition = cluster.show("shop")["partitions"][0]["id"].take();
+    for leader in [1, 0, 2] {
+        cluster.run(&format!("db move shop --partition {partition} --to {leader} --wait"));
+        assert_eq!(rows(&url), "1");
+    }
 }
 
 #[test]

@@ -126,7 +126,7 @@ impl Host {
             "this node has run on another disk, or still does; it recalls what it promised there"
         );
         let origin = match self.recall.disk().origin {
-            origin @ (DiskOrigin::Copy | DiskOrigin::Returned) => origin,
+            DiskOrigin::Copy => DiskOrigin::Copy,
             _ => DiskOrigin::LastUsed,
         };
         self.out.reincarnate();

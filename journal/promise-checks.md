@@ -333,3 +333,20 @@ Outside any fault, 19 requests outlasted a client's patience of 3 s, at five mom
 
 **Not checked:** whatever the list marks so, two cells under chaos, and all that is later than 76e6c5e. That includes 019c732, which changes when an old disk waits.
 Every loss of power here left `/dev/shm` as it was, so no node restarted without its proof for that reason.
+
+## The check at 6c063a3, a short run
+The same black-box check was run once on the release build, with new seeds, by someone who wrote none of the code. This commit has fixes for both failures of 76e6c5e
+([TLS records](bug-large-tls-record-hangs-libpq.md), [readers of a sequence](bug-reader-of-a-sequence-after-a-move.md)), and neither showed again.
+**No broken promise was found, but the check did not pass:** three clusters failed with `fault-not-tested`, because the run was too short for every kind of fault to come up on each.
+
+| cluster | seed | load for | faults and orders | transactions (committed) | backups judged | outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 nodes | 627494 | about 354 s | 91 | 277,598 (259,793) | 17 | **failed:** `fault-not-tested` (8 kinds) |
+| 6 nodes in 3 zones, with the autopilot and slow disks | 627495 | about 354 s | 103 | 177,890 (167,885) | 17 | **failed:** `fault-not-tested` (10 kinds) |
+| 12 nodes in 2 cells | 627496 | about 354 s | 101 | 297,034 (277,003) | 18 | **failed:** `fault-not-tested` (7 kinds) |
+| 5 nodes, with moves and no crash | 627497 | 177 s | 94 | 113,337 (105,525) | 18 | passed |
+
+It was asked for 177 s, where the full check has 840 s; a cluster goes on for up to twice as long while some kind of fault has yet to work. Every kind came up on at least one cluster, but
+no kind of crash, cut or disk fault more than once on any. The clusters ran side by side on 32 cores, after CI had ended, at a load average of 5 to 37, with a median of 24.
+No busy tenant went more than 17 s without a commit (2.7 s with no crash), and every node was `up` within 8 s.
+That the two old failures stayed away is weak evidence: they came 2 and 11 times in a run about three times as long, on a busier machine. Chaos was not part of this run.

@@ -155,11 +155,13 @@ impl DataDir {
     ) -> Result<Result<Opened, Halted>> {
         let open_or_create = || {
             let identity = self.identity(secrets)?;
-            if self.stated_format()? < Format::BASE {
-                if let Some(Ok(storage)) = identity.as_ref().map(|it| self.reopen(options(it.salt)))
-                {
-                    self.prepare_upgrade(&storage)?;
-                }
+            let stated = self.stated_format()?;
+            if stated == Format::FIRST
+                && let Some(Ok(storage)) = identity.as_ref().map(|it| self.reopen(options(it.salt)))
+            {
+                self.prepare_upgrade(&storage)?;
+            }
+            if stated < Format::BASE {
                 self.require_format(Format::BASE)?; // I5
             }
             self.remember_secrets(secrets)?;

@@ -6,7 +6,7 @@
 
 **Fix.** As in PostgreSQL, each formula that is affected is spelled with the types that it had, and then passes every check that a new one does (`ddl/retype.rs`).
 `ON CONFLICT` and the planner still know a predicate that was respelled so.
-An index that an earlier build left in that state is not found: drop it.
+An index that an earlier build left in that state [must be dropped](bug-index-depends-on-the-time-zone.md).
 
 **Test.** `tests/sql/retyping.slt`.
 

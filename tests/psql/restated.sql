@@ -67,5 +67,7 @@ CREATE VIEW hidden AS SELECT shelf.size FROM shelf WHERE EXISTS (SELECT FROM (SE
 CREATE VIEW paired AS SELECT s.shelf.*, to_json(other.shelf.*) FROM s.shelf JOIN other.shelf ON id = place;
 CREATE VIEW beside_a_join AS SELECT to_json(shelf), b FROM shelf, (shelf x JOIN other.shelf y ON true) j (a, b, c, d);
 CREATE VIEW row_and_fields AS SELECT to_json(shelf), (shelf).*, (shelf.*).size + 1 AS more FROM shelf;
+CREATE VIEW within_a_join AS SELECT * FROM (shelf JOIN (SELECT 7 AS depth) d ON to_json(shelf)::text LIKE '%depth%') j;
+CREATE VIEW within_two_joins AS SELECT j.size, seen FROM ((shelf x CROSS JOIN LATERAL (SELECT to_json(x)::text AS seen) l) i JOIN (SELECT 1 AS id) n USING (id)) j;
 ALTER TABLE shelf RENAME size TO "wi.dth";
 ALTER TABLE shelf ADD COLUMN depth int DEFAULT 3;

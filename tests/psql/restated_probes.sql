@@ -26,3 +26,5 @@ SELECT t::text FROM hidden t;
 SELECT t::text FROM paired t;
 SELECT t::text FROM beside_a_join t;
 SELECT t::text FROM row_and_fields t;
+SELECT t::text FROM within_a_join t;
+SELECT t::text FROM within_two_joins t;

@@ -309,7 +309,10 @@ impl Session {
     pub async fn stream(&mut self, mut progress: Progress, ending: Ending) -> Result<Progress> {
         let (mut data, mut is_done) = (BytesMut::new(), false);
         while let Progress::BatchFull | Progress::AwaitsCopyData = progress {
-            self.client.flush().await?;
+            match self.withholds_rows {
+                true => self.portals.check_size(self.client.output.len())?,
+                false => self.client.flush().await?,
+            }
             progress = if let Progress::BatchFull = progress {
                 self.watch().check()?;
                 self.step(Work::Continue, ending).await?

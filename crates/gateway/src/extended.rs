@@ -169,6 +169,13 @@ impl Session {
                 }
                 self.run_queued(if last { Next::End } else { Next::More }).await?
             }
+            Rows::Bound(arguments, formats)
+                if limit.is_some() && own_tag(&prepared.class, 0).is_some() =>
+            {
+                let query = prepared.query(bound(&arguments, formats));
+                Box::pin(self.run_and_hold(&name, &prepared, query, wanted.clone())).await?;
+                return Box::pin(self.execute_again(&name, &prepared, wanted)).await;
+            }
             Rows::Bound(arguments, formats) => {
                 let query = prepared.query(bound(&arguments, formats));
                 self.run(&prepared.class, query, &prepared.text, wanted, last).await?
@@ -189,12 +196,16 @@ impl Session {
         prepared: &Prepared,
         wanted: Wanted,
     ) -> Result<()> {
-        if self.learn(prepared).await?.columns.is_none() {
+        let class = &prepared.class;
+        if own_tag(class, 0).is_none() && self.learn(prepared).await?.columns.is_none() {
             return Err(cannot_run(name));
         }
         match self.advance(name, wanted.limit, wanted.formats, false).await? {
             rows if Some(rows) == wanted.limit => self.client.output.send(PortalSuspended::new()),
-            rows => self.client.output.complete(&format!("SELECT {rows}")),
+            rows => {
+                let tag = own_tag(class, rows).unwrap_or_else(|| format!("SELECT {rows}"));
+                self.client.output.complete(&tag);
+            }
         }
         Ok(())
     }
@@ -208,6 +219,15 @@ impl Session {
         }
         self.client.output.send(CloseComplete::new());
         Ok(())
+    }
+}
+
+/// The tag of a command that returns rows and is not run by the leader.
+fn own_tag(class: &Class, rows: u64) -> Option<String> {
+    match class {
+        Class::Fetch { returns_rows: true, .. } => Some(format!("FETCH {rows}")),
+        Class::Show(_) => Some("SHOW".to_owned()),
+        _ => None,
     }
 }
 

@@ -103,6 +103,10 @@ impl Portals {
             let message = format!("cursor \"{name}\" already exists");
             return Err(Error::new(SqlState::DUPLICATE_CURSOR, message));
         }
+        self.check_size(bytes)
+    }
+
+    pub fn check_size(&self, bytes: usize) -> Result<()> {
         let bytes = bytes + self.by_name.values().map(Portal::bytes).sum::<usize>();
         if self.by_name.len() == PORTALS_MAX || bytes > PORTALS_BYTES_MAX {
             let message = "this session's open cursors are too many, or hold too many rows";
@@ -259,6 +263,32 @@ impl Session {
         self.portals.insert(name.to_owned(), portal).map(|()| "DECLARE CURSOR")
     }
 
+    /// Runs the portal of a FETCH or a SHOW to its end, as PostgreSQL does, and holds its rows for
+    /// Execute messages that have a limit.
+    pub async fn run_and_hold(
+        &mut self,
+        name: &str,
+        prepared: &Prepared,
+        query: Query<'_>,
+        wanted: Wanted,
+    ) -> Result<()> {
+        let (start, mut held) = (self.client.output.len(), Held::new(false, false));
+        self.withholds_rows = true;
+        let ran = self.run(&prepared.class, query, &prepared.text, wanted, false).await;
+        self.withholds_rows = false;
+        let mut messages = self.client.output.split_off(start);
+        while let Some(message) = next_message(&mut messages) {
+            match message[0] {
+                b'D' => held.push(message.freeze()),
+                b'C' => {}
+                _ => self.client.output.extend_from_slice(&message),
+            }
+        }
+        ran?;
+        self.portals.check_size(held.bytes)?;
+        self.portals.get_mut(name).map(|portal| portal.rows = Rows::Held(held))
+    }
+
     /// FETCH, or MOVE if `skip`. Returns the number of rows. If it fails, a cursor whose rows are
     /// here stays where it was, and any other cannot be run again.
     pub async fn fetch(
@@ -353,7 +383,7 @@ impl Session {
             };
         }
         let prepared = portal.prepared.clone();
-        if !is_remote(&prepared.class) {
+        if !is_remote(&prepared.class) && !matches!(portal.rows, Rows::Spent) {
             return Err(Error::unsupported("FETCH from the portal of a session command"));
         }
         let output =

@@ -64,6 +64,8 @@ pub struct Session {
     pub statement_deadline: Option<Moment>,
     /// Where in the output stands a ParseComplete that the leader has yet to vouch for.
     pub unvouched_parse: Option<usize>,
+    /// The rows in the output are to be held for a portal, and must not be sent yet.
+    pub withholds_rows: bool,
     /// The message in hand is of the extended protocol, where a Sync ends an implicit transaction.
     pub is_extended: bool,
 }
@@ -84,6 +86,7 @@ impl Session {
             drawn: Drawn::default(),
             temporary_schema: None,
             has_parted: false,
+            withholds_rows: false,
             sequel: None,
             statements: Statements::default(),
             portals: Portals::default(),

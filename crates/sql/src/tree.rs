@@ -111,14 +111,30 @@ pub fn outline(tree: &impl Serialize) -> Result<String> {
     given(String::from_utf8(json.into_inner()).ok())
 }
 
-/// An [`outline`] with only the last name of each reference to a column.
-pub fn without_qualifiers(outline: &str) -> String {
-    let last_name = |piece: &'_ str| {
-        let fields = &piece[..piece.find(r#"],"location":"#).unwrap_or(0)];
-        piece[fields.rfind(r#"{"node":"#).unwrap_or(0)..].to_owned()
-    };
-    let mut pieces = outline.split(r#""ColumnRef":{"fields":["#);
-    pieces.next().map(String::from).into_iter().chain(pieces.map(last_name)).collect()
+/// An [`outline`] in which a reference to a column has, in place of its qualifier, what `meaning` says of
+/// its location, if it says anything.
+pub fn resolved_outline(
+    tree: &impl Serialize,
+    meaning: impl Fn(i32) -> Option<String>,
+) -> Result<String> {
+    const START: &str = r#""ColumnRef":{"fields":["#;
+    const END: &str = r#"],"location":"#;
+    let placed = serde_json::to_string(tree).map_err(|error| Error::internal(error.to_string()))?;
+    let unplaced = outline(tree)?;
+    let mut pieces = unplaced.split(START);
+    let mut resolved = given(pieces.next())?.to_owned();
+    for (piece, placed) in pieces.zip(placed.split(START).skip(1)) {
+        let (fields, rest) = given(placed.split_once(END))?;
+        let location = given(rest.split_once('}').and_then(|it| it.0.parse().ok()))?;
+        resolved += START;
+        match meaning(location) {
+            Some(meaning) => {
+                resolved.extend([&*meaning, &piece[given(fields.rfind(r#"{"node":"#))?..]])
+            }
+            None => resolved += piece,
+        }
+    }
+    Ok(resolved)
 }
 
 /// Each mention of a relation by a name without a schema, other than as the target of a write, or of

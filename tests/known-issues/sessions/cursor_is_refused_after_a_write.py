@@ -1,17 +1,16 @@
 #!/usr/bin/python3
-"""After its transaction has written, a cursor gets 0A000 for rows whose side effects cannot be put off. And Execute's row limit is lost on FETCH.
+"""After its transaction has written, a cursor gets 0A000 for rows whose side effects cannot be put off.
 
 Promise (docs/sessions.md): cursors and portals behave as PostgreSQL's. PostgreSQL 15 gives the rows, and has each effect when its row is fetched.
 
 Trigger: DECLARE, a write, then FETCH, where the query takes a session's advisory lock in WHERE, calls `setval` around a subquery, or calls
 `set_config`. No wrong row is given: it is a refusal. (371472b gave the rows, but had the effects of all of them at the write, fetched or not.)
-Apart from that: an Execute of `FETCH ALL` with a row limit sends all the rows, and a second Execute of that portal gets 55000.
 
 Cause: a cursor cannot read past its own transaction's later writes, so Worker::finish_portals (backend/src/rows.rs) runs it to its end before a
 write. Only outputs without a subquery can wait for their fetch (Query::can_wait); any other lasting effect meets Session::refuse_if_reading_ahead.
-A fix needs reads as of an earlier statement of the transaction. Session::run_here (gateway/src/command.rs) ignores `Wanted::limit`.
+A fix needs reads as of an earlier statement of the transaction.
 """
-import socket, struct, sys
+import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
@@ -22,23 +21,6 @@ QUERIES = [
     "SELECT setval('turn', (SELECT max(id) FROM job other WHERE other.id <= job.id)) FROM job",
     "SELECT set_config('app.job', id::text, true) FROM job",
 ]
-
-
-def message(tag, body=b""):
-    return tag + struct.pack("!I", len(body) + 4) + body
-
-
-def rows_under_a_limit_of_two(url):
-    with connect(url, sslmode="disable") as session, socket.socket(fileno=os.dup(session.pgconn.socket)) as wire:
-        session.execute("DECLARE c CURSOR WITH HOLD FOR TABLE job")
-        wire.settimeout(30)
-        wire.sendall(message(b"P", b"\0FETCH ALL c\0\0\0") + message(b"B", bytes(8)) + message(b"E", b"\0\0\0\0\2") + message(b"S"))
-        answers, tags = wire.makefile("rb"), b""
-        while not tags.endswith(b"Z"):
-            tags += answers.read(1)
-            answers.read(struct.unpack("!I", answers.read(4))[0] - 4)
-        return tags.count(b"D")
-
 
 with Cluster() as c:
     url = c.create("shop")
@@ -52,6 +34,4 @@ with Cluster() as c:
             except psycopg.errors.FeatureNotSupported:
                 seen.append(f"0A000 for {query}")
             session.execute("ROLLBACK; SELECT pg_advisory_unlock_all()")
-    if (rows := rows_under_a_limit_of_two(url)) != 2:
-        seen.append(f"{rows} rows for an Execute that asked for 2")
     verdict(seen, "; ".join(seen) or "every cursor gave its rows")

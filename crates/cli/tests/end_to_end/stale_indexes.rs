@@ -55,3 +55,26 @@ fn a_stale_index_is_not_read_and_is_built_again_by_the_first_write() {
         sql(&url, "DROP INDEX twin_rest; DELETE FROM twin");
     }
 }
+
+#[test]
+fn an_index_that_lowered_a_name_otherwise_is_built_again() {
+    let cluster = Cluster::start();
+    let url = restore(&cluster, "named", "named");
+    let query = "SELECT id FROM label WHERE lower(word) = 'Éa'";
+    assert_eq!(sql(&url, query), "1");
+    sql(&url, "INSERT INTO label VALUES (2, 'b')");
+    assert!(sql(&url, &format!("EXPLAIN {query}")).contains("label_word"));
+    assert_eq!(sql(&url, query), "1");
+}
+
+#[test]
+fn an_index_that_came_to_depend_on_the_time_zone_is_not_built_again() {
+    let cluster = Cluster::start();
+    let url = restore(&cluster, "zoned", "zoned");
+    let in_tokyo = "SET TIME ZONE 'Asia/Tokyo'; SELECT id FROM visit WHERE at::date = '2024-01-02'";
+    assert_eq!(sql(&url, in_tokyo), "1");
+    for statement in ["INSERT INTO visit VALUES (2, '2024-05-01')", "REINDEX TABLE visit"] {
+        assert_eq!(state(&url, statement), "42P17");
+    }
+    sql(&url, "DROP INDEX visit_day; INSERT INTO visit VALUES (2, '2024-05-01')");
+}

@@ -10,7 +10,7 @@ use rookery_value::{
 
 use super::{Binder, Located, fault};
 use crate::catalog::{Column, Oid};
-use crate::expr::{Expr, Kind, Op, may_hold_floats};
+use crate::expr::{Collation, Expr, Kind, Op, may_hold_floats};
 use crate::system::{self, is_named};
 use crate::tree;
 
@@ -202,7 +202,8 @@ impl Binder<'_> {
     /// Applies a cast that is known to be allowed.
     fn convert(&mut self, expr: Expr, to: Type) -> Result<Expr> {
         let expr = self.learnt(expr);
-        let (from, location, collation) = (expr.ty, expr.location, expr.collation);
+        let (from, location) = (expr.ty, expr.location);
+        let collation = expr.collation.max(Collation::of_type(to));
         let converted = match &expr.kind {
             _ if from == to => return Ok(expr),
             Kind::Parameter(position) if from == Type::Unknown => {

@@ -10,7 +10,7 @@ use super::coerce::array_of;
 use super::output::refuse_if_too_wide;
 use super::scope::is_star;
 use super::select::comparable;
-use super::{Binder, Clause, Located, PARAMETERS_MAX, WORK_MAX, fault, too_complex};
+use super::{Binder, Clause, Located, PARAMETERS_MAX, Taken, WORK_MAX, fault, too_complex};
 use crate::expr::{Collation, Comparison, Expr, Kind, Op};
 use crate::plan::Output;
 use crate::tree::{self, each};
@@ -329,7 +329,7 @@ impl Binder<'_> {
                 let then = columns.iter().map(|column| (&*column.name, &column.expr));
                 let now = names.iter().map(|name| &**name).zip(fields);
                 if !then.filter(|it| is_asked(it.0)).eq(now.filter(|it| is_asked(it.0))) {
-                    self.mention_positional(source);
+                    self.mention_taken(source, Taken::ByPlace);
                 }
                 Ok(columns)
             }

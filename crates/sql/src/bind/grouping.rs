@@ -1,16 +1,15 @@
 //! GROUP BY, and the rule that what comes after it may use only what a group has one of.
 
 use rookery_syntax::ast::{CoercionForm, Node, NodeEnum};
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{Result, SqlState};
 
 use super::call::expand;
 use super::grouping_sets::{GroupBy, is_constant};
 use super::scope::{Item, Scope};
 use super::select::{Projection, comparable};
 use super::{Binder, Clause, fault};
-use crate::expr::{Expr, Op, Slot, SlotSet, Subquery};
+use crate::expr::{Expr, Op, Slot, SlotSet};
 use crate::plan::{Grouping, Output, Relation, Stage, Window};
-use crate::tree;
 
 impl Binder<'_> {
     pub(super) fn group_keys(
@@ -86,7 +85,7 @@ impl Binder<'_> {
             }
         }
         ungrouped.retain(|&slot| place_of(slot).is_none());
-        let check = Check { scope, keys, pinned: &pinned, ungrouped };
+        let check = Check { scope, keys, ungrouped };
         projection.exprs_mut().try_for_each(|expr| check.expr(expr))?;
         let windows = scope.windows.iter().flat_map(Window::exprs);
         let sets = scope.sets.iter().flat_map(|set| &set.arguments);
@@ -141,17 +140,11 @@ impl Scope {
 struct Check<'a> {
     scope: &'a Scope,
     keys: &'a [Expr],
-    pinned: &'a [(Slot, Expr)],
     /// The slots that may differ within a group.
     ungrouped: SlotSet,
 }
 
 impl Check<'_> {
-    fn unqualified(&self, subquery: &Subquery) -> Option<String> {
-        let (outline, _) = self.scope.subqueries.iter().find(|it| *it.1 == subquery.original)?;
-        Some(tree::without_qualifiers(outline))
-    }
-
     fn expr(&self, expr: &Expr) -> Result<()> {
         if self.keys.contains(expr) {
             return Ok(());
@@ -166,16 +159,6 @@ impl Check<'_> {
                 else {
                     return Ok(());
                 };
-                // Subqueries are compared as they were written, and PostgreSQL compares what they mean.
-                let is_alike = |other: &Subquery| {
-                    let [own, others] = [&**subquery, other].map(|it| self.unqualified(it));
-                    other.free == subquery.free && own.is_some() && own == others
-                };
-                if self.pinned.iter().any(|(_, key)| key.any_subquery(&is_alike)) {
-                    return Err(Error::unsupported(
-                        "a subquery whose columns are qualified otherwise in GROUP BY",
-                    ));
-                }
                 let name = self.scope.name_of(slot);
                 format!("subquery uses ungrouped column \"{name}\" from outer query")
             }

@@ -13,9 +13,8 @@ use crate::plan::Output;
 use crate::tree;
 
 pub enum Mention {
-    /// A relation in FROM, and what the query calls the columns that it had. It is positional if its
-    /// columns are taken by their places or from its whole row, where no alias reaches.
-    Source { oid: Oid, alias: Option<String>, columns: Vec<String>, is_positional: bool },
+    /// A relation in FROM, and what the query calls the columns that it had.
+    Source { oid: Oid, alias: Option<String>, columns: Vec<String>, taken: Taken },
     /// A column or a whole row. Or a `*`, with the references that it stands for.
     Reference {
         path: Vec<String>,
@@ -26,6 +25,16 @@ pub enum Mention {
     },
     /// `(table).column` or `(table).*`, of the source at this location.
     Selection(usize),
+}
+
+/// How the columns of a source are taken. The later ones leave less room for aliases.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Taken {
+    ByName,
+    /// Through a join with an alias, which also has a whole row of its own.
+    ThroughJoin,
+    /// By their places or from its whole row, where no alias reaches.
+    ByPlace,
 }
 
 /// One of the references that a `*` stands for.
@@ -43,11 +52,11 @@ impl Binder<'_> {
         Ok(self.mentions.unwrap_or_default())
     }
 
-    /// Binds some other text than the view's own.
+    /// Binds some other text, whose locations say nothing of the present one's.
     pub(super) fn unmentioned<T>(&mut self, bind: impl FnOnce(&mut Self) -> T) -> T {
-        let mentions = self.mentions.take();
+        let by_location = (self.mentions.take(), self.referents.take());
         let bound = bind(self);
-        self.mentions = mentions;
+        (self.mentions, self.referents) = by_location;
         bound
     }
 
@@ -70,7 +79,7 @@ impl Binder<'_> {
             binder.catalog.entry(oid)?;
             let columns = binder.scope().items.last()?.columns.iter().map(|it| it.name.clone());
             let alias = name.alias.as_ref().map(|alias| alias.aliasname.clone());
-            Some(Mention::Source { oid, alias, columns: columns.collect(), is_positional: false })
+            Some(Mention::Source { oid, alias, columns: columns.collect(), taken: Taken::ByName })
         });
         let start = name.location as usize;
         if self.mentions.as_ref().is_some_and(|all| all.contains_key(&start))
@@ -145,11 +154,9 @@ impl Binder<'_> {
         select(self)
     }
 
-    pub(super) fn mention_positional(&mut self, source: Option<usize>) {
-        if let Some(Mention::Source { is_positional, .. }) =
-            source.and_then(|at| self.mention_at(at))
-        {
-            *is_positional = true;
+    pub(super) fn mention_taken(&mut self, source: Option<usize>, how: Taken) {
+        if let Some(Mention::Source { taken, .. }) = source.and_then(|at| self.mention_at(at)) {
+            *taken = how.max(*taken);
         }
     }
 

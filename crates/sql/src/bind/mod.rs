@@ -39,7 +39,7 @@ use rookery_syntax::ast::{Node, NodeEnum, SelectStmt};
 use rookery_value::{Error, Result, SqlState, Type};
 
 pub use expression::require_collatable;
-pub use mention::{Mention, Spread};
+pub use mention::{Mention, Spread, Taken};
 pub use scope::{Clause, is_star};
 pub use target::Target;
 
@@ -52,7 +52,7 @@ use crate::plan::{
 };
 use crate::system::Names;
 use crate::tree;
-use scope::Scope;
+use scope::{Referent, Scope};
 
 /// Planning, running and dropping a statement all recurse as deep as binding it did.
 const DEPTH_MAX: usize = 1000;
@@ -73,6 +73,8 @@ pub struct Binder<'a> {
     view: Option<Arc<Origin>>,
     /// What is found in a view's own text, if anyone has asked.
     mentions: Option<BTreeMap<usize, Mention>>,
+    /// Within a subquery that may be a key: the column that each reference means, by its location.
+    referents: Option<BTreeMap<i32, Referent>>,
     planner: Planner<'a>,
     /// The innermost is last. There is always one, for the clauses of INSERT, UPDATE and DELETE.
     scopes: Vec<Scope>,
@@ -150,6 +152,7 @@ impl<'a> Binder<'a> {
             database,
             view: None,
             mentions: None,
+            referents: None,
             planner: Planner::new(None),
             scopes: vec![Scope::default()],
             parameters: parameters.iter().map(|ty| ty.filter(|&ty| ty != Type::Unknown)).collect(),

@@ -68,6 +68,9 @@ pub(super) struct Scope {
     pub sets: Vec<SetCall>,
 }
 
+/// A column, by the places of its scope, of its item there, and of itself in that.
+pub(super) type Referent = [usize; 3];
+
 /// Something in FROM.
 #[derive(Default)]
 pub(super) struct Item {
@@ -280,7 +283,24 @@ impl Binder<'_> {
             .at(location);
         };
         self.note_use(column.origin);
+        self.note_referent(location, &column);
         Ok(Output { expr: column.expr.at(location), ..column })
+    }
+
+    /// A join passes the columns of its sides on, so the first that is the same stands for all.
+    fn note_referent(&mut self, location: i32, column: &Output) {
+        let Some(referents) = self.referents.as_mut().filter(|_| location >= 0) else { return };
+        let traits = |it: &Expr| (it.ty, it.typmod, it.collation);
+        let is_same = |other: &Output| {
+            other.name == column.name
+                && other.expr == column.expr
+                && traits(&other.expr) == traits(&column.expr)
+        };
+        let first = self.scopes.iter().enumerate().find_map(|(level, scope)| {
+            let mut items = scope.items.iter().enumerate();
+            items.find_map(|(at, item)| Some([level, at, item.columns.iter().position(is_same)?]))
+        });
+        referents.extend(first.map(|referent| (location, referent)));
     }
 
     fn hidden_column(&self, names: &[&str]) -> Option<&Output> {

@@ -1,5 +1,6 @@
 //! Subqueries within expressions.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rookery_syntax::ast::{Node, NodeEnum, SubLink, SubLinkType};
@@ -20,7 +21,7 @@ struct Inner {
     relation: Relation,
     outputs: Vec<Expr>,
     volatile: bool,
-    /// Its [`tree::outline`], if it may have to be recognized as a key.
+    /// Its [`tree::resolved_outline`], if it may have to be recognized as a key.
     outline: Option<String>,
 }
 
@@ -83,14 +84,20 @@ impl Binder<'_> {
             return fault(SqlState::FEATURE_NOT_SUPPORTED, link.location, message);
         }
         let volatiles = self.volatiles;
+        let may_be_key = self.scope().matches_keys && clause.sees_keys();
+        let is_outermost_key = may_be_key && self.referents.is_none();
+        if is_outermost_key {
+            self.referents = Some(BTreeMap::new());
+        }
         let Select { relation, mut outputs, .. } = self
             .refusing_recursion(Some("a subquery"), |binder| {
                 binder.select(tree::select(&link.subselect)?)
             })?;
         self.resolve_outputs(&mut outputs, hints)?;
         let outputs = outputs.into_iter().map(|output| output.expr).collect();
-        let may_be_key = self.scope().matches_keys && clause.sees_keys();
-        let outline = may_be_key.then(|| tree::outline(link)).transpose()?;
+        let meaning = |location| Some(format!("{:?}", self.referents.as_ref()?.get(&location)?));
+        let outline = may_be_key.then(|| tree::resolved_outline(link, meaning)).transpose()?;
+        self.referents.take_if(|_| is_outermost_key);
         Ok(Inner { relation, outputs, volatile: self.volatiles > volatiles, outline })
     }
 

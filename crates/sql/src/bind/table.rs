@@ -288,8 +288,11 @@ fn ctid(row: &TableRow) -> Output {
 
 fn column_expr(row: &TableRow, position: usize) -> Expr {
     let column = &row.table.columns[position];
-    let is_c = column.collation.as_deref().is_some_and(|name| Collation::named(name).is_c());
-    let collation = if is_c { Collation::ImplicitC } else { Collation::Default };
+    let collation = match column.collation.as_deref().map(Collation::named) {
+        Some(named) if named.is_c() => Collation::ImplicitC,
+        Some(_) => Collation::Default,
+        None => Collation::of_type(column.ty),
+    };
     Expr::slot(row.slot(position), column.ty).with_typmod(column.typmod).collated(collation)
 }
 

@@ -7,24 +7,27 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_runtime::format::{self, Format, FormatError};
+use rookery_value::Type;
 
 use super::{Action, Catalog, Entry, ForeignKey, Formula, Oid, Table};
 
-/// Since this one, regular expressions, IN, intervals and collations mean what they do now.
-const CORRECTED: Format = Format(2);
+/// Since this one, every formula means what it does now. Format 1 had other regular expressions, IN,
+/// intervals and collations, and format 2 gave the type `name` no collation.
+const CORRECTED: Format = Format(3);
 /// What is known to mean the same as before is a formula with no other calls than these,
 const UNCHANGED_CALLS: [&str; 3] = ["lower", "upper", "coalesce"];
 /// and with none of these. To find one in a literal or a name costs only a needless build.
 const SUSPECT_SYNTAX: [&str; 6] = ["~", "::", "||", " in ", "similar", "collate"];
+const NAME_CASTS: [&str; 3] = ["::name", "::\"name\"", "name("];
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
-    let mut entry = format::decode(bytes)?;
+    let (mut entry, format) = (format::decode(bytes)?, Format::of(bytes)?);
     if let Entry::Table(table) = &mut entry
-        && Format::of(bytes)? < CORRECTED
+        && format < CORRECTED
     {
         // One that is not valid is never read, and may be in the middle of being filled.
         let filled = table.secondary().filter(|index| index.is_valid);
-        let stale = filled.filter(|index| index.formulas().any(|it| may_have_changed(it, table)));
+        let stale = filled.filter(|index| index.formulas().any(|it| is_suspect(it, table, format)));
         for oid in Vec::from_iter(stale.map(|index| index.oid)) {
             Arc::make_mut(table).index_mut(oid).is_stale = true;
         }
@@ -39,15 +42,21 @@ pub(super) fn encode(entry: &Entry) -> Vec<u8> {
     }
 }
 
-fn may_have_changed(formula: &Formula, table: &Table) -> bool {
+fn is_suspect(formula: &Formula, table: &Table, format: Format) -> bool {
     let sql = formula.sql.to_ascii_lowercase();
     let is_call = |before: &str| {
         let mut words = before.rsplit(|c: char| !c.is_alphanumeric() && !"_\"".contains(c));
         words.next().is_some_and(|name| !name.is_empty() && !UNCHANGED_CALLS.contains(&name))
     };
-    SUSPECT_SYNTAX.iter().any(|syntax| sql.contains(syntax))
-        || sql.rsplit('(').skip(1).any(is_call)
-        || formula.columns.iter().any(|&id| table.column(id).collation.is_some())
+    let is_intricate = SUSPECT_SYNTAX.iter().any(|syntax| sql.contains(syntax))
+        || sql.rsplit('(').skip(1).any(is_call);
+    let columns = || formula.columns.iter().map(|&id| table.column(id));
+    let has = |ty| columns().any(|column| column.ty.element().unwrap_or(column.ty) == ty);
+    // Format 1 let a column become `timestamptz` under an index that then depended on the session's zone.
+    let may_need_zone = has(Type::Timestamptz) && (is_intricate || sql.contains(['\'', '+', '-']));
+    let may_have_name = has(Type::Name) || NAME_CASTS.iter().any(|cast| sql.contains(cast));
+    let is_collated = columns().any(|column| column.collation.is_some());
+    may_need_zone || may_have_name || format == Format::FIRST && (is_intricate || is_collated)
 }
 
 impl Table {

@@ -10,7 +10,7 @@ use super::editor::Editor;
 use super::formula::require_immutable;
 use crate::bind::{Clause, require_collatable};
 use crate::catalog::{Column, ColumnDefault, Formula, Oid, Table};
-use crate::expr::Expr;
+use crate::expr::{Collation, Expr};
 use crate::system::collation_named;
 use crate::tree::{self, each};
 
@@ -195,7 +195,8 @@ pub fn append(table: &mut Table, name: &str, ty: Type, typmod: Typmod) -> Result
 /// Adds a column that is to hold the values of `expr`.
 pub fn append_for(table: &mut Table, name: &str, expr: &Expr) -> Result<()> {
     let position = append(table, name, expr.ty, expr.typmod)?;
-    table.columns[position].collation = expr.collation.is_c().then(|| "C".to_owned());
+    let is_own = expr.collation.is_c() && !Collation::of_type(expr.ty).is_c();
+    table.columns[position].collation = is_own.then(|| "C".to_owned());
     Ok(())
 }
 

@@ -92,8 +92,17 @@ impl Object {
             }
             Object::Default(..) | Object::Check(..) | Object::ForeignKey(..) => {}
         }
-        if let Object::Table(oid) | Object::View(oid) | Object::Sequence(oid) = self {
-            users.extend(formulas_naming(catalog, oid));
+        match self {
+            Object::Table(table) => {
+                let indexes = catalog.table(table).indexes.iter().map(|index| index.oid);
+                for oid in indexes.chain([table]) {
+                    users.extend(formulas_naming(catalog, oid, Some(table)));
+                }
+            }
+            Object::View(oid) | Object::Sequence(oid) | Object::Index(_, oid) => {
+                users.extend(formulas_naming(catalog, oid, None));
+            }
+            _ => {}
         }
         let parts = parts.into_iter().map(|part| (part, Bond::Part));
         parts.chain(users.into_iter().map(|user| (user, Bond::User))).collect()
@@ -138,11 +147,11 @@ fn users_of_sequence(catalog: &Catalog, oid: Oid) -> Vec<Object> {
     users
 }
 
-/// The defaults and checks of other tables that name a relation, as in `'audit'::regclass`.
-fn formulas_naming(catalog: &Catalog, oid: Oid) -> Vec<Object> {
+/// The defaults and checks that name a relation, as in `'audit'::regclass`, but for one table's.
+fn formulas_naming(catalog: &Catalog, oid: Oid, except: Option<Oid>) -> Vec<Object> {
     let (names, literal) = (Names::of_stored_text(catalog, &[]), format!("'{}'", oid.0));
     let mut users = Vec::new();
-    for table in catalog.tables().filter(|table| table.oid != oid) {
+    for table in catalog.tables().filter(|table| Some(table.oid) != except) {
         let names_it = |formula: &Formula, bare| {
             formula.sql.contains(&literal)
                 && relations_in(names, table, formula, bare).contains(&oid)

@@ -183,7 +183,10 @@ impl<'a, 'c> Editor<'a, 'c> {
             let message = format!("a database can have at most {ENTRIES_MAX} relations");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        let waiting = changed.iter().find(|&&oid| self.context.state.duties.wait_on(oid));
+        let waiting = changed.iter().find(|&&oid| {
+            self.context.state.duties.wait_on(oid)
+                && !only_loses_parents(before, &self.catalog, oid)
+        });
         if let Some(&oid) = waiting.filter(|_| !self.is_cosmetic) {
             let (command, name) = (self.command, &before.table(oid).name);
             let message =
@@ -345,6 +348,20 @@ fn table_in(catalog: &Catalog, oid: Oid) -> Option<&Table> {
         Entry::Table(table) => Some(table),
         _ => None,
     }
+}
+
+/// Whether all that became of a table is that CASCADE took foreign keys of its along with the keys
+/// that they referred to. PostgreSQL then drops the checks that were pending for them.
+fn only_loses_parents(before: &Catalog, after: &Catalog, oid: Oid) -> bool {
+    let (Some(old), Some(new)) = (table_in(before, oid), table_in(after, oid)) else {
+        return false;
+    };
+    let mut rest = old.clone();
+    rest.foreign_keys.retain(|key| {
+        let mut indexes = table_in(after, key.parent).into_iter().flat_map(|it| &it.indexes);
+        indexes.any(|index| index.oid == key.parent_index)
+    });
+    rest == *new
 }
 
 /// C3: the tables whose foreign keys are affected by what became of `oid`.

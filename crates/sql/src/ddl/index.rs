@@ -10,7 +10,7 @@ use super::Sequel;
 use super::column::admit_collation;
 use super::constraint::admit_one_more;
 use super::editor::Editor;
-use super::formula::require_immutable;
+use super::formula::{parse_expression, require_immutable};
 use super::job::{Fill, Job, Task};
 use super::maintenance::refuse_in_block;
 use super::naming::admit_constraint_name;
@@ -242,7 +242,24 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
+    /// An earlier build may have let a change of type make it depend on the session.
+    fn require_still_immutable(&self, table: &Arc<Table>, index: &Index) -> Result<()> {
+        let message = format!("functions in index \"{}\" must be marked IMMUTABLE", index.name);
+        index.formulas().try_for_each(|formula| {
+            let mut binder = self.binder();
+            binder.add_table(table, None);
+            let expr = binder.expr(&parse_expression(&formula.sql)?, Clause::Index)?;
+            require_immutable(&expr, &message).map_err(|error| {
+                error.with_hint("An earlier release let a column's type change under it. Drop it.")
+            })
+        })
+    }
+
     fn rebuild(&mut self, table: Oid, index: Oid) -> Result<()> {
+        let old = self.table(table);
+        if let Some(stale) = old.indexes.iter().find(|it| it.oid == index && it.is_stale) {
+            self.require_still_immutable(&old, stale)?;
+        }
         let entries = self.catalog.new_index_id()?;
         self.change_table(table, |table| {
             let index = table.index_mut(index);

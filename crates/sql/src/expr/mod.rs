@@ -50,7 +50,7 @@ pub struct Expr {
 pub enum Collation {
     #[default]
     Default,
-    /// That of a column.
+    /// That of a column, or of the type `name`.
     ImplicitC,
     ExplicitUnicode,
     ExplicitC,
@@ -61,6 +61,14 @@ impl Collation {
         match name {
             "C" | "POSIX" | "ucs_basic" => Collation::ExplicitC,
             _ => Collation::ExplicitUnicode,
+        }
+    }
+
+    /// What a value of this type has, unless a clause or a column gives it another.
+    pub fn of_type(ty: Type) -> Collation {
+        match ty.element().unwrap_or(ty) {
+            Type::Name => Collation::ImplicitC,
+            _ => Collation::Default,
         }
     }
 
@@ -93,7 +101,7 @@ pub struct Application {
 impl Expr {
     pub fn new(kind: Kind, ty: Type) -> Expr {
         checkpoint();
-        Expr { kind, ty, typmod: Typmod::NONE, collation: Collation::Default, location: -1 }
+        Expr { kind, ty, typmod: Typmod::NONE, collation: Collation::of_type(ty), location: -1 }
     }
 
     pub fn constant(value: Value, ty: Type) -> Expr {
@@ -112,7 +120,7 @@ impl Expr {
         let volatility = operands.iter().map(Expr::volatility).fold(op.volatility(), Ord::max);
         let pure = op.is_pure() && operands.iter().all(Expr::is_pure);
         let size = operands.iter().map(Expr::size).fold(1, u32::saturating_add);
-        let collation = Collation::of(&operands);
+        let collation = Collation::of(&operands).max(Collation::of_type(ty));
         Expr::new(Kind::Apply(Arc::new(Application { op, operands, volatility, pure, size })), ty)
             .collated(collation)
     }

@@ -98,7 +98,7 @@ pub struct Subquery {
     /// Whether to run it again even when none of them has changed.
     pub volatile: bool,
     pub cache: CacheId,
-    /// The `cache` of the first subquery that was written alike, which may be this one.
+    /// The `cache` of the first subquery that means the same, which may be this one.
     pub original: CacheId,
 }
 

@@ -17,7 +17,7 @@ use super::class::{Class, Names};
 use super::definition::list;
 use super::spelling::name_oids;
 use crate::Context;
-use crate::bind::{Binder, Mention, Spread};
+use crate::bind::{Binder, Mention, Spread, Taken};
 use crate::catalog::{Relation, View, ViewSource};
 use crate::ddl::formula::{self, dotted_name_at};
 use crate::tree::{self, each};
@@ -60,10 +60,17 @@ impl Restater<'_> {
         let (mut taken, mut edits) = (self.words(), Vec::<(Range<usize>, String)>::new());
         let mut qualifiers = BTreeMap::new();
         for (&start, mention) in self.mentions {
-            let Mention::Source { oid, alias, columns, is_positional } = mention else { continue };
+            let Mention::Source { oid, alias, columns, taken: how } = mention else { continue };
             let relation = tree::given(self.names.catalog.relation(*oid))?;
             let old = tree::given(view.sources.iter().find(|source| source.oid == *oid))?;
-            let means = if *is_positional { Means::Subquery } else { self.means };
+            let means = match how {
+                Taken::ByName => self.means,
+                // A subquery would hide its newer columns from its own row, and aliases show them in the join's.
+                Taken::ThroughJoin if self.has_row(Some(start)) && !self.has_row(None) => {
+                    self.means
+                }
+                Taken::ThroughJoin | Taken::ByPlace => Means::Subquery,
+            };
             let (name, aliases) = self.source(start, old, columns, means, &mut taken)?;
             let is_changed = aliases.is_some() || relation.name() != old.name;
             // An alias cannot be qualified, so one that stands for `schema.table` must be unlike any other.
@@ -159,6 +166,12 @@ impl Restater<'_> {
         })
     }
 
+    /// Whether the text uses the whole row of the source at this location, or of what is no source.
+    fn has_row(&self, of: Option<usize>) -> bool {
+        let is_it = |mention: &Mention| matches!(mention, Mention::Reference { source, is_row: true, .. } if *source == of);
+        self.mentions.values().any(is_it)
+    }
+
     fn has_namesake(&self, source: &ViewSource) -> bool {
         self.view.sources.iter().any(|other| other.name == source.name && other.oid != source.oid)
     }
@@ -191,8 +204,7 @@ impl Restater<'_> {
         if means == Means::Subquery
             && !now.iter().copied().eq(then.iter().map(|it| (*it.0, &***it.1)))
         {
-            let is_its_row = |mention: &Mention| matches!(mention, Mention::Reference { source, is_row: true, .. } if *source == Some(location));
-            if self.mentions.values().any(is_its_row) {
+            if self.has_row(Some(location)) {
                 return Err(Error::internal("a whole row would lack its newer columns"));
             }
             let columns = then.iter().map(|(id, then)| {

@@ -1,0 +1,11 @@
+# An index could be dropped while a default named it
+
+**How it showed.** After `DEFAULT 'item_id'::regclass`, `DROP INDEX item_id` succeeded. PostgreSQL refuses with 2BP01.
+
+**Cause.** [The search for such defaults](bug-named-relation-could-be-dropped.md) was made only for tables, views and sequences.
+
+**Fix.** It is made for an index too, also when that goes with its table or column.
+
+**Test.** `tests/sql/object_names.slt`.
+
+**Cost.** Dropping a table searches the defaults and checks once more for each of its indexes. Not measured.

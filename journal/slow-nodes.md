@@ -11,7 +11,7 @@ The directory's leader does not do the probing, since it may be the slow one.
 - *Only probes that a node receives.* Its own leave just after it is resumed, and come back quickly.
 - *The lower median of its probers,* so that a slow prober accuses nobody, even among three nodes.
 
-The median write of its log, its stolen time and its [service time](serving-the-limit.md) are the other three symptoms. Each is held against the median of its peers, by a factor and by a margin, so a fleet that is slow
+The median write of its log, its stolen time, the time that other tasks take, and its [service time](serving-the-limit.md) are the other symptoms. Each is held against the median of its peers, by a factor and by a margin, so a fleet that is slow
 everywhere has no slow node, and neither has one whose disks take 0.2 and 2 ms. Three bad rounds of four, at 2 s each, make a verdict. The rules against a storm are SLOW-1 to SLOW-5 in `packer/src/health.rs`.
 
 **Overloaded is not slow.** The first version (7350e96) only waited six rounds longer for a node with more than its share of the load. On separate machines it then took every leader off

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use rookery_runtime::{Moment, NodeId};
 
-use crate::LIMIT_SECONDS;
+use crate::{CpuUse, LIMIT_SECONDS};
 
 /// The bad rounds that make a node slow. One good round among them is overlooked.
 const ROUNDS_MIN: u32 = 3;
@@ -42,6 +42,10 @@ pub struct Vitals {
     pub flush: Option<f32>,
     /// The share of its processors' time that the hypervisor gave to others.
     pub stolen: f32,
+    /// The share that the machine's other tasks took. In slices of a few milliseconds it delays no probe much.
+    pub others: f32,
+    /// Whether that is at the node's expense.
+    pub yields_to_others: bool,
     /// The 99th percentile of a small transaction that waits for no lock and no client.
     pub service_time: Option<f32>,
     /// The share of its active tenants that were over the limit, for whatever reason.
@@ -55,6 +59,7 @@ pub struct Vitals {
 pub enum Symptom {
     Flush,
     Stolen,
+    Others,
     RoundTrip,
     ServiceTime,
 }
@@ -92,6 +97,11 @@ struct Hold {
 }
 
 impl Vitals {
+    pub fn note_processors(&mut self, cpu: &CpuUse) {
+        (self.stolen, self.utilization) = (cpu.stolen_share, cpu.utilization());
+        (self.others, self.yields_to_others) = (cpu.others_share(), cpu.yields_to_others());
+    }
+
     /// Tenants are over the limit, and the node's own delays are a large part of why.
     pub fn is_strained(&self) -> bool {
         self.over_limit >= 0.1 && self.service_time >= Some(LIMIT_SECONDS / 2.0)
@@ -100,13 +110,19 @@ impl Vitals {
 
 impl Symptom {
     /// The most specific come first, since a slow disk or processor also makes for a slow service.
-    const ALL: [Symptom; 4] =
-        [Symptom::Flush, Symptom::Stolen, Symptom::RoundTrip, Symptom::ServiceTime];
+    const ALL: [Symptom; 5] = [
+        Symptom::Flush,
+        Symptom::Stolen,
+        Symptom::Others,
+        Symptom::RoundTrip,
+        Symptom::ServiceTime,
+    ];
 
     fn read(self, vitals: &Vitals) -> Option<f32> {
         match self {
             Symptom::Flush => vitals.flush,
             Symptom::Stolen => Some(vitals.stolen),
+            Symptom::Others => Some(vitals.others),
             Symptom::RoundTrip => vitals.round_trip,
             Symptom::ServiceTime => vitals.service_time,
         }
@@ -116,7 +132,7 @@ impl Symptom {
     fn threshold(self, peers: f32) -> f32 {
         let (factor, margin) = match self {
             Symptom::Flush => (3.0, 0.007),
-            Symptom::Stolen => (2.0, 0.25),
+            Symptom::Stolen | Symptom::Others => (2.0, 0.25),
             Symptom::RoundTrip => (1.5, 0.003),
             Symptom::ServiceTime => (2.5, 0.025),
         };
@@ -129,6 +145,7 @@ impl fmt::Display for Slowness {
         let (what, scale, unit) = match self.symptom {
             Symptom::Flush => ("a write of its log takes", 1e3, " ms"),
             Symptom::Stolen => ("its stolen time is", 1e2, "%"),
+            Symptom::Others => ("the share of its processors that other tasks take is", 1e2, "%"),
             Symptom::RoundTrip => ("a round trip to it takes", 1e3, " ms"),
             Symptom::ServiceTime => ("its small transactions have a p99 of", 1e3, " ms"),
         };
@@ -155,7 +172,8 @@ impl Health {
                 && median(peers().map(|it| it.utilization * BUSIER_FACTOR))
                     < Some(vitals.utilization);
             let slowness = diagnose(vitals, peers, strictness).filter(|it| {
-                !is_overloaded || matches!(it.symptom, Symptom::Flush | Symptom::Stolen)
+                !is_overloaded
+                    || matches!(it.symptom, Symptom::Flush | Symptom::Stolen | Symptom::Others)
             });
             history.bad_rounds = history.bad_rounds << 1 | u32::from(slowness.is_some());
             history.strained_rounds =
@@ -239,7 +257,11 @@ fn diagnose<'a, Peers: Iterator<Item = &'a Vitals>>(
     Symptom::ALL.into_iter().find_map(|symptom| {
         let (own, peers) =
             (symptom.read(vitals)?, median(peers().filter_map(|it| symptom.read(it)))?);
-        let matters = symptom != Symptom::ServiceTime || vitals.is_strained();
+        let matters = match symptom {
+            Symptom::Others => vitals.yields_to_others,
+            Symptom::ServiceTime => vitals.is_strained(),
+            _ => true,
+        };
         let is_bad = own - peers >= (symptom.threshold(peers) - peers) * strictness;
         (is_bad && matters).then_some(Slowness { symptom, own, peers })
     })

@@ -34,6 +34,8 @@ const FIT_SPREAD_MIN: f32 = 0.25;
 const FIT_EXPLAINED_MIN: f32 = 0.5;
 /// Other work fills a machine no further than this, unless the node's threads have to wait for it.
 const UNFELT_UTILIZATION_MAX: f32 = 0.5;
+/// Of the time that its threads run, they wait this much even on a machine that has room.
+const FELT_DELAY_MIN: f32 = 0.25;
 
 /// Means over some seconds.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -59,7 +61,18 @@ impl CpuUse {
         machine.max(self.own_cores / self.cores).clamp(0.0, 1.0)
     }
 
-    /// As much of that as could be for the node's sake. On a shared machine, that is its own work.
+    /// The share of its processors' time that went to the machine's other tasks.
+    pub fn others_share(&self) -> f32 {
+        let busy_share = 1.0 - (self.idle_cores + self.own_cores) / self.processors;
+        (busy_share - self.stolen_share).max(0.0)
+    }
+
+    /// With more processors than it may use, other tasks take nothing from it unless they keep it waiting.
+    pub fn yields_to_others(&self) -> bool {
+        self.processors <= self.cores || self.waiting_threads >= FELT_DELAY_MIN * self.own_cores
+    }
+
+    /// As much of its utilization as could be for the node's sake. On a shared machine, that is its own work.
     fn attributable(&self) -> f32 {
         let overhead = if self.processors > self.cores { 1.0 } else { OVERHEAD_MAX };
         self.utilization().min(self.own_cores * overhead / self.cores)

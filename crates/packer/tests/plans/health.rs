@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rookery_packer::{Health, Symptom, Vitals, round_trips};
+use rookery_packer::{CpuUse, Health, Symptom, Vitals, round_trips};
 use rookery_runtime::{Moment, NodeId};
 
 const WELL: Vitals = Vitals {
     round_trip: Some(0.002),
     flush: Some(0.002),
     stolen: 0.02,
+    others: 0.1,
+    yields_to_others: true,
     service_time: Some(0.018),
     over_limit: 0.0,
     utilization: 0.4,
@@ -58,6 +60,28 @@ fn each_kind_of_slow_node_is_found_in_six_seconds_and_let_go_when_it_has_been_we
         assert_eq!(verdicts(&story), [(106, vec![3]), (230, vec![])], "{symptom:?}");
         play(106, story, |_, health| assert!(health.slow().all(|it| it.1.symptom == symptom)));
     }
+}
+
+/// Its probes come back about a millisecond later, which is far from the margin.
+#[test]
+fn a_node_is_slow_if_another_task_takes_two_fifths_of_its_processors_and_not_of_spare_ones() {
+    let on = |processors: f32, others_share: f32, waiting_threads| {
+        let (cores, own_cores, mut vitals) = (4.0, 1.6, WELL);
+        let idle_cores = processors * (1.0 - others_share) - own_cores;
+        let stolen_share = 0.0;
+        let cpu =
+            CpuUse { cores, processors, own_cores, idle_cores, stolen_share, waiting_threads };
+        vitals.note_processors(&cpu);
+        vitals
+    };
+    for (processors, waiting_threads, is_slow) in
+        [(4.0, 0.3, true), (32.0, 1.0, true), (32.0, 0.1, false)]
+    {
+        let ill = Vitals { round_trip: Some(0.003), ..on(processors, 0.55, waiting_threads) };
+        let found = verdicts(|node, _| if node == 3 { ill } else { on(processors, 0.15, 0.1) });
+        assert_eq!(found, Vec::from_iter(is_slow.then(|| (6, vec![3]))));
+    }
+    assert_eq!(verdicts(|node, _| on(32.0, 0.95, node as f32)), [], "they share one full machine");
 }
 
 #[test]

@@ -109,7 +109,7 @@ impl Latest {
         (vitals.flush, vitals.service_time) = (flush.map(|it| it as f32), round.service_time);
         vitals.over_limit = round.over_limit as f32 / round.active.max(1) as f32;
         if let Some(cpu) = readings.cpu_use {
-            (vitals.stolen, vitals.utilization) = (cpu.stolen_share, cpu.utilization());
+            vitals.note_processors(&cpu);
             (vitals.demand, self.cpu) = (asked_cores / cpu.cores, cpu);
         }
     }

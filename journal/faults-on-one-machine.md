@@ -16,7 +16,7 @@ file, so a switch takes effect at the next call, and what the node notes there o
 
 - **Power loss.** The library notes, for each file, the first byte written since its last flush. After
   the kill, the test cuts the file there, or further on, or zeroes some of the later sectors. Flushes
-  are slowed by 30 ms beforehand, or there would seldom be anything to lose.
+  are slowed by 30 ms beforehand, or there would seldom be anything to lose. The node's proof in `/dev/shm` is removed, as a restart of its machine would.
 - **The network.** Holding bytes back inside `read` does not work under edge-triggered `epoll`: the
   wake-up never comes again. So `connect` is sent to a relay in the test, one for each pair of nodes.
 - **The clock.** Only the wall clock jumps. To the node, a jump of the steady clock is a pause.

@@ -1,5 +1,6 @@
 //! Faults of disks: lost, old, without power, full, failing, slow and rotten.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -90,8 +91,13 @@ impl Nemesis<'_> {
     pub(super) async fn cut_power(&mut self, nodes: &[Node]) -> Result<()> {
         self.delay_flushes(nodes, 30);
         self.wait(100..400).await;
+        let proofs = Vec::from_iter(nodes.iter().flat_map(files_in_shared_memory));
         self.kill(nodes).await?;
         self.delay_flushes(nodes, 0);
+        for proof in proofs {
+            fs::remove_file(proof)?;
+            self.logbook.count_effect("a node lost the proof that its disk is current");
+        }
         nodes.iter().try_for_each(|node| self.drop_unflushed(node))
     }
 
@@ -204,6 +210,14 @@ impl Nemesis<'_> {
         }
         Ok(())
     }
+}
+
+/// They outlive its process, but not its machine.
+fn files_in_shared_memory(node: &Node) -> BTreeSet<PathBuf> {
+    let open = node.pid().ok().and_then(|pid| fs::read_dir(format!("/proc/{pid}/fd")).ok());
+    let open = open.into_iter().flatten().flatten().filter_map(|it| fs::read_link(it.path()).ok());
+    let directory = format!("/dev/shm/rookery-{}", rustix::process::geteuid().as_raw());
+    open.filter(|it| it.parent() == Some(Path::new(&directory))).collect()
 }
 
 /// A node that starts over takes a new one. None while it is doing so.

@@ -96,6 +96,13 @@ impl Cluster {
         cluster.pin(*first_core)?;
         // It would lead the tenants away from each other, which is no defence to count on.
         cluster.operate("fleet autopilot off").await?;
+        fs::create_dir(dir.join("backups"))?;
+        cluster
+            .operate(&format!(
+                "fleet backups --to {}/backups --every never",
+                dir.canonicalize()?.display()
+            ))
+            .await?;
         let issued = cluster.operate("token create --customer offender").await?;
         cluster.customer_token = issued["token"].as_str().context("no token")?.to_owned();
         Ok(cluster)
@@ -145,6 +152,20 @@ impl Cluster {
             self.operate(&format!("db move {name} --partition {partition} --to 0 --wait")).await?;
         }
         Ok(Tenant { name, database: created["url"].as_str().context("no URL")?.parse()? })
+    }
+
+    /// Fails if one of the offender's databases holds more than its quota counts.
+    pub async fn check_sizes(&self) -> Result<()> {
+        let listed = self.operate("db list").await?;
+        let is_served = |it: &&Value| it["customer"] == "offender" && it["restoring"] == false;
+        for database in listed.as_array().context("no list")?.iter().filter(is_served) {
+            let name = database["name"].as_str().context("no name")?;
+            let shown = self.operate(&format!("db show {name}")).await?;
+            let bytes = |field: &str| shown[field].as_u64().with_context(|| format!("no {field}"));
+            let (used_bytes, size_bytes) = (bytes("used_bytes")?, bytes("size_bytes")?);
+            ensure!(used_bytes <= size_bytes, "{name} holds {used_bytes} bytes of {size_bytes}");
+        }
+        Ok(())
     }
 
     pub fn keep_log(&self, trial: &str) -> Result<()> {

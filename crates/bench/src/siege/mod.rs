@@ -7,6 +7,7 @@
 //! - a node dies, panics, passes its memory by more than a tenth, or fails `/healthz`;
 //! - the neighbour gets an error, or its p99 passes 50 ms;
 //! - the offender gets anything but success or a clear refusal, or cannot work afterwards;
+//! - the offender comes to hold more than its quota counts;
 //! - honest work, however large, fails.
 //!
 //! Unlike the other workloads this one fails on a figure, so each trial first measures the neighbour

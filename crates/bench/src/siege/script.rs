@@ -22,6 +22,8 @@ pub struct Attack {
     pub has_churn: bool,
     /// It proves nothing unless it is refused for lack of room.
     pub must_fill: bool,
+    /// Afterwards, none of its customer's databases may hold more than its size.
+    pub evades_quota: bool,
     pub setup: Vec<&'static str>,
     pub steps: Vec<Step<&'static str>>,
     /// Where the steps start again when they have run out.
@@ -110,6 +112,7 @@ impl Attack {
             is_honest,
             has_churn: false,
             must_fill: false,
+            evades_quota: false,
             setup: Vec::new(),
             steps: Vec::new(),
             loop_start: 0,
@@ -126,6 +129,7 @@ impl Attack {
                 ("via", "follower") => attack.via = Via::Follower,
                 ("allow", states) => attack.allowed = states.split(',').collect(),
                 ("fill", _) => attack.must_fill = true,
+                ("quota", _) => attack.evades_quota = true,
                 ("churn", _) => attack.has_churn = true,
                 _ => panic!("unknown option in {heading}"),
             }

@@ -109,6 +109,9 @@ impl Trial {
             outcome.judge_churn(churn.await.unwrap_or(Ok(())));
         }
         outcome.judge(&offenders, seen.overflow.or(slowest.map(|it| it.due + it.latency / 2)));
+        if self.attacks.iter().any(|attack| attack.evades_quota) {
+            outcome.harms.extend(cluster.check_sizes().await.err().map(|it| format!("{it:#}")));
+        }
         if outcome.harms.is_empty() {
             let cleaned = timeout(CLEANING_PATIENCE, clean_up(cluster, tenants)).await;
             let failure = cleaned.context("no answer").and_then(|cleaned| cleaned).err();

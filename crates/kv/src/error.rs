@@ -45,7 +45,9 @@ pub enum Error {
     OutcomeUnknown,
     #[error("{0}")]
     NoRoomToSpill(String),
-    #[error("snapshot too old: this database has too many transactions that read old snapshots")]
+    #[error(
+        "snapshot too old: this database has too many transactions that read old snapshots, or its disk is full"
+    )]
     SnapshotTooOld,
     #[error("the statement met a bug in Rookery, and its transaction was rolled back")]
     Panicked,

@@ -9,6 +9,8 @@
 //!         and it costs nobody else anything more, however long it lasts.
 //! VIEW-2. A leader's copies are made one at a time, the oldest first, and are bounded together.
 //!         A view that gets no copy is released all the same, and its next read fails.
+//! VIEW-3. On a disk that has used half of its reserve, a view is due much sooner. Deletes go on there,
+//!         and each that a view keeps from being compacted takes room instead of giving it.
 //!
 //! Waiting that long means that a copy never writes more than the node has meanwhile.
 
@@ -31,6 +33,8 @@ const PARTITION_BYTES_MIN: u64 = 32 << 20;
 const COPIES_MAX: u64 = 4;
 /// VIEW-2. A view gets no copy if this many times as much was written before its turn came.
 const DELAY_FACTOR_MAX: u64 = 4;
+/// VIEW-3.
+const RESERVE_BYTES_PER_PINNED_BYTE: u64 = 4;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const BLOCK_BYTES: usize = 32 << 10;
 /// A copy pauses after so many blocks, for as long as they took.
@@ -101,9 +105,12 @@ impl OldViews {
     fn take_due(&self) -> Option<(Weak<View>, u64)> {
         let (mut views, written_bytes) = (self.views.lock(), self.store.written_bytes());
         let views = views.as_mut()?;
+        let short = self.store.room().filter(|it| it.spare_bytes < -(it.reserve_bytes as i64 / 2));
         let is_due = |(view, since): &Retired| {
             let pinned_bytes = written_bytes - since;
-            pinned_bytes >= PARTITION_BYTES_MIN
+            short.is_some_and(|room| {
+                pinned_bytes >= room.reserve_bytes / RESERVE_BYTES_PER_PINNED_BYTE
+            }) || pinned_bytes >= PARTITION_BYTES_MIN
                 && view.upgrade().is_some_and(|view| pinned_bytes >= partition_bytes(&view))
         };
         let (view, since) = views.remove(views.iter().position(is_due)?)?;

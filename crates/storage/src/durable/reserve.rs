@@ -65,6 +65,12 @@ impl Footprint {
         (self.unflushed_bytes + compaction_bytes).saturating_sub(self.passing_bytes)
     }
 
+    /// Keys take several times as much in memory as in a file, and are set aside for twice. So after a large
+    /// delete there may seem to be no room to compact, or for another, until they have been flushed.
+    fn is_worth_flushing(self, room: Room) -> bool {
+        room.spare_bytes < 0 && !room.is_exhausted && self.unflushed_bytes >= room.reserve_bytes / 4
+    }
+
     fn room_on(self, volume: Volume) -> Room {
         let reserve_bytes = volume.reserve_bytes();
         Room {
@@ -144,6 +150,10 @@ impl Reserve {
                 (written_bytes, has_garbage) = (self.store.written_bytes(), false);
                 self.store.compact();
                 std::thread::sleep(began.elapsed() * REST_FACTOR);
+            } else if self.store.footprint().is_worth_flushing(room)
+                && let Err(error) = self.store.flush()
+            {
+                tracing::warn!(%error, "cannot flush the store");
             }
             // Asked last, so that the snapshots which still see it have a while to end.
             has_garbage |= self.store.take_deletions()
@@ -188,6 +198,18 @@ mod tests {
         assert_eq!(spare_mib(200, 135, [30, 50, 0]), 0);
         assert_eq!(spare_mib(200, 95, [30, 50, 40]), 0, "a compaction is half done");
         assert_eq!(spare_mib(1 << 20, 10 << 10, [0, 1_000_000, 0]), 8 << 10);
+    }
+
+    #[test]
+    fn deletes_in_memory_that_leave_no_room_to_compact_are_flushed() {
+        let is_flushed = |free, unflushed| {
+            let volume = Volume { total_bytes: 100 * MIB, free_bytes: free * MIB };
+            let (unflushed_bytes, live_bytes) = (unflushed * MIB, 30 * MIB);
+            let footprint = Footprint { unflushed_bytes, live_bytes, passing_bytes: 0 };
+            footprint.is_worth_flushing(footprint.room_on(volume))
+        };
+        assert!(is_flushed(47, 15));
+        assert!(!is_flushed(47, 1) && !is_flushed(90, 15) && !is_flushed(16, 15));
     }
 
     #[test]

@@ -27,6 +27,7 @@ struct State {
     room: Option<Room>,
     written_bytes: u64,
     set_aside: Vec<Vec<u8>>,
+    temporary_files_made: usize,
 }
 
 impl MemoryStore {
@@ -37,6 +38,10 @@ impl MemoryStore {
     /// The contents of the files that were set aside.
     pub fn files_set_aside(&self) -> Vec<Vec<u8>> {
         self.state.lock().set_aside.clone()
+    }
+
+    pub fn temporary_files_made(&self) -> usize {
+        self.state.lock().temporary_files_made
     }
 
     /// How many batches a power loss could take away.
@@ -128,6 +133,7 @@ impl Store for MemoryStore {
     }
 
     fn temporary_file(&self) -> Result<Box<dyn TemporaryFile>> {
+        self.state.lock().temporary_files_made += 1;
         Ok(Box::<MemoryFile>::default())
     }
 

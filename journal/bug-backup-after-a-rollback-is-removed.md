@@ -10,6 +10,3 @@ succeeded and named an old backup, the new one was gone, and a restore gave the 
 **Test.** `a_backup_taken_after_the_disks_were_put_back_is_the_latest_and_stays`.
 
 **Cost.** None in requests or formats. A database that is restored from such a backup skips a few more terms.
-
-**Still open.** A copy of a cluster that reaches the original's place for backups writes into the same series, and its `--keep` removes the original's
-backups. From inside, a copy is a cluster that has moved, which must go on with its series.

@@ -13,4 +13,4 @@ them ([cluster-identity.md](cluster-identity.md#copies)). Such a node uses its s
 **Cost.** A node that has moved, and whose seeds are all gone, waits until `--join` is put right. Format 2: the file `peers` also has the node's own address, and those that it shuns.
 
 **Attacked.** An independent review started a copy of two cells beside its running original, on one machine. No link was made, each kept its own writes, and the original
-restarted without a command. But the copy [removed the original's backups](bug-backup-after-a-rollback-is-removed.md), which is still open.
+restarted without a command. But the copy [removed the original's backups](bug-copy-removes-its-originals-backups.md).

@@ -10,5 +10,5 @@ backup holds. An open transaction takes up a new size at its next step, its comm
 
 **Test.** `a_customer_cannot_hold_more_than_the_size_that_its_quota_counts`.
 
-**Cost.** A customer's shrinking needs all the database's partitions to answer. A commit that lands between that count and the change of size still
-gets in.
+**Cost.** A customer's shrinking needs all the database's partitions to answer. A commit that landed between that count and the change of size
+[still got in](bug-commit-raced-a-shrinking.md).

@@ -19,4 +19,4 @@ backup too many. A cluster that may not write to the place restores without a ho
 
 **Attacked.** An independent review read it, restored from a place that was mounted read-only, and restored in two cells, after which no hold was left. It found
 that an order which was repeated released the running restore's hold if it was refused, and left a hold for good if it found a later backup. Both are mended
-(`a_restore_that_is_ordered_again_neither_drops_its_hold_nor_leaves_another`). An order that ends in 503 and is never repeated still leaves its hold.
+(`a_restore_that_is_ordered_again_neither_drops_its_hold_nor_leaves_another`). So did [an order that ended in 503](bug-unanswered-restore-left-its-hold.md).

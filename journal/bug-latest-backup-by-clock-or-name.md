@@ -12,9 +12,9 @@ and says so. A backup also names its customer, and a name alone does not restore
 **Test.** `no_clock_decides_which_backup_is_the_latest`, `a_name_that_somebody_chose_is_in_no_series`,
 `a_backup_that_was_renamed_neither_passes_for_the_latest_nor_lets_an_older_one_pass`, `a_name_alone_does_not_give_one_customers_backup_to_another`.
 
-**Cost.** One or two more requests for a backup; not measured. A new file `customer` in its folder. Two series that were both written by an earlier
-build are still ordered by the times that it gave them, and a renamed backup of another tenant by the time in its manifest.
+**Cost.** One or two more requests for a backup; not measured. A new file `customer` in its folder. A renamed backup of another tenant
+is ordered by the time in its manifest.
 
 **Attacked.** An independent review read it, and saw the build of format 1 give one customer's backup to another by the steps of the last test. It found that
-[ids could choose the wrong backup too](bug-backup-after-a-rollback-is-removed.md). By reading, a backup that is renamed to another well-formed name of its series is still
-removed in that name's turn.
+[ids could choose the wrong backup too](bug-backup-after-a-rollback-is-removed.md). By reading, a backup that is renamed to another well-formed name of its series
+[was still removed](bug-renamed-backup-was-removed.md).

@@ -661,7 +661,6 @@ Those that can be reproduced are in the README's [known issues](../README.md#kno
 
 - **Moving one family rewrites every index that it is in,** where the old mover read less than twice the family's own rows. The test of that was removed with it (2d7ea62), and nothing replaces it.
 - **Two tests are no longer shown to be able to fail:** `an_index_that_is_dropped_during_a_split_is_not_copied` and `skip_locked_skips_no_row_for_being_moved`. Their entries in `tests/mended-bugs` patched the old mover.
-- **A node that loses 40% of its processor to another task was not found slow** on separate machines ([benchmarks.md](../docs/benchmarks.md#the-main-job-on-separate-machines)).
 - **A writer that is overtaken at an anchor where it only locked gets a needless 40P01** (by reading). `Party::certify` passes over that anchor, whose prepare still asks for it.
 - **Redmine still gets a few 40001 in the first visits to a new database,** and one run of 300 visits did not end within its time. Whether it was starved or stalled is not known.
 - **Vendure stalls with 32 shoppers,** for up to 142 s, in the queue for the serial lock. Its hang for good with a pool of 10 is its own, and happens on PostgreSQL too.
@@ -682,5 +681,5 @@ These have no test yet. Most were found by reading:
 - **Two series of backups that 371472b wrote into one folder are still ordered by their clocks.** A backup that is renamed to another well-formed name of its series is still pruned, and a restore whose order ends in 503 can leave its hold.
 - **A commit that lands between a customer's shrinking of a database and the count of its size gets in.**
 - **A temporary enum in a primary key survives a backup,** under a made-up name.
+- **An index that 371472b let depend on the session's time zone is not noticed,** and one that it left invalid is not built again.
 - **A reader that needs over half a second to give way is aborted by a forced handover,** and one that needs over three seconds by a split's last fence.
-- **A power loss in chaos leaves the proofs in `/dev/shm`,** so only the simulator, the model and the end-to-end tests try a restart without them.

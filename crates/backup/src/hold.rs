@@ -14,15 +14,22 @@ use crate::{Address, Backups, Listing, Result, Source};
 const PREFIX: &str = "restoring-";
 /// A place that fails so often in a row is taken to forbid the request.
 const ATTEMPTS_MAX: usize = 4;
+/// The rest of a hold tells its order.
+const ATTEMPT_BITS: u32 = 28;
 
 /// Tells one restore's hold from another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hold(u64);
 
 impl Hold {
-    /// An order that is repeated has the same hold.
-    pub fn of_order(identity: &[u8]) -> Hold {
-        Hold(u64::from_be_bytes(*checksum(identity).first_chunk().expect("it has 32 bytes")))
+    /// Each attempt at an order has its own, and so can release it without regard to any other.
+    pub fn of_attempt(order: &[u8], chance: u64) -> Hold {
+        let order = u64::from_be_bytes(*checksum(order).first_chunk().expect("it has 32 bytes"));
+        Hold(order << ATTEMPT_BITS | chance >> (u64::BITS - ATTEMPT_BITS))
+    }
+
+    fn parse(name: &str) -> Option<Hold> {
+        u64::from_str_radix(name.strip_prefix(PREFIX)?, 16).ok().map(Hold)
     }
 
     fn file(self, backup: &Address) -> Address {
@@ -59,6 +66,20 @@ impl Backups {
             self.release(source, hold).await;
         }
         is_held
+    }
+
+    /// For a restore that has ended. It also releases the holds of earlier attempts, whose nodes crashed.
+    pub async fn release_order(&self, source: &Source, hold: Hold) {
+        let release_others = || async {
+            let listing = self.vault.list(&source.address).await?;
+            let others = holds(&listing).filter_map(|name| Hold::parse(name));
+            for other in others.filter(|it| *it != hold && (it.0 ^ hold.0) >> ATTEMPT_BITS == 0) {
+                self.release(source, other).await;
+            }
+            Ok(())
+        };
+        _ = insist(release_others).await;
+        self.release(source, hold).await;
     }
 
     pub async fn release(&self, source: &Source, hold: Hold) {

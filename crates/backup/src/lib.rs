@@ -13,10 +13,12 @@
 //! K5. A `tombstone` is durable before another's backup is removed, and stays until a wider one is. What
 //!     is left of a backup under a tombstone is no backup, whatever its writer adds to it later.
 //! K6. No chunk is removed from a backup on which a restore has a `hold`.
+//! K7. A cluster that may be a copy keeps to a `branch` of its own.
 //!
 //! This crate knows nothing of the directory, nor of when a backup is due. Left out: a backup holds
 //! all rows, however few have changed, and one that is interrupted starts over.
 
+mod branch;
 mod chunk;
 mod hold;
 mod manifest;
@@ -35,6 +37,7 @@ use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
 use serde::{Deserialize, Serialize};
 
+pub use branch::{Branches, Site, Writer};
 pub use hold::Hold;
 pub use manifest::Manifest;
 pub use restore::Source;
@@ -71,5 +74,6 @@ pub struct Backups {
     cluster: Arc<Cluster>,
     coordinator: Arc<Coordinator>,
     vault: Arc<dyn Vault>,
+    site: Site,
     turns: service::Turns,
 }

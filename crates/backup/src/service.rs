@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::{Address, Backups, Error, Order, Placed, Result, Source, Vault};
+use crate::{Address, Backups, Error, Order, Placed, Result, Site, Source, Vault};
 
 /// Each holds a few chunks in memory. They all share the node's pace, so more would be no faster.
 const TASKS_MAX: usize = 4;
@@ -44,6 +44,8 @@ pub(crate) enum Question {
     Marker(Address),
     /// `Result<bool>`: whether anything is in that folder.
     Has(Address),
+    /// `Site`
+    Site,
 }
 
 /// A task outlives a caller that fails, so the caller's successor has to wait for it.
@@ -61,10 +63,12 @@ impl Backups {
         cluster: Arc<Cluster>,
         coordinator: Arc<Coordinator>,
         vault: Arc<dyn Vault>,
+        site: Site,
     ) -> Arc<Backups> {
         let (busy, oversized) = Default::default();
         let turns = Turns { busy, slots: Semaphore::new(TASKS_MAX), oversized };
-        let backups = Arc::new(Backups { cluster: cluster.clone(), coordinator, vault, turns });
+        let backups =
+            Arc::new(Backups { cluster: cluster.clone(), coordinator, vault, site, turns });
         let services = Arc::new(Services(backups.clone()));
         cluster.serve(ServiceId::Backup, services.clone());
         cluster.network().serve(ServiceId::Vault, services);
@@ -145,6 +149,7 @@ impl Service for Services {
             Ok(Question::Has(folder)) => {
                 format::encode(&self.0.vault.list(&folder).await.map(|it| !it.is_empty())).into()
             }
+            Ok(Question::Site) => format::encode(&self.0.site).into(),
             Err(_) => Bytes::new(),
         }
     }

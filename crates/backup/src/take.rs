@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{join_all, try_join};
 use rookery_coordinator::{Export, Inventory};
 use rookery_kv::{IndexId, KeyRange, Pair};
@@ -19,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::chunk::{CHUNK_BYTES, Chunk, Page};
 use crate::manifest::{self, Manifest};
-use crate::series::OWNER;
+use crate::series::{NAME_SUFFIX, OWNER};
 use crate::service::{Question, Task};
 use crate::{Address, Backups, Error, Placed, Result, Series};
 
@@ -115,8 +116,10 @@ impl Backups {
             return Ok(Outcome::Unchanged);
         }
         let id = id_after(latest_id, export.id, home.term());
-        let others = self.names(&order.series.folder()).await?;
-        let folder = order.series.folder().join(&order.series.name(taken_at, id, &others));
+        let others = self.names(&order.series.folder(), None).await?;
+        let name = order.series.name(taken_at, id, &others);
+        let folder = order.series.folder().join(&name);
+        self.vault.put(&folder.join(&format!("{name}{NAME_SUFFIX}")), Bytes::new()).await?;
         if let Some(customer) = &order.customer {
             self.vault.put(&folder.join(OWNER), customer.clone().into()).await?;
         }

@@ -57,6 +57,9 @@ pub struct Schedule {
     /// How many of each database's backups stay [at first: 7]
     #[arg(long, value_name = "COUNT")]
     keep: Option<u32>,
+    /// Let --keep remove the backups from before all nodes were moved or rebooted. Never on a test bed
+    #[arg(long)]
+    adopt: bool,
 }
 
 impl Take {
@@ -121,10 +124,15 @@ impl Restore {
 impl Schedule {
     pub fn run(self, client: &Client) -> Result<Output> {
         let every_seconds = self.every.map(|period| period.as_secs());
-        let order = BackupSchedule { to: self.to, every_seconds, keep: self.keep };
+        let adopted = self.adopt.then_some(true);
+        let order = BackupSchedule { to: self.to, every_seconds, keep: self.keep, adopted };
         let now: FleetBackups = client.call(Method::PATCH, &["fleet", "backups"], &order)?;
-        let BackupSchedule { to: Some(to), every_seconds: Some(seconds), keep: Some(keep) } =
-            &now.schedule
+        let BackupSchedule {
+            to: Some(to),
+            every_seconds: Some(seconds),
+            keep: Some(keep),
+            adopted,
+        } = &now.schedule
         else {
             return Ok(Output::new(&now, "there are no backups; give a place with --to"));
         };
@@ -133,6 +141,11 @@ impl Schedule {
             seconds => format!("every {:#}", SignedDuration::from_secs(seconds)),
         };
         let mut text = format!("databases are backed up {when} to {to}, and each keeps {keep}");
+        if *adopted == Some(false) {
+            text += "\n\nAll nodes were moved, copied or rebooted at once, so the backups from before then are \
+                never removed.\nIf no other cluster needs them, as a test bed's original would, run \
+                `rookery fleet backups --adopt`.";
+        }
         if !now.failing.is_empty() {
             let row = |it: &Database| [it.name.clone(), or_dash(it.failure.as_ref())];
             text += &format!("\n\n{}", table(["FAILING", "REASON"], now.failing.iter().map(row)));

@@ -155,6 +155,9 @@ pub struct BackupSchedule {
     pub every_seconds: Option<u64>,
     /// How many of each database's backups stay.
     pub keep: Option<u32>,
+    /// Whether `keep` also removes the backups from before all nodes were moved, copied or rebooted. Say so
+    /// only if no other cluster, such as this one's original, needs them. It is null if that never happened.
+    pub adopted: Option<bool>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

@@ -47,7 +47,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rookery_backup::{Backups, Vault};
+use rookery_backup::{Backups, Site, Vault};
 use rookery_cluster::Cluster;
 use rookery_coordinator::Coordinator;
 use rookery_guard::Keyring;
@@ -83,6 +83,7 @@ pub struct Settings {
     /// About how many nodes make a cell.
     pub cell_nodes: usize,
     pub vault: Arc<dyn Vault>,
+    pub site: Site,
 }
 
 /// One node's part of the control plane, and its door to the rest.
@@ -124,7 +125,8 @@ impl Control {
             settings.machine,
         )?;
         cluster.network().serve(ServiceId::Agent, agent.clone());
-        let backups = Backups::start(cluster.clone(), coordinator.clone(), settings.vault);
+        let backups =
+            Backups::start(cluster.clone(), coordinator.clone(), settings.vault, settings.site);
         let directory = Directory::service(agent.clone(), coordinator.clone(), backups.clone());
         cluster.serve(ServiceId::Directory, directory);
         cluster.env().spawn(upkeep::run(agent.clone()));

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::RwLockReadGuard;
+use rookery_backup::Branches;
 use rookery_cluster::Cluster;
 use rookery_guard::TokenId;
 use rookery_layout::{PartitionId, TenantId};
@@ -74,6 +75,7 @@ pub struct State {
     /// The partitions that this node may hold, each with its tenant.
     pub own: BTreeMap<PartitionId, Arc<TenantRecord>>,
     pub charter: Charter,
+    pub branches: Branches,
     quotas: BTreeMap<Option<Arc<str>>, Totals>,
     /// Of all cells.
     pub suspended: BTreeSet<TenantId>,
@@ -145,7 +147,10 @@ impl State {
                 return drop(self.tokens.remove(&id));
             }
             Change::Charter(charter) => return self.charter = charter,
-            Change::Removed { subject: Subject::Charter, .. } => unreachable!("it is only amended"),
+            Change::Branches(branches) => return self.branches = branches,
+            Change::Removed { subject: Subject::Charter | Subject::Branches, .. } => {
+                unreachable!("it is only amended")
+            }
             Change::Quota { customer, limit } => {
                 self.quotas.insert(customer, limit);
                 None
@@ -257,7 +262,8 @@ impl Mirror {
         let members = members.chain(state.cells.values().cloned().map(Change::Cell));
         let tenants = state.tenants.values().chain(state.departures());
         let tenants = tenants.map(|record| Change::Tenant((**record).clone()));
-        let charter = [Change::Charter(state.charter.clone())];
+        let branches = state.branches.last().map(|_| Change::Branches(state.branches.clone()));
+        let charter = [Change::Charter(state.charter.clone())].into_iter().chain(branches);
         let tokens = state.tokens.values().cloned().map(Change::Token);
         let quotas = state.quotas.clone().into_iter();
         let quotas = quotas.map(|(customer, limit)| Change::Quota { customer, limit });

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rookery_backup::{Address, Hold, Source};
+use rookery_backup::{Address, Branches, Hold, Source};
 use rookery_cluster::Members;
 use rookery_cutter::Explanation;
 use rookery_guard::{TokenHash, TokenId};
@@ -176,6 +176,14 @@ impl TenantRecord {
             .is_some_and(|it| !matches!(it, Chore::Backup { .. } | Chore::FailedBackup(_)))
     }
 
+    /// The one that its restore has on a backup.
+    pub fn hold(&self) -> Option<Hold> {
+        match self.chore.as_deref()? {
+            Chore::Restore { hold, .. } => Some(*hold),
+            _ => None,
+        }
+    }
+
     pub fn has_chore_to_do(&self) -> bool {
         self.chore.is_some() && self.failure().is_none()
     }
@@ -334,12 +342,13 @@ pub enum Subject {
     Quota(Option<Arc<str>>),
     Suspension(TenantId),
     RetirePolicy(TenantId),
+    Branches,
 }
 
 impl Subject {
     pub const MEMBER_PREFIX: &[u8] = b"m";
     /// Of the records that are written at the root alone, and that every other directory copies.
-    pub const FLEET_WIDE_PREFIXES: &[&[u8]] = &[b"c", b"f", b"k", b"q", b"r", b"s"];
+    pub const FLEET_WIDE_PREFIXES: &[&[u8]] = &[b"b", b"c", b"f", b"k", b"q", b"r", b"s"];
 
     pub fn is_fleet_wide(&self) -> bool {
         let key = self.key();
@@ -354,6 +363,7 @@ impl Subject {
                 [Subject::token_prefix(customer.as_deref()), id.0.to_be_bytes().into()].concat()
             }
             Subject::Cell(id) => [&b"c"[..], &id.0.to_be_bytes()].concat(),
+            Subject::Branches => b"b".to_vec(),
             Subject::Charter => b"f".to_vec(),
             Subject::Quota(customer) => {
                 [b"q", customer.as_deref().unwrap_or("").as_bytes()].concat()
@@ -381,6 +391,7 @@ pub enum Change {
     Quota { customer: Option<Arc<str>>, limit: Totals },
     Suspension(TenantId),
     RetirePolicy(TenantId, RetirePolicy),
+    Branches(Branches),
 }
 
 impl Change {
@@ -391,6 +402,7 @@ impl Change {
             Change::Token(record) => record.subject(),
             Change::Removed { subject, .. } => subject.clone(),
             Change::Cell(cell) => Subject::Cell(cell.id),
+            Change::Branches(_) => Subject::Branches,
             Change::Charter(_) => Subject::Charter,
             Change::Quota { customer, .. } => Subject::Quota(customer.clone()),
             Change::Suspension(tenant) => Subject::Suspension(*tenant),

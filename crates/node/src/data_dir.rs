@@ -264,6 +264,11 @@ impl DataDir {
         [IDENTITY, "log", "store"].into_iter().map(line).collect()
     }
 
+    /// Tells these files from any copy on the same machine, even one of the whole volume.
+    pub fn whereabouts(&self) -> io::Result<String> {
+        Ok(format!("{} {}", fs::metadata(&self.path)?.dev(), self.inodes()?))
+    }
+
     fn reopen(&self, options: StorageOptions) -> rookery_storage::Result<Storage> {
         match self.read(DAMAGED)?.or(self.read(HALTED)?) {
             Some(damage) => Err(Error::Damaged(String::from_utf8_lossy(&damage).into_owned())),

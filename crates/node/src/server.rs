@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::pending;
+use rookery_backup::Site;
 use rookery_cluster::{DiskOrigin, RecordSummary, is_partition};
 use rookery_control::{Machine, NameSettings, Settings};
 use rookery_guard::{Circle, Keyring};
@@ -104,8 +105,8 @@ impl Server {
         let disk_bytes = config.disk.size_bytes;
         let machine =
             RealMachine::start(cores, cache_bytes, &directory, disk_bytes, gauge, &scrubber);
-        let settings =
-            settings(&config, own.sql.address().port(), names, keyring, network.clone(), machine);
+        let (site, sql_port) = (site(&directory, files, &info.address)?, own.sql.address().port());
+        let settings = settings(&config, sql_port, names, keyring, network.clone(), machine, site);
         let parts = Parts {
             cutter: crate::cutter::in_child,
             is_tracing: config.tracing,
@@ -278,6 +279,7 @@ fn settings(
     keyring: Keyring,
     network: Arc<TcpNetwork>,
     machine: Arc<dyn Machine>,
+    site: Site,
 ) -> Settings {
     let own_address = || match config.shared {
         Some(shared) => shared.sql.to_string(),
@@ -291,8 +293,16 @@ fn settings(
         absent_seeds: Box::new(move || network.absent_seeds()),
         machine,
         vault: Arc::new(ObjectVault::default()),
+        site,
         cell_nodes: config.cell_nodes,
     }
+}
+
+/// Only the id of its boot is sure to differ between a machine and its clone.
+fn site(directory: &DataDir, files: DiskOrigin, address: &str) -> Result<Site> {
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let is_new = files == DiskOrigin::Copy || directory.peers().were_not_at(address);
+    Ok(Site::described_by(&format!("{boot} {address} {}", directory.whereabouts()?), is_new))
 }
 
 fn name_settings(config: &Config, sql: SocketAddr) -> Result<Option<NameSettings>> {

@@ -225,6 +225,79 @@ fn a_backup_taken_after_the_disks_were_put_back_is_the_latest_and_stays() {
 }
 
 #[test]
+fn a_test_bed_neither_removes_its_originals_backups_nor_stands_in_for_them() {
+    let (machines, place) = (Machines::new(), Place::new());
+    let (node, url) = machines.start_alone("--name 0");
+    let run = |index, words: &str| success(&mut machines.operator(index, words));
+    let start = |index, disk: &str| {
+        let options =
+            format!("--name 0 --data-dir {disk} --advertise 127.0.0.1 --secret-file secret");
+        let node = machines.start_with(index, &options);
+        eventually("the node to be up", || {
+            let status = run(index, "fleet status --json");
+            if status.contains("the latest disks") {
+                run(index, "fleet forget 0");
+            }
+            let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+            (status["nodes"][0]["up"] == true).then_some(())
+        });
+        node
+    };
+    let restored = |index, name: &str, from: &str| {
+        sql(&run(index, &format!("db restore {name} --from {from}")), "TABLE t")
+    };
+    run(0, &format!("fleet backups --to {} --every never --keep 1", place.address));
+    sql(&url, "CREATE TABLE t AS SELECT 'before' AS whose");
+    run(0, "db backup shop");
+    drop(node);
+    copy_dir(&machines.path("disk"), &machines.path("copy"));
+    let _original = start(0, "disk");
+    eventually("an answer", || try_sql(&url, "UPDATE t SET whose = 'original'").ok());
+    let backup = run(0, "db backup shop");
+
+    // It is also how a cluster is recovered from snapshots that are older than its latest backup.
+    let _copy = start(1, "copy");
+    assert_eq!(restored(1, "recovered", "shop"), "original");
+    let url_of_copy = url.replace(&machines.address(0, 1), &machines.address(1, 1));
+    eventually("an answer", || try_sql(&url_of_copy, "UPDATE t SET whose = 'copy'").ok());
+    let theirs = run(1, "db backup shop");
+    assert!(
+        run(1, "fleet backups").contains("--adopt") && !run(0, "fleet backups").contains("--adopt")
+    );
+    assert!(place.file(&backup, "manifest").exists());
+
+    let folder = format!("{}/shop", place.address);
+    assert_eq!(restored(0, "by-name", "shop"), "original");
+    assert_eq!(restored(0, "by-address", &folder), "original");
+    assert_eq!(restored(0, "named", &theirs), "copy");
+    run(0, "db backup shop --force");
+    assert_eq!(restored(1, "own", "shop"), "copy");
+    run(0, "db drop shop");
+    assert_eq!(restored(0, "shop", "shop"), "original");
+
+    let stranger = Cluster::start();
+    stranger.refuses(&format!("db restore shop --from {folder}"), "name the one to restore");
+    run(1, "fleet backups --adopt");
+    run(1, "db backup shop --force");
+    assert_eq!(sql(&stranger.run(&format!("db restore shop --from {folder}")), "TABLE t"), "copy");
+}
+
+/// `tests/backups/README.md` says how they were taken.
+#[test]
+fn no_clock_decides_between_the_backups_that_format_1_took_of_two_databases() {
+    let (cluster, place) = (Cluster::start(), TempDir::new().unwrap());
+    let pinned = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/backups");
+    let folder = place.path().join("shop");
+    copy_dir(&pinned.join("clock-ahead"), &folder);
+    let restore = |name| format!("db restore {name} --from {}", folder.display());
+    assert_eq!(sql(&cluster.run(&restore("shop")), "TABLE owner"), "bob");
+    for backup in fs::read_dir(pinned.join("dangling")).unwrap().flatten() {
+        copy_dir(&backup.path(), &folder.join(backup.file_name()));
+    }
+    cluster.refuses(&restore("other"), "ordered them only by its clocks");
+}
+
+#[test]
 fn each_cell_backs_its_own_up_and_any_node_restores_them() {
     let cluster = Cluster::start_with("--nodes 6 --cell-nodes 3 --node-memory 1GB");
     let (_place, url) = (Place::of(&cluster), cluster.create("shop"));

@@ -1,23 +1,70 @@
 //! The calls about backups, on any node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use rookery_backup::{Address, Entry, Hold, Manifest, Series, Source};
+use futures::future::try_join_all;
+use rookery_backup::{Address, Backups, Entry, Hold, Manifest, Series, Source};
 use rookery_runtime::format;
 
 use super::CHANGE_PATIENCE;
 use super::databases::{check_name, summary};
+use crate::agent::Agent;
 use crate::api::{
     Backup, BackupSchedule, CreateDatabase, CreatedDatabase, Database, FleetBackups, OrderBackup,
     RestoreDatabase,
 };
-use crate::directory::{Request, Restore};
-use crate::record::{Amendment, BackupPolicy, Charter, Chore};
+use crate::directory::{Archive, ArchiveRequest, Request, Restore};
+use crate::orders::Call;
+use crate::record::{Amendment, Charter, Chore};
 use crate::{Control, Error, Result, Scope};
 
 const KEEP_MAX: u32 = 1000;
 const FINDS_MAX: usize = 3;
+/// A hold whose order had no answer is asked about for at least a day.
+const ENQUIRY_PAUSE: Duration = Duration::from_secs(5);
+const ENQUIRIES_MAX: usize = 24 * 720;
+
+/// The hold of an order to restore. If it is dropped unsettled, because the order had no answer or its
+/// caller has left, it is released as soon as every directory says that it has no such restore.
+struct Held {
+    agent: Arc<Agent>,
+    backups: Arc<Backups>,
+    call: Option<Call>,
+    /// Of the new database.
+    name: String,
+    source: Source,
+    hold: Hold,
+    is_settled: bool,
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        if self.is_settled {
+            return;
+        }
+        let (agent, backups, call) = (self.agent.clone(), self.backups.clone(), self.call.take());
+        let (source, hold) = (self.source.clone(), self.hold);
+        let question =
+            Request::Archive(ArchiveRequest::NeedsHold { name: self.name.clone(), hold });
+        self.agent.cluster.env().spawn(async move {
+            for _ in 0..ENQUIRIES_MAX {
+                agent.cluster.env().sleep(ENQUIRY_PAUSE).await;
+                // ORDER-2: until it is closed, the order may yet be committed.
+                if call.as_ref().is_some_and(|it| agent.calls.numbers().contains(&it.number)) {
+                    continue;
+                }
+                let ask = |cell| agent.ask_directory::<bool>(cell, &question, CHANGE_PATIENCE);
+                match try_join_all(agent.cells().into_iter().map(ask)).await {
+                    Ok(needs) if needs.contains(&true) => return,
+                    Ok(_) => return backups.release(&source, hold).await,
+                    Err(_) => {}
+                }
+            }
+        });
+    }
+}
 
 impl Control {
     /// Makes whatever change is asked for, once the nodes of this cell have shown that they see the place.
@@ -28,8 +75,10 @@ impl Control {
         // It needs every cell, and a call that fails for want of one must not have changed anything.
         let mut failing = self.list_databases(&Scope::Operator).await?;
         failing.retain(|database| database.failure.is_some());
-        let mut policy = self.backup_policy().await?;
-        if order != BackupSchedule::default() {
+        let mut policy = self.archive().await?.map(|it| it.policy);
+        let branches = self.mirror.read().branches.clone();
+        let adopted = branches.last().map(|_| order.adopted.unwrap_or(branches.are_adopted));
+        if order.to.is_some() || order.every_seconds.is_some() || order.keep.is_some() {
             let root =
                 order.to.as_deref().map(Address::parse).transpose().map_err(Error::Invalid)?;
             if let Some(root) = &root {
@@ -39,19 +88,28 @@ impl Control {
             let request = Request::Amend(Amendment::Backups { root, period, keep });
             policy = self.change_fleet_wide::<Charter>(&request).await?.backups;
         }
+        if let Some(is_meant) = adopted.filter(|&it| it != branches.are_adopted) {
+            self.change_fleet_wide::<()>(&Request::Archive(ArchiveRequest::AdoptBackups(is_meant)))
+                .await?;
+        }
         let schedule = policy.map(|policy| BackupSchedule {
             to: Some(policy.root.to_string()),
             every_seconds: Some(policy.period.unwrap_or_default().as_secs()),
             keep: Some(policy.keep),
+            adopted,
         });
         Ok(FleetBackups { schedule: schedule.unwrap_or_default(), failing })
     }
 
     /// Returns once the order is recorded. The backup will have every commit from before this call.
     pub async fn back_up(&self, scope: &Scope, name: &str, order: OrderBackup) -> Result<Database> {
-        self.backup_policy().await?.ok_or_else(Error::no_vault)?;
+        self.archive().await?.ok_or_else(Error::no_vault)?;
         let id = self.current_in(scope, name).await?.id;
-        let request = Request::BackUp { name: name.to_owned(), id, is_fresh: order.force };
+        let request = Request::Archive(ArchiveRequest::BackUp {
+            name: name.to_owned(),
+            id,
+            is_fresh: order.force,
+        });
         Ok(summary(&self.order(&request).await?))
     }
 
@@ -63,15 +121,17 @@ impl Control {
     /// Those of the database that has this name now, the latest first.
     pub async fn backups_of(&self, scope: &Scope, name: &str) -> Result<Vec<Backup>> {
         let record = self.current_in(scope, name).await?;
-        let Some(policy) = self.backup_policy().await? else { return Ok(Vec::new()) };
-        let series = policy.series(&record);
-        let entries = self.backups.list(&series.folder(), |name| series.has(name)).await?;
+        let Some(archive) = self.archive().await? else { return Ok(Vec::new()) };
+        let (series, writer) = (archive.series(&record), Some(&archive.writer));
+        let entries = self.backups.list(&series.folder(), writer, |name| series.has(name)).await?;
         Ok(entries.into_iter().map(describe).collect())
     }
 
     /// All that are under a name or an address: of dropped databases too, and of other clusters.
     pub async fn backups_at(&self, place: &str) -> Result<Vec<Backup>> {
-        let entries = self.backups.list(&self.locate(place).await?, |_| true).await?;
+        let folder = self.locate(place).await?;
+        let writer = Archive::of(&self.mirror.read()).map(|it| it.writer);
+        let entries = self.backups.list(&folder, writer.as_ref(), |_| true).await?;
         Ok(entries.into_iter().map(describe).collect())
     }
 
@@ -85,11 +145,14 @@ impl Control {
         let RestoreDatabase { name, from, size_bytes, tps, customer } = order;
         let customer = scope.owner(customer)?;
         check_name("database", &name)?;
+        // Another cell may just have begun a branch.
+        self.catch_up_with_root().await?;
         let series = self.series_meant(scope, &from, &name).await?;
-        let (place, env) = (self.locate(&from).await?, self.cluster.env());
-        let key = request_key.map_or_else(|| env.random_u64().to_be_bytes().into(), <[u8]>::to_vec);
-        let hold = Hold::of_order(&format::encode(&(&name, &customer, key)));
-        let (source, manifest) = self.hold_backup(&place, series.as_ref(), hold).await?;
+        let (place, chance) = (self.locate(&from).await?, self.cluster.env().random_u64());
+        let key = request_key.map_or_else(|| chance.to_be_bytes().into(), <[u8]>::to_vec);
+        let hold = Hold::of_attempt(&format::encode(&(&name, &customer, key)), chance);
+        let (held, manifest) = self.hold_backup(&place, series.as_ref(), &name, hold).await?;
+        let source = held.source.clone();
         let order = CreateDatabase {
             name,
             customer,
@@ -99,37 +162,29 @@ impl Control {
         let is_by_name_alone = series.is_none() && source.address != place;
         let checked = self.check_restore(&order, &source, &manifest, is_by_name_alone).await;
         let checked = checked.and(check_size(size_bytes, &manifest));
-        let (name, partitions) = (order.name.clone(), manifest.parts.len());
-        let chore = Box::new(Chore::Restore { source: source.clone(), partitions, hold });
+        let partitions = manifest.parts.len();
+        let chore = Box::new(Chore::Restore { source, partitions, hold });
         let (granted_tps, stored_bytes) = (manifest.quota.tps, manifest.stored_bytes());
         let restore = Restore { chore, granted_tps, stored_bytes, partitions };
         let created = match checked {
             Ok(()) => self.create(scope, order, request_key, Some(restore)).await,
             Err(refusal) => Err(refusal),
         };
-        if !self.may_need(&name, (&source, hold), &created).await {
-            self.backups.release(&source, hold).await;
+        if !matches!(created, Err(Error::Unavailable(_))) {
+            self.settle_hold(held, created.is_ok()).await;
         }
         created
     }
 
-    /// An order that is repeated may be refused though the first was granted, or find a later backup.
-    async fn may_need(
-        &self,
-        name: &str,
-        held: (&Source, Hold),
-        created: &Result<CreatedDatabase>,
-    ) -> bool {
-        match created {
-            Ok(it) if !it.database.restoring || it.database.failure.is_some() => return false,
-            Err(Error::Unavailable(_)) => return true,
-            _ => {}
+    /// Of an order that was answered. If that was a repeat, the restore has the hold of the first.
+    async fn settle_hold(&self, mut held: Held, was_granted: bool) {
+        let Ok(seen) = self.tenants.search(&held.name, None, CHANGE_PATIENCE).await else { return };
+        match seen.and_then(|it| it.record.hold()) {
+            Some(hold) if hold == held.hold => {}
+            None if was_granted => return,
+            _ => self.backups.release(&held.source, held.hold).await,
         }
-        let Ok(seen) = self.tenants.search(name, None, CHANGE_PATIENCE).await else { return true };
-        match seen.as_ref().and_then(|it| it.record.chore.as_deref()) {
-            Some(Chore::Restore { source, hold, .. }) if *hold == held.1 => source == held.0,
-            _ => created.is_ok(),
-        }
+        held.is_settled = true;
     }
 
     /// The latest may be removed just as it is found, and is then no longer the latest.
@@ -137,13 +192,19 @@ impl Control {
         &self,
         place: &Address,
         series: Option<&Series>,
+        name: &str,
         hold: Hold,
-    ) -> Result<(Source, Manifest)> {
+    ) -> Result<(Held, Manifest)> {
+        let writer = Archive::of(&self.mirror.read()).map(|it| it.writer);
         for _ in 0..FINDS_MAX {
-            let (source, manifest) = self.backups.find(place, series).await?;
-            if self.backups.hold(&source, hold).await? {
-                return Ok((source, manifest));
+            let (source, manifest) = self.backups.find(place, writer.as_ref(), series).await?;
+            let (agent, backups) = (self.agent.clone(), self.backups.clone());
+            let (name, call) = (name.to_owned(), Call::current());
+            let mut held = Held { agent, backups, call, name, source, hold, is_settled: false };
+            if self.backups.hold(&held.source, hold).await? {
+                return Ok((held, manifest));
             }
+            held.is_settled = true;
         }
         Err(Error::Unavailable(format!("the backups at {place} are being removed; try again")))
     }
@@ -180,10 +241,10 @@ impl Control {
         if *scope == Scope::Operator && (backup.is_some() || from == new) {
             return Ok(None);
         }
-        let policy = self.backup_policy().await?.ok_or_else(Error::no_vault)?;
+        let archive = self.archive().await?.ok_or_else(Error::no_vault)?;
         let seen = self.tenants.search(database, None, CHANGE_PATIENCE).await?;
         let series = match seen.filter(|seen| scope.reaches(&seen.record)) {
-            Some(seen) => policy.series(&seen.record),
+            Some(seen) => archive.series(&seen.record),
             None if *scope == Scope::Operator => return Ok(None),
             None => return Err(Error::no_database(database)),
         };
@@ -193,16 +254,16 @@ impl Control {
         Ok(Some(series))
     }
 
-    async fn backup_policy(&self) -> Result<Option<BackupPolicy>> {
+    async fn archive(&self) -> Result<Option<Archive>> {
         self.mirror.catch_up(CHANGE_PATIENCE).await?;
-        Ok(self.mirror.read().charter.backups.clone())
+        Ok(Archive::of(&self.mirror.read()))
     }
 
     async fn locate(&self, place: &str) -> Result<Address> {
         if place.starts_with('/') || place.contains(':') {
             return Address::parse(place).map_err(Error::Invalid);
         }
-        let root = self.backup_policy().await?.ok_or_else(Error::no_vault)?.root;
+        let root = self.archive().await?.ok_or_else(Error::no_vault)?.policy.root;
         Address::parse(&format!("{root}/{place}")).map_err(Error::Invalid)
     }
 }
@@ -215,7 +276,7 @@ fn check_size(size_bytes: Option<u64>, manifest: &Manifest) -> Result<()> {
     Ok(())
 }
 
-fn describe(Entry { name, address, manifest }: Entry) -> Backup {
+fn describe(Entry { name, address, manifest, .. }: Entry) -> Backup {
     let sound = manifest.as_ref().ok();
     Backup {
         name,

@@ -11,15 +11,18 @@ use rookery_coordinator::{PartitionReport, Report};
 use rookery_layout::{PartitionId, Quota};
 use rookery_runtime::{CellId, NodeId};
 use rookery_transaction::{Counters, Tally};
+use tokio::sync::oneshot;
 
 use super::{CHANGE_PATIENCE, REPORT_PATIENCE};
 use crate::api::{
     CreateDatabase, CreatedDatabase, Database, DatabaseDetail, NodeName, PartitionDetail,
     ResizeDatabase, RetirePolicy,
 };
+use crate::calls::QuotaCheck;
 use crate::cells::Errand;
 use crate::credentials::Password;
 use crate::directory::{NewTenant, Request, Restore};
+use crate::orders::Call;
 use crate::record::{Chore, TenantRecord};
 use crate::{Control, Error, Result, Scope, agent};
 
@@ -194,7 +197,7 @@ impl Control {
 
     /// When it returns, sessions on every node that answers have the new quota.
     pub async fn resize_database(
-        &self,
+        self: &Arc<Self>,
         scope: &Scope,
         name: &str,
         resize: ResizeDatabase,
@@ -204,17 +207,54 @@ impl Control {
         }
         check_quota(resize.size_bytes, resize.tps)?;
         let record = self.current_in(scope, name).await?;
-        if let Some(size_bytes) = resize.size_bytes.filter(|&it| it < record.quota.size_bytes)
-            && *scope != Scope::Operator
-        {
-            self.check_shrinking(&record, size_bytes).await?;
-        }
-        let id = record.id;
-        let check = self.quota_check(scope).await?;
-        let request = Request::Resize { name: name.to_owned(), id, resize, check };
-        let record = self.order(&request).await?;
+        let smaller = resize.size_bytes.filter(|&it| it < record.quota.size_bytes);
+        let Some(size_bytes) = smaller.filter(|_| *scope != Scope::Operator) else {
+            let check = self.quota_check(scope).await?;
+            return Ok(summary(&self.order_resize(&record, resize, check).await?));
+        };
+        self.check_shrinking(&record, size_bytes).await?;
+        let (check, control, call) =
+            (self.quota_check(scope).await?, self.clone(), Call::current());
+        let (sender, outcome) = oneshot::channel();
+        // On a task of its own, so that a caller cannot avoid the second count by leaving.
+        self.cluster.env().spawn(async move {
+            let order = control.order_resize(&record, resize, check);
+            let ordered = match call {
+                Some(call) => call.scope(order).await,
+                None => order.await,
+            };
+            _ = sender.send(control.confirm_shrinking(&record, size_bytes, ordered).await);
+        });
+        Ok(summary(&outcome.await.map_err(|_| Error::no_directory())??))
+    }
+
+    async fn order_resize(
+        &self,
+        record: &TenantRecord,
+        resize: ResizeDatabase,
+        check: Option<QuotaCheck>,
+    ) -> Result<TenantRecord> {
+        let request =
+            Request::Resize { name: record.name.to_string(), id: record.id, resize, check };
+        let resized = self.order(&request).await?;
         self.tell_all(agent::Request::CatchUp).await;
-        Ok(summary(&record))
+        Ok(resized)
+    }
+
+    /// Commits go on until their nodes hear of the new size, so it is taken back if they have passed it.
+    async fn confirm_shrinking(
+        &self,
+        former: &TenantRecord,
+        size_bytes: u64,
+        ordered: Result<TenantRecord>,
+    ) -> Result<TenantRecord> {
+        let resized = ordered?;
+        let Err(refusal) = self.check_shrinking(&resized, size_bytes).await else {
+            return Ok(resized);
+        };
+        let Quota { size_bytes, tps } = former.quota;
+        let back = ResizeDatabase { size_bytes: Some(size_bytes), tps: Some(tps) };
+        self.order_resize(former, back, None).await.and(Err(refusal))
     }
 
     /// A quota adds up sizes, so a customer may not declare one below what the database holds.
@@ -244,7 +284,7 @@ impl Control {
         self.order::<()>(&request).await?;
         self.tell_all(agent::Request::Sweep).await;
         if let Some(Chore::Restore { source, hold, .. }) = record.chore.as_deref() {
-            self.backups.release(source, *hold).await;
+            self.backups.release_order(source, *hold).await;
         }
         if self.mirror.read().suspended.contains(&record.id) {
             // Its id is never used again, so a record that stays behind only takes room.

@@ -12,16 +12,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use rookery_backup::{self as backup, Need, Order, Outcome, Placed, Series, Source};
+use rookery_backup::{
+    self as backup, Hold, Need, Order, Outcome, Placed, Series, Site, Source, Writer,
+};
 use rookery_layout::TenantId;
 use rookery_runtime::Moment;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use super::Office;
 use super::rows::{Rows, SHARED};
 use super::steward::Task;
+use super::{Office, reply};
+use crate::mirror::State;
 use crate::record::{BackupPolicy, Change, Chore, TenantRecord};
 use crate::{Error, Result};
 
@@ -30,6 +35,20 @@ const TICK: Duration = Duration::from_millis(500);
 /// The tenants are gone through ten times a period, and at least this often. A scheduled backup that
 /// has failed is tried again then.
 const SWEEP_PAUSE_MAX: Duration = Duration::from_secs(60);
+
+/// Each is answered with the type that its comment names.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ArchiveRequest {
+    /// `TenantRecord`, once the order is recorded.
+    BackUp { name: String, id: TenantId, is_fresh: bool },
+    /// `()`, once the fleet's backups go to a branch that was begun at this site, or to a later one.
+    BeginBranch(Site),
+    /// `()`
+    AdoptBackups(bool),
+    /// `bool`: whether that tenant is being restored under this hold, or ever will be by an order whose
+    /// call has been closed.
+    NeedsHold { name: String, hold: Hold },
+}
 
 pub struct Calendar {
     /// When each tenant is next due, under the policy that was last seen.
@@ -43,10 +62,23 @@ impl Default for Calendar {
     }
 }
 
-impl BackupPolicy {
+/// A fleet's policy, with the branch that it is carried out on.
+#[derive(Clone)]
+pub struct Archive {
+    pub policy: BackupPolicy,
+    pub writer: Writer,
+}
+
+impl Archive {
+    pub fn of(mirror: &State) -> Option<Archive> {
+        let policy = mirror.charter.backups.clone()?;
+        let writer = Writer { cluster: policy.cluster, branches: mirror.branches.clone() };
+        Some(Archive { policy, writer })
+    }
+
     pub fn series(&self, record: &TenantRecord) -> Series {
-        let (root, database) = (self.root.clone(), record.name.to_string());
-        Series { root, database, cluster: self.cluster, tenant: record.id }
+        let (root, database) = (self.policy.root.clone(), record.name.to_string());
+        Series { root, database, writer: self.writer.clone(), tenant: record.id }
     }
 }
 
@@ -55,12 +87,20 @@ fn placed(record: &TenantRecord) -> Vec<Placed> {
 }
 
 impl Office {
-    pub(super) async fn order_backup(
-        &self,
-        name: &str,
-        id: TenantId,
-        is_fresh: bool,
-    ) -> Result<TenantRecord> {
+    pub(super) async fn answer_as_archivist(&self, request: ArchiveRequest) -> Bytes {
+        match request {
+            ArchiveRequest::BackUp { name, id, is_fresh } => {
+                reply(self.order_backup(&name, id, is_fresh).await)
+            }
+            ArchiveRequest::BeginBranch(at) => reply(self.begin_branch(at).await),
+            ArchiveRequest::AdoptBackups(is_meant) => {
+                reply(self.amend_branches(|it| it.are_adopted = is_meant).await)
+            }
+            ArchiveRequest::NeedsHold { name, hold } => reply(self.needs_hold(&name, hold).await),
+        }
+    }
+
+    async fn order_backup(&self, name: &str, id: TenantId, is_fresh: bool) -> Result<TenantRecord> {
         let (mut rows, mut record) = self.lock_tenant(name, |it| it.id == id).await?;
         if record.is_restoring() {
             return rows.conclude(Err(Error::restoring(name))).await;
@@ -71,6 +111,13 @@ impl Office {
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
         self.nudge_steward();
         Ok(record)
+    }
+
+    /// It waits for the lock of an order that is being committed.
+    async fn needs_hold(&self, name: &str, hold: Hold) -> Result<bool> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let record = rows.record(name).await?;
+        rows.conclude(Ok(record.is_some_and(|it| it.hold() == Some(hold)))).await
     }
 
     pub(super) async fn do_chore(self, seen: Arc<TenantRecord>) -> Result<()> {
@@ -91,11 +138,14 @@ impl Office {
     }
 
     async fn back_up(&self, record: &TenantRecord, need: Need) -> backup::Result<Outcome> {
-        let policy = self.agent().mirror.read().charter.backups.clone();
-        let policy = policy.ok_or_else(|| backup::Error::Refused(Error::no_vault().to_string()))?;
+        self.check_sites().await.map_err(|it| backup::Error::Interrupted(it.to_string()))?;
+        let archive = Archive::of(&self.agent().mirror.read());
+        let archive =
+            archive.ok_or_else(|| backup::Error::Refused(Error::no_vault().to_string()))?;
         let (series, customer) =
-            (policy.series(record), record.customer.as_deref().map(Into::into));
-        let order = Order { series, customer, quota: record.quota, need, keep: policy.keep };
+            (archive.series(record), record.customer.as_deref().map(Into::into));
+        let order =
+            Order { series, customer, quota: record.quota, need, keep: archive.policy.keep };
         self.directory.backups.back_up(&order, &placed(record)).await
     }
 
@@ -125,7 +175,7 @@ impl Office {
             Err(error) => return Err(error.into()),
         };
         if let Some(Chore::Restore { hold, .. }) = seen.chore.as_deref() {
-            self.directory.backups.release(source, *hold).await; // V3
+            self.directory.backups.release_order(source, *hold).await; // V3
         }
         if failure.is_some() {
             return self.conclude_chore(seen, failure).await;
@@ -169,6 +219,11 @@ impl Office {
         loop {
             env.sleep(TICK).await;
             let policy = self.agent().mirror.read().charter.backups.clone();
+            if policy.is_some()
+                && let Err(error) = self.check_sites().await
+            {
+                tracing::debug!(%error, "could not check where the nodes run");
+            }
             let period = policy.as_ref().and_then(|policy| policy.period);
             if calendar.due.lock().0 != policy {
                 (*calendar.due.lock(), sweep_at) = ((policy, BTreeMap::new()), env.now());

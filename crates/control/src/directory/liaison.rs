@@ -60,8 +60,9 @@ impl Office {
         let mut present: BTreeMap<_, _> = present.map(|it| (it.subject().key(), it)).collect();
         let mut changes = records;
         changes.retain(|record| present.remove(&record.subject().key()).as_ref() != Some(record));
-        // It is only ever amended, but a recovery may have left the root without one, or this cell with one.
+        // These are only ever amended, but a recovery may have left the root without one, or this cell with one.
         present.remove(&Subject::Charter.key());
+        present.remove(&Subject::Branches.key());
         let at = self.cluster().env().wall_clock();
         changes.extend(present.values().map(|it| Change::Removed { subject: it.subject(), at }));
         for change in changes {

@@ -8,6 +8,7 @@ mod access;
 mod archivist;
 mod authority;
 mod autopilot;
+mod branches;
 mod cancellation;
 mod charter;
 mod feed;
@@ -44,6 +45,7 @@ use rookery_transaction::Leader;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use archivist::{Archive, ArchiveRequest};
 pub use feed::{NEWS_WAIT, Page};
 pub use passage::Destination;
 pub use provision::{NewTenant, Restore};
@@ -141,8 +143,8 @@ pub enum Request {
     Root(RootRequest),
     /// `Charter`, as it is afterwards.
     Amend(Amendment),
-    /// `TenantRecord`, once the order is recorded.
-    BackUp { name: String, id: TenantId, is_fresh: bool },
+    /// As the request says.
+    Archive(ArchiveRequest),
     /// `Totals`: the quota, as it is afterwards.
     SetQuota(SetQuota),
     /// `()`
@@ -174,7 +176,7 @@ impl Request {
             | Request::RevokeToken(_)
             | Request::Leave { .. }
             | Request::Amend(_)
-            | Request::BackUp { .. }
+            | Request::Archive(ArchiveRequest::BackUp { .. } | ArchiveRequest::AdoptBackups(_))
             | Request::SetQuota(_)
             | Request::Suspend { .. }
             | Request::SetRetirePolicy { .. }
@@ -199,6 +201,7 @@ impl Request {
             | Request::Copy { .. }
             | Request::Root(_)
             | Request::Loads
+            | Request::Archive(ArchiveRequest::BeginBranch(_) | ArchiveRequest::NeedsHold { .. })
             | Request::Order { .. } => false,
         }
     }
@@ -268,6 +271,7 @@ pub struct Directory {
     coordinator: Arc<Coordinator>,
     backups: Arc<Backups>,
     calendar: Calendar,
+    sites_checked: branches::Checked,
     feed: Feed,
     steward: Steward,
     /// Of the present term.
@@ -308,6 +312,7 @@ impl Directory {
             coordinator,
             backups,
             calendar: Calendar::default(),
+            sites_checked: Default::default(),
             feed,
             steward,
             census,
@@ -368,9 +373,7 @@ impl Service {
             Ok(Request::Autopilot { on }) => reply(office.autopilot(on).await),
             Ok(Request::Profile { name }) => reply(office.profile(&name)),
             Ok(Request::Amend(amendment)) => reply(office.amend(amendment).await),
-            Ok(Request::BackUp { name, id, is_fresh }) => {
-                reply(office.order_backup(&name, id, is_fresh).await)
-            }
+            Ok(Request::Archive(request)) => office.answer_as_archivist(request).await,
             Ok(Request::SetQuota(order)) => reply(office.set_quota(order).await),
             Ok(Request::SetRetirePolicy { tenant, policy }) => {
                 reply(office.set_retire_policy(tenant, policy).await)

@@ -231,7 +231,8 @@ impl Office {
                 self.close_ledger(&mut rows, record).await?;
             }
             // Only the roster shows that a disk was replaced, so the steward strikes it off again.
-            if !matches!(gone.subject(), Subject::Member(_) | Subject::Charter) {
+            if !matches!(gone.subject(), Subject::Member(_) | Subject::Charter | Subject::Branches)
+            {
                 changes.push(Change::Removed { subject: gone.subject(), at });
             }
         }

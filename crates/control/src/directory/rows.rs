@@ -64,6 +64,8 @@ pub enum Single {
     Losses = 32,
     /// `Gaps`: where the versions of commits would lie that were lost unnoticed.
     Gaps,
+    /// `BTreeSet<u64>`: the fingerprints of the sites at which the cell's nodes were last seen.
+    Sites = 48,
 }
 
 pub const SHARED: Access = Access::read(ColumnSet::ALL);

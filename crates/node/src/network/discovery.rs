@@ -48,6 +48,11 @@ impl Addresses {
         self.peers
     }
 
+    /// `false` if the former address is not known.
+    pub fn were_not_at(&self, own: &str) -> bool {
+        self.own.as_ref().is_some_and(|former| former != own)
+    }
+
     /// What a run at `own` may make of them. `recorded` are those that the rest of its disk tells of.
     pub fn for_run(mut self, own: &str, is_copy: bool, recorded: Vec<String>) -> Addresses {
         let mut known = BTreeSet::from_iter(self.peers.iter().cloned().chain(recorded));

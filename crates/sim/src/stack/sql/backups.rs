@@ -15,6 +15,7 @@ use rookery_control::api::{
     Backup, BackupSchedule, CreatedDatabase, Cut, Database, OrderBackup, RestoreDatabase,
     SplitDatabase,
 };
+use rookery_layout::PartitionId;
 use rookery_transaction::Leader;
 
 use super::vault::Speed;
@@ -123,7 +124,7 @@ impl Bank {
 
     async fn schedule(&self, every_seconds: u64) {
         let (to, every_seconds) = (Some("/vault".to_owned()), Some(every_seconds));
-        let order = BackupSchedule { to, every_seconds, keep: Some(KEEP as u32) };
+        let order = BackupSchedule { to, every_seconds, keep: Some(KEEP as u32), adopted: None };
         let schedule = |it: Arc<Control>| {
             let order = order.clone();
             async move { it.schedule_backups(order).await }
@@ -282,6 +283,36 @@ impl Bank {
         let (tombstones, rest): (Vec<_>, Vec<_>) = rest.partition(|it| it.ends_with(".removed"));
         assert_eq!(rest, ["/vault/rookery-backups.txt"]);
         assert!(tombstones.iter().filter(|it| it.contains("-0-")).count() <= 1, "{tombstones:?}");
+    }
+
+    async fn back_up_anew(&self) -> String {
+        self.order_backup(true).await;
+        assert_eq!(self.await_backup().await, None);
+        self.listed().await.swap_remove(0).address
+    }
+
+    /// The next backup has one transfer more.
+    async fn transfer(&self) {
+        let transfer = "UPDATE account SET balance = balance + CASE id WHEN 1 THEN -1 ELSE 1 END
+            WHERE id IN (1, 9); INSERT INTO entry (teller) VALUES (1)";
+        self.session(0).run_script(transfer).await.unwrap();
+    }
+
+    fn has(&self, backup: &str) -> bool {
+        self.files().contains(&format!("{backup}/manifest"))
+    }
+
+    fn rename(&self, from: &str, to: &str) {
+        let files = &mut *self.stack.listing.files.by_address.lock();
+        let renamed = |(name, bytes): (String, _)| (name.replace(from, to), bytes);
+        *files = std::mem::take(files).into_iter().map(renamed).collect();
+    }
+
+    /// Stops these machines at once, and starts them on the same disks at another site.
+    async fn move_to(self: &Arc<Self>, place: &'static str, machines: Vec<usize>) {
+        *self.stack.listing.place.lock() = place;
+        self.crash(machines);
+        self.fleet.outside.sleep(5 * DOWNTIME).await;
     }
 
     fn crash(self: &Arc<Self>, machines: Vec<usize>) {
@@ -595,31 +626,128 @@ fn a_restore_waits_for_a_place_that_is_away_and_fails_for_a_backup_that_is_gone(
 fn a_backup_that_was_renamed_neither_passes_for_the_latest_nor_lets_an_older_one_pass() {
     let story = async |bank: Arc<Bank>| {
         bank.open(1).await;
-        let rename = |from: &str, to: &str| {
-            let files = &mut *bank.stack.listing.files.by_address.lock();
-            let renamed = |(name, bytes): (String, _)| (name.replace(from, to), bytes);
-            *files = std::mem::take(files).into_iter().map(renamed).collect();
-        };
         bank.back_up().await;
-        let transfer =
-            "UPDATE account SET balance = CASE id WHEN 1 THEN -1 ELSE 1 END WHERE id IN (1, 9);
-            INSERT INTO entry (teller) VALUES (1)";
-        bank.session(0).run_script(transfer).await.unwrap();
+        bank.transfer().await;
         bank.back_up().await;
         let [latest, old] = <[_; 2]>::try_from(bank.listed().await).unwrap().map(|it| it.address);
         let folder = format!("/vault/{}", name(0));
         for (tenant, to) in
             (1..).zip([format!("{folder}/before-migration-2027"), format!("{old}1")])
         {
-            rename(&old, &to);
+            bank.rename(&old, &to);
             bank.audit(tenant, bank.restore(tenant, &folder).await, 1).await;
-            rename(&to, &old);
+            bank.rename(&to, &old);
         }
-        rename(&latest, &format!("{folder}/kept"));
+        bank.rename(&latest, &format!("{folder}/kept"));
         for from in [folder, name(0)] {
             let refusal = bank.try_restore(restore_order(3, &from)).await.unwrap_err();
             assert!(refusal.to_string().contains("was renamed"), "{refusal}");
         }
     };
     play(0, story, |_, _| {});
+}
+
+#[test]
+fn a_backup_that_was_renamed_within_its_series_is_not_removed() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(1).await;
+        let mut kept = Vec::new();
+        for is_id_changed in [true, false] {
+            let backup = bank.back_up_anew().await;
+            let renamed = match is_id_changed {
+                true => format!("{}-1", backup.rsplit_once('-').unwrap().0),
+                false => format!(
+                    "/vault/{}/20990101T000000Z{}",
+                    name(0),
+                    backup.split_once('Z').unwrap().1
+                ),
+            };
+            bank.rename(&backup, &renamed);
+            kept.push(renamed);
+        }
+        for _ in 0..=KEEP {
+            bank.back_up_anew().await;
+        }
+        for (tenant, backup) in (1..).zip(kept) {
+            assert!(bank.has(&backup), "{backup} was removed");
+            bank.audit(tenant, bank.restore(tenant, &backup).await, 0).await;
+        }
+    };
+    play(0, story, |_, _| {});
+}
+
+/// Nothing on the disks shows it, so this may as well be a test bed whose original runs on.
+#[test]
+fn a_cluster_whose_nodes_all_run_elsewhere_finds_its_backups_and_removes_none_until_it_adopts_them()
+{
+    let story = async |bank: Arc<Bank>| {
+        bank.open(1).await;
+        let mut earlier = vec![bank.back_up_anew().await];
+        for machine in 0..MACHINES {
+            bank.move_to("next rack", vec![machine]).await;
+        }
+        bank.crash(bank.fleet.machines().collect());
+        bank.fleet.outside.sleep(5 * DOWNTIME).await;
+        bank.transfer().await;
+        for _ in 0..KEEP {
+            earlier.push(bank.back_up_anew().await);
+        }
+        assert!(!bank.has(&earlier.remove(0)), "some node has always stayed where it was");
+
+        bank.move_to("test bed", bank.fleet.machines().collect()).await;
+        bank.copy(1, 1).await;
+        bank.transfer().await;
+        for _ in 0..=KEEP {
+            bank.back_up_anew().await;
+        }
+        assert!(earlier.iter().all(|it| bank.has(it)));
+        assert_eq!(bank.listed().await.len(), 2 * KEEP);
+        bank.copy(2, 2).await;
+
+        let adopt = |it: Arc<Control>| async move {
+            it.schedule_backups(BackupSchedule { adopted: Some(true), ..Default::default() }).await
+        };
+        bank.call("adopt", adopt).await;
+        let adopted = bank.back_up_anew().await;
+        assert_eq!(bank.listed().await.len(), KEEP);
+
+        bank.move_to("another test bed", bank.fleet.machines().collect()).await;
+        for _ in 0..KEEP {
+            bank.back_up_anew().await;
+        }
+        assert!(bank.has(&adopted), "an adoption holds for no copy");
+    };
+    play(0, story, |_, _| {});
+}
+
+/// The directory's leader is lost at every stage of the order, and the caller never asks again.
+#[test]
+fn a_restore_whose_order_has_no_answer_leaves_no_hold_and_loses_none() {
+    let story = async |bank: Arc<Bank>, delay: Duration| {
+        bank.open(1).await;
+        bank.back_up().await;
+        let (files, directory) = (&bank.stack.listing.files, PartitionId::ROOT);
+        let holds = || bank.files().iter().filter(|it| it.contains("restoring-")).count();
+        let asker = (bank.fleet.leader_of(directory).unwrap().0 + 1) % MACHINES;
+        let others = Vec::from_iter((0..MACHINES).filter(|&it| it != asker));
+        let control = bank.stack.listing.nodes.lock()[&asker].control.clone();
+        files.withholds_rows.store(true, Relaxed);
+        let order = bank.fleet.on(asker, |_| async move {
+            control.restore_database(&Operator, restore_order(1, &name(0)), None).await
+        });
+        let outage = async {
+            bank.until("hold the backup", || holds() > 0).await;
+            bank.fleet.outside.sleep(delay).await;
+            others.iter().for_each(|&machine| bank.fleet.crash(machine));
+        };
+        let was_answered = join(order, outage).await.0.unwrap().is_ok();
+        others.iter().for_each(|&machine| bank.fleet.start(machine));
+        bank.fleet.outside.sleep(30 * DOWNTIME).await;
+        let all = bank.call("list", |it| async move { it.list_databases(&Operator).await }).await;
+        assert_eq!(holds(), all.len() - 1, "after {delay:?}");
+        was_answered
+    };
+    let delays = (0..12).map(|step| Duration::from_millis((1 << step) - 1));
+    let ends = Vec::from_iter(delays.map(|it| play(0, |bank| story(bank, it), |_, _| {})));
+    assert!(!ends[0] && ends[ends.len() - 1], "the race was missed: {ends:?}");
 }

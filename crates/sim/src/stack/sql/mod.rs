@@ -57,6 +57,7 @@ use std::sync::atomic::Ordering;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
+use rookery_backup::Site;
 use rookery_cluster::Cluster;
 use rookery_control::api::{CreateDatabase, MovePartition, NodeName, PartitionDetail};
 use rookery_control::{Control, Error, NameSettings, Scope, Settings};
@@ -88,6 +89,8 @@ pub struct Listing {
     machines: Mutex<BTreeMap<usize, Arc<SimulatedMachine>>>,
     tenants: Mutex<Vec<Tenant>>,
     files: Arc<Files>,
+    /// Where machines are started from now on. Nothing on their disks shows it.
+    place: Mutex<&'static str>,
     /// Connections that are between transactions, by tenant and machine. A new one costs more than
     /// many statements, for the hashing of its password.
     pool: Mutex<BTreeMap<(usize, usize), Vec<Connection>>>,
@@ -216,6 +219,7 @@ impl Stack for SqlStack {
             }),
             urls_require_tls: false,
             vault: Arc::new(SimulatedVault(env.clone(), self.listing.files.clone())),
+            site: Site::described_by(&format!("{machine} {}", self.listing.place.lock()), false),
             absent_seeds: Box::new(Vec::new),
             cell_nodes: self.cell_nodes,
             machine: self.listing.machines.lock().entry(machine).or_insert_with(fresh).clone(),

@@ -221,8 +221,11 @@ fn a_mirror_that_is_behind_does_not_deny_a_database_that_has_been_restored() {
         let (leader, _) = fleet.leader_of(PartitionId::ROOT).unwrap();
         let (operator, env) = (control(leader), fleet.outside.clone());
         let restoring = fleet.on(leader, |_| async move {
-            let schedule =
-                BackupSchedule { to: Some("/vault".into()), every_seconds: Some(0), keep: None };
+            let schedule = BackupSchedule {
+                to: Some("/vault".into()),
+                every_seconds: Some(0),
+                ..Default::default()
+            };
             operator.schedule_backups(schedule).await.unwrap();
             operator.back_up(&Scope::Operator, &name(0), OrderBackup::default()).await.unwrap();
             env.sleep(Duration::from_secs(3)).await;
@@ -306,7 +309,8 @@ fn a_call_that_fails_for_want_of_a_cell_changes_nothing() {
         let change_all = |count: u32| {
             it.at(root, async move |it: Arc<Control>| {
                 let (to, customer) = (Some("/vault".into()), Some("acme".into()));
-                let schedule = BackupSchedule { to, every_seconds: Some(0), keep: Some(count) };
+                let schedule =
+                    BackupSchedule { to, every_seconds: Some(0), keep: Some(count), adopted: None };
                 let quota = SetQuota {
                     customer,
                     databases: None,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::join;
 use rookery_control::Scope::{self, Operator};
 use rookery_control::api::{
     BackupSchedule, CreateDatabase, CreatedDatabase, Cut, Database, OrderBackup, ResizeDatabase,
@@ -37,8 +38,11 @@ fn play<F: Future<Output = ()> + Send + 'static>(act: impl FnOnce(Scene) -> F + 
         run::start(&scene.fleet).await;
         scene.fleet.stack.found(&scene.fleet).await;
         scene.call(|it| async move { it.autopilot(Some(false)).await }).await.unwrap();
-        let order =
-            BackupSchedule { to: Some("/vault".into()), every_seconds: Some(0), keep: None };
+        let order = BackupSchedule {
+            to: Some("/vault".into()),
+            every_seconds: Some(0),
+            ..Default::default()
+        };
         scene.call(|it| async move { it.schedule_backups(order).await }).await.unwrap();
         act(scene).await;
     });
@@ -196,6 +200,29 @@ fn a_delete_whose_keys_the_disks_cannot_take_is_refused_and_holds_no_smaller_one
 }
 
 #[test]
+fn a_reader_does_not_keep_deletes_from_freeing_a_disk_that_is_nearly_full() {
+    play(async |scene| {
+        let mut session = scene.create(1, 1000 * MB, 1).await;
+        let fill = "CREATE TABLE k (n int, key text, PRIMARY KEY (n, key));
+            INSERT INTO k SELECT n, repeat('x', 1000) FROM generate_series(1, 5000) n";
+        session.run_script(fill).await.unwrap();
+        let mut reader = SqlSession::new(&scene.fleet, &scene.stack.listing, 1);
+        reader.run_script("BEGIN READ ONLY; SELECT count(*) FROM k").await.unwrap();
+        session.run_script("DELETE FROM k WHERE n > 0").await.unwrap();
+        scene.fleet.outside.sleep(REST).await;
+        let made = |machine| scene.fleet.node(machine).unwrap().store.temporary_files_made();
+        let files_made = || (0..MACHINES).map(made).sum::<usize>();
+        let before = files_made();
+        for machine in 0..MACHINES {
+            scene.set_room(machine, -RESERVE_BYTES / 4 * 3).await;
+        }
+        assert!(files_made() > before, "its snapshot is still in the store");
+        let rows = reader.query("SELECT count(*) FROM k", false).await.unwrap();
+        assert_eq!(rows, [[Some("5000".to_owned())]]);
+    });
+}
+
+#[test]
 fn a_replica_whose_disk_is_exhausted_catches_up_only_once_it_has_room() {
     play(async |scene| {
         let mut session = scene.create(1, 1000 * MB, 1).await;
@@ -279,6 +306,28 @@ fn a_customer_cannot_hold_more_than_the_size_that_its_quota_counts() {
             assert_eq!(size_bytes, scene.used_bytes(1).await);
         });
     }
+}
+
+#[test]
+fn a_commit_and_a_shrinking_that_leaves_it_no_room_do_not_both_succeed() {
+    play(async |scene| {
+        let (mut session, mut ends) = (scene.create(1, 10 * MB, 1).await, Vec::new());
+        for step in 0..40 {
+            assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
+            let commit = async {
+                scene.fleet.outside.sleep(step * step * Duration::from_micros(200)).await;
+                session.state_after("COMMIT").await == "ok"
+            };
+            let (is_committed, resized) = join(commit, scene.resize(ann(), MB / 100)).await;
+            let size_bytes = scene.settle(1).await.size_bytes;
+            assert_eq!(size_bytes, if resized.is_ok() { MB / 100 } else { 10 * MB });
+            assert!(scene.used_bytes(1).await <= size_bytes, "at step {step}");
+            ends.push(is_committed);
+            scene.resize(ann(), 10 * MB).await.unwrap();
+            session.run_script("DELETE FROM t").await.unwrap();
+        }
+        assert!(ends[0] && !ends[ends.len() - 1], "the race was missed: {ends:?}");
+    });
 }
 
 #[test]

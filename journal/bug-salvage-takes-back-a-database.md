@@ -7,7 +7,7 @@ real partition, and its directory listed the database as its own, so that its cl
 
 **Fix.** A salvage asks the other cells too (`control/src/salvage.rs`). A directory that recovers gives up a tenant that another cell has taken, or goes on seeing it off (RECOVER-6).
 
-What remains, by reading: a cell that does not answer is not waited for, and a database that was dropped in its new cell comes back in the old.
+A cell that does not answer, and a database that was dropped in its new cell, [were fixed later](bug-salvage-passes-a-silent-cell.md).
 
 **Test.** `a_salvaged_cell_takes_back_no_database_that_had_left_it`.
 

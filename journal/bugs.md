@@ -666,7 +666,6 @@ Those that can be reproduced are in the README's [known issues](../README.md#kno
 - **Vendure stalls with 32 shoppers,** for up to 142 s, in the queue for the serial lock. Its hang for good with a pool of 10 is its own, and happens on PostgreSQL too.
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
   On idle machines the longest waits of those seeds were 4.8 and 7.3 s.
-- **A salvaged directory does not make good a lost change of cells** (by reading; [disks-given-up.md](disks-given-up.md)), after which two cells may move one partition to and fro.
 - **Two cells stay apart if both lose all their contacts at once, no node of the later cell has a contact's address, and its nodes have kept their own.** One that has moved [dials its seeds](bug-cells-stay-apart.md).
 - **All nodes were once `up` while a partition was in mid-swap** (`a_zone_counts_until_it_is_forgotten...`, seed 11, on a build that was never committed). It may only be that the test reads the leader's applied state.
 - **The wait for every node to be `up` reached 68 s once more,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known.
@@ -676,7 +675,6 @@ These have no test yet. Most were found by reading:
 - **A returning replica is erased, and not set aside, if its partition has been merged away meanwhile.** A node with no room for a replica that it must set aside stops at every start
   ([going-on-by-proof.md](going-on-by-proof.md) has these and two more).
 - **A node that was paused during a `fleet forget` bars the forgotten node when it wakes,** though that has returned since. No loss was shown.
-- **A salvage does not wait for a silent cell,** and a database that was dropped in its new cell can come back in the old one.
 - **One very large row is in memory in about four uncharged forms during a move.** Rows of 115 MiB took a node of 1 GiB to 1,054 MiB.
 - **Two series of backups that 371472b wrote into one folder are still ordered by their clocks.** A backup that is renamed to another well-formed name of its series is still pruned, and a restore whose order ends in 503 can leave its hold.
 - **A commit that lands between a customer's shrinking of a database and the count of its size gets in.**

@@ -37,7 +37,7 @@ so every node of the cell is asked first. Left out: a partition with two voters 
 **A salvaged directory may lack its newest tenants.** Their nodes then erased them as orphans, and the sequence drew their ids again. Refusing to salvage a directory
 that is behind some mirror would not do: mirrors are flushed lazily, so after a power cut none may know either, and the cell would stay down. So the directory reads from
 its own log's index how often it was salvaged, which no crash can separate from the salvage. Each time opens a new range of ids (`directory/ids.rs`), and a partition from
-before is disowned only on a record of its removal (P3). Left out: the missed tenants are not listed again, and a lost change of cells or of the root's list of cells is not made good.
+before is disowned only on a record of its removal (P3). Left out: the missed tenants are not listed again. A lost change of cells [is made good](bug-salvage-passes-a-silent-cell.md).
 
 **A forgotten disk may return with commits that the survivors lost.** Raft takes a follower's committed entries on trust, so it was counted as holding the leader's, and with a
 later term it could win an election. Erasing every forgotten disk that returns is simple, but throws away a good copy nearly every time. Instead the survivors leap 1,024 terms when they

@@ -12,8 +12,8 @@ use rookery_layout::{Account, Declaration, LayoutVersion, PartitionId};
 use rookery_runtime::UnixMicros;
 use rookery_runtime::format::{self, FormatError};
 pub use rookery_sql::{Drawn, Sequel};
-use rookery_transaction::Ticket;
-use rookery_value::{Error, Notice, Result, Text, Type};
+use rookery_transaction::{PasswordId, Ticket, Withdrawal};
+use rookery_value::{Error, Notice, Result, SqlState, Text, Type};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -110,6 +110,8 @@ impl<'a> Step<'a> {
 pub struct SessionView<'a> {
     pub database: &'a str,
     pub user: &'a str,
+    /// The one that it logged in with. `None` once its client has gone, and only tidying is left.
+    pub password: Option<PasswordId>,
     pub pid: i32,
     #[serde(borrow)]
     pub settings: Settings<&'a str>,
@@ -332,6 +334,30 @@ pub(crate) const CHANGE_OF_SHAPE: &str = "RevalidateCachedQuery";
 /// PostgreSQL would have said so in answer to Bind.
 pub fn is_change_of_shape(error: &Error) -> bool {
     error.routine.as_deref() == Some(CHANGE_OF_SHAPE)
+}
+
+/// Completes "terminating connection".
+pub fn explain_withdrawal(withdrawal: Withdrawal) -> &'static str {
+    match withdrawal {
+        Withdrawal::Retirement => "because its password has been retired",
+        Withdrawal::Suspension => "because its database has been suspended",
+    }
+}
+
+const WITHDRAWN: &str = "CheckLogin";
+
+/// B6.
+pub(crate) fn withdrawn(withdrawal: Withdrawal) -> Error {
+    let message = format!("terminating connection {}", explain_withdrawal(withdrawal));
+    let mut error = Error::new(SqlState::ADMIN_SHUTDOWN, message);
+    error.routine = Some(WITHDRAWN.into());
+    error
+}
+
+pub fn withdrawal_in(error: &Error) -> Option<Withdrawal> {
+    error.routine.as_deref().filter(|&routine| routine == WITHDRAWN)?;
+    let mut all = [Withdrawal::Retirement, Withdrawal::Suspension].into_iter();
+    all.find(|&it| error.message.ends_with(explain_withdrawal(it)))
 }
 
 /// A digest of a result's columns, to tell whether a change of schema has changed them.

@@ -1,4 +1,4 @@
-//! One step of a transaction, from finding it to deciding its fate. Rules B1 to B5 are kept here.
+//! One step of a transaction, from finding it to deciding its fate. Rules B1 to B6 are kept here.
 
 use std::collections::BTreeMap;
 use std::pin::{Pin, pin};
@@ -24,7 +24,9 @@ use crate::Backend;
 use crate::advisory::{Keeper, Prolonged};
 use crate::contention::Predictor;
 use crate::owners::Listed;
-use crate::protocol::{Effects, Fate, PortalId, Progress, Reply, Step, StepId, Then, Work};
+use crate::protocol::{
+    Effects, Fate, PortalId, Progress, Reply, Step, StepId, Then, Work, withdrawn,
+};
 use crate::resend::{self, Repetition, Resent};
 use crate::rows::{Portal, Stream};
 use crate::session::Session;
@@ -173,7 +175,7 @@ impl Backend {
         let (transaction, then) = (step.transaction.unwrap_or(step.id), step.then);
         let following = step.following.len();
         let ends_block = matches!(step.following.last(), Some(Work::Nothing));
-        let (mut open, mut reply) = match self.run(keeper, step, &mut wire).await {
+        let (mut open, mut reply) = match self.run_if_logged_in(keeper, step, &mut wire).await {
             Ok(ran) => ran,
             Err(reply) => return encoded(&reply),
         };
@@ -218,6 +220,30 @@ impl Backend {
         }
         reply.append_to(&mut wire);
         wire
+    }
+
+    /// B6.
+    async fn run_if_logged_in(
+        &self,
+        keeper: &mut Keeper<'_>,
+        step: Step<'_>,
+        wire: &mut Vec<u8>,
+    ) -> Result<(Box<Open>, Reply), Reply> {
+        let password = step.session.password;
+        let leader = keeper.leader;
+        let withdrawal = || password.and_then(|it| leader.withdrawal(it));
+        let (open, withdrawal) = match withdrawal() {
+            Some(withdrawal) => (step.transaction.and_then(|it| self.withdraw(it)), withdrawal),
+            None => {
+                let (open, reply) = self.run(keeper, step, wire).await?;
+                let Some(withdrawal) = withdrawal() else { return Ok((open, reply)) };
+                (Some(open), withdrawal)
+            }
+        };
+        if let Some(open) = open {
+            Box::pin(self.roll_back(open)).await;
+        }
+        Err(withdrawn(withdrawal).into())
     }
 
     /// Does the step's work. An error here, unlike one in the reply, takes the transaction with it,

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use rookery_control::api::{Failure, REQUEST_KEY_HEADER};
+use rookery_control::api::{Database, Failure, REQUEST_KEY_HEADER};
 use rookery_guard::TokenHash;
 use rustls::ClientConfig;
 use serde::Serialize;
@@ -124,7 +124,7 @@ impl Client {
         path: &[&str],
         body: &impl Serialize,
     ) -> Result<T, Error> {
-        self.repeat(self.request(method, path, body))
+        self.repeat(self.pin(self.request(method, path, body), path)?)
     }
 
     fn repeat<T: DeserializeOwned>(&self, request: Request<Vec<u8>>) -> Result<T, Error> {
@@ -142,7 +142,23 @@ impl Client {
         method: Method,
         path: &[&str],
     ) -> Result<T, Error> {
-        send(&self.connect()?, &self.request(method, path, &()), REPLY_TIMEOUT)
+        let request = self.pin(self.request(method, path, &()), path)?;
+        send(&self.connect()?, &request, REPLY_TIMEOUT)
+    }
+
+    /// Has a change name the database that it is for, so that it reaches no later one of that name,
+    /// wherever it is held up.
+    fn pin(&self, mut request: Request<Vec<u8>>, path: &[&str]) -> Result<Request<Vec<u8>>, Error> {
+        if let (false, ["databases", name, ..]) = (request.method().is_safe(), path) {
+            let id = match self.get::<Database>(&["databases", name, "state"]) {
+                // It is sent all the same, for the audit log, and then fits no database.
+                Err(error) if error.has_status(StatusCode::NOT_FOUND) => String::new(),
+                found => found?.id,
+            };
+            let tag = format!("\"{}\"", escape(&id)).parse().expect("it is escaped");
+            request.headers_mut().insert(header::IF_MATCH, tag);
+        }
+        Ok(request)
     }
 
     /// One try, for a node that may well be paused or dead.

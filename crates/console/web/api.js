@@ -19,6 +19,12 @@ export const databasePath = (name, rest = "") => `databases/${encodeURIComponent
 
 /** Throws the API's own line on failure, with the `status` if there was one. */
 export async function call(method, path, { body, headers, token = session.get()?.token } = {}) {
+  // A change names the id of its database, so that it reaches no later one, wherever it is held up.
+  const [database] = (method !== "GET" && path.match(/^databases\/[^/]+/)) || [];
+  if (database) {
+    const { id } = await call("GET", `${database}/state`, { token });
+    headers = { "If-Match": `"${id}"`, ...headers };
+  }
   const response = await fetch(`/v1/${path}`, {
     method,
     headers: { Authorization: `Bearer ${token}`, ...headers },

@@ -18,7 +18,7 @@ use rookery_runtime::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::api::AuditQuery;
+use crate::api::{AuditEntry, AuditQuery};
 use crate::cells::Joining;
 use crate::clock::CellClock;
 use crate::connections::{ConnectionCounts, Connections};
@@ -66,6 +66,8 @@ pub enum Request {
     Readings(Briefing),
     /// `Vec<AuditEntry>`
     Audited(AuditQuery),
+    /// `bool`: whether this node has added another's entry to its audit log.
+    AuditCopy(Box<AuditEntry>),
     /// `Formats`, once this node requires that one.
     Require(Format),
     /// `Vec<(PartitionId, Members)>`, for those of these that this node holds.
@@ -171,6 +173,14 @@ impl Service for Agent {
             Ok(Request::Audited(query)) => {
                 let machine = self.machine.clone();
                 reply(Ok(self.cluster.env().offload(move || machine.audited(&query)).await))
+            }
+            Ok(Request::AuditCopy(entry)) => {
+                let machine = self.machine.clone();
+                reply(Ok(self
+                    .cluster
+                    .env()
+                    .offload(move || machine.audit_copy(&entry).is_ok())
+                    .await))
             }
             Ok(Request::Pledge(voters)) => reply(self.pledge(voters).await),
         }
@@ -354,7 +364,13 @@ impl Agent {
 
     async fn forget(&self, disks: GivenUp) -> Result<Vec<String>> {
         let at_risk = self.databases_at_risk(&disks).await;
-        let GivenUp { gone: nodes, doubted } = &disks;
+        let GivenUp { gone: nodes, doubted, call } = &disks;
+        let asked_at = self.cluster.env().now();
+        self.confirm(call, || None).await?;
+        // No lock is held here, so an answer that has itself been held up says nothing.
+        if self.cluster.env().now() - asked_at > PATIENCE {
+            return Err(Error::silent(&call.node));
+        }
         doubted.iter().for_each(|&node| self.cluster.accept(node));
         nodes.iter().for_each(|&node| self.cluster.forget(node));
         for &node in nodes {

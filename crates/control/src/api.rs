@@ -189,6 +189,9 @@ pub struct NodeFormat {
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Database {
     pub name: String,
+    /// No other has it, not even a later one of this name. It is what `If-Match` takes.
+    #[serde(default)]
+    pub id: String,
     /// `None` if only operators reach it.
     pub customer: Option<String>,
     pub size_bytes: u64,

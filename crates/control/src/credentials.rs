@@ -12,6 +12,7 @@ use ring::pbkdf2;
 use rookery_guard::{Secret, hash, hex, sign};
 use rookery_layout::TenantNonce;
 use rookery_runtime::{Env, format};
+use rookery_transaction::PasswordId;
 use serde::{Deserialize, Serialize};
 
 /// Random passwords need no stretching, but some drivers refuse fewer rounds than this.
@@ -79,6 +80,12 @@ impl Verifier {
     pub fn nonce(&self) -> TenantNonce {
         TenantNonce(*self.salt.first_chunk().expect("a salt is longer than a nonce"))
     }
+}
+
+/// Of a verifier as it is displayed.
+pub fn password_id(verifier: &str) -> PasswordId {
+    let digest = hash(verifier.as_bytes());
+    PasswordId(u64::from_be_bytes(*digest.first_chunk().expect("a hash is longer than an id")))
 }
 
 impl fmt::Display for Verifier {

@@ -33,6 +33,9 @@ pub enum Error {
     /// Like `Unavailable`, but only the caller may repeat it, since it may have stopped waiting.
     #[error("{0}")]
     Abandoned(String),
+    /// The caller meant another database than the one that has this name now.
+    #[error("{0}")]
+    Mismatch(String),
 }
 
 impl Error {

@@ -42,6 +42,7 @@ mod strays;
 mod strikes;
 mod tenants;
 mod upkeep;
+mod withdrawals;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -57,6 +58,7 @@ use rookery_storage::Store;
 pub use calls::{Bearer, Gauge, Scope};
 pub use cells::{CELL_NODES_DEFAULT, directory_of};
 pub use connections::{Connections, Entered};
+pub use credentials::password_id;
 pub use damage::Prospect;
 pub use error::{Error, Result};
 pub use machine::{Commons, Machine};
@@ -136,7 +138,7 @@ impl Control {
         cluster.env().spawn(isolation::watch(agent.clone()));
         cells::start(&agent);
         let control = Arc::new(Control {
-            tenants: Arc::new(Tenants::new(agent.clone())),
+            tenants: Arc::new(Tenants::new(agent.clone(), coordinator.clone())),
             names: settings.names.map(|names| Arc::new(Names::new(agent.clone(), names))),
             strikes: Arc::new(Strikes::new(cluster.env().clone())),
             cluster,
@@ -154,6 +156,10 @@ impl Control {
         control.cluster.env().spawn(isolation::make_up_for_absences(agent, tenants));
         control.cluster.network().serve(ServiceId::Cell, cells::Errand::service(control.clone()));
         Ok(control)
+    }
+
+    fn withdrawer(&self) -> withdrawals::Withdrawer<'_> {
+        withdrawals::Withdrawer { agent: &self.agent, coordinator: &self.coordinator }
     }
 
     fn names(&self) -> Result<&Names> {

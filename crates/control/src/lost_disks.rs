@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::agent::{self, Agent, Report, Request};
 use crate::api::AuditEntry;
+use crate::orders::Call;
 use crate::placement::Health;
 use crate::record::PartitionRecord;
 use crate::upkeep::PATIENCE;
@@ -35,6 +36,8 @@ pub struct GivenUp {
     pub gone: Vec<NodeId>,
     /// Its disk that does, if partitions wait because that is old: no better one is to be expected.
     pub doubted: Vec<NodeId>,
+    /// ORDER-2. A node that gets this late must not bar a disk that has come back since.
+    pub call: Call,
 }
 
 pub async fn watch(agent: Arc<Agent>) {
@@ -137,7 +140,7 @@ impl Agent {
     }
 
     /// The databases of which this node can tell that they may lose commits with those disks.
-    pub async fn databases_at_risk(&self, GivenUp { gone, doubted }: &GivenUp) -> Vec<String> {
+    pub async fn databases_at_risk(&self, GivenUp { gone, doubted, .. }: &GivenUp) -> Vec<String> {
         let disks = [&gone[..], doubted].concat();
         let here = BTreeSet::from_iter(self.cluster.at_risk_without(disks).await);
         // No node is left to speak for a partition that has lost every replica.

@@ -71,6 +71,11 @@ pub trait Machine: Send + Sync + 'static {
     /// Adds to its audit log, if it keeps one. It may block.
     fn audit(&self, _entry: &AuditEntry) {}
 
+    /// Durably adds a change that another node took. It may block.
+    fn audit_copy(&self, _entry: &AuditEntry) -> std::io::Result<()> {
+        Ok(())
+    }
+
     /// The latest entries of that log which the query asks for. It may block.
     fn audited(&self, _query: &AuditQuery) -> Vec<AuditEntry> {
         Vec::new()

@@ -11,7 +11,13 @@
 //! ORDER-3. The commit records the id, so a second copy changes nothing even while the call is open.
 //! ORDER-4. A caller may leave without a trace, as one behind a proxy does. So a node that has stood
 //!     still or been cut off confirms no call that may have waited meanwhile, and the caller, if it is
-//!     still there, sends it again. This alone reads a clock, and only to refuse.
+//!     still there, sends it again.
+//! ORDER-5. However short the wait, a call is refused if one that reached its own node's socket later has
+//!     changed the same subject, since that may be its caller's next (`directory/precedence.rs`).
+//! ORDER-6. A call that is held up before it reaches any node looks new. So its caller may name the id of
+//!     the database that it means, and it then acts on no other of that name.
+//!
+//! ORDER-4 and ORDER-5 read clocks, and only to refuse.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,6 +32,7 @@ use crate::agent::Agent;
 use crate::calls::CHANGE_PATIENCE;
 use crate::cells::Errand;
 use crate::directory::Request;
+use crate::record::TenantRecord;
 use crate::upkeep::PATIENCE;
 use crate::{Control, Error, Result};
 
@@ -33,9 +40,12 @@ use crate::{Control, Error, Result};
 pub const STALL_MIN: Duration = Duration::from_secs(1);
 /// How long it then takes to read what has been waiting in its sockets.
 pub const BACKLOG_TIME: Duration = Duration::from_secs(1);
+const CONFIRMATIONS_MAX: usize = 3;
 
 tokio::task_local! {
     static CURRENT: Call;
+    /// ORDER-6.
+    pub static MEANT: String;
 }
 
 /// One call of the API, at the node that took it from the caller.
@@ -51,6 +61,20 @@ pub struct Order {
     pub call: Call,
 }
 
+/// When a request reached this node's socket, at the latest. It is among the request's extensions.
+#[derive(Clone, Copy)]
+pub struct Arrival(pub Moment);
+
+/// What a node says of a call that is about to take effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Confirmation {
+    /// With the time since it arrived, if it came over a connection.
+    Open(Option<Duration>),
+    /// It arrived longer ago than the asker allows.
+    TooOld,
+    Abandoned,
+}
+
 /// The calls that are open at this node. There are no more than its API has connections.
 pub struct Calls(Mutex<State>);
 
@@ -60,18 +84,18 @@ struct State {
     backlog_read_at: Moment,
 }
 
-#[derive(Default)]
 struct Standing {
     caller: Caller,
     was_confirmed: bool,
+    is_overtaken: bool,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Caller {
     /// A task of this process, which cannot leave without closing the call.
-    #[default]
     Inside,
-    Outside,
+    /// With the time of its arrival.
+    Outside(Moment),
     /// ORDER-4.
     MayHaveLeft,
 }
@@ -117,11 +141,18 @@ impl Calls {
         self.0.lock().doubt_open_calls();
     }
 
-    pub fn confirm(&self, number: u64, now: Moment) -> bool {
+    pub fn confirm(&self, number: u64, age_max: Option<Duration>, now: Moment) -> Confirmation {
         let mut state = self.0.lock();
         state.look(now);
-        let awaited = state.open.get_mut(&number).filter(|it| it.caller != Caller::MayHaveLeft);
-        awaited.map(|standing| standing.was_confirmed = true).is_some()
+        let Some(standing) = state.open.get_mut(&number) else { return Confirmation::Abandoned };
+        let age = match standing.caller {
+            Caller::Inside => None,
+            Caller::Outside(arrived_at) => Some(now - arrived_at),
+            Caller::MayHaveLeft => return Confirmation::Abandoned,
+        };
+        standing.is_overtaken = age.zip(age_max).is_some_and(|(age, age_max)| age > age_max);
+        standing.was_confirmed |= !standing.is_overtaken;
+        if standing.is_overtaken { Confirmation::TooOld } else { Confirmation::Open(age) }
     }
 
     pub fn numbers(&self) -> Vec<u64> {
@@ -131,10 +162,12 @@ impl Calls {
     fn open(self: &Arc<Self>, call: Call, mut caller: Caller, now: Moment) -> OpenCall {
         let mut state = self.0.lock();
         state.look(now);
-        if caller == Caller::Outside && now < state.backlog_read_at {
+        if caller != Caller::Inside && now < state.backlog_read_at {
             caller = Caller::MayHaveLeft;
         }
-        state.open.insert(call.number, Standing { caller, was_confirmed: false });
+        state
+            .open
+            .insert(call.number, Standing { caller, was_confirmed: false, is_overtaken: false });
         OpenCall { calls: self.clone(), call }
     }
 }
@@ -149,16 +182,16 @@ impl State {
     }
 
     fn doubt_open_calls(&mut self) {
-        let outside = self.open.values_mut().filter(|it| it.caller == Caller::Outside);
+        let outside = self.open.values_mut().filter(|it| it.caller != Caller::Inside);
         outside.for_each(|standing| standing.caller = Caller::MayHaveLeft);
     }
 }
 
 impl OpenCall {
-    /// Whether ORDER-4 has made certain that it changes nothing, so that any call may be sent again.
+    /// Whether ORDER-4 or ORDER-5 has kept it from taking effect, so that any call may be sent again.
     pub fn is_void(&self) -> bool {
         let standing = &self.calls.0.lock().open[&self.call.number];
-        standing.caller == Caller::MayHaveLeft && !standing.was_confirmed
+        standing.is_overtaken || standing.caller == Caller::MayHaveLeft && !standing.was_confirmed
     }
 }
 
@@ -170,8 +203,8 @@ impl Drop for OpenCall {
 
 impl Agent {
     /// For a call that has come over a connection.
-    pub fn take_call(&self) -> OpenCall {
-        self.open_call(Caller::Outside)
+    pub fn take_call(&self, arrival: Option<Arrival>) -> OpenCall {
+        self.open_call(Caller::Outside(arrival.map_or(self.cluster.env().now(), |it| it.0)))
     }
 
     fn open_call(&self, caller: Caller) -> OpenCall {
@@ -179,26 +212,39 @@ impl Agent {
         self.calls.open(Call { node: self.me(), number: env.random_u64() }, caller, env.now())
     }
 
-    /// ORDER-1. Keep the result for as long as the answer is awaited.
-    pub fn issue(&self, request: &Request) -> Issued {
-        let (call, own) = Call::current().map(|call| (call, None)).unwrap_or_else(|| {
+    /// The one that this task works for, or else a new one, which is open while the result is kept.
+    pub fn current_call(&self) -> (Call, Option<OpenCall>) {
+        Call::current().map(|call| (call, None)).unwrap_or_else(|| {
             let own = self.open_call(Caller::Inside);
             (own.call.clone(), Some(own))
-        });
+        })
+    }
+
+    /// ORDER-1. Keep the result for as long as the answer is awaited.
+    pub fn issue(&self, request: &Request) -> Issued {
+        let (call, own) = self.current_call();
         let order = Box::new(Order { id: self.cluster.env().random_u64(), call });
         Issued { request: Request::Order { order, request: format::encode(request) }, _call: own }
     }
 
-    /// Succeeds only if the call was still open at some moment after this was asked.
-    pub async fn confirm(&self, Call { node, number }: &Call) -> Result<()> {
-        let is_open: bool = self.send_errand(node, &Errand::Confirm(*number), PATIENCE).await?;
-        is_open.then_some(()).ok_or_else(|| {
-            Error::Abandoned(format!(
-                "the call was held up at node {} for so long that its caller may have gone on; \
-                 try again",
-                node.name
-            ))
-        })
+    /// Succeeds only if the call was still open at some moment after this was asked. `age_max` is
+    /// read anew for each attempt, since a question that is slow to arrive makes a call seem older.
+    pub async fn confirm(
+        &self,
+        Call { node, number }: &Call,
+        age_max: impl Fn() -> Option<Duration>,
+    ) -> Result<Option<Duration>> {
+        for _ in 0..CONFIRMATIONS_MAX {
+            match self.send_errand(node, &Errand::Confirm(*number, age_max()), PATIENCE).await? {
+                Confirmation::Open(age) => return Ok(age),
+                Confirmation::TooOld => {}
+                Confirmation::Abandoned => break,
+            }
+        }
+        Err(Error::Abandoned(format!(
+            "the call was held up at node {} for so long that its caller may have gone on; try again",
+            node.name
+        )))
     }
 }
 
@@ -209,12 +255,9 @@ impl Control {
         self.agent.ask_directory(cell, request, CHANGE_PATIENCE).await
     }
 
-    /// For a change that no directory commits, just before it is made.
-    pub(crate) async fn confirm_call(&self) -> Result<()> {
-        match Call::current() {
-            Some(call) => self.agent.confirm(&call).await,
-            None => Ok(()),
-        }
+    /// For a change to a database that is recorded elsewhere than under its name, before it is made.
+    pub(crate) async fn vouch_for(&self, record: &TenantRecord) -> Result<()> {
+        self.order(&Request::Vouch { name: record.name.to_string(), id: record.id }).await
     }
 }
 
@@ -233,17 +276,19 @@ mod tests {
             let node = NodeInfo { id: NodeId(1), name, zone: None, address, cell: None };
             calls.open(Call { node, number }, caller, at(millis))
         };
-        let (inside, outside) = (open(1, Caller::Inside, 0), open(2, Caller::Outside, 0));
-        assert!(calls.confirm(2, at(500)));
+        let confirm =
+            |number, millis| calls.confirm(number, None, at(millis)) != Confirmation::Abandoned;
+        let (inside, outside) = (open(1, Caller::Inside, 0), open(2, Caller::Outside(at(0)), 0));
+        assert!(confirm(2, 500));
 
-        let unread = open(3, Caller::Outside, 5000);
-        assert_eq!([1, 2, 3].map(|it| calls.confirm(it, at(5000))), [true, false, false]);
+        let unread = open(3, Caller::Outside(at(5000)), 5000);
+        assert_eq!([1, 2, 3].map(|it| confirm(it, 5000)), [true, false, false]);
         assert_eq!([&inside, &outside, &unread].map(OpenCall::is_void), [false, false, true]);
 
         calls.look(at(5500));
-        let later = open(4, Caller::Outside, 6000);
-        assert_eq!([3, 4].map(|it| calls.confirm(it, at(6000))), [false, true]);
+        let later = open(4, Caller::Outside(at(6000)), 6000);
+        assert_eq!([3, 4].map(|it| confirm(it, 6000)), [false, true]);
         drop(later);
-        assert!(!calls.confirm(4, at(6000)));
+        assert!(!confirm(4, 6000));
     }
 }

@@ -83,6 +83,12 @@ impl Agent {
         }
         let (asked, own) = (Vec::from_iter(partitions.clone()), BTreeMap::from_iter(candidates));
         for asked in asked.chunks(PARTITIONS_PER_REQUEST_MAX) {
+            let gone = self.dropped_abroad(asked).await.unwrap_or_else(|error| {
+                tracing::warn!(%error, "partitions that may have left this cell cannot go on yet");
+                asked.to_vec()
+            });
+            // A directory never leaves, and two that have lost their majorities must not wait for each other.
+            partitions.retain(|it| it.is_directory() || !gone.contains(it));
             for (partition, theirs) in self.find_members_in(self.other_cells(), asked).await {
                 if own.get(&partition).is_some_and(|&ours| theirs.made_at() > ours) {
                     partitions.remove(&partition);

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rookery_coordinator::Coordinator;
 use rookery_layout::{Account, PartitionId, TenantId};
 use rookery_runtime::{CellId, Moment, NodeId, NodeInfo};
 
@@ -16,6 +17,7 @@ use crate::agent::Agent;
 use crate::api::RetirePolicy;
 use crate::cells::Sighting;
 use crate::record::TenantRecord;
+use crate::withdrawals::Withdrawer;
 use crate::{Error, Result};
 
 /// Long enough for the directory to elect a new leader.
@@ -53,7 +55,10 @@ pub struct Edition {
 
 pub struct Tenants {
     agent: Arc<Agent>,
+    coordinator: Arc<Coordinator>,
     abroad: Mutex<Abroad>,
+    /// Those whose suspension is being reviewed.
+    reviewed: Mutex<BTreeSet<TenantId>>,
 }
 
 /// What this node has used of other cells.
@@ -65,8 +70,8 @@ struct Abroad {
 }
 
 impl Tenants {
-    pub(crate) fn new(agent: Arc<Agent>) -> Tenants {
-        Tenants { agent, abroad: Mutex::default() }
+    pub(crate) fn new(agent: Arc<Agent>, coordinator: Arc<Coordinator>) -> Tenants {
+        Tenants { agent, coordinator, abroad: Mutex::default(), reviewed: Mutex::default() }
     }
 
     /// The tenant called `name`, if `user` is its user. Only a miss asks a directory.
@@ -163,6 +168,23 @@ impl Tenants {
     pub async fn await_suspension(&self) -> BTreeSet<TenantId> {
         self.agent.mirror.await_suspension().await;
         self.agent.mirror.read().suspended.clone()
+    }
+
+    /// For a tenant that is suspended by a partition's word, and not by the mirror's. The partition may be
+    /// the one that is behind, if a call to resume the tenant failed halfway.
+    pub fn review_suspension(self: &Arc<Self>, name: &str) {
+        let sighted = || self.sighting(name).map(|(_, seen)| Arc::new(seen.record.clone()));
+        let record = self.agent.mirror.tenant(name).or_else(sighted);
+        let Some(record) = record.filter(|it| self.reviewed.lock().insert(it.id)) else { return };
+        let tenants = self.clone();
+        self.agent.cluster.env().spawn(async move {
+            let Tenants { agent, coordinator, reviewed, .. } = &*tenants;
+            let withdrawer = Withdrawer { agent, coordinator };
+            if let Ok(present) = withdrawer.ask_root(&record).await {
+                _ = withdrawer.spread(&record, present).await;
+            }
+            reviewed.lock().remove(&record.id);
+        });
     }
 
     /// Whom a partition with these replicas may be waiting for, and what can be done about it.

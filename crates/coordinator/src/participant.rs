@@ -52,6 +52,8 @@ pub(crate) enum Request {
     StatusOf(TransactionId),
     Relayout(Scheme, u64, Insistence),
     RaiseCounters(Counters),
+    /// `Withdrawals`: all that the partition has, with these.
+    Withdraw(rookery_transaction::Withdrawals),
     Contention(contention::Ask),
     Abandon(u64),
     /// To a source of a move, and the next three from there to its targets.
@@ -188,6 +190,7 @@ impl Services {
             Request::Relayout(target, order, insistence) => {
                 reply(coordinator.pursue(&site, target, order, insistence).await)
             }
+            Request::Withdraw(more) => reply(leader.withdraw(&more).await),
             Request::RaiseCounters(known) => reply(leader.raise_counters(known).await),
             Request::Contention(ask) => ask.answer(&leader).await,
             Request::Abandon(order) => reply(coordinator.abandon(&site, order).await),

@@ -9,7 +9,7 @@ use rookery_cluster::RouteError;
 use rookery_kv::{self as kv, IndexId, IndexSize};
 use rookery_layout::{Layout, PartitionId};
 use rookery_runtime::NodeId;
-use rookery_transaction::{Counters, Tally};
+use rookery_transaction::{Counters, Tally, Withdrawals};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -98,6 +98,17 @@ impl Coordinator {
         patience: Duration,
     ) -> Option<Counters> {
         Some(self.insist(home, &[], &Request::RaiseCounters(known), patience).await?.1)
+    }
+
+    /// Returns all that the partition has recorded, once `more` is among them.
+    pub async fn withdraw(
+        &self,
+        partition: PartitionId,
+        hints: &[NodeId],
+        more: Withdrawals,
+        patience: Duration,
+    ) -> Option<Withdrawals> {
+        Some(self.insist(partition, hints, &Request::Withdraw(more), patience).await?.1)
     }
 
     /// A leader that is deposed while it answers has a successor to ask.

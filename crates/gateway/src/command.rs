@@ -385,6 +385,7 @@ impl Session {
         let view = SessionView {
             database: &self.database,
             user: &self.user,
+            password: (!self.has_parted).then_some(self.password),
             pid: self.seat.pid,
             settings: self.settings.current().borrowed(),
             in_block: self.block.is_shared(),
@@ -398,11 +399,13 @@ impl Session {
         let watch = Watch { env, signal, deadline: self.statement_deadline };
         let client = (!self.has_parted).then_some(&mut self.client);
         let login = Login { database: &self.database, user: &self.user, verifier: &self.verifier };
-        tokio::select! {
+        let reply = tokio::select! {
             biased;
             reply = self.remote.step(view, (work, following), ending, watch, client) => reply,
             never = login.enforce(&self.gateway, signal), if !self.has_parted => match never {},
-        }
+        }?;
+        reply.result.as_ref().inspect_err(|error| login.heed(&self.gateway, signal, error)).ok();
+        Ok(reply)
     }
 
     pub fn absorb(&mut self, reply: Reply) -> Result<Progress> {

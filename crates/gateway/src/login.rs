@@ -3,12 +3,14 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use rookery_backend::protocol::{explain_withdrawal, withdrawal_in};
+use rookery_transaction::Withdrawal;
+use rookery_value::Error;
+
 use crate::Gateway;
 use crate::watch::Signal;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// Completes "terminating connection".
-const RETIRED: &str = "because its password has been retired";
 
 pub struct Login<'a> {
     pub database: &'a str,
@@ -17,6 +19,15 @@ pub struct Login<'a> {
 }
 
 impl Login<'_> {
+    /// A leader may know of the login's end, though this node's mirror does not.
+    pub fn heed(&self, gateway: &Gateway, signal: &Signal, error: &Error) {
+        let Some(withdrawal) = withdrawal_in(error) else { return };
+        signal.terminate(explain_withdrawal(withdrawal));
+        if withdrawal == Withdrawal::Suspension {
+            gateway.tenants.review_suspension(self.database);
+        }
+    }
+
     /// Runs beside a step, since a statement can wait for as long as its client likes.
     pub async fn enforce(&self, gateway: &Gateway, signal: &Signal) -> Infallible {
         loop {
@@ -29,7 +40,7 @@ impl Login<'_> {
             if tenant.is_suspended {
                 signal.terminate(crate::SUSPENDED);
             } else if !tenant.verifiers.iter().any(|it| it == self.verifier) {
-                signal.terminate(RETIRED);
+                signal.terminate(explain_withdrawal(Withdrawal::Retirement));
             }
         }
     }

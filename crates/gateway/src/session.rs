@@ -42,6 +42,7 @@ pub struct Session {
     pub user: String,
     /// That of the password with which it logged in.
     pub verifier: String,
+    pub password: rookery_transaction::PasswordId,
     pub remote: Remote,
     /// Only if it came by the name.
     pub retirement: Option<Box<Retirement>>,
@@ -76,6 +77,7 @@ impl Session {
         Session {
             database: tenant.name.clone(),
             user: tenant.user.clone(),
+            password: rookery_control::password_id(&verifier),
             verifier,
             recorder: Recorder::new(gateway.statistics.clone(), tenant.account.tenant),
             rows: 0,

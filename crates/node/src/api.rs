@@ -5,6 +5,7 @@
 //! made its script work, it would go on sending the token in the clear, and nobody would notice.
 
 use std::convert::Infallible;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -20,6 +21,7 @@ use hyper_util::service::TowerToHyperService;
 use rookery_control::api::Failure;
 use rookery_control::{Bearer, http};
 use rookery_guard::{Certificates, Lobby, Origin, Purpose, TokenHash, Visit};
+use rookery_runtime::{Moment, SharedEnv};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -27,6 +29,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::Node;
 use crate::latency::Latency;
+use crate::port::time_since_data;
 
 const CONNECTIONS_MAX: usize = 2048;
 /// For the first byte, for the handshake, and for the head of each request.
@@ -41,6 +44,7 @@ pub struct Api {
     router: TowerToHyperService<Router>,
     tls: TlsAcceptor,
     lobby: Arc<Lobby>,
+    env: SharedEnv,
 }
 
 impl Api {
@@ -51,12 +55,13 @@ impl Api {
             router: TowerToHyperService::new(router),
             tls: TokenHash::api_server(certificates, move |id| control.token_hash(id)).into(),
             lobby: Lobby::new(env.clone(), CONNECTIONS_MAX, env.random_u64()),
+            env: env.clone(),
         }
     }
 
     /// A connection stays in the lobby to its end, since each request has to bear a token anew.
     pub async fn serve(&self, stream: TcpStream, origin: Origin, latency: &Latency) {
-        let visit = self.lobby.enter(origin.address);
+        let (visit, socket) = (self.lobby.enter(origin.address), stream.as_raw_fd());
         let conversation = async {
             let mut opening = [0; OPENING_BYTES];
             timeout(PATIENCE, stream.peek(&mut opening)).await.ok()?.ok()?;
@@ -64,11 +69,11 @@ impl Api {
             visit.declare(purpose);
             if purpose != Purpose::Handshake {
                 visit.await_turn().await;
-                return self.converse(stream, origin, &visit).await;
+                return self.converse(stream, socket, origin, &visit).await;
             }
             visit.take_turn().await;
             let stream = timeout(PATIENCE, self.tls.accept(stream)).await.ok()?.ok()?;
-            self.converse(stream, Origin { needs_tls: false, ..origin }, &visit).await
+            self.converse(stream, socket, Origin { needs_tls: false, ..origin }, &visit).await
         };
         visit.host_at_once(conversation).await;
     }
@@ -76,11 +81,15 @@ impl Api {
     async fn converse(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
+        socket: RawFd,
         origin: Origin,
         visit: &Visit,
     ) -> Option<()> {
         let is_first = AtomicBool::new(true);
-        let answer = |request| {
+        let answer = |mut request: Request<Incoming>| {
+            let waited = time_since_data(socket);
+            let arrived_at = Moment(self.env.now().0.saturating_sub(waited));
+            request.extensions_mut().insert(http::Arrival(arrived_at));
             let answer =
                 self.answer(request, origin, visit, is_first.swap(false, Ordering::Relaxed));
             async { Ok::<_, Infallible>(answer.await) }

@@ -1,8 +1,8 @@
 //! A node's audit log: lines of JSON, in files of bounded size.
 //!
 //! Each kind of call has files of its own, so that no flood by a stranger or a customer can push an
-//! operator's deeds out. A line is written at once and not flushed: it survives the process, and
-//! perhaps not a loss of power. Changes also go to the ordinary log, for whoever ships that elsewhere.
+//! operator's deeds out. A change's line is flushed, and also goes to the ordinary log, for whoever ships
+//! that elsewhere. Other lines survive the process, and perhaps not a loss of power.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -17,6 +17,9 @@ use rookery_control::api::{AuditEntry, AuditQuery};
 const FILE_BYTES_MAX: u64 = 4 << 20;
 const OPERATORS: &str = "operators";
 const CUSTOMERS: &str = "customers";
+/// Copies of the changes that other nodes took.
+const OPERATORS_ELSEWHERE: &str = "operators-elsewhere";
+const CUSTOMERS_ELSEWHERE: &str = "customers-elsewhere";
 const STRANGERS: &str = "strangers";
 const READS: &str = "reads";
 
@@ -46,6 +49,13 @@ impl Audit {
         }
     }
 
+    pub fn add_copy(&self, entry: &AuditEntry) -> io::Result<()> {
+        self.append(
+            if entry.customer.is_none() { OPERATORS_ELSEWHERE } else { CUSTOMERS_ELSEWHERE },
+            entry,
+        )
+    }
+
     fn append(&self, kind: &str, entry: &AuditEntry) -> io::Result<()> {
         let directory = self.directory.lock();
         let [older, newer] = names(kind).map(|name| directory.join(name));
@@ -54,17 +64,23 @@ impl Audit {
             fs::rename(&newer, older)?;
         }
         let line = serde_json::to_string(entry)? + "\n";
-        File::options()
-            .append(true)
-            .create(true)
-            .mode(0o600)
-            .open(newer)?
-            .write_all(line.as_bytes())
+        let mut file = File::options().append(true).create(true).mode(0o600).open(newer)?;
+        if file.metadata()?.len() == 0 {
+            directory
+                .ancestors()
+                .take(2)
+                .filter(|it| it.is_dir())
+                .try_for_each(|it| File::open(it)?.sync_all())?;
+        }
+        file.write_all(line.as_bytes())?;
+        drop(directory);
+        if [STRANGERS, READS].contains(&kind) { Ok(()) } else { file.sync_data() }
     }
 
     pub fn latest(&self, query: &AuditQuery) -> Vec<AuditEntry> {
-        let kinds =
-            [OPERATORS, CUSTOMERS, STRANGERS].into_iter().chain(query.reads.then_some(READS));
+        let kinds = [OPERATORS, CUSTOMERS, OPERATORS_ELSEWHERE, CUSTOMERS_ELSEWHERE, STRANGERS]
+            .into_iter()
+            .chain(query.reads.then_some(READS));
         let mut entries = BTreeMap::new();
         for kind in kinds {
             let files = {
@@ -99,11 +115,8 @@ fn names(kind: &str) -> [String; 2] {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_flood_fills_no_disk_and_hides_no_change() {
-        let directory = tempfile::tempdir().unwrap();
-        let audit = Audit::new(directory.path().into());
-        let unfinished = AuditEntry {
+    fn unfinished() -> AuditEntry {
+        AuditEntry {
             unix_micros: 0,
             node: "0".into(),
             address: "::1".into(),
@@ -113,7 +126,26 @@ mod tests {
             path: "/v1/databases/shop".into(),
             details: String::new(),
             status: None,
+        }
+    }
+
+    /// `/dev/null` takes any write, and refuses a flush.
+    #[test]
+    fn a_change_is_flushed_and_a_read_is_not() {
+        let directory = tempfile::tempdir().unwrap();
+        let audit = Audit::new(directory.path().into());
+        let is_flushed = |kind| {
+            std::os::unix::fs::symlink("/dev/null", directory.path().join(&names(kind)[1]))
+                .unwrap();
+            audit.append(kind, &unfinished()).is_err()
         };
+        assert_eq!([OPERATORS, CUSTOMERS, READS].map(is_flushed), [true, true, false]);
+    }
+
+    #[test]
+    fn a_flood_fills_no_disk_and_hides_no_change() {
+        let directory = tempfile::tempdir().unwrap();
+        let (audit, unfinished) = (Audit::new(directory.path().into()), unfinished());
         audit.add(&unfinished);
         for unix_micros in 1..3000 {
             let (path, status) = ("/".repeat(8000), Some(401));

@@ -102,6 +102,10 @@ impl Machine for RealMachine {
         self.audit.add(entry);
     }
 
+    fn audit_copy(&self, entry: &AuditEntry) -> std::io::Result<()> {
+        self.audit.add_copy(entry)
+    }
+
     fn audited(&self, query: &AuditQuery) -> Vec<AuditEntry> {
         self.audit.latest(query)
     }

@@ -2,9 +2,11 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::RawFd;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use rustix::time::{ClockId, clock_getres};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
@@ -64,6 +66,22 @@ pub async fn accept(listener: &TcpListener) -> TcpStream {
     }
 }
 
+/// At least how long ago the latest bytes reached a TCP socket, whether or not this process ran then.
+#[allow(unsafe_code)]
+pub fn time_since_data(socket: RawFd) -> Duration {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: it is all integers, and the call writes no more than `length` bytes of it, or none.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let into = (&raw mut info).cast();
+        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, into, &raw mut length);
+        info
+    };
+    // The kernel counts it in ticks.
+    let tick = clock_getres(ClockId::MonotonicCoarse).try_into().unwrap_or_default();
+    Duration::from_millis(info.tcpi_last_data_recv.into()).saturating_sub(tick)
+}
+
 /// Takes `HOST` or `HOST:PORT` apart. An IPv6 address needs brackets only before a port.
 pub fn split(address: &str) -> (&str, Option<u16>) {
     let with_port = address.rsplit_once(':').filter(|_| address.parse::<IpAddr>().is_err());
@@ -88,6 +106,16 @@ mod tests {
         let completed =
             ["a", "a:1", "10.0.0.1", "::1", "[::1]", "[::1]:1"].map(|it| complete(it, 7));
         assert_eq!(completed, ["a:7", "a:1", "10.0.0.1:7", "[::1]:7", "[::1]:7", "[::1]:1"]);
+    }
+
+    #[test]
+    fn the_time_that_bytes_have_waited_is_known_though_nobody_had_accepted_their_connection() {
+        let (listener, pause) = (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), ACCEPT_PAUSE);
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        io::Write::write_all(&mut client, b"DELETE").unwrap();
+        std::thread::sleep(pause * 4);
+        let (stream, _) = listener.accept().unwrap();
+        assert!(time_since_data(std::os::fd::AsRawFd::as_raw_fd(&stream)) >= pause);
     }
 
     #[tokio::test]

@@ -52,6 +52,7 @@ mod spill;
 mod staging;
 mod tenancy;
 mod transaction;
+mod withdrawals;
 mod working_set;
 
 pub use anchorage::Anchorage;
@@ -70,3 +71,4 @@ pub use shadow::{Changes, IndexKey};
 pub use shadow_copy::{CopyBatch, CopyStream};
 pub use soft_locks::SoftWait;
 pub use transaction::LocalTransaction;
+pub use withdrawals::{PasswordId, Suspension, Withdrawal, Withdrawals};

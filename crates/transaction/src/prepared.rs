@@ -160,6 +160,7 @@ impl Leader {
         let layout = reader.get(LAYOUT, &[]).await?.map(|row| decode(&row)).transpose()?;
         self.recall_skipped_ids(&reader).await?;
         self.recall_tenant(&reader).await?;
+        self.recall_withdrawals(&reader).await?;
         let rows = reader.all(PREPARED).await?;
         let mut shared = self.lock()?;
         if let Some(layout) = layout {

@@ -12,8 +12,8 @@ use crate::Leader;
 use crate::outcome::decode;
 use crate::read::Reader;
 
-/// Its one row is the [`TenantNonce`].
-const TENANT: IndexId = IndexId(13);
+/// The row with the empty key is the [`TenantNonce`].
+pub(crate) const TENANT: IndexId = IndexId(13);
 
 impl Leader {
     /// Fails if the partition is another tenant's, or has ever held anybody's rows.

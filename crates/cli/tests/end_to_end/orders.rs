@@ -87,3 +87,89 @@ fn a_split_that_is_called_off_is_not_reported_as_done() {
     let partitions = cluster.show("shop")["partitions"].as_array().unwrap().len();
     assert_eq!(partitions, if is_done { 2 } else { 1 });
 }
+
+/// Sends all of a call but the end of its body, and returns what sends the rest and reads the answer.
+fn hold_up(cluster: &Cluster, call: &str, body: &str) -> impl FnOnce() -> String + use<> {
+    let mut socket =
+        TcpStream::connect(text(&cluster.node(2)["api"]).replace("http://", "")).unwrap();
+    let head = format!("Host: db\r\nConnection: close\r\nAuthorization: Bearer {}", cluster.token);
+    write!(socket, "{call} HTTP/1.1\r\n{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len() + 1)
+        .unwrap();
+    // So that the head has been read before anything else is ordered.
+    success(&mut through(cluster, 2, "db list"));
+    move || {
+        let mut answer = String::new();
+        socket.write_all(b" ").unwrap();
+        socket.read_to_string(&mut answer).unwrap();
+        answer
+    }
+}
+
+/// No node stands still, so only the order in which the calls arrived tells them apart.
+#[test]
+fn a_call_that_was_held_up_undoes_no_call_that_arrived_later() {
+    let cluster = Cluster::start_with("--nodes 3");
+    let assert_refused = |answer: String| {
+        assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("retry-after"), "{answer}")
+    };
+    cluster.create("shop");
+    let late = ["DELETE /v1/databases/shop", "PUT /v1/databases/shop/suspension"];
+    let late = late.map(|call| hold_up(&cluster, call, ""));
+    cluster.run("db drop shop");
+    let url = cluster.create("shop");
+    late.into_iter().for_each(|release| assert_refused(release()));
+    assert_eq!(sql(&url, "SELECT 1"), "1");
+
+    for (call, body, later) in [
+        ("PATCH /v1/databases/shop", r#"{"tps": 7}"#, "db resize shop --tps 8"),
+        ("DELETE /v1/databases/shop/passwords", "", "db password shop"),
+        ("PUT /v1/databases/shop/suspension", "", "db resume shop"),
+        ("PUT /v1/fleet/autopilot", r#"{"on": true}"#, "fleet autopilot off"),
+    ] {
+        let release = hold_up(&cluster, call, body);
+        cluster.run(later);
+        assert_refused(release());
+    }
+    assert_eq!(cluster.show("shop")["tps"], 8);
+    assert_eq!(sql(&url, "SELECT 1"), "1");
+
+    let release = hold_up(&cluster, "DELETE /v1/databases/shop", "");
+    cluster.create("other");
+    let answer = release();
+    assert!(answer.starts_with("HTTP/1.1 200") || answer.contains("retry-after"), "{answer}");
+}
+
+/// The proxy has sent nothing of it until the name has passed on.
+#[test]
+fn a_call_that_names_its_databases_id_spares_the_next_of_that_name() {
+    let cluster = Cluster::start_with("--nodes 3");
+    let drop = |id: &str| {
+        let mut socket = TcpStream::connect(cluster.api.replace("http://", "")).unwrap();
+        let head = format!("Connection: close\r\nAuthorization: Bearer {}", cluster.token);
+        write!(
+            socket,
+            "DELETE /v1/databases/shop HTTP/1.1\r\n{head}\r\nIf-Match: \"{id}\"\r\n\r\n"
+        )
+        .unwrap();
+        std::io::read_to_string(socket).unwrap()
+    };
+    cluster.create("shop");
+    let former = text(&cluster.show("shop")["id"]);
+    cluster.run("db drop shop");
+    let url = cluster.create("shop");
+    assert!(drop(&former).starts_with("HTTP/1.1 412"));
+    assert_eq!(sql(&url, "SELECT 1"), "1");
+    let present = text(&cluster.show("shop")["id"]);
+    eventually("the drop", || drop(&present).starts_with("HTTP/1.1 200").then_some(()));
+}
+
+#[test]
+fn the_record_of_a_change_outlives_the_disk_of_the_node_that_took_it() {
+    let mut cluster = Cluster::start_with("--nodes 3");
+    success(&mut through(&cluster, 2, "db create shop --size 1GB --tps 1"));
+    cluster.api = text(&cluster.node(0)["api"]);
+    cluster.signal(2, Signal::KILL);
+    let log = cluster.json("fleet audit shop");
+    let entries = log["entries"].as_array().unwrap();
+    assert!(entries.len() == 1 && entries[0]["status"] == 200, "{log}");
+}

@@ -107,6 +107,7 @@ impl Control {
     pub(crate) async fn may_read(&self, bearer: &Bearer) -> Result<bool> {
         if bearer.is_revocable {
             self.mirror.await_checked(CHECK_PATIENCE).await?;
+            self.agent.await_missed_news().await;
         }
         Ok(self.token_hash(bearer.token).is_some())
     }

@@ -1,6 +1,10 @@
 //! The audit log. Each node keeps that of the calls which it took, so none depends on the directory.
+//! Its peers keep copies of the changes, so that those outlive its disk.
 
+use std::future::ready;
 use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
 
 use crate::api::{AuditEntry, AuditLog, AuditQuery, NodeName};
 use crate::cells::Errand;
@@ -9,6 +13,9 @@ use crate::{Control, agent};
 const ENTRIES_DEFAULT: usize = 100;
 const ENTRIES_MAX: usize = 10_000;
 const PATIENCE: Duration = Duration::from_secs(10);
+const COPIES_MAX: usize = 2;
+/// A node that is alone must still take calls, such as to forget the others.
+const COPY_PATIENCE: Duration = Duration::from_secs(1);
 
 impl AuditQuery {
     pub fn entries_max(&self) -> usize {
@@ -18,8 +25,22 @@ impl AuditQuery {
 
 impl Control {
     pub(crate) async fn audit(&self, entry: AuditEntry) {
+        let is_change = entry.token.is_some() && entry.method != "GET";
+        let copy = is_change.then(|| self.copy_to_peers(entry.clone()));
         let machine = self.agent.machine.clone();
-        self.cluster.env().offload(move || machine.audit(&entry)).await;
+        let own = self.cluster.env().offload(move || machine.audit(&entry));
+        futures::join!(own, futures::future::OptionFuture::from(copy));
+    }
+
+    /// Returns once one of them has it. Those of other zones come first.
+    async fn copy_to_peers(&self, entry: AuditEntry) {
+        let (me, mut peers) = (self.agent.me(), self.agent.mates());
+        peers.retain(|peer| peer.id != me.id);
+        peers.sort_by_key(|peer| (peer.zone == me.zone, peer.id.0.wrapping_sub(me.id.0)));
+        let request = agent::Request::AuditCopy(Box::new(entry));
+        let ask = |peer| agent::ask::<bool>(&self.cluster, peer, &request, COPY_PATIENCE);
+        let answers: FuturesUnordered<_> = peers.iter().take(COPIES_MAX).map(ask).collect();
+        answers.any(|answer| ready(answer == Ok(true))).await;
     }
 
     pub async fn audit_log(&self, query: AuditQuery) -> AuditLog {
@@ -49,6 +70,10 @@ impl Control {
 }
 
 fn latest(mut entries: Vec<AuditEntry>, count: usize) -> Vec<AuditEntry> {
-    entries.sort_by_key(|entry| entry.unix_micros);
+    let call =
+        |it: &AuditEntry| (it.unix_micros, it.node.clone(), it.path.clone(), it.details.clone());
+    // Of one call's copies, one that tells of its end is kept.
+    entries.sort_by_cached_key(|entry| (call(entry), entry.status.is_none()));
+    entries.dedup_by_key(|entry| call(entry));
     entries.split_off(entries.len().saturating_sub(count))
 }

@@ -16,6 +16,7 @@ impl Control {
         policy: RetirePolicy,
     ) -> Result<Database> {
         let record = self.current_in(scope, name).await?;
+        self.vouch_for(&record).await?;
         self.change_fleet_wide::<()>(&Request::SetRetirePolicy { tenant: record.id, policy })
             .await?;
         Ok(summary(&record))

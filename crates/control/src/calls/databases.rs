@@ -22,12 +22,12 @@ use crate::calls::QuotaCheck;
 use crate::cells::Errand;
 use crate::credentials::Password;
 use crate::directory::{NewTenant, Request, Restore};
-use crate::orders::Call;
+use crate::orders::{Call, MEANT};
 use crate::record::{Chore, TenantRecord};
 use crate::{Control, Error, Result, Scope, agent};
 
 /// PostgreSQL's own limit, past which clients cut a name short.
-const NAME_BYTES_MAX: usize = 63;
+pub const NAME_BYTES_MAX: usize = 63;
 const SIZE_BYTES_MAX: u64 = 100_000_000_000_000;
 const TPS_MAX: u32 = 1_000_000;
 /// How long a creation waits for the name servers of its cell to learn the new label.
@@ -310,7 +310,13 @@ impl Control {
     /// A change that follows must name the record's id, or it could hit a successor of that name.
     pub(crate) async fn current_in(&self, scope: &Scope, name: &str) -> Result<Arc<TenantRecord>> {
         self.mirror.catch_up(CHANGE_PATIENCE).await?;
-        self.mirrored(scope, name).ok_or_else(|| self.absence_of(scope, name))
+        let record = self.mirrored(scope, name).ok_or_else(|| self.absence_of(scope, name))?;
+        if MEANT.try_with(|meant| *meant != record.id.to_string()).unwrap_or(false) {
+            return Err(Error::Mismatch(format!(
+                "database {name:?} is not the one that was meant, which may have been dropped"
+            )));
+        }
+        Ok(record)
     }
 
     pub(super) fn mirrored(&self, scope: &Scope, name: &str) -> Option<Arc<TenantRecord>> {
@@ -348,6 +354,7 @@ impl Control {
 pub fn summary(record: &TenantRecord) -> Database {
     Database {
         name: record.name.to_string(),
+        id: record.id.to_string(),
         customer: record.customer.as_deref().map(str::to_owned),
         size_bytes: record.quota.size_bytes,
         tps: record.quota.tps,

@@ -169,15 +169,24 @@ impl Control {
                 "node {node} is running; `rookery fleet drain` empties a node that still answers"
             )));
         }
-        self.confirm_call().await?;
+        let (call, _open) = self.agent.current_call();
+        self.agent.confirm(&call, || None).await?;
         let answers = self
             .agent
             .ask_cells::<Vec<(String, Vec<String>)>>(
                 self.agent.cells(),
-                &Errand::Forget(GivenUp { gone, doubted }),
+                &Errand::Forget(GivenUp { gone, doubted, call: call.clone() }),
                 CHANGE_PATIENCE * 2,
             )
             .await;
+        for (cell, _) in
+            answers.iter().filter(|(cell, told)| told.is_err() && *cell != CellId::FIRST)
+        {
+            let is_its_node = self.agent.contacts(*cell).iter().any(|it| it.name == node);
+            if is_its_node && self.agent.is_forgotten(*cell).await {
+                self.give_up_cell(*cell).await?;
+            }
+        }
         let name = |info: &NodeInfo| NodeName::from(info.name.as_str());
         // Of another cell, this node may know no node but the one that is gone.
         let unreached = answers.iter().filter(|(_, told)| told.is_err());
@@ -185,6 +194,10 @@ impl Control {
         let told = answers.into_iter().flat_map(|(_, told)| told.unwrap_or_default());
         let (told, at_risk): (BTreeSet<NodeName>, Vec<_>) =
             told.map(|(name, at_risk)| (name.as_str().into(), at_risk)).unzip();
+        if told.is_empty() {
+            // Each node refuses a call that was held up, and the caller must then hear of that.
+            self.agent.confirm(&call, || None).await?;
+        }
         let others: BTreeSet<NodeName> =
             roster.iter().filter(|it| !is_meant(it)).map(name).collect();
         Ok(Forgotten {
@@ -195,6 +208,13 @@ impl Control {
             told: told.into_iter().collect(),
             risk: RISK.into(),
             at_risk: Vec::from_iter(BTreeSet::from_iter(at_risk.into_iter().flatten())),
+        })
+    }
+
+    async fn give_up_cell(&self, cell: CellId) -> Result<()> {
+        let given_up = self.change_fleet_wide(&directory::Request::GiveUpCell(cell)).await;
+        given_up.map_err(|error| {
+            Error::Unavailable(format!("the node is forgotten, but its cell is not, since {error}"))
         })
     }
 

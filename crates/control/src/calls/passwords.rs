@@ -3,12 +3,13 @@
 //! A new password is added beside the old. Once the clients have it, the old is retired.
 
 use rookery_layout::Quota;
+use rookery_transaction::Withdrawals;
 
 use super::databases::{check_name, summary};
 use crate::api::{CreatedDatabase, Database};
-use crate::credentials::Password;
+use crate::credentials::{Password, password_id};
 use crate::directory::{NewTenant, Request};
-use crate::{Control, Result, Scope, agent};
+use crate::{Control, Error, Result, Scope, agent};
 
 impl Control {
     /// Nobody can log in to it until a password is added. That spares the hashing, which is a third
@@ -43,6 +44,13 @@ impl Control {
     pub async fn retire_passwords(&self, scope: &Scope, name: &str) -> Result<Database> {
         let record = self.current_in(scope, name).await?;
         let verifiers = record.former_verifiers.clone();
+        if record.passage.is_some() {
+            return Err(Error::busy(name));
+        }
+        // The partitions come first. If they fail, the directory still knows what a repeat is to retire.
+        self.vouch_for(&record).await?;
+        let retired = verifiers.iter().map(|it| password_id(&it.to_string())).collect();
+        self.withdrawer().withdraw(&record, Withdrawals { retired, ..Default::default() }).await?;
         let request = Request::RetirePasswords { name: name.to_owned(), id: record.id, verifiers };
         self.order::<()>(&request).await?;
         self.tell_all(agent::Request::CatchUp).await;

@@ -66,8 +66,8 @@ pub enum Errand {
     Candidacy(Option<PartitionId>),
     /// `()`. The partition has no leader, and its name now leads to this very node.
     ExpectClients(PartitionId),
-    /// `bool`: whether the call of this number is open at this very node (ORDER-2).
-    Confirm(u64),
+    /// `Confirmation`, of this very node's call of that number (ORDER-2), if it is no older (ORDER-5).
+    Confirm(u64, Option<Duration>),
     /// `Vec<u64>`: the numbers of all that are.
     OpenCalls,
     /// `Parcel`: the response to this call of the API. One that changes anything has its [`Call`].
@@ -109,8 +109,8 @@ impl Service for Runner {
             }
             Ok(Errand::Candidacy(id)) => reply(control.names().and_then(|it| it.candidacy(id))),
             Ok(Errand::ExpectClients(id)) => reply(control.names().map(|it| it.expect_clients(id))),
-            Ok(Errand::Confirm(number)) => {
-                reply(Ok(agent.calls.confirm(number, agent.cluster.env().now())))
+            Ok(Errand::Confirm(number, age_max)) => {
+                reply(Ok(agent.calls.confirm(number, age_max, agent.cluster.env().now())))
             }
             Ok(Errand::OpenCalls) => reply(Ok(agent.calls.numbers())),
             Ok(Errand::Call(parcel, call)) => {

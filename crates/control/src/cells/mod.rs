@@ -20,6 +20,8 @@ mod visitors;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::future::join_all;
+use rookery_cluster::Bar;
 use rookery_layout::PartitionId;
 use rookery_runtime::{CellId, NodeInfo};
 
@@ -28,6 +30,8 @@ pub use joining::{Berth, Joining};
 pub use search::Sighting;
 
 use crate::agent::Agent;
+use crate::upkeep::PATIENCE;
+use crate::{Error, Result, directory};
 
 pub const CELL_NODES_DEFAULT: usize = 100;
 
@@ -62,6 +66,38 @@ impl Agent {
     pub fn other_cells(&self) -> Vec<CellId> {
         let own = self.cell().unwrap_or(CellId::FIRST);
         self.cells().into_iter().filter(|&cell| cell != own).collect()
+    }
+
+    /// Whether an operator has forgotten every node through which this one could reach `cell`.
+    pub async fn is_forgotten(&self, cell: CellId) -> bool {
+        let contacts = self.contacts(cell);
+        for contact in &contacts {
+            if self.cluster.durable_bar(contact.id).await != Some(Bar::Forgotten) {
+                return false;
+            }
+        }
+        !contacts.is_empty()
+    }
+
+    /// The first cell among `answers` that has given none, and is not forgotten.
+    pub async fn first_awaited<T>(&self, answers: &[(CellId, Result<T>)]) -> Option<CellId> {
+        for (cell, answer) in answers {
+            if answer.is_err() && !self.is_forgotten(*cell).await {
+                return Some(*cell);
+            }
+        }
+        None
+    }
+
+    /// Those of `partitions` that have gone to another cell, and were dropped there.
+    pub async fn dropped_abroad(&self, partitions: &[PartitionId]) -> Result<Vec<PartitionId>> {
+        let request = directory::Request::Dropped(partitions.to_vec());
+        let ask = async |cell| (cell, self.ask_directory::<Vec<_>>(cell, &request, PATIENCE).await);
+        let answers = join_all(self.other_cells().into_iter().map(&ask)).await;
+        match self.first_awaited(&answers).await {
+            Some(cell) => Err(Error::silent_cell(cell)),
+            None => Ok(answers.into_iter().flat_map(|(_, dropped)| dropped).flatten().collect()),
+        }
     }
 
     /// Whether the fleet is this one cell, as far as the mirror knows.

@@ -10,19 +10,22 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::join_all;
 use rookery_kv::{IndexId, KeyRange};
+use rookery_layout::TenantId;
 use rookery_transaction::Leader;
 
 use super::Office;
+use super::precedence::{Instant, MARKS, Mark};
 use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
 use crate::Result;
 use crate::agent::Agent;
 use crate::cells::Errand;
 use crate::orders::{Call, Order};
+use crate::record::Subject;
 use crate::upkeep::PATIENCE;
 
 /// From an order's id and what it changed to that key and its [`Call`], which may still be open.
 const ORDERS: IndexId = IndexId(SUBJECTS.0 + 60);
-const TRIMMED_PER_COMMIT_MAX: usize = 1024;
+pub const TRIMMED_PER_COMMIT_MAX: usize = 1024;
 
 /// The directory's leader, and the order that it is carrying out, if it is not at work of its own.
 #[derive(Clone)]
@@ -34,6 +37,9 @@ pub struct Authority {
 pub struct PendingOrder {
     order: Order,
     agent: Arc<Agent>,
+    term: u64,
+    received: Instant,
+    creates: bool,
     /// An order takes effect with its first commit. Any others only follow from that.
     has_taken_effect: AtomicBool,
 }
@@ -64,16 +70,40 @@ impl PendingOrder {
         if rows.get::<(Vec<u8>, Call)>(ORDERS, &key, EXCLUSIVE).await?.is_some() {
             return Ok(false);
         }
-        self.agent.confirm(call).await?;
+        if subject.is_empty() {
+            self.agent.confirm(call, || None).await?;
+        } else if let Some(mark) = self.confirm(rows, subject).await? {
+            rows.set(MARKS, subject, Some(&(subject, mark))).await?;
+        }
         rows.set(ORDERS, &key, Some(&(&key, call))).await.map(|()| true)
+    }
+
+    /// ORDER-2, ORDER-5. Returns the mark that the call leaves on `subject` if it changes that.
+    pub async fn confirm(&self, rows: &mut Rows, subject: &[u8]) -> Result<Option<Mark>> {
+        let former = rows.get::<(Vec<u8>, Mark)>(MARKS, subject, EXCLUSIVE).await?.map(|it| it.1);
+        let (call, env) = (&self.order.call, self.agent.cluster.env());
+        let now = || Instant::new(self.term, env.now(), env.wall_clock());
+        let age_max = || former?.age_max(call.number, self.received, now());
+        let age = self.agent.confirm(call, age_max).await?;
+        Ok(age.map(|age| Mark::after(former, call.number, now().less(age), self.creates)))
     }
 }
 
 impl Office {
-    pub(super) fn under(mut self, order: Order) -> Office {
+    pub(super) fn under(mut self, order: Order, creates: bool) -> Office {
         let (agent, has_taken_effect) = (self.directory.agent.clone(), false.into());
-        self.leader.order = Some(Arc::new(PendingOrder { order, agent, has_taken_effect }));
+        let (term, env) = (self.leader.term(), agent.cluster.env());
+        let received = Instant::new(term, env.now(), env.wall_clock());
+        let pending = PendingOrder { order, agent, term, received, creates, has_taken_effect };
+        self.leader.order = Some(Arc::new(pending));
         self
+    }
+
+    pub(super) async fn vouch(&self, name: &str, id: TenantId) -> Result<()> {
+        let (mut rows, _) = self.lock_tenant(name, |it| it.id == id).await?;
+        let order = self.leader.order.as_ref().expect("it is sent only as an order");
+        order.confirm(&mut rows, &Subject::Tenant(name.into()).key()).await?;
+        rows.conclude(Ok(())).await
     }
 
     /// Forgets the orders whose calls have ended, since no copy of those is confirmed. A node that
@@ -98,6 +128,6 @@ impl Office {
             }
             rows.commit().await?;
         }
-        Ok(())
+        self.trim_marks().await
     }
 }

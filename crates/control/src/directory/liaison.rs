@@ -9,10 +9,10 @@ use rookery_runtime::NodeInfo;
 use super::root::Standing;
 use super::rows::{Rows, Single};
 use super::{Office, RootRequest};
-use crate::Result;
 use crate::placement::{Health, Node, REPLICAS};
 use crate::record::{CellRecord, Change, Subject, Version};
 use crate::upkeep::PATIENCE;
+use crate::{Error, Result};
 
 const REPORT_PAUSE: Duration = Duration::from_secs(2);
 /// Three in each of three zones.
@@ -22,10 +22,17 @@ impl Office {
     /// Runs until the term ends.
     pub(super) async fn liaise(&self) {
         loop {
-            if !self.agent().is_alone()
-                && let Err(error) = self.report_to_root().await
-            {
-                tracing::debug!(%error, "could not report to the root");
+            if !self.agent().is_alone() {
+                let reported = match self.report_to_root().await {
+                    Err(Error::Refused(_)) => self.rejoin().await,
+                    reported => reported,
+                };
+                if let Err(error) = reported {
+                    tracing::debug!(%error, "could not report to the root");
+                }
+                if let Err(error) = self.review_departures().await {
+                    tracing::debug!(%error, "could not learn which tenants have left");
+                }
             }
             self.cluster().env().sleep(REPORT_PAUSE).await;
         }

@@ -15,6 +15,7 @@ mod feed;
 mod ids;
 mod liaison;
 mod passage;
+mod precedence;
 mod provision;
 mod quotas;
 mod recovery;
@@ -39,7 +40,6 @@ use rookery_backup::Backups;
 use rookery_cluster::{Cluster, LeaderService, Members};
 use rookery_coordinator::Coordinator;
 use rookery_layout::{PartitionId, Scheme, TenantId};
-use rookery_runtime::format::FormatError;
 use rookery_runtime::{Caller, CellId, NodeId, NodeInfo, ServiceId, format};
 use rookery_transaction::Leader;
 use serde::de::DeserializeOwned;
@@ -153,6 +153,12 @@ pub enum Request {
     SetRetirePolicy { tenant: TenantId, policy: crate::api::RetirePolicy },
     /// `BTreeMap<NodeId, NodeLoad>`
     Loads,
+    /// `()`, if the call could change the tenant now. It changes nothing.
+    Vouch { name: String, id: TenantId },
+    /// `Suspension`: how the tenant stands at the root.
+    Suspension(TenantId),
+    /// `()`, once the root goes on without that cell.
+    GiveUpCell(CellId),
     /// Whatever this encoded request is answered with.
     Order { order: Box<Order>, request: Vec<u8> },
 }
@@ -180,6 +186,8 @@ impl Request {
             | Request::SetQuota(_)
             | Request::Suspend { .. }
             | Request::SetRetirePolicy { .. }
+            | Request::Vouch { .. }
+            | Request::GiveUpCell(_)
             | Request::Salvaged { .. } => true,
             Request::Changes { .. }
             | Request::AwaitNews { .. }
@@ -202,6 +210,7 @@ impl Request {
             | Request::Root(_)
             | Request::Loads
             | Request::Archive(ArchiveRequest::BeginBranch(_) | ArchiveRequest::NeedsHold { .. })
+            | Request::Suspension(_)
             | Request::Order { .. } => false,
         }
     }
@@ -338,82 +347,89 @@ impl LeaderService for Service {
         }
         // Every node waits here for news, so a new leader is soon asked something.
         office.ensure_steward();
-        match format::decode(&request) {
-            Ok(Request::Order { order, request }) => {
-                Service::dispatch(office.under(*order), format::decode(&request)).await
+        let (order, request) = match format::decode(&request) {
+            Ok(Request::Order { order, request }) => (Some(order), format::decode(&request)),
+            request => (None, request),
+        };
+        match (order, request) {
+            (_, Err(error)) => reply::<()>(Err(error.into())),
+            (None, Ok(request)) => Service::dispatch(office, request).await,
+            (Some(order), Ok(request)) => {
+                let creates = matches!(request, Request::Create(_));
+                Service::dispatch(office.under(*order, creates), request).await
             }
-            request => Service::dispatch(office, request).await,
         }
     }
 }
 
 impl Service {
-    async fn dispatch(office: Office, request: Result<Request, FormatError>) -> Bytes {
+    async fn dispatch(office: Office, request: Request) -> Bytes {
+        use Request::*;
         match request {
-            Err(error) => reply::<()>(Err(error.into())),
-            Ok(Request::Order { .. }) => unreachable!("an order is issued once"),
-            Ok(Request::Changes { after }) => reply(office.changes(after).await),
-            Ok(Request::AwaitNews { after }) => reply(office.await_news(after).await),
-            Ok(Request::Create(tenant)) => reply(office.create(tenant).await),
-            Ok(Request::Resize { name, id, resize, check }) => {
+            Order { .. } => unreachable!("an order is issued once"),
+            Changes { after } => reply(office.changes(after).await),
+            AwaitNews { after } => reply(office.await_news(after).await),
+            Create(tenant) => reply(office.create(tenant).await),
+            Resize { name, id, resize, check } => {
                 reply(office.resize(&name, id, resize, check).await)
             }
-            Ok(Request::Drop { name, id }) => reply(office.drop_tenant(&name, id).await),
-            Ok(Request::Move { name, partition, leader, to }) => {
+            Drop { name, id } => reply(office.drop_tenant(&name, id).await),
+            Move { name, partition, leader, to } => {
                 reply(office.order_move(&name, partition, leader, &to).await)
             }
-            Ok(Request::Split { name, id, scheme, provenance }) => {
+            Split { name, id, scheme, provenance } => {
                 reply(office.order_split(&name, id, scheme, &provenance).await)
             }
-            Ok(Request::CancelSplit { name, id }) => {
+            CancelSplit { name, id } => {
                 reply(office.cancel_split(&name, id, None, "an operator cancelled it").await)
             }
-            Ok(Request::SplitState(id)) => reply(office.split_state(id).await),
-            Ok(Request::Provenance(id)) => reply(office.provenance(id).await),
-            Ok(Request::Autopilot { on }) => reply(office.autopilot(on).await),
-            Ok(Request::Profile { name }) => reply(office.profile(&name)),
-            Ok(Request::Amend(amendment)) => reply(office.amend(amendment).await),
-            Ok(Request::Archive(request)) => office.answer_as_archivist(request).await,
-            Ok(Request::SetQuota(order)) => reply(office.set_quota(order).await),
-            Ok(Request::SetRetirePolicy { tenant, policy }) => {
+            SplitState(id) => reply(office.split_state(id).await),
+            Provenance(id) => reply(office.provenance(id).await),
+            Autopilot { on } => reply(office.autopilot(on).await),
+            Profile { name } => reply(office.profile(&name)),
+            Amend(amendment) => reply(office.amend(amendment).await),
+            Archive(request) => office.answer_as_archivist(request).await,
+            SetQuota(order) => reply(office.set_quota(order).await),
+            SetRetirePolicy { tenant, policy } => {
                 reply(office.set_retire_policy(tenant, policy).await)
             }
-            Ok(Request::Suspend { tenant, is_suspended }) => {
+            Suspend { tenant, is_suspended } => {
                 reply(office.set_suspended(tenant, is_suspended).await)
             }
-            Ok(Request::Plan) => reply(office.fleet_plan().await),
-            Ok(Request::Loads) => reply(Ok(office.loads())),
-            Ok(Request::Watch(question)) => office.answer_watcher(question).await,
-            Ok(Request::AddPassword { name, id, verifier }) => {
+            Suspension(tenant) => reply(office.suspension(tenant).await),
+            Vouch { name, id } => reply(office.vouch(&name, id).await),
+            GiveUpCell(cell) => reply(office.give_up_cell(cell).await),
+            Plan => reply(office.fleet_plan().await),
+            Loads => reply(Ok(office.loads())),
+            Watch(question) => office.answer_watcher(question).await,
+            AddPassword { name, id, verifier } => {
                 reply(office.add_password(&name, id, verifier).await)
             }
-            Ok(Request::RetirePasswords { name, id, verifiers }) => {
+            RetirePasswords { name, id, verifiers } => {
                 reply(office.retire_passwords(&name, id, &verifiers).await)
             }
-            Ok(Request::IssueToken(record)) => reply(office.issue_token(record).await),
-            Ok(Request::RevokeToken(record)) => reply(office.revoke_token(record).await),
-            Ok(Request::Leave { name, id, to }) => {
+            IssueToken(record) => reply(office.issue_token(record).await),
+            RevokeToken(record) => reply(office.revoke_token(record).await),
+            Leave { name, id, to } => {
                 reply(office.order_passage(&name, id, to, Author::Operator).await)
             }
-            Ok(Request::Welcome { luggage, by }) => reply(office.welcome(&luggage, by)),
-            Ok(Request::Adopt(luggage)) => reply(office.adopt(*luggage).await),
-            Ok(Request::Enquire(enquiry)) => reply(office.enquire(enquiry).await),
-            Ok(Request::Root(request)) => office.answer_as_root(request).await,
-            Ok(Request::Liaise) => reply(office.report_to_root().await),
-            Ok(Request::Copy { edition, records }) => {
-                reply(office.copy_from_root(edition, records).await)
-            }
-            Ok(Request::Orphans(partitions)) => reply(office.orphans(partitions).await),
-            Ok(Request::Salvaged { name, partition, survivor }) => {
+            Welcome { luggage, by } => reply(office.welcome(&luggage, by)),
+            Adopt(luggage) => reply(office.adopt(*luggage).await),
+            Enquire(enquiry) => reply(office.enquire(enquiry).await),
+            Root(request) => office.answer_as_root(request).await,
+            Liaise => reply(office.report_to_root().await),
+            Copy { edition, records } => reply(office.copy_from_root(edition, records).await),
+            Orphans(partitions) => reply(office.orphans(partitions).await),
+            Salvaged { name, partition, survivor } => {
                 reply(office.note_survivor(&name, partition, survivor).await)
             }
-            Ok(Request::MoveBack { name, moves_done, partition, members }) => {
+            MoveBack { name, moves_done, partition, members } => {
                 reply(office.move_back(&name, moves_done, partition, &members).await)
             }
-            Ok(Request::Members) => reply(Ok(&office.leader.state().members)),
-            Ok(Request::Dropped(partitions)) => reply(office.dropped(partitions).await),
-            Ok(Request::Register(info)) => reply(office.register(info).await),
-            Ok(Request::Drain { node, draining }) => reply(office.drain(&node, draining).await),
+            Members => reply(Ok(&office.leader.state().members)),
+            Dropped(partitions) => reply(office.dropped(partitions).await),
+            Register(info) => reply(office.register(info).await),
+            Drain { node, draining } => reply(office.drain(&node, draining).await),
         }
     }
 }

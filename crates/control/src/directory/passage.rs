@@ -326,3 +326,20 @@ impl Office {
         Ok(Progress::Arrived)
     }
 }
+
+impl Rows {
+    /// C2, C5. For a tenant that a recovery lists, and whose arrival may be among the commits that were lost.
+    pub(super) async fn recall_arrival(&mut self, record: &TenantRecord) -> Result<()> {
+        if let Some(Passage::Arriving { offer, .. }) = record.passage.as_deref() {
+            let key = record.id.0.to_be_bytes();
+            let mut arrivals: Arrivals =
+                self.get(ARRIVALS, &key, EXCLUSIVE).await?.unwrap_or_default();
+            arrivals.stamps.insert(offer.cell, offer.stamp);
+            self.set(ARRIVALS, &key, Some(&arrivals)).await?;
+        }
+        for partition in &record.partitions {
+            self.set(ADOPTED, &partition.id.0.to_be_bytes(), Some(&())).await?;
+        }
+        Ok(())
+    }
+}

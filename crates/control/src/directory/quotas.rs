@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use bytesize::ByteSize;
 use rookery_kv::IndexId;
 use rookery_layout::{Quota, TenantId};
+use rookery_transaction::Suspension;
 
 use super::Office;
-use super::rows::{EXCLUSIVE, Rows, SUBJECTS};
+use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
 use crate::api::{RetirePolicy, SetQuota, Totals};
 use crate::calls::QuotaCheck;
 use crate::record::{CUSTOMER_QUOTA_DEFAULT, Change, Subject};
@@ -41,6 +42,14 @@ impl Office {
         let change =
             if is_suspended { Change::Suspension(tenant) } else { Change::Removed { subject, at } };
         Rows::locking(&self.leader).await?.publish(&self.directory.feed, change).await
+    }
+
+    /// The number is drawn under the lock, so a later answer has a larger one.
+    pub(super) async fn suspension(&self, tenant: TenantId) -> Result<Suspension> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let is_in_force = rows.latest(&Subject::Suspension(tenant), SHARED).await?.is_some();
+        let as_of = rows.draw()?;
+        rows.conclude(Ok(Suspension { as_of, is_in_force })).await
     }
 
     pub(super) async fn set_retire_policy(

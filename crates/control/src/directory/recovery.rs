@@ -9,6 +9,7 @@
 //! RECOVER-4. It disowns no partition. A tenant that the mirror lacks is only no longer listed.
 //! RECOVER-5. After a salvage they read it afresh even if none knew more, since a forgotten node may return.
 //! RECOVER-6. A tenant that another cell has taken stays there, even if no mirror here knows that it left.
+//!     The other cells may be silent, so they are asked again until all have answered.
 //! RECOVER-7. Without a salvage, only a forgotten node may have the proof. So the *gap* in which lost versions
 //!     would lie is recorded, and every mirror reads the feed afresh once one shows a cursor in it.
 //!
@@ -26,7 +27,7 @@ use crate::cells::{Errand, Sighting};
 use crate::lost_disks::advice;
 use crate::placement::Health;
 use crate::record::{Change, Passage, Subject, TenantRecord, Version};
-use crate::upkeep::PATIENCE;
+use crate::upkeep::{PARTITIONS_PER_REQUEST_MAX, PATIENCE};
 use crate::{Error, Result, Scope, agent};
 
 const CANCELLATION: &str = "the directory lost the order, with the nodes that were forgotten";
@@ -95,17 +96,53 @@ impl Office {
     }
 
     /// The names that the other cells list, as far as they answer.
-    async fn names_abroad(&self) -> Holders {
+    pub(super) async fn names_abroad(&self) -> Holders {
+        holders(self.lists_abroad().await)
+    }
+
+    async fn lists_abroad(&self) -> Vec<(CellId, Result<Vec<Database>>)> {
         let (agent, list) = (self.agent(), Errand::List(Scope::Operator));
-        let mut holders = Holders::new();
-        for (cell, listed) in
-            agent.ask_cells::<Vec<Database>>(agent.other_cells(), &list, PATIENCE).await
-        {
-            for database in listed.unwrap_or_default() {
-                holders.entry(database.name).or_default().push(cell);
+        agent.ask_cells(agent.other_cells(), &list, PATIENCE).await
+    }
+
+    /// RECOVER-6. Does nothing unless a recovery has asked for it.
+    pub(super) async fn review_departures(&self) -> Result<()> {
+        if Rows::snapshot(&self.leader)?.single(Single::IsUnreviewed).await? != Some(true) {
+            return Ok(());
+        }
+        self.agent().mirror.catch_up(PATIENCE).await?;
+        let (tenants, lists) = (self.agent().mirror.tenants(), self.lists_abroad().await);
+        let mut silent = self.agent().first_awaited(&lists).await.map(Error::silent_cell);
+        let abroad = holders(lists);
+        for tenants in tenants.chunks(PARTITIONS_PER_REQUEST_MAX) {
+            let homes = Vec::from_iter(tenants.iter().map(|it| it.home().id));
+            let dropped = self.agent().dropped_abroad(&homes).await;
+            let dropped = dropped.map_err(|error| silent = Some(error)).unwrap_or_default();
+            for seen in tenants {
+                let found = match dropped.contains(&seen.home().id) {
+                    true => None,
+                    false => self.allow_for_departure((**seen).clone(), &abroad).await,
+                };
+                if found.as_ref() != Some(seen) {
+                    self.note_departure(seen, found).await?;
+                }
             }
         }
-        holders
+        silent.map_or(Ok(()), Err)?;
+        let mut rows = Rows::locking(&self.leader).await?;
+        rows.replace_single(Single::IsUnreviewed, |_| false).await?;
+        rows.commit().await
+    }
+
+    /// Like a recovery, it disowns no partition (RECOVER-4).
+    async fn note_departure(&self, seen: &TenantRecord, found: Option<TenantRecord>) -> Result<()> {
+        let (mut rows, record) = self.lock_tenant(&seen.name, |it| it == seen).await?;
+        if let Some(leaving) = found {
+            return rows.publish(&self.directory.feed, Change::Tenant(leaving)).await;
+        }
+        self.close_ledger(&mut rows, &record).await?;
+        let (subject, at) = (Subject::Tenant(record.name), self.cluster().env().wall_clock());
+        rows.publish(&self.directory.feed, Change::Removed { subject, at }).await
     }
 
     /// RECOVER-6. Returns `None` if the tenant has arrived elsewhere.
@@ -206,6 +243,7 @@ impl Office {
         let (mut rows, feed) = (Rows::locking(&self.leader).await?, &self.directory.feed);
         // A node that did not answer may hold a tenant that even the latest mirror lacks.
         rows.count_loss().await?;
+        rows.replace_single(Single::IsUnreviewed, |_| true).await?;
         let mut changes = Vec::new();
         for change in latest {
             let former = own.remove(&change.subject().key());
@@ -255,6 +293,7 @@ impl Office {
         for partition in &record.partitions {
             rows.adopt_partition(partition.id).await?;
         }
+        rows.recall_arrival(record).await?;
         let target = rows.target(record.id).await?;
         if !record.splitting {
             rows.take_target(record.id).await?;
@@ -281,6 +320,16 @@ impl Office {
         }
         rows.commit().await
     }
+}
+
+fn holders(lists: Vec<(CellId, Result<Vec<Database>>)>) -> Holders {
+    let mut holders = Holders::new();
+    for (cell, listed) in lists {
+        for database in listed.unwrap_or_default() {
+            holders.entry(database.name).or_default().push(cell);
+        }
+    }
+    holders
 }
 
 impl Rows {

@@ -66,6 +66,8 @@ pub enum Single {
     Gaps,
     /// `BTreeSet<u64>`: the fingerprints of the sites at which the cell's nodes were last seen.
     Sites = 48,
+    /// `bool`: whether some cell has yet to say, since a recovery, which tenants have gone there.
+    IsUnreviewed = 40,
 }
 
 pub const SHARED: Access = Access::read(ColumnSet::ALL);
@@ -144,8 +146,13 @@ impl Rows {
     }
 
     /// Commits changes that no mirror needs to hear of.
-    pub async fn commit(mut self) -> Result<()> {
-        if !self.admit(&[]).await? {
+    pub async fn commit(self) -> Result<()> {
+        self.commit_to(&[]).await
+    }
+
+    /// The same, for a change that a later order may replace. No [`Subject`] has `subject` for its key.
+    pub async fn commit_to(mut self, subject: &[u8]) -> Result<()> {
+        if !self.admit(subject).await? {
             return self.conclude(Ok(())).await;
         }
         Ok(self.0.commit(None).await?)

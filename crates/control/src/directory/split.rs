@@ -24,6 +24,7 @@ use super::rows::{Rows, SHARED, Single};
 use crate::placement::Fleet;
 use crate::record::{Author, Change, PartitionRecord, Provenance, TenantRecord};
 use crate::upkeep::PATIENCE;
+use crate::withdrawals::Withdrawer;
 use crate::{Error, Result};
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
@@ -155,6 +156,7 @@ impl Office {
         let provenance = Rows::snapshot(&self.leader)?.provenance(record.id).await?;
         let is_ordered = provenance.is_none_or(|it| it.author == Author::Operator);
         let insistence = if is_ordered { Insistence::Firm } else { Insistence::Sparing };
+        let (withdrawer, mut has_spread) = (Withdrawer { agent: self.agent(), coordinator }, false);
         let outcome = loop {
             let mut rows = Rows::snapshot(&self.leader)?;
             // An order that has replaced this one must not wait behind it.
@@ -166,6 +168,13 @@ impl Office {
             if is_cancelled {
                 let layout = coordinator.abandon_relayout(record.home().id, order, &hints).await;
                 break layout.map(|it| (it.scheme.partitions.clone(), it.order == order));
+            }
+            if !std::mem::replace(&mut has_spread, true) {
+                // WITHDRAW-2. The mirror that `record` is from may know only an earlier order's partitions.
+                let (rows, record) =
+                    self.lock_tenant(&record.name, |it| it.id == record.id).await?;
+                drop(rows);
+                withdrawer.spread(&record, Default::default()).await?;
             }
             match coordinator.relayout(scheme, order, insistence, &hints).await {
                 Ok(Progress { overtaken_by: Some(latest), .. }) => {

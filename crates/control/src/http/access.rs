@@ -59,6 +59,8 @@ const AUDITED_FIELDS: [&str; 14] = [
 ];
 /// They name no tenant, and are needed most from a node that is alone.
 const METRICS: &str = "/metrics";
+/// Their answers hold statements or keys, so a node that cannot know whether a token stands gives none.
+const SHOW_DATA: [&str; 2] = ["/v1/databases/{name}/sessions", "/v1/databases/{name}/explanation"];
 const AUDITED_CHARACTERS_MAX: usize = 200;
 const NEEDS_TLS: &str = "this API needs TLS: use https:// on the same port, or the `rookery` command. \
                          The token that you sent was not looked at, but others may have seen it";
@@ -126,7 +128,9 @@ async fn serve(
         // The caller may hang up, or this node die, with the change made and no answer to record.
         record(control, entry.clone()).await;
         request = Request::from_parts(head, Body::from(body));
-    } else if route != METRICS && !control.may_read(bearer).await? {
+    } else if SHOW_DATA.contains(&route) && !control.is_still_valid(bearer).await?
+        || route != METRICS && !control.may_read(bearer).await?
+    {
         return Ok(unauthorized());
     }
     request.extensions_mut().insert(bearer.scope.clone());

@@ -12,13 +12,14 @@ mod routes;
 use std::sync::Arc;
 
 use axum::extract::{DefaultBodyLimit, State};
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::get;
 use axum::{Json, Router};
 
 pub use openapi::description;
 pub(crate) use relay::Parcel;
 
+pub use crate::orders::Arrival;
 use crate::{Control, Error};
 
 const BODY_BYTES_MAX: usize = 64 << 10;
@@ -29,6 +30,7 @@ type Shared = State<Arc<Control>>;
 pub fn router(control: Arc<Control>) -> Router {
     Router::from(routes::guarded())
         .fallback(async || Error::NotFound("there is no such call".into()))
+        .layer(from_fn(relay::heed_precondition))
         .layer(from_fn_with_state(control.clone(), relay::relay))
         .layer(from_fn_with_state(control.clone(), access::guard))
         .layer(from_fn_with_state(control.clone(), relay::keep_open))

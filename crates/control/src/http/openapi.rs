@@ -12,6 +12,10 @@ use super::routes;
 use crate::api::Failure;
 
 const TOKEN: &str = "token";
+const OPTIONS: &str = "With `?cell=N`, a call that names no database is answered in that cell. With \
+                       `If-Match: \"ID\"`, one that changes a database is refused with 412 unless that \
+                       has this `id`. So it cannot reach a later one of the same name, however long \
+                       a proxy holds it back.";
 const FAILURES: &str = "A status from 400 to 499 means that nothing changed. After 503 the call may \
                         or may not have been carried out, and is safe to repeat.";
 
@@ -50,7 +54,7 @@ fn introduce(api: TransformOpenApi) -> TransformOpenApi {
     api.title("Rookery")
         .version(env!("CARGO_PKG_VERSION"))
         .summary("Databases and the fleet that they run on. Every node answers every call.")
-        .description("With `?cell=N`, a call that names no database is answered in that cell.")
+        .description(OPTIONS)
         .security_scheme(TOKEN, bearer)
         .default_response_with::<Json<Failure>, _>(|response| response.description(FAILURES))
 }

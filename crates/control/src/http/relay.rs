@@ -19,7 +19,7 @@ use tower::ServiceExt;
 use super::{BODY_BYTES_MAX, LAYOUT_BYTES_MAX, Shared};
 use crate::calls::{CHANGE_PATIENCE, REPORT_PATIENCE};
 use crate::cells::Errand;
-use crate::orders::{BACKLOG_TIME, Call};
+use crate::orders::{BACKLOG_TIME, Call, MEANT};
 use crate::{Control, Error, Result};
 
 const RESPONSE_BYTES_MAX: usize = 128 << 20;
@@ -49,12 +49,24 @@ pub async fn keep_open(State(control): Shared, request: Request, next: Next) -> 
     } else if request.method().is_safe() {
         return next.run(request).await;
     }
-    let open = control.agent.take_call();
+    let open = control.agent.take_call(request.extensions().get().copied());
     let mut response = open.call.clone().scope(next.run(request)).await;
     if response.status() == StatusCode::SERVICE_UNAVAILABLE && open.is_void() {
         response.headers_mut().insert(header::RETRY_AFTER, BACKLOG_TIME.as_secs().into());
     }
     response
+}
+
+/// ORDER-6. As in HTTP, the id may be in quotes, and `*` is any.
+pub async fn heed_precondition(request: Request, next: Next) -> Response {
+    let meant = request.headers().get(header::IF_MATCH).filter(|it| *it != "*");
+    match meant.filter(|_| database_in(request.uri()).is_some()) {
+        Some(meant) => {
+            let id = String::from_utf8_lossy(meant.as_bytes()).trim_matches('"').to_owned();
+            MEANT.scope(id, next.run(request)).await
+        }
+        None => next.run(request).await,
+    }
 }
 
 pub async fn relay(State(control): Shared, request: Request, next: Next) -> Result<Response> {

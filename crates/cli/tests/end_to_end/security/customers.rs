@@ -202,7 +202,8 @@ fn the_audit_log_tells_who_did_what_on_any_node_and_outlives_a_crash() {
     ];
     assert_eq!(story("shop"), expected);
     assert_eq!(story(&id)[1], "1 ann 403 GET /v1/fleet ");
-    assert_eq!(story("shop --reads --limit 2")[0], "1 ann 200 GET /v1/databases/shop ");
+    let reads = ["1 ann 200 GET /v1/databases/shop ", "2 ann 200 GET /v1/databases/shop/state "];
+    assert_eq!(story("shop --reads --limit 3")[..2], reads);
     let all = cluster.run("fleet audit --reads --limit 10000");
     assert!(!all.contains(&token) && !all.contains("a guess") && !all.contains(password(&url)));
 }

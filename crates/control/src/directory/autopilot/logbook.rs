@@ -18,7 +18,7 @@ impl Office {
         if let Some(on) = on {
             let mut rows = Rows::locking(&self.leader).await?;
             rows.replace_single(Single::Switch, |_| on).await?;
-            rows.commit().await?;
+            rows.commit_to(b"autopilot").await?;
             if on {
                 self.release_holds().await?;
             }

@@ -228,6 +228,16 @@ impl Office {
     }
 }
 
+impl Rows {
+    pub(super) async fn dismiss_all_of(&mut self, cell: CellId) -> Result<()> {
+        let places: Vec<Place> = self.scan(PLACES, KeyRange::ALL, EXCLUSIVE, None).await?;
+        for place in places.iter().filter(|place| place.cell == cell) {
+            self.set::<Place>(PLACES, place.name.as_bytes(), None).await?;
+        }
+        Ok(())
+    }
+}
+
 impl Place {
     fn of(node: &NodeInfo, cell: CellId) -> Place {
         Place { name: node.name.clone(), zone: node.zone.clone(), cell }

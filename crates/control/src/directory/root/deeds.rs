@@ -8,11 +8,12 @@
 //!
 //! A deed without a tenant does no harm: whoever next wants that name is sent to its cell.
 
-use rookery_kv::IndexId;
+use rookery_kv::{Access, IndexId};
 use rookery_runtime::CellId;
 use serde::{Deserialize, Serialize};
 
 use super::RootRequest;
+use super::losses::Loss;
 use crate::directory::Office;
 use crate::directory::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
 use crate::upkeep::PATIENCE;
@@ -45,7 +46,7 @@ impl Conveyance {
 
     async fn record(&self, rows: &mut Rows) -> Result<Option<Deed>> {
         let key = self.name.as_bytes();
-        let present = rows.get(DEEDS, key, EXCLUSIVE).await?;
+        let present = rows.deed(&self.name, EXCLUSIVE).await?;
         let deed = self.apply(present);
         if deed != present {
             rows.set(DEEDS, key, deed.as_ref()).await?;
@@ -55,6 +56,16 @@ impl Conveyance {
 }
 
 impl Rows {
+    /// That of a cell which has been given up is void (LOSS-1).
+    pub(super) async fn deed(&mut self, name: &str, access: Access) -> Result<Option<Deed>> {
+        let Some(deed) = self.get::<Deed>(DEEDS, name.as_bytes(), access).await? else {
+            return Ok(None);
+        };
+        let is_void =
+            deed.cell != CellId::FIRST && self.loss(deed.cell).await? == Some(Loss::GivenUp);
+        Ok((!is_void).then_some(deed))
+    }
+
     /// Gives a name to the first of the cells that have it, unless one of them has its deed.
     pub(in crate::directory) async fn ensure_deed(
         &mut self,
@@ -72,7 +83,7 @@ impl Rows {
 impl Office {
     pub(super) async fn deed(&self, name: &str) -> Result<Option<Deed>> {
         let mut rows = Rows::snapshot(&self.leader)?;
-        let deed = rows.get(DEEDS, name.as_bytes(), SHARED).await;
+        let deed = rows.deed(name, SHARED).await;
         rows.conclude(deed).await
     }
 

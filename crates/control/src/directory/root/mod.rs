@@ -8,6 +8,7 @@
 
 mod admission;
 mod deeds;
+mod losses;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -45,7 +46,10 @@ pub enum RootRequest {
     /// `Vec<CellId>`: the cells that have room, the emptiest first.
     Vacancies,
     /// `Option<(Version, Vec<Change>)>`: every fleet-wide record, unless they are those of `copied`.
+    /// It is refused if the cell has been given up.
     Report { cell: CellRecord, standing: Standing, copied: Version },
+    /// `()`. A cell that was given up is back (LOSS-2).
+    Return { cell: CellId, has_renamed: bool },
 }
 
 /// How a cell is doing, in a few bytes.
@@ -91,6 +95,9 @@ impl Office {
             RootRequest::Deed(name) => reply(self.deed(&name).await),
             RootRequest::Convey(conveyance) => reply(self.convey(&conveyance).await),
             RootRequest::Assign(name) => reply(self.assign(&name).await),
+            RootRequest::Return { cell, has_renamed } => {
+                reply(self.hear_return(cell, has_renamed).await)
+            }
             RootRequest::Vacancies => reply(Ok(self.vacancies())),
             RootRequest::Report { cell, standing, copied } => {
                 reply(self.hear_report(cell, standing, copied).await)
@@ -152,16 +159,21 @@ impl Office {
         standing: Standing,
         copied: Version,
     ) -> Result<Option<(Version, Vec<Change>)>> {
-        let now = self.cluster().env().now();
-        self.directory.root.lock().standings.insert(cell.id, (now, standing));
-        let is_root = cell.id == CellId::FIRST;
+        let (id, is_root) = (cell.id, cell.id == CellId::FIRST);
         if self.agent().mirror.read().cells.get(&cell.id) != Some(&cell) {
             let mut rows = Rows::locking(&self.leader).await?;
+            if rows.loss(id).await?.is_some() {
+                return rows
+                    .conclude(Err(Error::Refused(format!("cell {id} has been given up"))))
+                    .await;
+            }
             let (subject, change) = (Subject::Cell(cell.id), Change::Cell(cell));
             if rows.latest(&subject, EXCLUSIVE).await?.as_ref() != Some(&change) {
                 rows.publish(&self.directory.feed, change).await?;
             }
         }
+        let now = self.cluster().env().now();
+        self.directory.root.lock().standings.insert(id, (now, standing));
         if is_root { Ok(None) } else { self.news_since(copied).await }
     }
 

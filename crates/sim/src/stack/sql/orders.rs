@@ -17,19 +17,27 @@ const CELL_NODES: usize = 3;
 /// Long enough for a node that wakes to do all that it had been asked.
 const REST: Duration = Duration::from_secs(5);
 
-struct Scene {
-    fleet: Arc<Fleet>,
-    stack: SqlStack,
+pub struct Scene {
+    pub fleet: Arc<Fleet>,
+    pub stack: SqlStack,
 }
 
-/// The one tenant is in the first cell.
 fn play<F: Future<Output = ()> + Send + 'static>(
     cells: usize,
     act: impl FnOnce(Scene) -> F + Send + 'static,
 ) {
-    let (world, stack) = (World::new(0), SqlStack::new(1, CELL_NODES));
+    play_on(cells, CELL_NODES, act);
+}
+
+/// The one tenant is in the first cell.
+pub fn play_on<F: Future<Output = ()> + Send + 'static>(
+    cells: usize,
+    cell_nodes: usize,
+    act: impl FnOnce(Scene) -> F + Send + 'static,
+) {
+    let (world, stack) = (World::new(0), SqlStack::new(1, cell_nodes));
     let outside = Process::new(&world, String::new());
-    let fleet = Fleet::new(&outside, cells * CELL_NODES, Box::new(stack.clone()));
+    let fleet = Fleet::new(&outside, cells * cell_nodes, Box::new(stack.clone()));
     let scene = Scene { fleet: fleet.clone(), stack };
     world.block_on(&outside, async move {
         let Scene { fleet, stack } = &scene;
@@ -46,7 +54,7 @@ fn play<F: Future<Output = ()> + Send + 'static>(
 }
 
 impl Scene {
-    async fn at<
+    pub async fn at<
         T: Send + 'static,
         F: Future<Output = rookery_control::Result<T>> + Send + 'static,
     >(
@@ -71,7 +79,7 @@ impl Scene {
         self.at(machine, async |it| it.state_of(&Scope::Operator, &name(0)).await).await.tps
     }
 
-    fn isolate(&self, machine: usize, change: fn(&Wires, usize, usize)) {
+    pub fn isolate(&self, machine: usize, change: fn(&Wires, usize, usize)) {
         for other in self.fleet.machines().filter(|&other| other != machine) {
             change(&self.fleet.wires, machine, other);
             change(&self.fleet.wires, other, machine);

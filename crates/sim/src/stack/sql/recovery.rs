@@ -636,3 +636,104 @@ fn no_cell_honours_a_token_that_a_salvaged_root_has_lost() {
         assert!(fleet.insist("list the tokens", list).await.is_empty());
     });
 }
+
+impl Scene {
+    async fn names(&self) -> Vec<String> {
+        self.list().await.into_iter().map(|it| it.name).collect()
+    }
+}
+
+#[test]
+fn the_fleet_goes_on_without_a_cell_whose_nodes_are_all_forgotten_and_takes_it_back() {
+    play((6, 3), async |scene: Scene| {
+        let (fleet, lost) = (&*scene.fleet, scene.fleet.machines_in(CellId(1)));
+        scene.send_to(CellId(1)).await;
+        let former = scene.list().await.remove(0).id;
+        fleet.outside.sleep(REST).await;
+        lost.iter().for_each(|&machine| fleet.crash(machine));
+        fleet.outside.sleep(REST).await;
+        for &machine in &lost {
+            scene.forget(machine).await;
+        }
+        assert!(scene.list().await.is_empty());
+        let create = async |it: Arc<Control>| {
+            let order =
+                CreateDatabase { name: name(0), size_bytes: 1 << 20, tps: 1, customer: None };
+            it.create_database(&Scope::Customer("acme".into()), order, Some(b"again")).await
+        };
+        let successor: Config = scene.call(create).await.unwrap().url.parse().unwrap();
+
+        lost.iter().for_each(|&machine| fleet.start(machine));
+        fleet.outside.sleep(REST * 5).await;
+        let renamed = format!("{}-{former}", name(0));
+        assert_eq!(scene.names().await, [name(0), renamed.clone()]);
+        scene.check_login(&successor).await;
+        let mut credentials = scene.stack.listing.credentials(0);
+        let client = scene.stack.listing.log_in(fleet, credentials.dbname(&renamed), 0).await;
+        assert_eq!(client.unwrap().execute("SELECT * FROM kept", &[]).await.unwrap(), ROWS);
+    });
+}
+
+/// The cell that it went to is down when the one that it left is salvaged.
+#[test]
+fn a_salvage_brings_back_no_database_that_a_silent_cell_has_or_has_dropped() {
+    for is_dropped in [false, true] {
+        play((6, 3), move |scene: Scene| async move {
+            let fleet = &*scene.fleet;
+            let [new, old] = [CellId(0), CellId(1)].map(|cell| fleet.machines_in(cell));
+            scene.send_to(CellId(1)).await;
+            fleet.outside.sleep(REST).await;
+            fleet.crash(old[0]);
+            fleet.outside.sleep(Duration::from_secs(2)).await;
+            scene.send_to(CellId(0)).await;
+            if is_dropped {
+                let control = scene.control(new[0]);
+                let drop = async move { control.drop_database(&Scope::Operator, &name(0)).await };
+                fleet.on(new[0], |_| drop).await.unwrap().unwrap();
+            }
+            fleet.outside.sleep(REST).await;
+            old[1..].iter().chain(&new).for_each(|&machine| fleet.crash(machine));
+            fleet.start(old[0]);
+            fleet.outside.sleep(REST).await;
+            scene.forget(old[1]).await;
+            scene.forget(old[2]).await;
+            let alone = || fleet.on(old[0], |node| async move { node.cluster.held_alone().await });
+            assert_eq!(alone().await.unwrap(), [directory_of(CellId(1))]);
+
+            new.iter().for_each(|&machine| fleet.start(machine));
+            fleet.outside.sleep(REST * 10).await;
+            assert_eq!(alone().await.unwrap(), [directory_of(CellId(1))]);
+            let control = scene.control(old[0]);
+            let find = async move { control.cell_of_tenant(&name(0)).await };
+            let cell = fleet.on(old[0], |_| find).await.unwrap();
+            assert_eq!(cell, Ok((!is_dropped).then_some(CellId(0))));
+            assert_eq!(scene.list().await.len(), usize::from(!is_dropped));
+        });
+    }
+}
+
+/// The order to forget waits at a paused node, until the forgotten one is back.
+#[test]
+fn a_node_that_was_paused_during_a_forget_bars_nobody_when_it_wakes() {
+    play((5, 5), async |scene: Scene| {
+        let (fleet, gone, paused) = (&*scene.fleet, 4, 3);
+        let (id, control) = (fleet.id(gone), scene.control(0));
+        fleet.crash(gone);
+        fleet.outside.sleep(REST).await;
+        let asked = fleet.node(0).unwrap().process.run(async move { control.forget("4").await });
+        // It answers the first questions, and stands still before the order comes.
+        while !fleet.on(0, async move |it| it.cluster.is_barred(id).await).await.unwrap() {
+            fleet.outside.sleep(Duration::from_micros(50)).await;
+        }
+        let process = fleet.node(paused).unwrap().process;
+        process.set_paused(true);
+        asked.await.unwrap().unwrap();
+        fleet.start(gone);
+        fleet.outside.sleep(REST * 2).await;
+        process.set_paused(false);
+        for _ in 0..1000 {
+            assert!(!fleet.on(0, async move |it| it.cluster.is_barred(id).await).await.unwrap());
+            fleet.outside.sleep(Duration::from_millis(2)).await;
+        }
+    });
+}

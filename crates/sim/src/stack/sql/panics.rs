@@ -46,11 +46,12 @@ async fn count(observer: &Client) -> u64 {
     counts.into_iter().sum()
 }
 
+/// If `has_reader`, the script must wait at every partition for an idle reader to give way.
 async fn strike_everywhere(
     world: &World,
     fleet: &Fleet,
     stack: &SqlStack,
-    script: &[&str],
+    (script, has_reader): (&[&str], bool),
     fault: &Fault,
     heard: &Mutex<BTreeSet<String>>,
 ) {
@@ -60,6 +61,9 @@ async fn strike_everywhere(
     let (mut client, mut has_heard_leader) = (connect(fleet, stack, gateway).await, false);
     for reading in 1.. {
         let before = count(&observer).await;
+        if has_reader {
+            observer.batch_execute("BEGIN; SELECT birth FROM items").await.unwrap();
+        }
         world.strike_at(reading, fault.0);
         let mut outcome = Ok(());
         for query in script {
@@ -68,7 +72,11 @@ async fn strike_everywhere(
                 failed => failed,
             };
         }
-        if world.cancel_strike() {
+        let was_spared = world.cancel_strike();
+        if has_reader {
+            observer.batch_execute("ROLLBACK").await.unwrap();
+        }
+        if was_spared {
             outcome.unwrap();
             break;
         }
@@ -183,7 +191,7 @@ fn strike_whole_and_split(fault: Fault) -> BTreeSet<String> {
         let last = format!("ROLLBACK TO s; {ADD}; COMMIT");
         let block = ["BEGIN; SELECT FROM families; SAVEPOINT s", ADD, &last];
         for script in [&[ADD][..], &block] {
-            strike_everywhere(&faulty, fleet, &stack, script, &fault, &messages).await;
+            strike_everywhere(&faulty, fleet, &stack, (script, false), &fault, &messages).await;
         }
         stack.order_split(0, Cut::by_row(vec![0, 1, 2]));
         fleet.insist("split", || stack.pursue_split(fleet, 0)).await;
@@ -192,7 +200,8 @@ fn strike_whole_and_split(fault: Fault) -> BTreeSet<String> {
             fleet.insist("move the lead", lead).await;
         }
         fleet.outside.sleep(Duration::from_secs(1)).await;
-        for script in [&[ADD][..], &block] {
+        // Away from its anchor, a transaction reads a clock only when it waits.
+        for script in [(&[ADD][..], false), (&block, false), (&block, true)] {
             strike_everywhere(&faulty, fleet, &stack, script, &fault, &messages).await;
         }
     });

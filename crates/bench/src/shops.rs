@@ -5,18 +5,19 @@
 //! quorum commit, and with the same round trip to its clients and its standbys.
 
 use std::fmt;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::local::{LocalCluster, Status};
 use crate::postgres::{self, STANDBYS, Servers};
-use crate::process::pinned;
+use crate::process::{pinned, printed};
 use crate::race::Stage;
 use crate::report;
 
 const FIRST_CHECKOUTS: usize = 100;
+const STATEMENT_SECONDS_MAX: f64 = 10.0;
 const POSTGRES_SETTINGS: &str = "listen_addresses = '127.0.0.1'\nenable_seqscan = on";
 
 #[derive(clap::Args)]
@@ -62,6 +63,8 @@ struct Run {
     outcome: Outcome,
     /// As `db explain` gives them.
     aborts: Vec<serde_json::Value>,
+    /// Of those that succeeded. It is not known for PostgreSQL.
+    longest_statement_seconds: Option<f64>,
 }
 
 #[derive(Default, Serialize)]
@@ -109,6 +112,12 @@ struct Sides {
     postgres: String,
 }
 
+fn longest_statement_seconds(url: &str) -> Result<f64> {
+    let query = "SELECT max(max_exec_time) / 1000 FROM pg_stat_statements";
+    let seconds = printed(Command::new("psql").args(["-XAt", url, "-c", query]))?;
+    Ok(serde_json::from_slice(&seconds)?)
+}
+
 impl Sides {
     async fn run(&self, options: &Options, shop: &str, shoppers: usize, kind: Kind) -> Result<Run> {
         let (shop, command) = shop.split_once('=').context("write a shop as NAME=COMMAND")?;
@@ -116,7 +125,7 @@ impl Sides {
         let url = self.create(&name, kind).await?;
         let mut program = pinned(&options.stage.client_cores, "sh".as_ref());
         program.args(["-c", &format!("exec {command} {shoppers} {}", options.checkouts)]);
-        let output = program.env("DATABASE_URL", url).stderr(Stdio::inherit()).output()?;
+        let output = program.env("DATABASE_URL", &url).stderr(Stdio::inherit()).output()?;
         ensure!(output.status.success(), "{name} did not run to its end");
         let outcome: Outcome = serde_json::from_slice(&output.stdout)?;
         let aborts = match kind {
@@ -125,13 +134,24 @@ impl Sides {
                 self.operate(&format!("db explain {name}")).await?["aborts"].take(),
             )?,
         };
+        let longest_statement_seconds =
+            (kind != Kind::Postgres).then(|| longest_statement_seconds(&url)).transpose()?;
         let checkouts_per_second =
             (options.checkouts - outcome.failed.len()) as f64 / outcome.seconds;
         eprintln!(
             "{name}: {checkouts_per_second:.2} a second, and {} failed",
             outcome.failed.len()
         );
-        Ok(Run { shop: shop.to_owned(), shoppers, kind, checkouts_per_second, outcome, aborts })
+        let shop = shop.to_owned();
+        Ok(Run {
+            shop,
+            shoppers,
+            kind,
+            checkouts_per_second,
+            outcome,
+            aborts,
+            longest_statement_seconds,
+        })
     }
 
     /// Returns its URL.
@@ -171,6 +191,11 @@ impl Report {
         {
             self.wrong.push(format!("{name}: checkouts {:?} failed", outcome.failed));
         }
+        if let Some(seconds) =
+            run.longest_statement_seconds.filter(|&it| it > STATEMENT_SECONDS_MAX)
+        {
+            self.wrong.push(format!("{name}: a statement took {seconds:.1} s"));
+        }
         self.runs.push(run);
     }
 }
@@ -185,10 +210,12 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             f,
-            "shop     shoppers  on        a second  of PostgreSQL's  failed  of the first 100  wrong orders  wrong stock"
+            "shop     shoppers  on        a second  of PostgreSQL's  failed  of the first 100  wrong orders  wrong stock  longest statement"
         )?;
-        for Run { shop, shoppers, kind, checkouts_per_second: rate, outcome, aborts } in &self.runs
-        {
+        for run in &self.runs {
+            let Run { shop, shoppers, kind, checkouts_per_second: rate, outcome, aborts, .. } = run;
+            let longest =
+                run.longest_statement_seconds.map_or("-".into(), |it| format!("{it:.1} s"));
             let is_peer =
                 |it: &&Run| (&it.shop, it.shoppers, it.kind) == (shop, *shoppers, Kind::Postgres);
             let peer = self.runs.iter().find(is_peer).map(|it| it.checkouts_per_second);
@@ -196,7 +223,7 @@ impl fmt::Display for Report {
             let Outcome { failed, wrong_orders, wrong_stock, .. } = outcome;
             let (kind, failed, early) = (format!("{kind:?}"), failed.len(), outcome.failed_early());
             write!(f, "{shop:<8} {shoppers:>8}  {kind:<8}  {rate:>8.2}  {share:>15}  {failed:>6}")?;
-            writeln!(f, "  {early:>16}  {wrong_orders:>12}  {wrong_stock:>11}")?;
+            writeln!(f, "  {early:>16}  {wrong_orders:>12}  {wrong_stock:>11}  {longest:>17}")?;
             aborts.iter().try_for_each(|abort| writeln!(f, "    {abort}"))?;
         }
         Ok(())

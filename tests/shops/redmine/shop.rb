@@ -61,7 +61,8 @@ def visit(browser, number, (issue, thread))
   submit(browser, :post, "/boards/1/topics/#{thread}/replies", reply: { subject: "Visit #{number}", content: "Yes" })
   true
 rescue StandardError => e
-  warn "visit #{number} failed: #{e.message}"
+  # Not `warn`, which `ruby -W0` silences.
+  $stderr.puts "visit #{number} failed: #{e.message}"
   false
 end
 

@@ -4,10 +4,14 @@ const { writeFileSync } = require('node:fs');
 const vendure = require('@vendure/core');
 const { populate } = require('@vendure/core/cli');
 
+// With fewer connections than requests it can hang, on PostgreSQL too: transactions that hold them all
+// await the refresh of a cache, which needs one more. The rest are for its job queue and such refreshes.
+const poolSize = Number(process.argv[2]) + 8;
+
 const config = {
   apiOptions: { hostname: '127.0.0.1', port: 0 },
   authOptions: { tokenMethod: 'bearer', cookieOptions: { secret: 'unused' } },
-  dbConnectionOptions: { type: 'postgres', url: process.env.DATABASE_URL, synchronize: true },
+  dbConnectionOptions: { type: 'postgres', url: process.env.DATABASE_URL, synchronize: true, poolSize },
   paymentOptions: { paymentMethodHandlers: [vendure.dummyPaymentHandler] },
   logger: new vendure.DefaultLogger({ level: vendure.LogLevel.Warn }),
   plugins: [vendure.DefaultJobQueuePlugin.init({}), vendure.DefaultSearchPlugin.init({})],

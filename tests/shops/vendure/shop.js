@@ -57,7 +57,7 @@ async function audit(database, placed) {
 }
 
 async function main() {
-  const server = fork(`${__dirname}/server.js`, { stdio: ['ignore', 2, 2, 'ipc'] });
+  const server = fork(`${__dirname}/server.js`, [shoppers], { stdio: ['ignore', 2, 2, 'ipc'] });
   server.once('exit', () => process.exit(1)).send(PRICES);
   const [port] = await once(server, 'message');
   const database = new Client(process.env.DATABASE_URL);

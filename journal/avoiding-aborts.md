@@ -81,11 +81,13 @@ included the end of the new database's queue, and was before known writers were 
 
 **Vendure with 32 shoppers hung in both long runs,** after about 35 and 445 checkouts, and did not in one run of 1,000 on PostgreSQL. Its pool has ten
 connections. The first time all ten were idle in a transaction, and nobody waited for a lock. The second time six were, and four waited behind one of those.
-From its source, the likely reason is a cache that expires every 30 s: transactions await its refresh, which may need an eleventh connection. Our waits
-lengthen the pool's queue, and so make that likelier. Two checkouts of the second run also failed as stale reads, near the first expiry. A refresh inside a transaction is a
-new context, so it may have waited for the serial lock of a transaction that was waiting for the refresh. Neither guess has been tested.
+It has a cache that expires every 30 s, and transactions await its refresh. There turned out to be two faults:
+- **The hang with all ten idle is Vendure's own.** A refresh that begins outside a transaction needs an eleventh connection. That was later reproduced on PostgreSQL,
+  so one good run there had shown nothing. The shop now has a pool larger than its shoppers.
+- **The waits were ours.** A refresh inside a transaction is a new context, and [queued for the serial lock](bug-serial-queue-without-bound.md) behind transactions that were
+  waiting for it: for up to 142 s, with a pool of 40. Or it [waited for an idle writer](bug-idle-writer-hangs-a-full-pool.md).
 
 ## Left
 - A failover or a move still aborts the transactions that are open.
-- A transaction that has written keeps its read locks, so a second connection that writes what the first has read still waits for it.
+- A transaction that has written keeps its read locks, so a second connection that writes what the first has read waits for it, and is refused after 20 s.
 - A hash split sends nearly every row of a join over the network. That is presumably what binds the split shops; it was not measured.

@@ -662,8 +662,8 @@ Those that can be reproduced are in the README's [known issues](../README.md#kno
 - **Moving one family rewrites every index that it is in,** where the old mover read less than twice the family's own rows. The test of that was removed with it (2d7ea62), and nothing replaces it.
 - **Two tests are no longer shown to be able to fail:** `an_index_that_is_dropped_during_a_split_is_not_copied` and `skip_locked_skips_no_row_for_being_moved`. Their entries in `tests/mended-bugs` patched the old mover.
 - **A writer that is overtaken at an anchor where it only locked gets a needless 40P01** (by reading). `Party::certify` passes over that anchor, whose prepare still asks for it.
+- **A node that loses 40% of its processor to another task was not found slow** on separate machines ([benchmarks.md](../docs/benchmarks.md#the-main-job-on-separate-machines)).
 - **Redmine still gets a few 40001 in the first visits to a new database,** and one run of 300 visits did not end within its time. Whether it was starved or stalled is not known.
-- **Vendure stalls with 32 shoppers,** for up to 142 s, in the queue for the serial lock. Its hang for good with a pool of 10 is its own, and happens on PostgreSQL too.
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
   On idle machines the longest waits of those seeds were 4.8 and 7.3 s.
 - **Two cells stay apart if both lose all their contacts at once, no node of the later cell has a contact's address, and its nodes have kept their own.** One that has moved [dials its seeds](bug-cells-stay-apart.md).

@@ -1,7 +1,7 @@
 //! Transactions between their steps, and steps that can be cancelled.
 //!
 //! A waiting transaction has no task or timer of its own. One sweeper, which runs only while the
-//! shelf holds something, drops those that nobody will come back for.
+//! shelf holds something, drops those that nobody will come back for, and reports those that are idle.
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use futures::FutureExt;
 use rookery_budget::{Budget, Stop, TenantMemory};
 use rookery_runtime::panic::Mutex;
 use rookery_runtime::{Link, SharedEnv};
+use rookery_transaction::{IDLE_AFTER, IDLE_NOTICE_INTERVAL};
 use rustc_hash::FxHashMap;
 
 use crate::advisory::Holdings;
@@ -71,7 +72,8 @@ impl Shelf {
         self.shard(transaction.session).lock().open.len() >= OPEN_MAX / SHARDS
     }
 
-    pub fn put(self: &Arc<Self>, transaction: StepId, open: Box<Open>) {
+    pub fn put(self: &Arc<Self>, transaction: StepId, mut open: Box<Open>) {
+        open.report_idle_at = self.env.now() + IDLE_AFTER;
         self.shard(transaction.session).lock().open.insert(transaction, open);
         self.keep_sweeping();
     }
@@ -87,7 +89,7 @@ impl Shelf {
             self.env.sleep(SWEEP_INTERVAL).await;
             // Cleared before looking, so that whatever is put behind our back starts a new sweeper.
             self.sweeping.store(false, Ordering::SeqCst);
-            let mut remaining = 0;
+            let (mut remaining, now) = (0, self.env.now());
             for shard in &self.shards {
                 let mut shard = shard.lock();
                 let is_orphan = |open: &Open| {
@@ -100,6 +102,11 @@ impl Shelf {
                     shard.open.extract_if(|_, open| open.budget.is_evicted()).collect();
                 shard.evicted.extend(evicted.iter().map(|(id, open)| (*id, open.link.clone())));
                 shard.evicted.retain(|_, link| !link.is_broken());
+                let idle = shard.open.iter_mut().filter(|it| now >= it.1.report_idle_at);
+                for (_, open) in idle {
+                    open.report_idle_at = now + IDLE_NOTICE_INTERVAL;
+                    open.kv.report_idle();
+                }
                 remaining += shard.open.len() + shard.locks.len() + shard.evicted.len();
                 drop(shard);
                 drop((orphans, locks, evicted));

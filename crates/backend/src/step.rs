@@ -52,6 +52,8 @@ pub(crate) struct Open {
     /// Its session is at this node.
     is_local: bool,
     began: Moment,
+    /// Unless it leaves the shelf before.
+    pub report_idle_at: Moment,
     pub kv: Traced,
     _listed: Listed,
     /// `None` while a step runs.
@@ -415,6 +417,7 @@ impl Backend {
             tab: Some(tab),
             savepoints: Vec::new(),
             has_run_statement: false,
+            report_idle_at: Moment::default(),
             portals: BTreeMap::new(),
             stream: None,
             prolonged: Prolonged::new(),

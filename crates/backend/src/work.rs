@@ -58,6 +58,9 @@ impl Worker<'_, '_, '_> {
         }
         if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
             self.session.is_committing = true;
+            if self.open.state.session_has_waited {
+                self.open.kv.note_session_wait();
+            }
             self.sql().0.before_commit().await?;
         } else {
             self.sql().0.before_answer().await?;

@@ -104,7 +104,7 @@ pub struct Explained {
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Aborts {
     /// `upgrade_deadlock`, `order_deadlock`, `stale_read`, `schema_change`, `move`, `failover`,
-    /// `overload` or `cancellation`.
+    /// `overload`, `cancellation` or `idle_transaction`.
     pub cause: String,
     pub count: u64,
     /// The one that failed, without its constants. There is none for a commit at Sync, or once

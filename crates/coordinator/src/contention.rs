@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rookery_kv as kv;
 use rookery_layout::PartitionId;
 use rookery_runtime::Moment;
-use rookery_transaction::{Leader, Owner, SoftWait};
+use rookery_transaction::{Applicant, Leader, Owner, SoftWait};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -25,7 +25,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(25);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Ask {
-    TakeSerialLock(Owner, Duration),
+    TakeSerialLock(Applicant),
     RenewSerialLock(Owner),
     FreeSerialLock(Owner),
     Predictions,
@@ -35,9 +35,7 @@ pub(crate) enum Ask {
 impl Ask {
     pub async fn answer(self, leader: &Arc<Leader>) -> Bytes {
         match self {
-            Ask::TakeSerialLock(owner, patience) => {
-                reply(leader.take_serial_lock(owner, patience).await)
-            }
+            Ask::TakeSerialLock(applicant) => reply(leader.take_serial_lock(applicant).await),
             Ask::RenewSerialLock(owner) => {
                 leader.renew_serial_lock(owner);
                 reply(Ok(()))
@@ -70,19 +68,18 @@ impl Coordinator {
     pub async fn take_serial_lock(
         self: &Arc<Self>,
         leader: &Arc<Leader>,
-        owner: Owner,
-        patience: Duration,
+        applicant: Applicant,
     ) -> (SerialLock, kv::Result<SoftWait>) {
-        let partition = leader.layout().home();
+        let (partition, owner) = (leader.layout().home(), applicant.owner);
         if partition == leader.partition() {
             let lock = SerialLock { owner, home: Home::Here(leader.clone()) };
-            return (lock, leader.take_serial_lock(owner, patience).await);
+            return (lock, leader.take_serial_lock(applicant).await);
         }
         // Made first, so that if this future is dropped the wait is ended.
         let home =
             Home::Elsewhere { coordinator: self.clone(), partition, renewed_at: self.env.now() };
         let lock = SerialLock { owner, home };
-        (lock, self.ask_briefly(partition, Ask::TakeSerialLock(owner, patience)).await)
+        (lock, self.ask_briefly(partition, Ask::TakeSerialLock(applicant)).await)
     }
 
     pub async fn predictions(&self, leader: &Leader) -> kv::Result<Option<ByteBuf>> {

@@ -105,6 +105,8 @@ pub(crate) enum Notice {
     StillThere(PartitionId, Owner),
     End(PartitionId, Owner),
     Forget(PartitionId, Owner),
+    /// From its anchor, while its client is silent.
+    Idle(PartitionId, Owner),
 }
 
 pub(crate) fn reply(result: kv::Result<impl Serialize>) -> Bytes {
@@ -247,6 +249,9 @@ impl Service for Services {
             }
             Ok(Notice::Forget(partition, owner)) => {
                 self.0.sites_of(partition).iter().for_each(|it| it.leader.forget(owner))
+            }
+            Ok(Notice::Idle(partition, owner)) => {
+                self.0.sites_of(partition).iter().for_each(|it| it.leader.note_idle(owner))
             }
             Err(error) => tracing::warn!(%from, %error, "dropped a notice from a peer"),
         }

@@ -11,7 +11,7 @@ use futures::future::{join_all, try_join_all};
 use rookery_kv as kv;
 use rookery_layout::{Account, Layout, Owners, PartitionId};
 use rookery_runtime::NodeId;
-use rookery_transaction::{Anchorage, LocalTransaction, Tally};
+use rookery_transaction::{Anchorage, LocalTransaction, OVERTAKE_AFTER, Tally};
 
 use crate::Coordinator;
 use crate::member::{Called, Member, Place, Terms, Testimony};
@@ -351,11 +351,31 @@ impl Party {
     }
 
     /// OVERTAKE-2. Call it after [`Party::flush`].
-    pub async fn certify(&mut self) -> kv::Result<()> {
-        if !self.members.values().any(Member::has_waited) {
+    ///
+    /// It costs a round, which is spared if the transaction is too young to have been overtaken
+    /// outside a deadlock, and has never waited. If that is wrong, OVERTAKE-3 refuses its commit.
+    pub async fn certify(&mut self, session_has_waited: bool) -> kv::Result<()> {
+        let has_waited = session_has_waited || self.members.values().any(Member::has_waited);
+        let is_old = self.terms.coordinator.env.now() - self.terms.began >= OVERTAKE_AFTER / 2;
+        if !(has_waited || is_old) || self.members.values().all(|it| !it.wrote) {
             return Ok(());
         }
-        self.broadcast(&self.members_that(|_, it| it.wrote), Op::Certify).await.map(drop)
+        // The anchor prepares even if it has only locked.
+        let anchor = self.anchor();
+        let preparing = self.members_that(|partition, it| it.wrote || partition == anchor);
+        self.broadcast(&preparing, Op::Certify).await.map(drop)
+    }
+
+    /// Tells each member that the transaction's client has long been silent.
+    pub fn report_idle(&self) {
+        let Terms { coordinator, site, owner, .. } = &self.terms;
+        for (&partition, member) in self.members.iter().filter(|_| self.mode == Mode::Writing) {
+            match member.place {
+                Place::Here(_) => site.leader.note_idle(*owner),
+                Place::At(node) => coordinator.notify(node, &Notice::Idle(partition, *owner)),
+                Place::Unjoined => {}
+            }
+        }
     }
 
     /// Drops the queued writes of a statement that has failed, which could only wait or fail too.

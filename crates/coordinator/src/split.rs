@@ -50,6 +50,7 @@ pub(crate) struct SplitTransaction {
     pub owner: Owner,
     pub wrote: bool,
     pub read_only: bool,
+    pub session_has_waited: bool,
 }
 
 /// The row that was last read for an update, if the anchor has it on loan.
@@ -101,7 +102,12 @@ impl SplitTransaction {
             id: None,
             wrote: false,
             read_only: false,
+            session_has_waited: false,
         }
+    }
+
+    pub fn report_idle(&self) {
+        _ = self.cell.party.try_lock().map(|party| party.report_idle());
     }
 
     /// Stops looking for a better anchor, and says whether one was found.
@@ -497,9 +503,10 @@ impl Transaction for SplitTransaction {
     }
 
     async fn complete_locks(&mut self) -> kv::Result<()> {
+        let session_has_waited = self.session_has_waited;
         let mut party = self.party().await?;
         party.flush().await?;
-        party.certify().await
+        party.certify(session_has_waited).await
     }
 
     async fn lock_range(

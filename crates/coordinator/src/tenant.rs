@@ -201,9 +201,28 @@ impl TenantTransaction {
     /// Waits for the readers that have overtaken it. Call it before a commit, after the last statement.
     pub async fn certify(&mut self) -> kv::Result<()> {
         match &mut self.0 {
-            Kind::Whole(whole) if !whole.has_waited() => Ok(()),
+            Kind::Whole(whole) if !whole.has_writes() => Ok(()),
             Kind::Whole(whole) => Box::pin(whole.certify()).await,
-            Kind::Split(split) => Box::pin(async { split.party().await?.certify().await }).await,
+            Kind::Split(split) => {
+                let has_waited = split.session_has_waited;
+                Box::pin(async { split.party().await?.certify(has_waited).await }).await
+            }
+        }
+    }
+
+    /// Says that its session may have waited for an advisory lock. That is another transaction's wait,
+    /// but this one can have been overtaken for it.
+    pub fn note_session_wait(&mut self) {
+        if let Kind::Split(split) = &mut self.0 {
+            split.session_has_waited = true;
+        }
+    }
+
+    /// Says that its client has been silent for [`rookery_transaction::IDLE_AFTER`].
+    pub fn report_idle(&self) {
+        match &self.0 {
+            Kind::Whole(whole) => whole.leader().note_idle(whole.owner()),
+            Kind::Split(split) => split.report_idle(),
         }
     }
 

@@ -23,6 +23,9 @@ pub struct Advice {
     /// given way. So it waits this long for a writer, and is waited for as long.
     pub patience: Duration,
     pub upgrades: [Option<Upgrade>; 8],
+    /// Nothing says what it will write, so it may be anything that it reads. It is not kept waiting
+    /// long for that.
+    pub is_guess: bool,
 }
 
 /// Where the statement reads in this index, its transaction is expected to write.

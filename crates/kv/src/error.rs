@@ -58,6 +58,9 @@ pub enum Error {
     NoRoom(String),
     #[error("a partition of this database belongs to another; tell the operator")]
     WrongTenant,
+    /// With the statement that took the lock.
+    #[error("could not serialize access: a transaction that must come first has long been idle")]
+    IdleHolder(Option<QueryId>),
 }
 
 impl Error {
@@ -67,6 +70,7 @@ impl Error {
             self,
             Error::Deadlock { .. }
                 | Error::StaleRead(_)
+                | Error::IdleHolder(_)
                 | Error::LeaderLost
                 | Error::Interrupted
                 | Error::StaleLayout

@@ -90,6 +90,7 @@ impl Context<'_> {
                 "locking for the session a key that its transaction holds",
             ));
         }
+        self.state.session_has_waited |= wait == Wait::Yes;
         Ok(answer(self.session.lock(lock, wait).await?, wait))
     }
 

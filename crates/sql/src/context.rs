@@ -60,6 +60,8 @@ pub struct TransactionState {
     pub(crate) advisory: BTreeSet<AdvisoryLock>,
     /// Set when it asks for an advisory lock, for the caller to take and then confirm the leader.
     pub asked_for_lock: bool,
+    /// It may have waited for an advisory lock of its session's.
+    pub session_has_waited: bool,
     /// Set by a statement that no block may hold, for the caller to take. PostgreSQL commits such a one at once.
     pub stands_alone: bool,
     /// What the rows that its statements hold are counted against.

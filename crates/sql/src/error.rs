@@ -20,6 +20,9 @@ pub fn kv_error(error: kv::Error) -> Error {
             return reported;
         }
         &kv::Error::StaleRead(other) => return conflict(StaleRead, &error.to_string(), other),
+        &kv::Error::IdleHolder(other) => {
+            return conflict(IdleTransaction, &error.to_string(), other);
+        }
         kv::Error::LeaderLost => return Error::aborted(Failover, error.to_string()),
         kv::Error::Interrupted => return Error::aborted(Cancellation, error.to_string()),
         kv::Error::StaleLayout => return Error::aborted(Move, error.to_string()),

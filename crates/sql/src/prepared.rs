@@ -102,6 +102,11 @@ impl Prepared {
             && !matches!(self.action, Action::Utility)
     }
 
+    /// Whether it locks rows with NOWAIT or SKIP LOCKED.
+    pub fn declines_to_wait(&self) -> bool {
+        self.bound.declines_to_wait
+    }
+
     /// Whether it does nothing until its first row is asked for.
     pub fn is_lazy(&self) -> bool {
         matches!(self.action, Action::Query(_)) && self.bound.shape.writes.is_empty()

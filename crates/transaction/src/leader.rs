@@ -103,6 +103,8 @@ pub(crate) struct Shared {
     /// The nodes that make a majority together with this one, each with its word for this term.
     pub partners: Vec<(NodeId, u64)>,
     pub waiting: BTreeMap<Owner, (Moment, oneshot::Sender<kv::Result<()>>)>,
+    /// Open writers, each with when its anchor last said that it is idle.
+    pub idle: BTreeMap<Owner, Moment>,
     pub gave_way: BTreeMap<Owner, Kept>,
     /// The transactions that read one view, and so outlast this leadership.
     pub viewers: BTreeSet<Owner>,
@@ -167,6 +169,7 @@ impl Leader {
             lenders: VecDeque::new(),
             partners: Vec::new(),
             waiting: BTreeMap::new(),
+            idle: BTreeMap::new(),
             gave_way: BTreeMap::new(),
             viewers: BTreeSet::new(),
             running: BTreeSet::new(),
@@ -586,6 +589,7 @@ impl Leader {
         shared.open.remove(&owner);
         shared.wounded.remove(&owner);
         shared.waiting.remove(&owner);
+        shared.idle.remove(&owner);
         shared.gave_way.remove(&owner);
         shared.viewers.remove(&owner);
         shared.lenders.pop_front_if(|(lender, _)| *lender == owner);

@@ -9,6 +9,7 @@
 //! SOFT-2. A wait for one never fails. If it is part of a deadlock, the waiter goes on without.
 //! SOFT-3. A holder that keeps others waiting, and is idle or has had them for long, loses them. Its
 //!         application may be waiting for one of those very others, on a second connection.
+//! SOFT-4. However many are ahead of it, a waiter goes on without once it has reached its [`Endurance`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,6 +29,11 @@ const IDLE_PER_WAITER: Duration = Duration::from_millis(100);
 const IDLE_FOR_WAITERS_MAX: Duration = Duration::from_secs(1);
 /// A holder that is not idle may keep its locks this many times as long.
 const BUSY_FACTOR: u32 = 5;
+/// An update lock keeps out only those that want the same rows, so even one of an unknown kind is
+/// worth this much patience.
+const UPDATE_PATIENCE_MIN: Duration = Duration::from_millis(1500);
+/// SOFT-4. A holder that has not been heard from for this long is stalled, like one that waits.
+const STALLED_AFTER: Duration = Duration::from_millis(100);
 /// A waiter looks for a deadlock and for an idle holder this often, and less often in a crowd.
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const WAITERS_PER_CHECK_INTERVAL: usize = 32;
@@ -40,6 +46,24 @@ pub(crate) enum Kind {
     Serial,
 }
 
+/// SOFT-4. How long a waiter waits.
+#[derive(Clone, Copy)]
+struct Endurance {
+    /// Behind holders that are stalled, since the last that freed the lock of its own accord.
+    stalled: Duration,
+    total: Duration,
+}
+
+/// Who asks for one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Applicant {
+    pub owner: Owner,
+    /// SOFT-3. How long it may be idle once it holds the lock.
+    pub patience: Duration,
+    /// No conflict is expected of it. It asks only because too little is known.
+    pub is_guess: bool,
+}
+
 /// How a request for one went.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SoftWait {
@@ -50,6 +74,8 @@ pub enum SoftWait {
     Outlasted,
     /// It does not have the lock.
     Skipped,
+    /// SOFT-4. Nor does it now. With the number of those that were still waiting.
+    Expired(usize),
 }
 
 /// Each owner has one wait at most, and at most `UPDATE_LOCKS_MAX` locks.
@@ -70,6 +96,9 @@ struct Waiter {
     claim: Claim,
     since: Moment,
     patience: Duration,
+    endurance: Endurance,
+    stalled: Duration,
+    checked_at: Moment,
     granted: oneshot::Sender<()>,
 }
 
@@ -85,10 +114,19 @@ pub(crate) fn update_lock_for(read: &Claim, advice: &Advice) -> Option<Claim> {
         Span::Key(_) => rows,
         Span::Range(_) => gaps | rows,
     });
+    let guessed = if matches!(read.span, Span::Key(_)) { rows } else { gaps | rows };
+    let parts = parts.chain(advice.is_guess.then_some(guessed));
     let parts = parts.reduce(|one, other| one | other).filter(|_| read.reads_rows())?;
     let mut lock = read.clone();
     lock.access = Access::new(ColumnSet::NONE, parts);
     Some(lock)
+}
+
+impl Applicant {
+    pub(crate) fn for_update_lock(owner: Owner, advice: &Advice) -> Applicant {
+        let patience = advice.patience.max(UPDATE_PATIENCE_MIN);
+        Applicant { owner, patience, is_guess: advice.is_guess }
+    }
 }
 
 impl SoftLocks {
@@ -107,8 +145,17 @@ impl SoftLocks {
         self.holders.entry(owner).and_modify(|holder| holder.heard_at = now);
     }
 
-    /// Frees all that `owner` holds, and ends its wait.
+    /// Frees all that `owner` holds, and ends its wait. Those who wait for it see their queue move.
     pub fn release(&mut self, owner: Owner, now: Moment) {
+        for (&other, waiter) in self.waiters.iter_mut().filter(|it| !it.1.stalled.is_zero()) {
+            if self.table.holders(other, &waiter.claim).any(|it| it.0 == owner) {
+                waiter.stalled = Duration::ZERO;
+            }
+        }
+        self.revoke(owner, now);
+    }
+
+    fn revoke(&mut self, owner: Owner, now: Moment) {
         self.holders.remove(&owner);
         self.waiters.remove(&owner);
         self.table.release(owner);
@@ -123,7 +170,7 @@ impl SoftLocks {
     pub fn expire(&mut self, now: Moment) {
         let limit = |it: &Holder| (it.patience + IDLE_FOR_WAITERS_MAX) * BUSY_FACTOR;
         let silent = self.holders.iter().filter(|(_, it)| now - it.heard_at >= limit(it));
-        Vec::from_iter(silent.map(|it| *it.0)).into_iter().for_each(|it| self.release(it, now));
+        Vec::from_iter(silent.map(|it| *it.0)).into_iter().for_each(|it| self.revoke(it, now));
     }
 
     pub fn awaited_index(&self, owner: Owner) -> Option<IndexId> {
@@ -174,9 +221,32 @@ impl SoftLocks {
             now - heard_at >= limit || now - since >= limit * BUSY_FACTOR
         })
     }
+
+    /// SOFT-4. Counts the time since the last call, and returns whether the waiter has had enough.
+    fn endure(&mut self, wait: Wait, holder_waits: bool, now: Moment) -> bool {
+        let is_silent = |holder: &Holder| now - holder.heard_at >= STALLED_AFTER;
+        let is_stalled = holder_waits || self.holders.get(&wait.blocker).is_some_and(is_silent);
+        let waiter = self.waiters.get_mut(&wait.waiter).expect("it waits");
+        let checked_at = std::mem::replace(&mut waiter.checked_at, now);
+        if is_stalled {
+            waiter.stalled += now - checked_at;
+        }
+        waiter.stalled >= waiter.endurance.stalled || now - waiter.since >= waiter.endurance.total
+    }
 }
 
 impl Kind {
+    /// One that expects a conflict would fail without the lock. So it outwaits one idle holder, who
+    /// loses first this lock and then its read locks, and it stays long in a queue that moves.
+    fn endurance(self, is_guess: bool) -> Endurance {
+        let (stalled, total) = match (self, is_guess) {
+            (Kind::Serial, true) => (1, 8),
+            (Kind::Update, true) => (2, 8),
+            (_, false) => (6, 30),
+        };
+        Endurance { stalled: Duration::from_secs(stalled), total: Duration::from_secs(total) }
+    }
+
     fn reason(self) -> Reason {
         match self {
             Kind::Update => Reason::UpdateLock,
@@ -241,10 +311,10 @@ impl Drop for Waiting<'_> {
 }
 
 impl Leader {
-    /// `owner` may be anchored at any of the tenant's partitions, and need have no part here.
-    pub async fn take_serial_lock(&self, owner: Owner, patience: Duration) -> kv::Result<SoftWait> {
+    /// The applicant may be anchored at any of the tenant's partitions, and need have no part here.
+    pub async fn take_serial_lock(&self, applicant: Applicant) -> kv::Result<SoftWait> {
         let claim = Claim::key(IndexId::CONTENTION, &[], Access::EXCLUSIVE);
-        self.take_soft_lock(Kind::Serial, owner, claim, patience).await
+        self.take_soft_lock(Kind::Serial, applicant, claim).await
     }
 
     /// Says that its holder is not idle.
@@ -259,9 +329,8 @@ impl Leader {
     pub(crate) async fn take_soft_lock(
         &self,
         kind: Kind,
-        owner: Owner,
+        Applicant { owner, patience, is_guess }: Applicant,
         claim: Claim,
-        patience: Duration,
     ) -> kv::Result<SoftWait> {
         let (granted, mut grant) = oneshot::channel();
         let crowd = {
@@ -271,7 +340,16 @@ impl Leader {
             let Err(claim) = locks.try_acquire(owner, claim, patience, since) else {
                 return Ok(SoftWait::None);
             };
-            locks.waiters.insert(owner, Waiter { claim: claim.clone(), since, patience, granted });
+            let waiter = Waiter {
+                claim: claim.clone(),
+                since,
+                patience,
+                endurance: kind.endurance(is_guess),
+                stalled: Duration::ZERO,
+                checked_at: since,
+                granted,
+            };
+            locks.waiters.insert(owner, waiter);
             locks.table.wait(owner, claim);
             locks.announce(since);
             locks.waiters.len()
@@ -283,30 +361,43 @@ impl Leader {
                 Ok(Ok(())) if has_outlasted => return Ok(SoftWait::Outlasted),
                 Ok(Ok(())) => return Ok(SoftWait::Queued(self.lock()?.soft(kind).waiters.len())),
                 Ok(Err(_)) => return Ok(SoftWait::Skipped),
-                Err(_) => has_outlasted |= self.check_soft_wait(kind, owner)?,
+                Err(_) => match self.check_soft_wait(kind, owner)? {
+                    SoftWait::Outlasted => has_outlasted = true,
+                    expired @ SoftWait::Expired(_) => return Ok(expired),
+                    _ => {}
+                },
             }
         }
     }
 
-    /// Returns whether it has taken a holder's locks away.
-    fn check_soft_wait(&self, kind: Kind, owner: Owner) -> kv::Result<bool> {
+    /// Says if it has taken a holder's locks away, or has ended the wait.
+    fn check_soft_wait(&self, kind: Kind, owner: Owner) -> kv::Result<SoftWait> {
         let (mut shared, now) = (self.lock()?, self.env.now());
-        let Some(wait) = shared.soft(kind).wait_of(owner, kind.reason()) else { return Ok(false) };
+        let Some(wait) = shared.soft(kind).wait_of(owner, kind.reason()) else {
+            return Ok(SoftWait::None);
+        };
         if let Some(cheapest) = shared.wait_to_break(wait) {
             shared.break_wait(cheapest, false, now);
             self.announce(&mut shared);
-            return Ok(false);
+            return Ok(SoftWait::None);
         }
-        if shared.any_wait_of(wait.blocker).is_some() {
+        let holder_waits = shared.any_wait_of(wait.blocker).is_some();
+        if holder_waits {
             shared.soft(kind).renew(wait.blocker, now);
         }
         let locks = shared.soft(kind);
+        let has_had_enough = locks.endure(wait, holder_waits, now);
         let is_first =
             locks.table.wait_of(owner).is_some_and(|it| it.reason != Reason::QueuedEarlier);
         let has_outstayed = is_first && locks.has_outstayed(wait.blocker, now);
         if has_outstayed {
-            locks.release(wait.blocker, now);
+            locks.revoke(wait.blocker, now);
+            return Ok(SoftWait::Outlasted);
         }
-        Ok(has_outstayed)
+        if has_had_enough {
+            locks.cancel_wait(owner, now);
+            return Ok(SoftWait::Expired(locks.waiters.len()));
+        }
+        Ok(SoftWait::None)
     }
 }

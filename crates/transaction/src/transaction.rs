@@ -29,13 +29,14 @@ use tokio::sync::oneshot;
 use crate::ahead::Ahead;
 use crate::buffer::{Buffer, Pending};
 use crate::handover::PresentLeaders;
+use crate::idle::{IDLE_NOTICE_INTERVAL, OVERTAKE_AFTER, REFUSE_AFTER};
 use crate::leader::{Hold, Kept, Sequel, Shared};
 use crate::loan::{LENDER_BYTES_MAX, Loans};
 use crate::locks::{Claim, Owner, Role};
 use crate::overflow::may_overflow;
 use crate::prepared::STUCK_AFTER;
 use crate::read::{BATCH_ROWS_MAX, Glimpse, Reader};
-use crate::soft_locks::{self, Kind};
+use crate::soft_locks::{self, Applicant, Kind};
 use crate::staging::Staging;
 use crate::{Anchorage, Leader, Nudge, Receipt, SoftWait, sequence};
 
@@ -250,7 +251,7 @@ impl LocalTransaction {
         }
     }
 
-    /// Whether it has waited for a lock here. One that has waited nowhere cannot have been overtaken.
+    /// Whether it has waited for a lock here.
     pub fn has_waited(&self) -> bool {
         self.has_waited
     }
@@ -275,8 +276,12 @@ impl LocalTransaction {
     }
 
     async fn take_update_lock(&mut self, claim: Claim) {
-        let (owner, patience) = (self.owner, self.advice.patience);
-        let wait = self.leader.take_soft_lock(Kind::Update, owner, claim, patience).await;
+        let applicant = Applicant::for_update_lock(self.owner, &self.advice);
+        let wait = self.leader.take_soft_lock(Kind::Update, applicant, claim).await;
+        // SOFT-4. Or it could wait as long again for each row.
+        if let Ok(SoftWait::Expired(_)) = wait {
+            self.update_locks = UPDATE_LOCKS_MAX;
+        }
         // If the leader is lost, a transaction that has given way meanwhile can still read.
         self.has_waited |= wait != Ok(SoftWait::None);
     }
@@ -526,8 +531,9 @@ impl LocalTransaction {
             (self.leader.clone(), Claim::key(index, key, access).advised(&self.advice));
         let mut shared = leader.lock_for(self.owner)?;
         if let Some(lock) = self.update_lock_for(&claim) {
-            let (patience, now) = (self.advice.patience, leader.env.now());
-            if shared.update_locks.try_acquire(self.owner, lock, patience, now).is_err() {
+            let Applicant { owner, patience, .. } =
+                Applicant::for_update_lock(self.owner, &self.advice);
+            if shared.update_locks.try_acquire(owner, lock, patience, leader.env.now()).is_err() {
                 return Ok(false);
             }
         }
@@ -570,6 +576,7 @@ impl LocalTransaction {
         let (leader, env) = (&self.leader, &self.leader.env);
         let (_waiting, began) = (Waiting(leader, self.owner), env.now());
         let writing = matches!(self.mode, Mode::Writing);
+        let mut may_be_refused_at = began + REFUSE_AFTER;
         loop {
             let patience = match (self.tethered, writing) {
                 (true, false) => TETHERED_PATIENCE.max(self.advice.patience),
@@ -593,10 +600,19 @@ impl LocalTransaction {
                 if !self.tethered || shared.harbour.is_worth_a_pause(env.now() - began, env.now()) {
                     shared.locks.clear_readers_before(self.owner, env.now() - began);
                 }
+                if env.now() - began >= OVERTAKE_AFTER {
+                    shared.locks.overtake_all(self.owner);
+                }
             } else if shared.waiting.contains_key(&self.owner) {
                 shared.locks.ask_to_give_way(self.owner);
             }
             leader.announce(&mut shared);
+            if self.account.is_some() && env.now() >= may_be_refused_at {
+                may_be_refused_at = env.now() + IDLE_NOTICE_INTERVAL;
+                if shared.waits_in_vain(self.owner, env.now()) {
+                    return Err(kv::Error::IdleHolder(shared.locks.opposing_statement(self.owner)));
+                }
+            }
         }
     }
 
@@ -892,7 +908,7 @@ impl Transaction for LocalTransaction {
     }
 
     async fn complete_locks(&mut self) -> kv::Result<()> {
-        if self.has_waited { self.certify().await } else { Ok(()) }
+        if self.has_writes() { self.certify().await } else { Ok(()) }
     }
 
     async fn lock_range(

@@ -24,6 +24,8 @@ pub enum AbortCause {
     Overload,
     /// A statement was cancelled while it ran at another partition.
     Cancellation,
+    /// It waited for an idle transaction, at a lock that PostgreSQL does not take.
+    IdleTransaction,
 }
 
 impl AbortCause {
@@ -37,6 +39,7 @@ impl AbortCause {
             AbortCause::Failover => "failover",
             AbortCause::Overload => "overload",
             AbortCause::Cancellation => "cancellation",
+            AbortCause::IdleTransaction => "idle_transaction",
         }
     }
 }

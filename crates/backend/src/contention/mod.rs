@@ -10,7 +10,8 @@
 //! - one that would take update locks in no fixed order takes them in order, if one query finds them
 //!   all (`reconnaissance`), and otherwise holds the serial lock until it has them;
 //! - one that has often come near a deadlock in some other way holds it meanwhile (`near_miss`);
-//! - one of which nothing is known yet holds the serial lock to its end.
+//! - one of which nothing is known yet holds the serial lock to its end. Since it waits only briefly for
+//!   that, and soon loses it, it also takes an update lock on all that it reads.
 //!
 //! Those locks are soft (see `rookery_transaction`), so nothing here can change an answer. A lone
 //! statement and a read-only transaction are left alone: the gateway retries the one, and the other
@@ -29,7 +30,7 @@ use std::time::Duration;
 use rookery_coordinator::SerialLock;
 use rookery_kv::{Advice, IndexId};
 use rookery_sql::Prepared;
-use rookery_transaction::{Owner, SoftWait};
+use rookery_transaction::{Applicant, Owner, SoftWait};
 use rookery_value::{Result, Value};
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
@@ -56,6 +57,10 @@ pub(crate) struct Scheduling {
     is_cut_short: bool,
     serial_lock: Option<SerialLock>,
     is_unsure: bool,
+    /// A wait for the serial lock has expired. It waits again only if it expects a conflict.
+    has_given_up: bool,
+    /// It has made a plain query. Until then it takes its locks as it would in PostgreSQL.
+    has_queried: bool,
     has_update_locks: bool,
 }
 
@@ -98,6 +103,8 @@ impl Scheduling {
             is_cut_short: false,
             serial_lock: None,
             is_unsure: false,
+            has_given_up: false,
+            has_queried: false,
             has_update_locks: false,
         }
     }
@@ -113,10 +120,16 @@ impl Scheduling {
             Box::pin(self.predictor.load(&self.surroundings)).await;
         }
         let context = self.enter(outline, !prepared.is_pure_read());
+        self.has_queried |= prepared.is_pure_read();
         self.consult_other_partitions(context).await;
         let mut prediction = self.predict(context, prepared);
+        if prepared.declines_to_wait() {
+            advice.patience = self.patience;
+            return Vec::new();
+        }
         if self.serial_lock.is_none() && self.needs_serial_lock(&prediction, prepared) {
-            Box::pin(self.take_serial_lock()).await;
+            let is_guess = !self.expects_conflict(&prediction, prepared);
+            Box::pin(self.take_serial_lock(is_guess)).await;
             // Those who were ahead in the queue have been learned from.
             self.is_unsure = false;
             self.consult_other_partitions(context).await;
@@ -126,6 +139,8 @@ impl Scheduling {
             self.serial_lock = None;
         }
         (advice.upgrades, advice.patience) = (prediction.upgrades, self.patience);
+        advice.is_guess = prepared.is_pure_read()
+            && (prediction.is_new && prediction.is_unsure || self.has_given_up);
         self.has_update_locks |= prediction.upgrades[0].is_some();
         if prepared.is_pure_read() && !prediction.is_spread {
             prediction.hazards
@@ -143,11 +158,22 @@ impl Scheduling {
         }
     }
 
-    /// A query that takes all of its transaction's hazardous locks can take them in order instead.
     fn needs_serial_lock(&self, prediction: &Prediction, prepared: &Prepared) -> bool {
+        let may_conflict = self.is_unsure || self.has_unordered_hazard(prediction, prepared);
+        may_conflict && !self.has_given_up || self.expects_conflict(prediction, prepared)
+    }
+
+    /// By what was seen in its own context.
+    fn expects_conflict(&self, prediction: &Prediction, prepared: &Prepared) -> bool {
+        prediction.collides
+            || prediction.has_own_hazard && self.has_unordered_hazard(prediction, prepared)
+    }
+
+    /// A query that takes all of its transaction's hazardous locks can take them in order instead.
+    fn has_unordered_hazard(&self, prediction: &Prediction, prepared: &Prepared) -> bool {
         let can_sort =
             prepared.is_pure_read() && !prediction.is_spread && !prediction.has_hazard_ahead;
-        self.is_unsure || prediction.collides || !prediction.hazards.is_empty() && !can_sort
+        self.has_queried && !prediction.hazards.is_empty() && !can_sort
     }
 
     pub fn end_statement(&mut self) {
@@ -175,7 +201,8 @@ impl Scheduling {
     }
 
     fn predict(&mut self, context: Context, prepared: &Prepared) -> Prediction {
-        let prediction = self.predictor.model.read().predict(context, prepared.indexes());
+        let suspects = prepared.indexes().filter(|_| self.has_queried);
+        let prediction = self.predictor.model.read().predict(context, suspects);
         if prediction.is_new {
             self.predictor.meet_new_context();
         }
@@ -187,10 +214,14 @@ impl Scheduling {
         prediction
     }
 
-    async fn take_serial_lock(&mut self) {
+    async fn take_serial_lock(&mut self, is_guess: bool) {
         let Surroundings { coordinator, leader, .. } = &self.surroundings;
-        let (lock, wait) = coordinator.take_serial_lock(leader, self.owner, self.patience).await;
-        self.serial_lock = Some(lock);
+        let applicant = Applicant { owner: self.owner, patience: self.patience, is_guess };
+        let (lock, wait) = coordinator.take_serial_lock(leader, applicant).await;
+        let has_expired = matches!(wait, Ok(SoftWait::Expired(_)));
+        self.has_given_up |= has_expired;
+        // One that expected a conflict goes on as if it had the lock, so as not to wait twice for that.
+        self.serial_lock = (!(has_expired && is_guess)).then_some(lock);
         if wait != Ok(SoftWait::None) && self.predictor.model.read().is_warming_up() {
             self.predictor.model.write().count_wait(wait.unwrap_or(SoftWait::Skipped));
             self.predictor.hear(News::Change, &self.surroundings);

@@ -86,6 +86,8 @@ pub(super) struct Prediction {
     pub is_unsure: bool,
     /// The indexes of those upgrades that are hazards.
     pub hazards: Vec<IndexId>,
+    /// One of them has been seen in this very context, and is not only suspected.
+    pub has_own_hazard: bool,
     /// Some transactions take their locks in one of those in more than one statement.
     pub is_spread: bool,
     pub has_hazard_ahead: bool,
@@ -289,6 +291,7 @@ impl Model {
             patience: PATIENCE_PER_WRITE * writes.into(),
             is_unsure: self.is_warming_up() && pattern.writes < WRITES_COUNTED_MAX
                 || is_new && !self.has_overflowed,
+            has_own_hazard: pattern.upgrades.iter().any(is_hazard),
             has_hazard_ahead: !is_familiar || pattern.upgrades_ahead.iter().any(is_hazard),
             collides: pattern.near_misses > RUNS_PER_NEAR_MISS,
             ..Prediction::default()
@@ -322,7 +325,9 @@ impl Model {
     pub fn count_wait(&mut self, wait: SoftWait) {
         let clients = match wait {
             SoftWait::None => return,
-            SoftWait::Queued(behind) => (behind + 2).min(WARM_UP_CLIENTS_MAX.into()) as u16,
+            SoftWait::Queued(behind) | SoftWait::Expired(behind) => {
+                (behind + 2).min(WARM_UP_CLIENTS_MAX.into()) as u16
+            }
             SoftWait::Outlasted | SoftWait::Skipped => 1,
         };
         self.knowledge.warmed_up =

@@ -72,6 +72,7 @@ impl Binder<'_> {
                 LockWaitPolicy::LockWaitError => Contention::Fail,
                 _ => Contention::Wait,
             };
+            self.declines_to_wait |= contention != Contention::Wait;
             for row in rows {
                 if row.table.materialized.is_some() {
                     let message =

@@ -89,6 +89,7 @@ pub struct Binder<'a> {
     /// The fields of the rows that set-returning functions leave in slots.
     fields: BTreeMap<Slot, &'static [(&'static str, Type)]>,
     writes: bool,
+    declines_to_wait: bool,
     effects: bool,
     moves_sequences: bool,
     /// Counts the volatile things bound, so that a caller can tell whether a part has any.
@@ -121,6 +122,8 @@ pub struct Bound {
     pub relative_literals: Vec<(i32, Expr)>,
     /// Whether a query in it takes write locks, or writes.
     pub writes: bool,
+    /// Whether it locks rows with NOWAIT or SKIP LOCKED.
+    pub declines_to_wait: bool,
     /// Whether it calls a function that needs the transaction.
     pub effects: bool,
     /// Whether it calls `nextval` or `setval`.
@@ -164,6 +167,7 @@ impl<'a> Binder<'a> {
             writes_read: Vec::new(),
             fields: BTreeMap::new(),
             writes: false,
+            declines_to_wait: false,
             effects: false,
             moves_sequences: false,
             volatiles: 0,
@@ -286,6 +290,7 @@ impl<'a> Binder<'a> {
             columns: self.columns.into_iter().collect(),
             relative_literals: self.relative_literals,
             writes: self.writes,
+            declines_to_wait: self.declines_to_wait,
             effects: self.effects,
             moves_sequences: self.moves_sequences,
             unsampled: self.planner.unsampled.into_inner(),

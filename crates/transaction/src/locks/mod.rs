@@ -208,13 +208,20 @@ impl Claim {
     }
 
     pub fn advised(self, advice: &kv::Advice) -> Claim {
-        let is_plain_read = advice.is_plain_read && self.reads_rows();
+        // One that is taken again, after giving way, is still that of the query that first took it.
+        let is_plain_read = self.is_plain_read || advice.is_plain_read && self.reads_rows();
         Claim { statement: advice.statement, is_plain_read, ..self }
     }
 
     /// Whether it only reads, and in one of the tenant's tables.
     pub fn reads_rows(&self) -> bool {
         self.index >= IndexId::FIRST_USER && self.access.writes().is_empty()
+    }
+
+    /// Whether PostgreSQL has no such lock. A read of one key may be a foreign key's or FOR SHARE's.
+    fn only_guards_a_read(&self) -> bool {
+        let is_search = self.reads_rows() && matches!(self.span, Span::Range(_));
+        self.is_plain_read || is_search || self.is_marker()
     }
 
     pub fn passing(self) -> Claim {
@@ -493,6 +500,19 @@ impl LockTable {
         self.conflicting(owner, claim).map(|it| (it.owner, self.is_writer(it.owner)))
     }
 
+    /// Whether `holder` holds `waiter` up, but only because one of them reads what the other writes.
+    pub fn conflicts_only_in_reads(&self, waiter: Owner, holder: Owner) -> bool {
+        let Some(position) = self.position(waiter) else { return false };
+        let wanted = &self.waiters[position].claim;
+        let is_for_read = |held: &Claim| held.only_guards_a_read() || wanted.only_guards_a_read();
+        self.conflicting(waiter, wanted).any(|it| it.owner == holder)
+            && self.holdings[&holder]
+                .claims
+                .iter()
+                .filter(|it| it.conflicts_with(wanted))
+                .all(is_for_read)
+    }
+
     /// The statement that holds `owner` up, or else one that `owner` holds up.
     pub fn opposing_statement(&self, owner: Owner) -> Option<QueryId> {
         let Some(position) = self.position(owner) else {
@@ -763,7 +783,8 @@ impl LockTable {
             return self.evict(reader);
         }
         let among_writers = cycle.iter().all(|it| reason(it) == Reason::BothWrite);
-        self.end_wait(start, among_writers)
+        let overtaker = cycle.iter().find(|&&it| self.waits_for_overtaken(&self.waiters[it]));
+        self.end_wait(*overtaker.unwrap_or(&start), among_writers)
     }
 
     fn end_wait(&mut self, position: usize, among_writers: bool) -> Vec<Owner> {

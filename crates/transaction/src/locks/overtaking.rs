@@ -2,7 +2,8 @@
 //!
 //! Writes are buffered, so a row that is locked for writing still has its committed value. A query
 //! that waits for that lock can as well read the value, and so come before the writer. This is
-//! two-version locking, used only where the writer is waiting for the reader anyway.
+//! two-version locking, used only where the writer is waiting for the reader anyway, or has kept it
+//! waiting for so long that its application may be (`idle`).
 //!
 //! OVERTAKE-1. The reader takes its read lock as ever, and one on the writer's *marker*.
 //! OVERTAKE-2. A writer that was overtaken *certifies* before it frees any lock at any partition:
@@ -26,6 +27,13 @@ pub(super) enum Overtaking {
 
 fn marker(writer: Owner, access: Access) -> Claim {
     Claim::key(IndexId::CONTENTION, &writer.key(), access)
+}
+
+impl Claim {
+    pub(super) fn is_marker(&self) -> bool {
+        // The empty key is the row of what the tenant has learned.
+        self.index == IndexId::CONTENTION && !self.is_key(IndexId::CONTENTION, &[])
+    }
 }
 
 impl LockTable {
@@ -60,6 +68,30 @@ impl LockTable {
         self.record(reader, marker(writer, Access::EXISTS));
         self.holdings.entry(reader).or_default().overtaken.push(writer);
         self.holdings.entry(writer).or_default().overtaking = Overtaking::Happened;
+    }
+
+    /// If `reader` waits in a plain query, it jumps the queue and overtakes all whom it may. A writer
+    /// that is already waiting to certify is left alone, or a stream of queries could starve it.
+    pub fn overtake_all(&mut self, reader: Owner) {
+        while let Some(position) = self.position(reader) {
+            let waiter @ Waiter { claim, blocker, .. } = &self.waiters[position];
+            let certifies =
+                self.position(blocker.owner).is_some_and(|it| self.waiters[it].claim.is_marker());
+            let may_pass = match blocker.reason {
+                Reason::QueuedEarlier => claim.is_plain_read,
+                _ => self.may_overtake(waiter) && !certifies,
+            };
+            if !may_pass {
+                return;
+            }
+            let unblocked = self.end_wait(position, false);
+            self.reconsider(unblocked);
+        }
+    }
+
+    /// Whether it waits for a writer that it has overtaken, so that only one of the two can commit.
+    pub(super) fn waits_for_overtaken(&self, Waiter { owner, blocker, .. }: &Waiter) -> bool {
+        self.holdings.get(owner).is_some_and(|it| it.overtaken.contains(&blocker.owner))
     }
 
     /// Having come before `writer` once, `reader` does in all that it reads here.

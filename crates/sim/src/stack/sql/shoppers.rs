@@ -1,9 +1,10 @@
 //! Applications that read a row and later write it, and never try anything twice.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{Either, join, join_all, select};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 use super::SqlStack;
@@ -45,6 +46,19 @@ impl Shop {
     async fn split(&self) {
         self.stack.order_split(0, Cut::by_row(vec![0, 1, 2]));
         self.fleet.insist("split", || self.stack.pursue_split(&self.fleet, 0)).await;
+    }
+
+    async fn shoppers(&self, count: usize) -> Vec<Shopper<'_>> {
+        join_all((0..count).map(|_| self.shopper())).await
+    }
+
+    async fn after(&self, millis: u64) {
+        self.fleet.outside.sleep(Duration::from_millis(millis)).await;
+    }
+
+    async fn within<T>(&self, millis: u64, work: impl Future<Output = T>) -> T {
+        let limit = Duration::from_millis(millis);
+        self.fleet.outside.timeout(limit, work).await.expect("it waits for too long")
     }
 
     /// All begin at once, and so come to their first checkout at once.
@@ -112,6 +126,17 @@ impl Shopper<'_> {
         })
     }
 
+    /// Runs `script` as one transaction, and returns the code of the error that ended it.
+    async fn try_all(&self, script: &[&str]) -> Result<(), String> {
+        for sql in ["BEGIN"].iter().chain(script).chain(&["COMMIT"]) {
+            if let Err(error) = self.client.simple_query(sql).await {
+                self.run_now("ROLLBACK").await;
+                return Err(error.code().expect("it is connected").code().to_owned());
+            }
+        }
+        Ok(())
+    }
+
     async fn sold(&self, product: usize) -> i64 {
         self.run(&format!("SELECT sold FROM stock WHERE id = {product}")).await.unwrap()
     }
@@ -174,6 +199,20 @@ fn in_a_shop<F: Future<Output = ()> + Send>(
         });
         run::end(&fleet);
     }
+}
+
+fn whole_and_split<F: Future<Output = ()> + Send>(
+    seeds_each: u64,
+    story: impl Fn(Shop) -> F + Clone + Send + 'static,
+) {
+    in_a_shop(0..seeds_each, story.clone());
+    in_a_shop(0..seeds_each, move |shop| {
+        let story = story.clone();
+        async move {
+            shop.split().await;
+            story(shop).await;
+        }
+    });
 }
 
 #[test]
@@ -327,5 +366,192 @@ fn a_second_connection_is_not_kept_waiting_for_the_first() {
         shop.fleet.outside.timeout(Duration::from_secs(7), checkout).await.expect("it hangs");
         first.sold(1).await;
         first.run("COMMIT").await;
+    });
+}
+
+/// Each in the queue would take the serial lock in turn, and then wait for the same row.
+#[test]
+fn a_query_of_another_table_does_not_wait_for_those_who_queue_for_a_row() {
+    whole_and_split(1, |shop| async move {
+        let (idle, bystander) = (shop.shopper().await, shop.shopper().await);
+        let sale = "UPDATE stock SET sold = sold + 1 WHERE id = 0";
+        idle.run(&format!("BEGIN; {sale}")).await;
+        let queue = shop.shoppers(20).await;
+        let queue = queue.iter().enumerate().map(async |(number, it)| {
+            it.try_all(&[&format!("SELECT * FROM orders WHERE number = {number}"), sale]).await
+        });
+        let query = async {
+            shop.after(500).await;
+            shop.within(2000, bystander.try_all(&["SELECT count(*) FROM baskets"])).await.unwrap();
+            idle.run("COMMIT").await;
+        };
+        join(join_all(queue), query).await.0.into_iter().for_each(Result::unwrap);
+    });
+}
+
+/// They idle until the last has refreshed a cache, with a query that the database has never seen.
+#[test]
+fn a_rare_query_does_not_wait_for_transactions_that_are_waiting_for_it() {
+    whole_and_split(1, |shop| async move {
+        shop.rush(8).await;
+        let (queue, last) = (shop.shoppers(9).await, shop.shopper().await);
+        let cache = tokio::sync::RwLock::new(());
+        let refreshing = cache.write().await;
+        let queue = queue.iter().map(async |it| {
+            it.run("BEGIN; SELECT product FROM baskets WHERE id = 0").await;
+            it.run("SELECT count(*), min(items) FROM orders").await;
+            it.run("INSERT INTO baskets (product) VALUES (0)").await;
+            drop(cache.read().await);
+            it.run("COMMIT").await;
+        });
+        let refresh = async {
+            shop.after(300).await;
+            shop.within(2000, last.try_all(&["SELECT count(*), 1, 2 FROM stock"])).await.unwrap();
+            drop(refreshing);
+        };
+        join(join_all(queue), refresh).await;
+    });
+}
+
+/// Their kind is known to need the serial lock, and an update lock on what they read.
+#[test]
+fn a_read_waits_for_a_bounded_time_however_many_idle_transactions_are_ahead() {
+    whole_and_split(1, |shop| async move {
+        shop.rush(8).await;
+        let crowd = shop.shoppers(30).await;
+        let read = crowd.iter().map(async |it| {
+            it.run("BEGIN").await;
+            it.sold(0).await;
+        });
+        shop.within(15_000, join_all(read)).await;
+    });
+}
+
+#[test]
+fn a_write_or_a_lock_does_not_wait_for_a_transaction_that_has_read_another_row() {
+    whole_and_split(1, |shop| async move {
+        let (idle, other) = (shop.shopper().await, shop.shopper().await);
+        for _ in 0..25 {
+            idle.check_out(&[0], async {}).await;
+        }
+        for sql in [
+            "SELECT sold FROM stock WHERE id = 1 FOR UPDATE NOWAIT",
+            "SELECT id, sold FROM stock WHERE id > 1 LIMIT 1 FOR UPDATE SKIP LOCKED",
+            "UPDATE stock SET sold = 2 WHERE id = 3",
+        ] {
+            let write = async { shop.within(300, other.try_all(&[sql])).await.unwrap() };
+            idle.check_out(&[0], write).await;
+        }
+    });
+}
+
+#[test]
+fn the_first_transactions_of_a_new_database_may_think_between_reading_and_writing() {
+    whole_and_split(2, |shop| async move {
+        let visit = async |_| {
+            let shopper = shop.shopper().await;
+            for _ in 0..6 {
+                shopper.check_out(&[0], shop.after(800)).await;
+            }
+        };
+        join_all((0..3).map(visit)).await;
+    });
+}
+
+/// The idle one may be waiting for their connections. It commits after them, so it sees their rows.
+#[test]
+fn a_transaction_that_has_written_reads_around_an_idle_writer_in_the_end() {
+    whole_and_split(1, |shop| async move {
+        let (idle, others) = (shop.shopper().await, shop.shoppers(2).await);
+        idle.run("BEGIN; UPDATE stock SET sold = 7").await;
+        let (read, write) = ("SELECT sum(sold) FROM stock", "INSERT INTO orders VALUES");
+        let write_first = async {
+            others[0].run(&format!("BEGIN; {write} (0, 0)")).await;
+            assert_eq!(others[0].run(read).await, Some(0));
+            others[0].run("COMMIT").await;
+        };
+        let read_first = async {
+            others[1].run("BEGIN").await;
+            assert_eq!(others[1].run(read).await, Some(0));
+            others[1].run(&format!("{write} (1, 0); COMMIT")).await;
+        };
+        shop.within(25_000, join(write_first, read_first)).await;
+        assert_eq!(idle.run("SELECT count(*) FROM orders").await, Some(2));
+        idle.run("COMMIT").await;
+    });
+}
+
+#[test]
+fn one_that_has_read_around_an_idle_writer_and_then_writes_that_row_is_the_one_to_fail() {
+    whole_and_split(2, |shop| async move {
+        let (idle, other) = (shop.shopper().await, shop.shopper().await);
+        idle.run("BEGIN; UPDATE stock SET sold = 7 WHERE id = 1").await;
+        let late = other.try_all(&[
+            "INSERT INTO orders VALUES (0, 0)",
+            "SELECT sold FROM stock WHERE id = 1",
+            "UPDATE stock SET sold = 1 WHERE id = 1",
+        ]);
+        let commit = async {
+            shop.after(25_000).await;
+            idle.run("COMMIT").await;
+        };
+        assert_eq!(join(late, commit).await.0, Err("40001".to_owned()));
+        assert_eq!(other.sold(1).await, 7);
+    });
+}
+
+/// Only a wait that PostgreSQL would not have is refused, and only behind a transaction that is idle.
+#[test]
+fn a_write_does_not_wait_for_ever_for_an_idle_writer_that_has_only_read_the_row() {
+    whole_and_split(1, |shop| async move {
+        let (holder, others) = (shop.shopper().await, shop.shoppers(PRODUCTS).await);
+        let sale = |id| format!("UPDATE stock SET sold = sold + 1 WHERE id = {id}");
+        let sell = async |id: usize| {
+            others[id].try_all(&[&format!("INSERT INTO orders VALUES ({id}, 0)"), &sale(id)]).await
+        };
+        holder.run(&format!("BEGIN; {}; SELECT sum(sold) FROM stock", sale(0))).await;
+        let mut reads = pin!(join_all((1..PRODUCTS).map(sell)));
+        let mut write = pin!(sell(0));
+        let work = async {
+            for _ in 0..40 {
+                shop.after(1000).await;
+                holder.run("SELECT count(*) FROM baskets").await;
+            }
+        };
+        let waits = select(reads.as_mut(), write.as_mut());
+        assert!(matches!(select(pin!(work), waits).await, Either::Left(_)), "they did not wait");
+        let refusals = shop.within(30_000, reads).await;
+        assert_eq!(refusals, vec![Err("40001".to_owned()); PRODUCTS - 1]);
+        shop.after(5000).await;
+        holder.run("COMMIT").await;
+        write.await.unwrap();
+    });
+}
+
+/// It waits for the reader, at a row or at a session's advisory lock, and is overtaken at the row that
+/// it has locked or written. Over the pairs of rows, that is at its anchor and elsewhere.
+#[test]
+fn a_writer_commits_once_the_query_that_overtook_it_has_ended() {
+    whole_and_split(1, |shop| async move {
+        let (writer, reader) = (shop.shopper().await, shop.shopper().await);
+        let sale = |id| format!("UPDATE stock SET sold = sold + 1 WHERE id = {id}");
+        for (one, other) in (1..PRODUCTS).flat_map(|id| [(0, id), (id, 0)]) {
+            let locks = format!("SELECT * FROM stock WHERE id = {one} FOR UPDATE");
+            let writes = format!("INSERT INTO baskets DEFAULT VALUES; {}", sale(one));
+            let advisory = ["xact_lock", "lock"].map(|it| format!("SELECT pg_advisory_{it}(1)"));
+            for (holds, [reader_holds, waits]) in
+                [(locks, [sale(other), sale(other)]), (writes, advisory)]
+            {
+                writer.run(&format!("BEGIN; {holds}")).await;
+                reader.run(&format!("BEGIN; {reader_holds}")).await;
+                let overtake = async {
+                    shop.after(50).await;
+                    reader.sold(one).await;
+                    reader.run_now("COMMIT").await;
+                };
+                join(writer.run_now(&waits), overtake).await;
+                writer.run("COMMIT; SELECT pg_advisory_unlock_all()").await;
+            }
+        }
     });
 }

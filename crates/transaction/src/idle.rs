@@ -1,0 +1,41 @@
+//! Waits for a writer that may never go on.
+//!
+//! A transaction that has written keeps all its locks. Its application may be waiting for a pooled
+//! connection, while all of those wait here for locks that PostgreSQL does not take. No lock table
+//! sees that cycle, so such waits are bounded: a query overtakes, and anything else is refused.
+//!
+//! IDLE-1. No holder loses a lock. So whatever the clocks say, they only choose who waits or fails.
+
+use std::time::Duration;
+
+use rookery_runtime::Moment;
+
+use crate::leader::Shared;
+use crate::{Leader, Owner};
+
+/// A query that cannot give way waits this long for writers, and then overtakes them. It is long, since
+/// one that goes on to write what they have locked fails if it has not waited.
+pub const OVERTAKE_AFTER: Duration = Duration::from_secs(15);
+/// A wait for an idle transaction may be refused after this long.
+pub(crate) const REFUSE_AFTER: Duration = Duration::from_secs(20);
+/// A transaction is idle once its client has sent nothing for this long.
+pub const IDLE_AFTER: Duration = Duration::from_secs(15);
+/// Its anchor then says so this often, and is believed for twice as long.
+pub const IDLE_NOTICE_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Leader {
+    pub fn note_idle(&self, owner: Owner) {
+        let mut shared = self.shared();
+        if shared.open.contains_key(&owner) && shared.locks.is_writer(owner) {
+            shared.idle.insert(owner, self.env.now());
+        }
+    }
+}
+
+impl Shared {
+    /// Whether an idle transaction holds `waiter` up, where on PostgreSQL it would not.
+    pub(crate) fn waits_in_vain(&self, waiter: Owner, now: Moment) -> bool {
+        let mut idle = self.idle.iter().filter(|it| now - *it.1 < 2 * IDLE_NOTICE_INTERVAL);
+        idle.any(|(&holder, _)| self.locks.conflicts_only_in_reads(waiter, holder))
+    }
+}

@@ -1,0 +1,17 @@
+# The queue for the serial lock had no bound
+
+**How it showed.** Vendure with 32 shoppers stood still for up to 142 s, and checkouts then failed with 40001. And while 20 clients queued for a row that an idle
+transaction held, a query of a table that nobody had touched waited for over a minute.
+
+**Cause.** A holder of a soft lock lost it after a bounded time, but only to the first in the queue, who then had its whole patience again: up to 3 s if it idled, and
+15 s if it waited for a row. So a wait grew with the number of connections. A rare query joined the end of that queue only because nothing was known of it. The queues for update locks were alike.
+
+**Fix.** Each waiter counts the time that it spends behind holders that are idle or waiting themselves, until one frees the lock of its own accord. It goes on without
+the lock after 1 s of that if it only waits for want of knowledge, and after 6 s if a conflict is expected. There is a limit in all, too ([the table](../docs/contention.md)). One that has
+given up takes an update lock on all that it reads, so those who give up together still keep off each other's rows. No answer depends on any of this: the lock table is not touched (SOFT-1).
+
+**Test.** `a_query_of_another_table_does_not_wait_for_those_who_queue_for_a_row`, `a_rare_query_does_not_wait_for_transactions_that_are_waiting_for_it`,
+`a_read_waits_for_a_bounded_time_however_many_idle_transactions_are_ahead`. `make shops` now fails if a statement takes over 10 s.
+
+**Cost.** Those who give up together can abort each other. Before, they went on one at a time, and a writer that idled for ten seconds cost fewer of them a 40001.
+The request for the serial lock and its reply have changed, and nothing stored has. Speed was not measured.

@@ -12,7 +12,8 @@
 //! B3. A transaction ends when its gateway's link breaks or its leader is deposed.
 //! B4. A panic anywhere in a step ends that transaction and nothing else, unless it may have broken
 //!     what others share ([`rookery_runtime::panic`]). The step is not sent again.
-//! B5. A step runs on its transaction's budget, and can be interrupted until it commits (R14).
+//! B5. A step runs on its transaction's budget, and can be interrupted wherever it waits, until
+//!     it commits writes (R14).
 //! B6. A step neither begins, answers nor commits if the partition has recorded the end of its session's login.
 //!
 //! This crate knows nothing of connections, and between transactions keeps nothing of a session but

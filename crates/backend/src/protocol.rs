@@ -201,8 +201,9 @@ pub enum Then {
     Stay,
     /// End the transaction, which was begun only to read the catalog.
     Leave,
-    /// Commit, if the work completes and its reply fits a receipt. Otherwise stay.
-    Commit(Ticket),
+    /// Commit, if the work completes and its reply fits a receipt. Otherwise stay, as must a
+    /// transaction that has written and has no ticket.
+    Commit(Option<Ticket>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -250,6 +251,7 @@ pub struct Effects {
     /// The gateway should not try it again, say because it waited for its tenant's share in vain.
     pub refused: bool,
     /// If it committed, it may hold its locks, that of its ticket's lane too, a moment longer.
+    /// If its commit failed, it may hold them for as long as one of its partitions is down.
     pub lingers: bool,
     /// It has only read copies so far, so its next step may begin it again at another partition.
     pub is_adrift: bool,

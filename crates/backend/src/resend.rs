@@ -44,10 +44,10 @@ impl Resent {
         poll_fn(|context| {
             let began = env.now();
             budget.limit_memory(Some(MEMORY_BYTES_MAX));
-            budget.set_deadline(Some((began + self.time_left).0));
+            budget.limit_time(Some((began + self.time_left).0));
             let progress = work.as_mut().poll(context);
             budget.limit_memory(None);
-            budget.set_deadline(None);
+            budget.limit_time(None);
             self.time_left = self.time_left.saturating_sub(env.running_time(env.now() - began));
             match progress {
                 Poll::Pending if self.time_left.is_zero() => Poll::Ready(Err(Stop::TooLong)),

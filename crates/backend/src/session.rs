@@ -15,7 +15,7 @@ use crate::advisory::Keeper;
 use crate::contention::Surroundings;
 use crate::protocol::{Change, Effects, SessionView};
 use crate::settings::{self, IDEMPOTENCY_KEY, Settings};
-use crate::survey::{Survey, Surveyor};
+use crate::survey::{Survey, Surveyed, Surveyor};
 
 /// A statement that has more to remark than this is no longer being read.
 const NOTICES_MAX: usize = 1000;
@@ -103,6 +103,15 @@ impl<'a, 'k> Session<'a, 'k> {
     fn survey(&self) -> Survey<'k> {
         let (network, tenant) = (&*self.keeper.backend.network, self.keeper.account.tenant);
         Survey { network, tenant, surveyor: Surveyor::Sql }
+    }
+
+    /// Warns the client if the answer is not the whole of it.
+    fn accept<T>(&mut self, surveyed: Surveyed<T>) -> T {
+        if surveyed.is_partial && self.effects.notices.len() < NOTICES_MAX {
+            let message = "some nodes did not answer, so any sessions and locks there are left out";
+            self.effects.notices.push(Notice::warning(SqlState::WARNING, message));
+        }
+        surveyed.found
     }
 
     pub fn into_effects(self) -> Effects {
@@ -223,7 +232,7 @@ impl Sessions for Session<'_, '_> {
                 return Ok(activity.clone());
             }
             let partitions = self.keeper.leader.layout().partitions().to_vec();
-            let (activity, _) = self.survey().activity(partitions).await?;
+            let (activity, _) = self.accept(self.survey().activity(partitions).await?);
             Ok(self.activity.insert(Arc::new(activity)).clone())
         })
     }
@@ -233,17 +242,17 @@ impl Sessions for Session<'_, '_> {
             if let Some(statements) = &self.statements {
                 return Ok(statements.clone());
             }
-            let statements = self.survey().statements().await?;
+            let statements = self.accept(self.survey().statements().await?);
             Ok(self.statements.insert(statements.into()).clone())
         })
     }
 
     fn reset_statements(&mut self) -> BoxFuture<'_, Result<()>> {
-        Box::pin(self.survey().reset_statements())
+        Box::pin(async { self.survey().reset_statements().await.map(|it| self.accept(it)) })
     }
 
     fn interrupt(&mut self, pid: i32, how: Interruption) -> BoxFuture<'_, Result<bool>> {
-        Box::pin(self.survey().interrupt(pid, how))
+        Box::pin(async move { self.survey().interrupt(pid, how).await.map(|it| self.accept(it)) })
     }
 }
 

@@ -38,6 +38,8 @@ const REPLY_BYTES: usize = 256;
 /// A larger request is charged to its tenant, though the link that it came over allocated it.
 const UNCHARGED_REQUEST_BYTES_MAX: usize = 32 << 10;
 const MEMORY_PAUSE: Duration = Duration::from_secs(1);
+/// A step that is stopped waits this long to be confirmed, without which its transaction is lost.
+const STOP_GRACE: Duration = Duration::from_secs(2);
 
 /// What a leader keeps for its tenant while it is busy.
 #[derive(Default)]
@@ -174,7 +176,7 @@ impl Backend {
         is_committing: &mut bool,
     ) -> Vec<u8> {
         let mut wire = Vec::with_capacity(REPLY_BYTES);
-        let (transaction, then) = (step.transaction.unwrap_or(step.id), step.then);
+        let (id, transaction, then) = (step.id, step.transaction.unwrap_or(step.id), step.then);
         let following = step.following.len();
         let ends_block = matches!(step.following.last(), Some(Work::Nothing));
         let (mut open, mut reply) = match self.run_if_logged_in(keeper, step, &mut wire).await {
@@ -182,6 +184,7 @@ impl Backend {
             Err(reply) => return encoded(&reply),
         };
         reply.effects.has_run_statement = open.has_run_statement;
+        let budget = open.budget.clone();
         let then = if reply.effects.finished.len() == following { then } else { Then::Stay };
         if let (Then::Commit(ticket), Ok(Progress::Done { .. } | Progress::Suspended { .. })) =
             (then, &reply.result)
@@ -191,24 +194,30 @@ impl Backend {
             reply.append_to(&mut wire);
             // The gateway may have no room for a large reply, and must not fail after a COMMIT.
             let fits = wire.len() <= NOTE_BYTES_MAX;
-            let commits = match open.kv.has_writes() {
-                true => fits && !keeper.has_news(),
+            let writes = open.kv.has_writes();
+            let commits = match writes {
+                true => ticket.is_some() && fits && !keeper.has_news(),
                 false => fits || !ends_block,
             };
             if commits {
                 *is_committing = true;
                 // Boxed, since it would otherwise be most of the future of every step.
-                let budget = open.budget.clone();
-                return budget
-                    .charge_polls(Box::pin(self.commit(open, ticket, wire)).as_mut())
-                    .await;
+                let mut commit = Box::pin(self.commit(open, ticket.filter(|_| writes), wire));
+                let commit = budget.charge_polls(commit.as_mut());
+                if writes {
+                    return commit.await;
+                }
+                let reply = self.unless_stopped(id, &budget, STOP_GRACE, commit).await;
+                return reply.unwrap_or_else(|error| encoded(&error.into()));
             }
             wire.truncate(wire_bytes);
         }
-        let budget = open.budget.clone();
-        let confirmed = budget.charge_polls(pin!(open.kv.confirm())).await;
-        if let Err(error) = confirmed {
-            return encoded(&Reply::failure(kv_error(error)));
+        let confirmed = {
+            let confirm = pin!(open.kv.confirm());
+            self.unless_stopped(id, &budget, STOP_GRACE, budget.charge_polls(confirm)).await
+        };
+        if let Err(error) = confirmed.and_then(|it| it.map_err(kv_error)) {
+            return encoded(&Reply::failure(error));
         }
         let stays = match reply.result {
             Ok(_) => !matches!(then, Then::Leave),
@@ -302,10 +311,8 @@ impl Backend {
             return Err(Reply { effects, ..Reply::elsewhere(partition) });
         }
         match result {
-            // The gateway will try again. Without a pause, rival sorts would do nothing else.
             Err(error) if begins && is_short_of_memory(&error) => {
-                drop(open);
-                self.env.sleep(MEMORY_PAUSE).await;
+                Box::pin(self.make_room(step.id, open)).await?;
                 Err(error.into())
             }
             // These are cured only by starting over. A gateway does that itself at the first step.
@@ -320,14 +327,22 @@ impl Backend {
                 }
                 let (fate, mut effects) = (Fate::RolledBack, session.into_effects());
                 if holds_locks || !keeper.prolonged.is_empty() {
-                    Box::pin(keeper.confirm(holds_locks)).await?;
+                    let confirm = Box::pin(keeper.confirm(holds_locks));
+                    self.unless_stopped(step.id, &budget, STOP_GRACE, confirm).await??;
                 }
                 open.prolonged = std::mem::take(&mut keeper.prolonged);
                 effects.holds_locks = keeper.holds_any();
-                effects.lingers = open.kv.is_split();
+                effects.lingers = open.kv.is_split() && result.is_ok();
                 Ok((open, Reply { wire: Default::default(), result, fate, effects }))
             }
         }
+    }
+
+    /// The gateway will try again. Without a pause, rival sorts would do nothing else.
+    async fn make_room(&self, step: StepId, open: Box<Open>) -> Result<()> {
+        let budget = open.budget.clone();
+        drop(open);
+        self.unless_stopped(step, &budget, Duration::ZERO, self.env.sleep(MEMORY_PAUSE)).await
     }
 
     fn take(&self, transaction: StepId, work: &Work<'_>) -> Result<Box<Open>> {
@@ -368,6 +383,26 @@ impl Backend {
         Err(stop)
     }
 
+    /// B5, for the waits before and after a step's work. If this fails, its transaction must end.
+    async fn unless_stopped<T>(
+        &self,
+        step: StepId,
+        budget: &Budget,
+        grace: Duration,
+        wait: impl Future<Output = T>,
+    ) -> Result<T> {
+        let stopped = async {
+            let stop = self.shelf.stopped(step, budget).await;
+            self.env.sleep(grace).await;
+            stop
+        };
+        tokio::select! {
+            biased;
+            outcome = wait => Ok(outcome),
+            stop = stopped => Err(stop.into()),
+        }
+    }
+
     /// B5.
     async fn supervise<T>(
         &self,
@@ -397,11 +432,14 @@ impl Backend {
         }
         let began = self.env.now();
         let tab = self.admit(leader, caller, account, step).await?;
-        let mut kv =
-            match self.coordinator.begin(leader, account, step.loose).await.map_err(kv_error)? {
-                Begun::Here(transaction) => transaction,
-                Begun::Elsewhere(home) => return Err(Reply::elsewhere(home)),
-            };
+        let begun = {
+            let begin = pin!(self.coordinator.begin(leader, account, step.loose));
+            self.unless_stopped(step.id, tab.budget(), Duration::ZERO, begin).await?
+        };
+        let mut kv = match begun.map_err(kv_error)? {
+            Begun::Here(transaction) => transaction,
+            Begun::Elsewhere(home) => return Err(Reply::elsewhere(home)),
+        };
         step.witness.inspect(|&term| kv.hear_witness(caller.node, term));
         let mut open = Box::new(Open {
             _listed: self.owners.list(kv.owner(), keeper.pid, ()),
@@ -455,8 +493,10 @@ impl Backend {
     }
 
     /// `reply` is what the gateway hears if the commit succeeds, from us or from the receipt.
-    async fn commit(&self, open: Box<Open>, ticket: Ticket, mut reply: Vec<u8>) -> Vec<u8> {
-        let receipt = open.kv.has_writes().then(|| Receipt { ticket, note: reply.clone() });
+    async fn commit(&self, open: Box<Open>, ticket: Option<Ticket>, mut reply: Vec<u8>) -> Vec<u8> {
+        assert_eq!(ticket.is_some(), open.kv.has_writes(), "B2");
+        let receipt = ticket.map(|ticket| Receipt { ticket, note: reply.clone() });
+        let may_prepare = receipt.is_some() && open.kv.is_split();
         let (tab, writes, began) =
             (open.tab.filter(Tab::is_small), receipt.is_some(), self.env.now());
         let outcome = open.kv.commit(receipt, &open.state).await;
@@ -468,8 +508,10 @@ impl Backend {
         if let Err(error) = outcome {
             let fate =
                 if error == kv::Error::OutcomeUnknown { Fate::Unknown } else { Fate::RolledBack };
+            let lingers = may_prepare && error == kv::Error::LeaderLost;
+            let effects = Effects { lingers, ..Effects::default() };
             reply.clear();
-            Reply { fate, ..Reply::failure(kv_error(error)) }.append_to(&mut reply);
+            Reply { fate, effects, ..Reply::failure(kv_error(error)) }.append_to(&mut reply);
         } else {
             open.leader.meter().latencies().count(now - open.began);
             open.leader.meter().count_commit(open.is_local);

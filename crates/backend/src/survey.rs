@@ -70,8 +70,30 @@ pub enum Surveyor {
     Api,
 }
 
-/// The nodes that answered in time, each with what it said.
-pub type Answers = Vec<(NodeInfo, Bytes)>;
+#[derive(Default, Serialize, Deserialize)]
+pub struct Answers {
+    /// The nodes that answered in time, each with what it said.
+    pub heard: Vec<(NodeInfo, Bytes)>,
+    /// Some node that may have had something to say is left out.
+    pub is_partial: bool,
+}
+
+impl Answers {
+    /// In place of those of a node or a cell that did not answer.
+    pub fn missing() -> Answers {
+        Answers { heard: Vec::new(), is_partial: true }
+    }
+
+    fn decode<T: DeserializeOwned>(&self) -> impl Iterator<Item = (&NodeInfo, T)> {
+        self.heard.iter().filter_map(|(node, it)| Some((node, format::decode(it).ok()?)))
+    }
+}
+
+pub struct Surveyed<T> {
+    pub found: T,
+    /// See [`Answers::is_partial`].
+    pub is_partial: bool,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct NodeActivity {
@@ -93,11 +115,12 @@ impl Survey<'_> {
     pub async fn activity(
         self,
         partitions: Vec<PartitionId>,
-    ) -> Result<(Activity, Vec<(NodeInfo, usize)>)> {
+    ) -> Result<Surveyed<(Activity, Vec<(NodeInfo, usize)>)>> {
         let (mut sessions, mut listed, mut nodes) = (Vec::new(), Vec::new(), Vec::new());
         let mut pids = BTreeMap::new();
-        for (node, found) in self.ask::<NodeActivity>(SurveyQuestion::Activity(partitions)).await? {
-            nodes.push((node, found.sessions.len()));
+        let answers = self.ask(SurveyQuestion::Activity(partitions)).await?;
+        for (node, found) in answers.decode::<NodeActivity>() {
+            nodes.push((node.clone(), found.sessions.len()));
             sessions.extend(found.sessions);
             listed.extend(found.locks);
             pids.extend(found.pids);
@@ -113,30 +136,31 @@ impl Survey<'_> {
             }
             locks.push(Lock { pid, index, key, access, awaited_since: wait.map(|wait| wait.0) });
         }
-        Ok((Activity { sessions, locks, waits }, nodes))
+        let found = (Activity { sessions, locks, waits }, nodes);
+        Ok(Surveyed { found, is_partial: answers.is_partial })
     }
 
-    pub(crate) async fn statements(self) -> Result<Vec<StatementStatistics>> {
+    pub(crate) async fn statements(self) -> Result<Surveyed<Vec<StatementStatistics>>> {
         let mut by_id = BTreeMap::<i64, StatementStatistics>::new();
-        let answers = self.ask::<Vec<StatementStatistics>>(SurveyQuestion::Statements).await?;
-        for statement in answers.flat_map(|(_, statements)| statements) {
+        let answers = self.ask(SurveyQuestion::Statements).await?;
+        for statement in answers.decode::<Vec<StatementStatistics>>().flat_map(|it| it.1) {
             by_id.entry(statement.id).and_modify(|sum| sum.add(&statement)).or_insert(statement);
         }
         let mut statements = Vec::from_iter(by_id.into_values());
         statements.sort_by_key(|statement| Reverse(statement.total_nanos));
         statements.truncate(STATEMENTS_MAX);
-        Ok(statements)
+        Ok(Surveyed { found: statements, is_partial: answers.is_partial })
     }
 
     /// The commonest first, each with the text of the statement on the other side, if that is known.
     pub async fn aborts(self) -> Result<Vec<(AbortCount, Option<String>)>> {
         let mut sums = BTreeMap::<_, u64>::new();
-        for count in self.ask::<Vec<AbortCount>>(SurveyQuestion::Aborts).await?.flat_map(|it| it.1)
-        {
+        let answers = self.ask(SurveyQuestion::Aborts).await?;
+        for count in answers.decode::<Vec<AbortCount>>().flat_map(|it| it.1) {
             *sums.entry((count.abort, count.statement)).or_default() += count.count;
         }
         let has_conflicts = sums.keys().any(|(abort, _)| abort.other_statement.is_some());
-        let statements = if has_conflicts { self.statements().await? } else { Vec::new() };
+        let statements = if has_conflicts { self.statements().await?.found } else { Vec::new() };
         let texts = BTreeMap::from_iter(statements.into_iter().map(|it| (it.id, it.query)));
         let mut counts = Vec::from_iter(sums.into_iter().map(|((abort, statement), count)| {
             let other = abort.other_statement.and_then(|id| texts.get(&id).cloned());
@@ -146,29 +170,28 @@ impl Survey<'_> {
         Ok(counts)
     }
 
-    pub(crate) async fn reset_statements(self) -> Result<()> {
-        self.ask::<()>(SurveyQuestion::ResetStatements).await.map(drop)
+    pub(crate) async fn reset_statements(self) -> Result<Surveyed<()>> {
+        let is_partial = self.ask(SurveyQuestion::ResetStatements).await?.is_partial;
+        Ok(Surveyed { found: (), is_partial })
     }
 
-    pub(crate) async fn interrupt(self, pid: i32, how: Interruption) -> Result<bool> {
-        Ok(self.ask(SurveyQuestion::Interrupt(pid, how)).await?.any(|(_, was_found)| was_found))
+    pub(crate) async fn interrupt(self, pid: i32, how: Interruption) -> Result<Surveyed<bool>> {
+        let answers = self.ask(SurveyQuestion::Interrupt(pid, how)).await?;
+        let found = answers.decode().any(|(_, was_found)| was_found);
+        Ok(Surveyed { found, is_partial: answers.is_partial && !found })
     }
 
-    async fn ask<T: DeserializeOwned>(
-        self,
-        question: SurveyQuestion,
-    ) -> Result<impl Iterator<Item = (NodeInfo, T)>> {
+    async fn ask(self, question: SurveyQuestion) -> Result<Answers> {
         let Survey { network, tenant, surveyor } = self;
         let request = SurveyRequest { tenant, question, extent: Extent::Fleet(surveyor) };
         let reply = network.call(network.me(), ServiceId::Survey, format::encode(&request).into());
         let answers =
             reply.await.ok().and_then(|it| format::decode::<Option<Answers>>(&it).ok()?);
-        let answers = answers.ok_or_else(|| {
+        answers.ok_or_else(|| {
             let message = "too many statements are looking at this database's sessions at once";
             Error::new(SqlState::INSUFFICIENT_RESOURCES, message)
                 .with_hint("Look less often.")
                 .with_routine("surveys")
-        })?;
-        Ok(answers.into_iter().filter_map(|(node, it)| Some((node, format::decode(&it).ok()?))))
+        })
     }
 }

@@ -69,9 +69,14 @@ impl Budget {
         self.0.bytes_max.store(bytes_max.unwrap_or(0) as i64, Relaxed);
     }
 
-    /// When to stop it if its thread is overrunning, since its task can then see no timer.
+    /// When to cancel it if its thread is overrunning, since its task can then see no timer.
     pub fn set_deadline(&self, on_steady_clock: Option<Duration>) {
         self.0.deadline_nanos.store(on_steady_clock.map_or(0, |it| it.as_nanos() as u64), Relaxed);
+    }
+
+    /// The same for a limit that no client has asked for, which stops it with [`Stop::TooLong`].
+    pub fn limit_time(&self, on_steady_clock: Option<Duration>) {
+        self.0.due_nanos.store(on_steady_clock.map_or(0, |it| it.as_nanos() as u64), Relaxed);
     }
 
     /// Stops its work at the next checkpoint, until [`Budget::resume`].

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
@@ -122,11 +122,12 @@ impl Overrun {
         };
         budget.end_lease();
         caller.end_lease();
-        let is_late =
-            |it: &Budget| (1..=now.as_nanos() as u64).contains(&it.0.deadline_nanos.load(Relaxed));
-        if is_late(&caller) || caller.0.alerts.load(Relaxed) & (CANCELLED | EVICTED) != 0 {
+        let is_past =
+            |nanos: &AtomicU64| (1..=now.as_nanos() as u64).contains(&nanos.load(Relaxed));
+        let has_timed_out = is_past(&caller.0.deadline_nanos);
+        if has_timed_out || caller.0.alerts.load(Relaxed) & (CANCELLED | EVICTED) != 0 {
             budget.cancel();
-        } else if is_late(&budget) || is_too_long {
+        } else if is_past(&budget.0.due_nanos) || is_too_long {
             budget.alert(OVERDUE);
         }
         if has_turn {
@@ -150,5 +151,26 @@ impl Drop for Overrun {
         self.resume();
         self.tenant.overruns.fetch_sub(1, Relaxed);
         self.tenant.node.overruns.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{NodeMemory, Stop, check};
+
+    #[test]
+    fn only_a_clients_own_deadline_cancels_a_budget_that_has_no_caller() {
+        let stop_after = |limit: fn(&Budget, Option<Duration>)| {
+            let budget = Budget::open(&NodeMemory::new(1 << 30).tenant(1));
+            limit(&budget, Some(Duration::from_secs(1)));
+            budget.charge(|| {
+                let overrun = Observer::of_this_thread().overrun().unwrap();
+                assert!(overrun.attend(Duration::from_secs(2), false, true));
+                check()
+            })
+        };
+        assert_eq!(stop_after(Budget::set_deadline), Err(Stop::Cancelled));
+        assert_eq!(stop_after(Budget::limit_time), Err(Stop::TooLong));
     }
 }

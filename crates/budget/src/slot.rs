@@ -48,8 +48,9 @@ pub struct Slot {
     pub bytes_max: AtomicI64,
     /// The allocator locks this, so nothing may be allocated or freed under it.
     tenant: Mutex<Option<Arc<TenantMemory>>>,
-    /// On the steady clock, or zero.
+    /// On the steady clock, or zero. Past the first it is cancelled, and past the second overdue.
     pub deadline_nanos: AtomicU64,
+    pub due_nanos: AtomicU64,
     pub lease: Mutex<Option<Box<dyn Send>>>,
 }
 
@@ -68,6 +69,7 @@ impl Slot {
         slot.refused_at_bytes.store(0, Relaxed);
         slot.bytes_max.store(0, Relaxed);
         slot.deadline_nanos.store(0, Relaxed);
+        slot.due_nanos.store(0, Relaxed);
         slot.holders.store(1, Relaxed);
         slot
     }

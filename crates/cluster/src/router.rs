@@ -54,13 +54,26 @@ impl Routes {
 impl Cluster {
     /// Calls a partition's leader, and says which node that was. `hints` are nodes that probably
     /// hold a replica. The search gives up after `patience`; the request itself may take longer.
-    pub async fn call(
+    pub fn call(
         &self,
         partition: PartitionId,
         hints: &[NodeId],
         id: ServiceId,
         request: Bytes,
         patience: Duration,
+    ) -> impl Future<Output = Result<(NodeId, Bytes), RouteError>> {
+        self.call_while(partition, hints, id, request, patience, |_| true)
+    }
+
+    /// The same. `may_ask` hears of each node before the request goes there, and can end the search.
+    pub async fn call_while(
+        &self,
+        partition: PartitionId,
+        hints: &[NodeId],
+        id: ServiceId,
+        request: Bytes,
+        patience: Duration,
+        may_ask: impl Fn(NodeId) -> bool,
     ) -> Result<(NodeId, Bytes), RouteError> {
         let request = Knock::Fresh.seal(partition, request);
         let known = self.routes.get(partition);
@@ -78,6 +91,9 @@ impl Cluster {
                 asked.clear();
                 continue;
             };
+            if !may_ask(node) {
+                return Err(RouteError::Unavailable);
+            }
             match self.knock(node, id, request.clone()).await? {
                 Verdict::Answered(reply) => {
                     if known != Some(node) {

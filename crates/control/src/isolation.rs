@@ -144,6 +144,13 @@ impl Agent {
         missed > 0 && reached <= missed
     }
 
+    pub fn cell_mates(&self) -> Vec<NodeId> {
+        let mut members = Vec::from_iter(self.mirror.read().members.keys().copied());
+        let (health, network) = (self.health(Default::default()), self.cluster.network());
+        members.retain(|&node| !network.is_foreign(node) && health(node) != Health::Forgotten);
+        members
+    }
+
     /// For longer than a hiccup. While the node is well it costs one atomic load.
     pub fn is_cut_off_from(&self, replicas: impl FnOnce() -> Vec<NodeId>) -> bool {
         self.isolation.is_lasting.load(Ordering::Relaxed) && self.misses_most_of(&replicas())

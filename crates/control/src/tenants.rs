@@ -206,6 +206,11 @@ impl Tenants {
         nodes.filter(|node| taken.insert(node.id)).take(count_max).cloned().collect()
     }
 
+    /// The nodes of this cell that may be running, whether or not this one can reach them.
+    pub fn cell_mates(&self) -> Vec<NodeId> {
+        self.agent.cell_mates()
+    }
+
     /// For each other cell that `is_wanted`, the nodes through which to reach it.
     pub fn ways_abroad(&self, is_wanted: impl Fn(CellId) -> bool) -> Vec<Vec<NodeInfo>> {
         let cells = self.agent.other_cells().into_iter().filter(|&cell| is_wanted(cell));

@@ -75,7 +75,7 @@ pub(crate) enum Op {
     Flush,
     Reconfirm,
     Certify,
-    CloseGate,
+    CloseGate(Duration),
     OpenView,
     ReopenGate,
     KeepView,
@@ -229,7 +229,7 @@ impl Op {
     /// Whether it is a step into or out of a snapshot, which no member may take without the rest.
     pub fn is_all_or_none(&self) -> bool {
         use Op::*;
-        matches!(self, CloseGate | OpenView | ReopenGate | KeepView | IntendToWrite)
+        matches!(self, CloseGate(_) | OpenView | ReopenGate | KeepView | IntendToWrite)
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -330,7 +330,7 @@ impl Op {
             Op::Flush => Ok(Answer::Done),
             Op::Reconfirm => at.reconfirm().await.map(done),
             Op::Certify => at.certify().await.map(done),
-            Op::CloseGate => at.close_gate().await.map(Answer::Flag),
+            Op::CloseGate(limit) => at.close_gate(limit).await.map(Answer::Flag),
             Op::OpenView => at.open_view().map(done),
             Op::ReopenGate => at.reopen_gate().await.map(Answer::Flag),
             Op::KeepView => at.keep_view().map(done),

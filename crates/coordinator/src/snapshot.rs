@@ -5,7 +5,8 @@
 //! are empty, notes each view, and reopens them. Writers pause for about one commit.
 //!
 //! Only when every gate proves to have stayed closed, under the one true leader, are the views one
-//! state (hazard H4). Otherwise the attempt is void, and is made again.
+//! state (hazard H4). Otherwise the attempt is void, and is made again. If the gates were slow to empty,
+//! the next may keep them closed for longer, so that a snapshot is taken however slow commits are.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use rookery_kv::{self as kv, SchemaVersion};
 use rookery_runtime::NodeId;
 use rookery_runtime::panic::Mutex;
 use rookery_transaction::{Nudge, Owner};
+use tokio::sync::Notify;
 
 use crate::Coordinator;
 use crate::op::{Answer, Op};
@@ -23,6 +25,11 @@ use crate::participant::Notice;
 use crate::party::{Mode, Party};
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(2);
+/// How long an attempt may keep the gates closed: the first, a later one as a multiple of what the
+/// last took, and any.
+const CLOSURE_MIN: Duration = Duration::from_millis(200);
+const CLOSURE_GROWTH: u32 = 4;
+const CLOSURE_MAX: Duration = Duration::from_secs(10);
 
 /// A party where both its statements and a nudge can reach it, one at a time.
 pub(crate) struct Cell {
@@ -34,6 +41,8 @@ pub(crate) struct Cell {
 #[derive(Default)]
 pub(crate) struct Signals {
     nudged: AtomicBool,
+    /// The transaction is over, so a nudge must let go of the party.
+    pub ended: Notify,
     /// The catalog's version in the snapshot, while there is one.
     pub schema: Mutex<Option<SchemaVersion>>,
 }
@@ -62,7 +71,14 @@ impl Coordinator {
             {
                 let mut party = cell.party.lock().await;
                 // It will not be nudged again, so if it cannot give way it must go.
-                let given = env.contain(pin!(party.give_way())).await;
+                let given = {
+                    let giving_way = pin!(party.give_way());
+                    tokio::select! {
+                        biased;
+                        () = cell.signals.ended.notified() => return,
+                        given = env.contain(giving_way) => given,
+                    }
+                };
                 if let Err(error) = given.unwrap_or(Err(kv::Error::Panicked)) {
                     party.disband(error);
                 }
@@ -83,17 +99,20 @@ impl Party {
         if self.members.len() < all.len() {
             self.attempt(to_all(Op::Flush)).await?;
         }
+        let mut closure = CLOSURE_MIN;
         loop {
-            let began = env.now();
-            let closed = self.attempt(to_all(Op::CloseGate)).await?.iter().all(Answer::is_true);
+            let (began, close) = (env.now(), Op::CloseGate(closure));
+            let closed = self.attempt(to_all(close)).await?.iter().all(Answer::is_true);
             if closed {
                 self.attempt(to_all(Op::OpenView)).await?;
             }
             if self.attempt(to_all(Op::ReopenGate)).await?.iter().all(Answer::is_true) && closed {
                 break;
             }
+            let took = env.now() - began;
+            closure = (took * CLOSURE_GROWTH).clamp(closure, CLOSURE_MAX);
             // Writers get at least as long as they were held up.
-            env.sleep((env.now() - began).max(RETRY_PAUSE_MIN)).await;
+            env.sleep(took.max(RETRY_PAUSE_MIN)).await;
         }
         *self.signals.schema.lock() = self.here()?.noted_schema();
         self.mode = Mode::Snapshot;

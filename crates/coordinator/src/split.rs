@@ -66,6 +66,12 @@ enum Unsent {
     Abandon,
 }
 
+impl Drop for SplitTransaction {
+    fn drop(&mut self) {
+        self.cell.signals.ended.notify_one();
+    }
+}
+
 impl SplitTransaction {
     pub fn new(party: Party, mooring: Mooring) -> SplitTransaction {
         let (coordinator, site) = (party.terms.coordinator.clone(), party.terms.site.clone());

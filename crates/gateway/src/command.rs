@@ -12,13 +12,13 @@ use rookery_backend::protocol::{
 use rookery_backend::wire::{self, Column, Formats, Preface};
 use rookery_syntax::{Class, Discard, Piece};
 use rookery_transaction::NOTE_BYTES_MAX;
-use rookery_value::{Error, Result, SqlState, Type};
+use rookery_value::{AbortCause, Error, Result, SqlState, Type};
 
 use crate::client::{Frame, violation};
 use crate::held::Held;
 use crate::login::Login;
 use crate::message::{self, Output};
-use crate::outcome::Ending;
+use crate::outcome::{Ending, RETRY_LIMIT};
 use crate::session::Session;
 use crate::watch::Watch;
 
@@ -77,6 +77,19 @@ fn row_count(progress: &Progress) -> u64 {
         Progress::Done { tag, .. } => rows_in_tag(tag),
         Progress::Suspended { rows } => *rows,
         _ => 0,
+    }
+}
+
+/// What to tell the client, if a sequel has failed for want of a leader.
+fn as_outage(error: Error) -> Option<Error> {
+    match error.abort_cause()? {
+        AbortCause::Failover => Some(error),
+        // It stopped waiting for another partition, which then did not answer at all.
+        AbortCause::Cancellation => Some(Error::aborted(
+            AbortCause::Failover,
+            "a partition of the database does not answer",
+        )),
+        _ => None,
     }
 }
 
@@ -285,7 +298,8 @@ impl Session {
         Ok(Some(portal))
     }
 
-    /// Commits, and takes the rest of a statement that is many transactions, each until it succeeds.
+    /// Commits, and takes the rest of a statement that is many transactions, each until it succeeds,
+    /// or has found no leader for as long as any other statement looks for one.
     async fn follow_sequels(&mut self) -> Result<()> {
         loop {
             let sequel = self.sequel.take();
@@ -293,14 +307,24 @@ impl Session {
                 self.step(Work::Nothing, Ending::Commit).await?;
             }
             let Some(sequel) = sequel else { return Ok(()) };
+            let mut leaderless_since = None;
             for failures in 0.. {
                 self.remote.reset().await;
                 self.watch().check()?;
-                match self.step(Work::Sequel(sequel.clone(), failures), Ending::Commit).await {
+                let (began, work) =
+                    (self.gateway.env.now(), Work::Sequel(sequel.clone(), failures));
+                let error = match self.step(work, Ending::Commit).await {
                     Ok(_) => break,
                     Err(error) if !PASSING.contains(&error.state) => return Err(error),
-                    Err(_) => self.gateway.env.sleep(SEQUEL_PAUSE).await,
+                    Err(error) => error,
+                };
+                let outage = as_outage(error);
+                leaderless_since = outage.as_ref().map(|_| leaderless_since.unwrap_or(began));
+                let has_lasted = |since| self.gateway.env.now() - since >= RETRY_LIMIT;
+                if let Some(outage) = outage.filter(|_| leaderless_since.is_some_and(has_lasted)) {
+                    return Err(outage);
                 }
+                self.gateway.env.sleep(SEQUEL_PAUSE).await;
             }
         }
     }
@@ -324,6 +348,8 @@ impl Session {
                 self.watch().check()?;
                 let piece = data.split_to(data.len().min(COPY_BYTES_MAX));
                 let last = is_done && data.is_empty();
+                // With a ticket, its loss would be that of a commit.
+                let ending = if last { ending } else { Ending::Stay };
                 self.step(Work::Copy { data: &piece, last }, ending).await?
             };
         }

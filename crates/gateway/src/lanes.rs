@@ -5,12 +5,17 @@
 
 use std::collections::VecDeque;
 
+use rookery_backend::protocol::{Fate, Reply, Work};
 use rookery_runtime::UnixMicros;
 use rookery_runtime::panic::Mutex;
 use rookery_transaction::Ticket;
 
 /// A lane that its last commit may still have locked rests until this many more have joined it.
 const RESTING_MAX: usize = 64;
+/// With one of these, even a statement that begins with SELECT writes.
+const WRITING_WORDS: [&str; 4] = ["into", "txid_current", "pg_current_xact_id", "set_config"];
+/// And with one of these, so does one that can hold another statement.
+const CHANGES: [&str; 6] = ["insert", "update", "delete", "merge", "create", "stdin"];
 
 pub struct Lanes {
     gateway: u64,
@@ -41,14 +46,75 @@ impl Lanes {
         Ticket { gateway: self.gateway, lane, sequence: state.sequence, issued: now }
     }
 
-    /// Frees the lane of a ticket whose outcome is known. Any other lane is never used again.
-    pub fn settle(&self, ticket: Ticket, lingers: bool) {
+    /// Frees a ticket's lane. It is never used again if the outcome is not known, or if a commit that
+    /// failed may keep it locked throughout an outage.
+    pub fn settle(&self, ticket: Ticket, reply: &Reply) {
         let State { free, resting, .. } = &mut *self.state.lock();
-        if lingers {
-            resting.push_back(ticket.lane);
-            free.extend(resting.drain(..resting.len().saturating_sub(RESTING_MAX)));
-        } else {
-            free.push(ticket.lane);
+        match (reply.fate, reply.effects.lingers) {
+            (Fate::Unknown, _) => {}
+            (_, true) if reply.result.is_err() => {}
+            (_, true) => {
+                resting.push_back(ticket.lane);
+                free.extend(resting.drain(..resting.len().saturating_sub(RESTING_MAX)));
+            }
+            (_, false) => free.push(ticket.lane),
+        }
+    }
+}
+
+/// A guess. A transaction that writes after all, say through a view, takes another step to commit.
+pub fn seems_to_write(work: &Work<'_>) -> bool {
+    match work {
+        Work::Execute(query, _) | Work::Open(query, _) => !seems_a_query(query.text),
+        Work::Nothing | Work::Describe { .. } | Work::Fetch(_) | Work::Continue => false,
+        Work::Copy { .. } | Work::ClaimIdempotencyKey(_) | Work::Sequel(..) => true,
+    }
+}
+
+fn seems_a_query(text: &str) -> bool {
+    let is_among = |word: &str, all: &[&str]| all.iter().any(|it| word.eq_ignore_ascii_case(it));
+    let mut words = without_preamble(text).split(|it: char| !it.is_ascii_alphabetic() && it != '_');
+    let first = words.next().unwrap_or_default();
+    let may_nest_changes = is_among(first, &["with", "explain", "copy"]);
+    let writes =
+        |word| is_among(word, &WRITING_WORDS) || may_nest_changes && is_among(word, &CHANGES);
+    (may_nest_changes || is_among(first, &["select", "values", "table"])) && !words.any(writes)
+}
+
+/// Skips the comments and parentheses before a statement's first word.
+fn without_preamble(mut text: &str) -> &str {
+    loop {
+        text = text.trim_start_matches(|it: char| it.is_whitespace() || it == '(');
+        let skip = |(open, close)| Some(text.strip_prefix(open)?.split_once(close)?.1);
+        match [("/*", "*/"), ("--", "\n")].into_iter().find_map(skip) {
+            Some(rest) => text = rest,
+            None => return text,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::seems_a_query;
+
+    #[test]
+    fn queries_are_told_from_writes() {
+        for text in [
+            "select 1",
+            " /* a */ -- b\n (SELECT updated FROM t FOR UPDATE)",
+            "WITH a AS (VALUES (1)) TABLE a",
+            "COPY t TO STDOUT",
+        ] {
+            assert!(seems_a_query(text), "{text}");
+        }
+        for text in [
+            "/* select */ UPDATE t SET v = 1",
+            "WITH a AS (DELETE FROM t RETURNING *) TABLE a",
+            "SELECT * INTO u FROM t",
+            "SELECT txid_current()",
+            "COPY t FROM STDIN",
+        ] {
+            assert!(!seems_a_query(text), "{text}");
         }
     }
 }

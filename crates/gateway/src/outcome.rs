@@ -1,17 +1,19 @@
 //! Taking a step at the leader, and telling the truth about it (R4).
 //!
-//! O1. Every step that may commit carries a ticket.
+//! O1. Every step that may commit writes carries a ticket. One that seems only to read has none, so
+//!     that its outcome is never in doubt. If it writes after all, the leader leaves it open.
 //! O2. If such a step's reply is lost, the ticket is resolved at whoever leads next. That yields
 //!     the lost reply, or bars the commit for good, and only then is the client told to retry.
 //! O3. If no leader can be asked for half a minute, the client is told that the outcome is unknown,
-//!     and the ticket's lane is never used again.
-//! O4. A step without a ticket cannot have committed, so losing it is always a retryable error.
+//!     and the ticket's lane is never used again. A session that is terminated does not wait so long.
+//! O4. A step without a ticket cannot have changed a row, so losing it is always a retryable error.
 //! O5. The gateway retries only a transaction's first step. The client has then seen nothing of
 //!     the transaction, so nothing that it has seen can change.
 //!     One that was lost with its leader is sent again once, marked, and gets a small budget.
 //!     One that panicked is not sent again, nor is one that may have done what no rollback undoes.
 //!     Nor is one that was under way when a node said that a panic was ending it: it may be the cause.
-//! O6. A request is never abandoned. To stop a step, the leader is asked to, and its answer awaited.
+//! O6. A request is never abandoned. To stop a step, the node that has it is asked to, though that may
+//!     no longer lead, and its answer is awaited.
 //! O7. A node that is cut off from the replicas still tries once, since it may be mistaken, but then
 //!     keeps nobody waiting: neither O3's half minute nor O5's retries apply.
 
@@ -20,6 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rookery_backend::prelude::Earlier;
 use rookery_backend::protocol::{
     Action, Backlog, Fate, Reply, Request, SessionView, Step, StepId, Then, Verdict, Work,
@@ -29,24 +32,29 @@ use rookery_cluster::RouteError;
 use rookery_control::api::RetirePolicy;
 use rookery_control::{Edition, Tenant};
 use rookery_layout::PartitionId;
-use rookery_runtime::{NodeId, ServiceId, format};
+use rookery_runtime::{MESSAGE_BYTES_MAX, NodeId, ServiceId, format};
 use rookery_transaction::Ticket;
 use rookery_value::{AbortCause, Error, Result, SqlState};
 
 use crate::Gateway;
 use crate::atlas::Bearing;
 use crate::client::Client;
+use crate::lanes::seems_to_write;
 use crate::watch::Watch;
 
 /// How long a first step is tried again, from its first failure.
-const RETRY_LIMIT: Duration = Duration::from_secs(10);
+pub const RETRY_LIMIT: Duration = Duration::from_secs(10);
 const RESOLVE_LIMIT: Duration = Duration::from_secs(30);
-/// One search for a leader. Between searches, a statement can be cancelled.
+/// A session that is terminated still gets this long to hear the truth.
+const TERMINATED_RESOLVE_LIMIT: Duration = Duration::from_secs(2);
+/// One search for a leader.
 const SEARCH_LIMIT: Duration = Duration::from_secs(1);
 /// The longest wait before anything is tried again.
 const PAUSE_MAX: Duration = Duration::from_millis(50);
 /// Enough for most requests, so that they are allocated once.
 const REQUEST_BYTES: usize = 640;
+/// What a link carries, less some room for an address.
+const REQUEST_BYTES_MAX: usize = MESSAGE_BYTES_MAX - 64;
 
 /// How often a step that was abandoned is told to stop.
 const ABANDON_ROUNDS: usize = 20;
@@ -63,8 +71,14 @@ pub struct Remote {
     anchor: PartitionId,
     /// Where the session's advisory locks are, and so where all its transactions must run.
     locks_at: Option<PartitionId>,
+    /// The node that has them.
+    locks_node: Option<NodeId>,
     last_step: StepId,
+    /// Where the last step is running, if anywhere. It changes while a leader is searched for.
+    asked: Mutex<Option<NodeId>>,
     state: State,
+    /// Some step of the transaction has seemed to write.
+    may_write: bool,
     /// All the steps of a transaction that is adrift, and otherwise none.
     prelude: Vec<Earlier>,
     pub backlog: Backlog,
@@ -102,10 +116,13 @@ impl Remote {
             gateway,
             anchor: tenant.home,
             locks_at: None,
+            locks_node: None,
             tenant,
             edition: None,
             last_step,
+            asked: Mutex::default(),
             state,
+            may_write: false,
             prelude: Vec::new(),
             backlog,
             in_flight: None,
@@ -139,9 +156,8 @@ impl Remote {
     pub async fn unlock(&mut self) {
         if let Some(partition) = self.locks_at.take() {
             self.anchor = partition;
-            // If this fails, the link or the leader is gone, and has taken the locks along.
-            let _ = Box::pin(self.call_leader(Action::Unlock { session: self.last_step.session }))
-                .await;
+            let unlock = Action::Unlock { session: self.last_step.session };
+            Box::pin(self.tell(self.locks_node, unlock)).await;
         }
     }
 
@@ -176,11 +192,11 @@ impl Remote {
             }
             _ => Bearing::towards(self.anchor),
         };
-        let id = self.last_step;
         let is_sent_once = (transaction.is_none() || !self.prelude.is_empty())
             && [&work].into_iter().chain(&following).any(seems_lasting);
+        self.guess_at_writes(&work, &following);
         let mut step = Step {
-            id,
+            id: self.last_step,
             transaction,
             loose: !self.holds_locks() && !is_sent_once,
             layout,
@@ -235,6 +251,13 @@ impl Remote {
         }
     }
 
+    /// O1. A step that does nothing is the last chance to commit, and so must not rest on a guess.
+    fn guess_at_writes(&mut self, work: &Work<'_>, following: &[Work<'_>]) {
+        self.may_write = self.is_begun() && self.may_write
+            || matches!(work, Work::Nothing)
+            || [work].into_iter().chain(following).any(seems_to_write);
+    }
+
     /// Begins a transaction that is adrift again at `anchor`, with this step. `None` if that came to
     /// nothing, and it must go on where it is: see [`rookery_backend::prelude`].
     async fn shift(
@@ -270,13 +293,17 @@ impl Remote {
         if matches!(reply.fate, Fate::RolledBack | Fate::Elsewhere(_)) {
             self.state = State::Lost;
         }
+        self.roll_back_later(node, former_anchor, transaction);
+        Ok(Some(reply))
+    }
+
+    fn roll_back_later(&self, node: NodeId, anchor: PartitionId, transaction: StepId) {
         let (cluster, request) =
             (self.gateway.cluster.clone(), self.encode(Action::Rollback(transaction)));
         self.gateway.env.spawn(async move {
             // If this fails, the link or the leader is gone, and has taken the transaction along.
-            _ = cluster.call_at(node, former_anchor, ServiceId::Backend, request).await;
+            _ = cluster.call_at(node, anchor, ServiceId::Backend, request).await;
         });
-        Ok(Some(reply))
     }
 
     fn learn(&self, step: &Step<'_>, reply: &mut Reply) {
@@ -309,42 +336,28 @@ impl Remote {
         self.last_step.number += 1;
         step.id = self.last_step;
         step.witness = self.gateway.cluster.witness(self.anchor);
-        let ticket =
-            (ending == Ending::Commit).then(|| self.gateway.lanes.issue(watch.env.wall_clock()));
-        step.then = ticket.map_or(step.then, Then::Commit);
+        let mut ticket = None;
+        if ending == Ending::Commit {
+            ticket = self.may_write.then(|| self.gateway.lanes.issue(watch.env.wall_clock()));
+            step.then = Then::Commit(ticket);
+        }
 
         self.may_owe_outcome |= ticket.is_some();
-        self.in_flight = Some(step.transaction.unwrap_or(step.id));
+        let transaction = step.transaction.unwrap_or(step.id);
+        self.in_flight = Some(transaction);
 
-        let mut alarm = None;
+        let request = self.encode(Action::Step(step));
+        let (mut alarm, is_too_large) = (None, request.len() > REQUEST_BYTES_MAX);
         let answer = tokio::select! {
             biased;
-            answer = self.call(Action::Step(step)) => answer,
+            answer = self.send_step(request, watch) => answer,
             never = async {
                 alarm = Some(watch.alarm_or_hang_up(client).await);
                 Box::pin(self.keep_cancelling()).await
             } => match never {},
         };
-        if matches!(answer, Err(RouteError::Gone | RouteError::Unavailable)) {
-            self.gateway.atlas.forget(self.tenant.account.tenant);
-        }
-        if matches!(answer, Err(RouteError::Gone)) {
-            // So have any locks, as the home will say.
-            self.locks_at = self.locks_at.map(|_| self.tenant.home);
-        }
         let was_lost = matches!(answer, Err(RouteError::Lost));
-        let (node, mut reply) = match answer {
-            Ok((node, bytes)) => {
-                let reply = Reply::decode(bytes)
-                    .inspect_err(|_| self.gateway.cluster.network().sever(node));
-                (Some(node), reply.unwrap_or_else(|_| unknown()))
-            }
-            Err(RouteError::Lost) => (None, unknown()),
-            Err(RouteError::Gone) if self.anchor != self.tenant.home => (None, failed_over()),
-            Err(RouteError::Gone) => (None, Reply::failure(self.dropped())),
-            Err(RouteError::Unavailable) if self.is_begun() => (None, failed_over()),
-            Err(RouteError::Unavailable) => (None, Reply::failure(self.leaderless())),
-        };
+        let (node, mut reply) = self.read_answer(answer, transaction, is_too_large);
         if reply.fate == Fate::Unknown {
             let if_aborted = match reply.result {
                 Err(error) if reply.effects.refused => {
@@ -353,14 +366,14 @@ impl Remote {
                 _ => failed_over(),
             };
             reply = match ticket {
-                Some(ticket) => Box::pin(self.resolve(ticket, if_aborted)).await,
+                Some(ticket) => Box::pin(self.resolve(ticket, if_aborted, watch)).await,
                 None => if_aborted,
             };
             reply.effects.refused |= step.is_sent_once;
             reply.effects.refused |= was_lost && std::mem::replace(&mut step.is_resent, true);
         }
-        if let Some(ticket) = ticket.filter(|_| reply.fate != Fate::Unknown) {
-            self.gateway.lanes.settle(ticket, reply.effects.lingers);
+        if let Some(ticket) = ticket {
+            self.gateway.lanes.settle(ticket, &reply);
         }
         if let Err(error) = &mut reply.result {
             explain(error, alarm, watch);
@@ -374,10 +387,47 @@ impl Remote {
         reply
     }
 
+    /// Returns the node that answered, if one did, and its reply or what stands in for that.
+    fn read_answer(
+        &mut self,
+        answer: Result<(NodeId, Bytes), RouteError>,
+        transaction: StepId,
+        is_too_large: bool,
+    ) -> (Option<NodeId>, Reply) {
+        if matches!(answer, Err(RouteError::Gone | RouteError::Unavailable)) {
+            self.gateway.atlas.forget(self.tenant.account.tenant);
+        }
+        if matches!(answer, Err(RouteError::Gone)) {
+            // So have any locks, as the home will say.
+            self.locks_at = self.locks_at.map(|_| self.tenant.home);
+        }
+        let was_lost = matches!(answer, Err(RouteError::Lost));
+        // The link may be sound, if the request or its reply was too large for it.
+        if (was_lost || answer.is_err() && self.is_begun())
+            && let Some(node) = *self.asked.get_mut()
+        {
+            self.roll_back_later(node, self.anchor, transaction);
+        }
+        match answer {
+            Ok((node, bytes)) => {
+                let reply = Reply::decode(bytes)
+                    .inspect_err(|_| self.gateway.cluster.network().sever(node));
+                (Some(node), reply.unwrap_or_else(|_| unknown()))
+            }
+            Err(RouteError::Lost) => (None, unknown()),
+            Err(RouteError::Gone) if self.anchor != self.tenant.home => (None, failed_over()),
+            Err(RouteError::Gone) => (None, Reply::failure(self.dropped())),
+            Err(RouteError::Unavailable) if is_too_large => (None, too_large()),
+            Err(RouteError::Unavailable) if self.is_begun() => (None, failed_over()),
+            Err(RouteError::Unavailable) => (None, Reply::failure(self.leaderless())),
+        }
+    }
+
     /// `node` is the one that answered.
     fn follow_reply(&mut self, step: &Step<'_>, reply: &Reply, node: Option<NodeId>) {
         if let Some(holds) = reply.effects.holds_locks {
             self.locks_at = holds.then_some(self.anchor);
+            self.locks_node = node.or(self.locks_node);
         }
         self.state = match (reply.fate, node) {
             (Fate::Open, Some(node)) => {
@@ -396,12 +446,15 @@ impl Remote {
     /// has left at the leader, and returns what the client is to be told.
     pub async fn abandon(&mut self) -> Error {
         if let Some(transaction) = self.in_flight.take() {
+            let node = *self.asked.get_mut();
             for _ in 0..ABANDON_ROUNDS {
-                _ = self.call(Action::Cancel(self.last_step)).await;
+                self.tell(node, Action::Cancel(self.last_step)).await;
                 self.gateway.env.sleep(PAUSE_MAX).await;
-                _ = self.call(Action::Rollback(transaction)).await;
+                self.tell(node, Action::Rollback(transaction)).await;
             }
-            self.locks_at.get_or_insert(self.anchor);
+            if !self.holds_locks() {
+                (self.locks_at, self.locks_node) = (Some(self.anchor), node);
+            }
         }
         if self.may_owe_outcome {
             let message = "the session met a bug in Rookery, and its commit's outcome is not known";
@@ -412,18 +465,19 @@ impl Remote {
 
     async fn keep_cancelling(&self) -> Infallible {
         loop {
-            let _ = self.call(Action::Cancel(self.last_step)).await;
+            let node = *self.asked.lock();
+            self.tell(node, Action::Cancel(self.last_step)).await;
             self.gateway.env.sleep(PAUSE_MAX).await;
         }
     }
 
-    async fn resolve(&mut self, ticket: Ticket, if_aborted: Reply) -> Reply {
+    async fn resolve(&mut self, ticket: Ticket, if_aborted: Reply, watch: Watch<'_>) -> Reply {
         let env = self.gateway.env.clone();
         let ask = async {
             loop {
                 // The replicas may be moving. If they were dropped, they say so themselves.
                 _ = self.follow_tenant();
-                match self.call_leader(Action::Resolve(ticket)).await {
+                match self.call_leader(self.encode(Action::Resolve(ticket)), |_| true).await {
                     Ok((_, bytes)) => match format::decode::<rookery_kv::Result<_>>(&bytes) {
                         Ok(Ok(Verdict::Committed(note))) => return Reply::decode(note).ok(),
                         Ok(Ok(Verdict::Aborted)) => return Some(if_aborted),
@@ -439,32 +493,64 @@ impl Remote {
                 self.gateway.env.sleep(PAUSE_MAX).await;
             }
         };
-        env.timeout(RESOLVE_LIMIT, ask).await.ok().flatten().unwrap_or_else(unknown)
+        let terminated = async {
+            watch.signal.terminated().await;
+            env.sleep(TERMINATED_RESOLVE_LIMIT).await;
+        };
+        tokio::select! {
+            biased;
+            reply = env.timeout(RESOLVE_LIMIT, ask) => reply.ok().flatten().unwrap_or_else(unknown),
+            () = terminated => unknown(),
+        }
     }
 
     /// Rolls back whatever is open, and makes ready for the next transaction.
     pub async fn reset(&mut self) {
-        if let State::Open { transaction, .. } = self.state {
-            // If this fails, the link or the leader is gone, and has taken the transaction along.
-            let _ = Box::pin(self.call(Action::Rollback(transaction))).await;
+        if let State::Open { node, transaction } = self.state {
+            Box::pin(self.tell(Some(node), Action::Rollback(transaction))).await;
         }
         self.state = State::Unbegun;
         self.prelude.clear();
         self.backlog = Backlog::default();
     }
 
-    /// Calls the node that holds the transaction, or the leader if none does.
-    async fn call(&self, action: Action<&Step<'_>>) -> Result<(NodeId, Bytes), RouteError> {
-        let State::Open { node, .. } = self.state else { return self.call_leader(action).await };
-        let (anchor, request) = (self.anchor, self.encode(action));
-        Ok((node, self.gateway.cluster.call_at(node, anchor, ServiceId::Backend, request).await?))
+    /// To the node that holds the transaction, or to the leader if none does.
+    async fn send_step(
+        &self,
+        request: Bytes,
+        watch: Watch<'_>,
+    ) -> Result<(NodeId, Bytes), RouteError> {
+        if let State::Open { node, .. } = self.state {
+            *self.asked.lock() = Some(node);
+            let reply =
+                self.gateway.cluster.call_at(node, self.anchor, ServiceId::Backend, request);
+            return Ok((node, reply.await?));
+        }
+        *self.asked.lock() = None;
+        let may_ask = |node| {
+            let is_first = self.asked.lock().replace(node).is_none();
+            is_first || watch.check_alarm().is_ok()
+        };
+        self.call_leader(request, may_ask).await
     }
 
-    async fn call_leader(&self, action: Action<&Step<'_>>) -> Result<(NodeId, Bytes), RouteError> {
+    /// For an action that ends something at `node`, and so must get in while that hands over, and
+    /// after. If this fails, the link or the leader is gone, and has taken that thing along.
+    async fn tell(&self, node: Option<NodeId>, action: Action<&Step<'_>>) {
+        let Some(node) = node else { return };
         let request = self.encode(action);
+        _ = self.gateway.cluster.call_at(node, self.anchor, ServiceId::Backend, request).await;
+    }
+
+    async fn call_leader(
+        &self,
+        request: Bytes,
+        may_ask: impl Fn(NodeId) -> bool,
+    ) -> Result<(NodeId, Bytes), RouteError> {
         let hints = self.tenant.replicas.get(&self.anchor).map_or(&[][..], Vec::as_slice);
         let patience = if self.is_cut_off() { Duration::ZERO } else { SEARCH_LIMIT };
-        self.gateway.cluster.call(self.anchor, hints, ServiceId::Backend, request, patience).await
+        let cluster = &self.gateway.cluster;
+        cluster.call_while(self.anchor, hints, ServiceId::Backend, request, patience, may_ask).await
     }
 
     fn is_cut_off(&self) -> bool {
@@ -515,6 +601,11 @@ fn is_retryable(error: &Error) -> bool {
 
 fn failed_over() -> Reply {
     Reply::failure(Error::aborted(AbortCause::Failover, "the transaction was lost in a failover"))
+}
+
+fn too_large() -> Reply {
+    let message = "the statement and its parameters are too large to be sent to the leader";
+    Reply::failure(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
 }
 
 fn unknown() -> Reply {

@@ -82,8 +82,8 @@ pub fn cell_may_hold(cell: CellId, pid: i32) -> bool {
     cell_bits(Some(cell)) == pid >> (NODE_BITS + SERIAL_BITS)
 }
 
-pub fn node_may_hold(node: &NodeInfo, pid: i32) -> bool {
-    node_bits(node.cell, node.id) == pid >> SERIAL_BITS
+pub fn node_may_hold(cell: Option<CellId>, node: NodeId, pid: i32) -> bool {
+    node_bits(cell, node) == pid >> SERIAL_BITS
 }
 
 /// The process ids that a node gives out: with its bits, and every `nodes`th serial from `rank` on.
@@ -237,7 +237,7 @@ impl Roster {
     async fn cancel_nearby(&self, pid: i32, secret: i32) -> bool {
         let mut was_found = false;
         for node in self.network.linked() {
-            if node_may_hold(&node, pid) {
+            if node_may_hold(node.cell, node.id, pid) {
                 was_found |= self.ask(node.id, (pid, secret, false)).await == Some(true);
             }
         }
@@ -305,7 +305,7 @@ mod tests {
             let (mut state, range) = (State::default(), PidRange::of(None, node.id, &nodes));
             for _ in 0..TENANT_SESSIONS_MAX {
                 let pid = state.next_pid(range);
-                assert!(node_may_hold(node, pid) && pids.insert(pid));
+                assert!(node_may_hold(node.cell, node.id, pid) && pids.insert(pid));
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Putting a question about one tenant to every node, and answering it for this one.
 //!
 //! The node that wants to know asks each node of its cell, and one contact in every other cell, which
-//! asks the nodes there. One that is slow to answer is left out.
+//! asks the nodes there. One that is slow to answer is left out, and the answers say so.
 //!
 //! SURVEY-1. A node looks only at the tenant that the request names, which no client chooses.
 //! SURVEY-2. A node makes a tenant's surveys one at a time, and pauses after each for a time that
@@ -105,7 +105,7 @@ impl Surveys {
         }
         let began = env.now();
         let answers = self.ask_fleet(&request).await;
-        let nodes = answers.len().max(1) as u32;
+        let nodes = answers.heard.len().max(1) as u32;
         let reply = Bytes::from(format::encode(&Some(answers)));
         let pause = PAUSE_PER_NODE * nodes + PAUSE_PER_KILOBYTE * (reply.len() >> 10) as u32;
         self.queues.lock().entry(id).or_default().paused_until =
@@ -134,10 +134,11 @@ impl Surveys {
         let others =
             gather(others.iter().map(|contacts| self.ask_cell(contacts, request)).collect());
         let (mut answers, others) = futures::join!(self.ask_own_cell(request), others);
-        answers.extend(others);
+        answers.heard.extend(others.heard);
+        answers.is_partial |= others.is_partial;
         // A node that has only just been given its cell may have been asked in two.
-        answers.sort_by_key(|(node, _)| node.id);
-        answers.dedup_by_key(|(node, _)| node.id);
+        answers.heard.sort_by_key(|(node, _)| node.id);
+        answers.heard.dedup_by_key(|(node, _)| node.id);
         answers
     }
 
@@ -151,21 +152,31 @@ impl Surveys {
             }
             None
         };
-        self.cluster.env().timeout(CELL_PATIENCE, attempts).await.ok().flatten().unwrap_or_default()
+        let answers = self.cluster.env().timeout(CELL_PATIENCE, attempts).await;
+        answers.ok().flatten().unwrap_or_else(Answers::missing)
     }
 
     async fn ask_own_cell(&self, request: &SurveyRequest) -> Answers {
         let (env, network) = (self.cluster.env(), self.cluster.network());
+        let is_concerned = |cell, node| match request.question {
+            SurveyQuestion::Interrupt(pid, _) => node_may_hold(cell, node, pid),
+            _ => CellId::are_near(cell, network.cell()),
+        };
         let mut nodes = network.linked();
-        nodes.retain(|node| match request.question {
-            SurveyQuestion::Interrupt(pid, _) => node_may_hold(node, pid),
-            _ => CellId::are_near(node.cell, network.cell()),
-        });
+        // A node with no link to this one may be only cut off from it, and still have sessions.
+        let is_unlinked = |member| {
+            is_concerned(network.cell(), member) && nodes.iter().all(|node| node.id != member)
+        };
+        let has_unlinked = self.tenants.cell_mates().into_iter().any(is_unlinked);
+        nodes.retain(|node| is_concerned(node.cell, node.id));
         let ask = |node: NodeInfo| async move {
             let reply = env.timeout(NODE_PATIENCE, self.call(node.id, Extent::Node, request)).await;
-            Vec::from_iter(reply.ok().flatten().map(|reply| (node, reply)))
+            let heard = Vec::from_iter(reply.ok().flatten().map(|reply| (node, reply)));
+            Answers { is_partial: heard.is_empty(), heard }
         };
-        gather(nodes.into_iter().map(ask).collect()).await
+        let mut answers = gather(nodes.into_iter().map(ask).collect()).await;
+        answers.is_partial |= has_unlinked;
+        answers
     }
 
     async fn call(&self, node: NodeId, extent: Extent, request: &SurveyRequest) -> Option<Bytes> {
@@ -203,11 +214,12 @@ impl Surveys {
 }
 
 async fn gather(mut calls: FuturesUnordered<impl Future<Output = Answers>>) -> Answers {
-    let (mut gathered, mut bytes) = (Vec::new(), 0);
+    let (mut gathered, mut bytes) = (Answers::default(), 0);
     while let Some(answers) = calls.next().await {
+        gathered.is_partial |= answers.is_partial || bytes >= ANSWERS_BYTES_MAX;
         if bytes < ANSWERS_BYTES_MAX {
-            bytes += answers.iter().map(|(_, answer)| answer.len()).sum::<usize>();
-            gathered.extend(answers);
+            bytes += answers.heard.iter().map(|(_, answer)| answer.len()).sum::<usize>();
+            gathered.heard.extend(answers.heard);
         }
     }
     gathered

@@ -60,6 +60,14 @@ impl Signal {
         Some(Error::new(SqlState::ADMIN_SHUTDOWN, message))
     }
 
+    pub async fn terminated(&self) {
+        poll_fn(|context| {
+            self.waker.register(context.waker());
+            self.termination.get().map_or(Poll::Pending, |_| Poll::Ready(()))
+        })
+        .await
+    }
+
     pub fn close(&self) {
         self.closed.store(true, Ordering::Release);
         self.waker.wake();
@@ -89,13 +97,19 @@ pub struct Watch<'a> {
 
 impl Watch<'_> {
     pub fn check(self) -> Result<()> {
+        self.check_alarm()?;
+        Ok(rookery_budget::check()?)
+    }
+
+    /// The same, but for its session's budget.
+    pub fn check_alarm(self) -> Result<()> {
         if self.signal.cancelled.load(Ordering::Acquire) {
             return Err(cancelled("user request"));
         }
         if self.deadline.is_some_and(|deadline| self.env.now() >= deadline) {
             return Err(cancelled("statement timeout"));
         }
-        Ok(rookery_budget::check()?)
+        Ok(())
     }
 
     /// Resolves when the statement must stop, to the error that says why.

@@ -26,8 +26,6 @@ use crate::{Leader, LocalTransaction, Owner};
 
 pub(crate) const LAYOUT: IndexId = IndexId(6);
 
-/// A gate reopens by itself after this long, which voids the snapshot that closed it.
-const CLOSURE_MAX: Duration = Duration::from_millis(200);
 /// Later snapshots share a pause until it is this old, and must then let the writers through.
 const SHARED_PAUSE_MAX: Duration = Duration::from_millis(30);
 /// Pauses this long are a busy tenant's. Its readers are slow rather than idle, and a snapshot would
@@ -202,7 +200,8 @@ impl Drop for Anchorage {
 /// What a transaction does at each partition to take a snapshot, or to change the layout.
 impl LocalTransaction {
     /// Closes the gate and waits until it is empty. Returns false if that is not to be had now.
-    pub async fn close_gate(&mut self) -> kv::Result<bool> {
+    /// It reopens by itself after `limit`, which voids the snapshot that closed it.
+    pub async fn close_gate(&mut self, limit: Duration) -> kv::Result<bool> {
         let (leader, owner, now) = (&self.leader, self.owner(), self.leader.env.now());
         {
             let harbour = &mut leader.lock()?.harbour;
@@ -211,11 +210,12 @@ impl LocalTransaction {
             } else if now - harbour.closed_at > SHARED_PAUSE_MAX {
                 return Ok(false);
             }
-            harbour.closures.push((owner, now + CLOSURE_MAX));
+            harbour.closures.push((owner, now + limit));
         }
         let emptied = |shared: &mut Shared| {
-            let held =
-                shared.harbour.is_closed(leader.env.now()) && shared.harbour.is_closed_by(owner);
+            let held = shared.harbour.is_closed(leader.env.now())
+                && shared.harbour.is_closed_by(owner)
+                && shared.check_unwounded(owner).is_ok();
             (!held || shared.harbour.inside == 0).then_some(held)
         };
         leader.until(emptied).await

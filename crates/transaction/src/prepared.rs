@@ -338,8 +338,12 @@ impl Shared {
         self.harbour.is_watched() || self.locks.waits().any(|wait| wait.blocker == owner)
     }
 
-    pub fn waits_for_prepared(&self, owner: Owner) -> bool {
-        self.locks.waits().any(|it| it.waiter == owner && self.prepared.contains_key(&it.blocker))
+    /// Whether it waits for a commit that has long been prepared, or for the lane of that one's ticket.
+    pub fn waits_for_stuck(&self, owner: Owner, now: Moment) -> bool {
+        let Some(wait) = self.locks.wait_of(owner) else { return false };
+        let is_stuck = |it: &&Prepared| it.since.is_none_or(|since| now - since >= STUCK_AFTER);
+        let mut holds = self.prepared.values().filter(is_stuck).flat_map(|it| &it.holds).flatten();
+        holds.any(|hold| hold.owner == wait.blocker)
     }
 
     /// Read locks are not taken again: the transaction held all its locks at once before it

@@ -593,7 +593,7 @@ impl LocalTransaction {
                 self.held_up_by = shared.locks.opposing_statement(self.owner);
                 return Err(kv::Error::LockTimeout);
             }
-            if env.now() - began >= STUCK_AFTER && shared.waits_for_prepared(self.owner) {
+            if env.now() - began >= STUCK_AFTER && shared.waits_for_stuck(self.owner, env.now()) {
                 return Err(kv::Error::LeaderLost);
             }
             if writing {

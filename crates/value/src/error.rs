@@ -77,6 +77,10 @@ impl Error {
         self
     }
 
+    pub fn abort_cause(&self) -> Option<AbortCause> {
+        self.0.1.map(|abort| abort.cause)
+    }
+
     pub fn take_abort(&mut self) -> Option<Abort> {
         self.0.1.take()
     }

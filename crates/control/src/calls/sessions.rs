@@ -19,7 +19,8 @@ impl Control {
         let network = &**self.cluster.network();
         let survey = Survey { network, tenant: record.id, surveyor: Surveyor::Api };
         let found = survey.activity(record.partitions.iter().map(|it| it.id).collect()).await;
-        let (activity, nodes) = found.map_err(|it| Error::Unavailable(it.message.to_string()))?;
+        let (activity, nodes) =
+            found.map_err(|it| Error::Unavailable(it.message.to_string()))?.found;
 
         let (now, is_operator) = (self.cluster.env().wall_clock(), *scope == Scope::Operator);
         let age = |time: UnixMicros| (now.0 - time.0).max(0) as f64 / 1e6;

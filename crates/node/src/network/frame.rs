@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 
 pub const TURN_BYTES_MAX: usize = 64 << 10;
 const HEADER_BYTES_MAX: usize = 32;
-/// A lane that holds this much takes nothing more that can be refused.
+/// Beyond this, one-way messages are dropped. Calls are bounded by their number, and by the budgets
+/// of their callers, who keep a request until it is answered.
 const LANE_BYTES_MAX: usize = 64 << 20;
 
 const MESSAGES: usize = 0;
@@ -85,8 +86,8 @@ fn lane_for(kind: Kind, body: &[u8]) -> usize {
 }
 
 impl Outbox {
-    pub fn has_room_for(&self, kind: Kind, body: &[u8]) -> bool {
-        body.len() <= MESSAGE_BYTES_MAX && self.lanes[lane_for(kind, body)].bytes < LANE_BYTES_MAX
+    pub fn has_room_for_message(&self, body: &[u8]) -> bool {
+        body.len() <= MESSAGE_BYTES_MAX && self.lanes[MESSAGES].bytes < LANE_BYTES_MAX
     }
 
     pub fn push(&mut self, kind: Kind, body: Bytes) {
@@ -210,7 +211,7 @@ mod tests {
         let (mut outbox, mut wire) = (Outbox::default(), Vec::new());
         outbox.push(Kind::Reply(CallId(1)), vec![0; LANE_BYTES_MAX].into());
         let large = Bytes::from(vec![1; 1 << 20]);
-        assert!(outbox.has_room_for(Kind::Reply(CallId(2)), &large));
+        assert!(outbox.has_room_for_message(&large));
         outbox.push(Kind::Reply(CallId(2)), large.clone());
         while !outbox.is_empty() {
             outbox.take_turn(&mut wire);
@@ -223,13 +224,12 @@ mod tests {
     }
 
     #[test]
-    fn a_full_lane_refuses_until_it_drains_and_leaves_the_others_open() {
+    fn a_full_lane_refuses_messages_until_it_drains() {
         let mut outbox = Outbox::default();
         outbox.push(MESSAGE, vec![0; LANE_BYTES_MAX].into());
-        assert!(!outbox.has_room_for(MESSAGE, b""));
-        assert!(outbox.has_room_for(Kind::Request(ServiceId::Backend, CallId(0)), b""));
+        assert!(!outbox.has_room_for_message(b""));
         outbox.take_turn(&mut Vec::new());
-        assert!(outbox.has_room_for(MESSAGE, b""));
+        assert!(outbox.has_room_for_message(b""));
     }
 
     #[test]

@@ -30,7 +30,7 @@ use super::frame::{CallId, Inbox, Kind, Outbox, TURN_BYTES_MAX};
 use super::secure::Stream;
 use super::vigil::{Outlook, TICK, Traffic, Verdict, Vigil};
 
-/// This also bounds the tasks and the replies that a peer's requests can cause.
+/// This bounds the requests that wait to be sent, and the tasks and the replies that they can cause.
 const OPEN_CALLS_MAX: usize = 1 << 16;
 /// Two heartbeats may pass between two of the peer's.
 const UNANSWERED_MESSAGES_MAX: u32 = 2;
@@ -127,13 +127,16 @@ impl Peer {
 
     pub fn send(&self, service: ServiceId, message: Bytes) {
         let mut state = self.state.lock();
-        if state.outbox.has_room_for(Kind::Message(service), &message) {
+        if state.outbox.has_room_for_message(&message) {
             state.unanswered_messages = state.unanswered_messages.saturating_add(1);
             self.push(&mut state, Kind::Message(service), message);
         }
     }
 
     /// The receiver is closed if the link breaks before the reply.
+    ///
+    /// A sound link takes every call that fits a frame, however much is queued. The peer may hold
+    /// locks that only this call, or the link's end, would free.
     pub fn call(
         &self,
         service: ServiceId,
@@ -143,10 +146,11 @@ impl Peer {
         let mut state = self.state.lock();
         let id = CallId(state.calls_made);
         let kind = Kind::Request(service, id);
-        if self.link.is_broken()
-            || state.open_calls.len() == OPEN_CALLS_MAX
-            || !state.outbox.has_room_for(kind, &request)
-        {
+        // To wait instead could be a deadlock, with every open call waiting for those locks.
+        if state.open_calls.len() == OPEN_CALLS_MAX {
+            self.link.sever();
+        }
+        if self.link.is_broken() || request.len() > MESSAGE_BYTES_MAX {
             return Err(CallError::NotSent);
         }
         state.calls_made += 1;

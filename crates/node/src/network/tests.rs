@@ -192,6 +192,21 @@ fn calls_of_all_sizes_get_their_own_replies_and_messages_arrive() {
     eventually(|| *two.echo.finished.lock() == ["note", "note"]);
 }
 
+/// A caller takes `NotSent` to mean that the link is gone, and with it all that was kept for the caller.
+#[test]
+fn a_link_that_is_full_still_takes_calls() {
+    let (one, two) = pair();
+    let (filler, next) = (Bytes::from(vec![0; 70 << 20]), Bytes::from(vec![1; 3 << 20]));
+    let paused = one.pause();
+    let mut calls = [filler, next.clone(), next].map(|it| one.network.call(NodeId(2), Backend, it));
+    assert!(calls.iter_mut().all(|call| call.now_or_never().is_none()));
+    drop(paused);
+    // A busy machine may break the link, which is no refusal on a sound one.
+    let link = one.network.peer(two.network.me()).map(|peer| peer.link.clone());
+    let replies = block_on(join_all(calls));
+    assert!(replies.iter().all(Result::is_ok) || link.is_none_or(|link| link.is_broken()));
+}
+
 #[test]
 fn a_call_that_nobody_could_have_received_is_not_sent() {
     let (one, _two) = pair();

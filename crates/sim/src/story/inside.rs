@@ -19,6 +19,8 @@ use crate::scenario::Workload;
 use crate::stack::{Cut, Manner, Place};
 use crate::{remains, run};
 
+const CLOSURE: Duration = Duration::from_millis(200);
+
 pub async fn create(fleet: &Fleet, partition: PartitionId) {
     let voters = [0, 1, 2].map(|machine| fleet.id(machine));
     let zones = Zones { of: fleet.redundancy.zones(), ..Zones::default() };
@@ -92,10 +94,10 @@ fn a_new_leader_starts_with_unfinished_commits_inside_its_gate() {
 
         let heir = leader(&fleet).await;
         let mut reader = heir.begin(None).unwrap();
-        assert_eq!(reader.close_gate().await, Ok(false), "a snapshot opened over a prepare");
+        assert_eq!(reader.close_gate(CLOSURE).await, Ok(false), "a snapshot opened over a prepare");
         assert_eq!(reader.try_lock(index, key, Access::EXISTS).await, Ok(false));
         heir.decide(owner, false).await.unwrap();
-        assert_eq!(reader.close_gate().await, Ok(true));
+        assert_eq!(reader.close_gate(CLOSURE).await, Ok(true));
         fleet.start(0);
     });
 }
@@ -106,16 +108,16 @@ fn a_snapshot_is_void_if_a_gate_gave_way_or_its_leader_may_have_been_replaced() 
     on_stage(async |fleet| {
         let leader = leader(&fleet).await;
         let mut reader = leader.begin(None).unwrap();
-        assert_eq!(reader.close_gate().await, Ok(true));
+        assert_eq!(reader.close_gate(CLOSURE).await, Ok(true));
         assert_eq!(reader.reopen_gate().await, Ok(true));
 
-        assert_eq!(reader.close_gate().await, Ok(true));
+        assert_eq!(reader.close_gate(CLOSURE).await, Ok(true));
         let (_, committing) = leader.anchor(None).await.unwrap();
         committing.pass_gate().await.unwrap();
         drop(committing);
         assert_eq!(reader.reopen_gate().await, Ok(false));
 
-        assert_eq!(reader.close_gate().await, Ok(true));
+        assert_eq!(reader.close_gate(CLOSURE).await, Ok(true));
         mute(&fleet, 0);
         assert!(reader.reopen_gate().await.is_err());
         mend(&fleet, 0);

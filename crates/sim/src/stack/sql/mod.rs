@@ -49,6 +49,8 @@ mod trips;
 mod upgrade;
 mod vault;
 #[cfg(test)]
+mod waits;
+#[cfg(test)]
 mod withdrawals;
 #[cfg(test)]
 mod zones;

@@ -1,0 +1,17 @@
+# With no leader, a query got 40003 after 30 s, and CREATE INDEX CONCURRENTLY waited for ever
+
+**How it showed.** Both were running when a partition lost its majority. The query also ignored its timeout.
+
+**Cause.** Every statement that commits by itself carried a ticket, so a lost reply had to be resolved, though a query commits nothing.
+And each part of the index's building was tried again after any 40001, without limit.
+
+**Fix.** A transaction whose statements seem by their words only to read asks to commit without a ticket. The leader does that only if it has
+written nothing. Otherwise, as when a view hides `txid_current()`, it stays open, and the gateway commits it with another step, as it does after a large
+reply. So a wrong guess costs a round trip and nothing else. An explicit COMMIT that is sent by itself always has a ticket.
+Of the pieces of a `COPY FROM`, only the last has one.
+The index gives up, with 40001, when a partition has not answered for 10 s. It stays invalid, as after any other failure.
+
+**Test.** `a_query_that_loses_its_leader_for_good_has_no_unknown_outcome`, `an_index_is_not_built_for_ever_while_a_partition_has_no_leader`.
+`a_query_that_writes_after_all_is_committed` guards the wrong guess.
+
+**Cost.** The gateway looks through the words of each query once more. Not measured. The ticket of `Then::Commit` is optional, which is a change of protocol.

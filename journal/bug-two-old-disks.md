@@ -16,3 +16,15 @@ A directory that has leapt looks for what it lost in the mirrors, as after a sal
 **Cost.** A cluster that is started on copies of its disks waits for `fleet forget` of two nodes, unless its machines prove the copies current.
 
 **Attacked.** An independent review broke it on real processes [in two ways](bug-trace-of-an-old-disk-was-not-used.md), both now fixed.
+
+**The first script was wrong, and so was its first replacement.** A second reader checked both. The script that showed the differing replicas asserts, before it compares anything, that all nodes are `up` once
+one sound disk is back beside an old one, with no command. Nothing promises that. The sound disk's node has run on the old one meanwhile, and [may have acknowledged commits there](bug-trace-of-an-old-disk-was-not-used.md),
+so the partition waits (P13), and the script cannot tell. It took it for granted that the old disks serve, which is the bug.
+
+But `a_disk_that_returns_in_place_of_an_old_one_proves_nothing_and_then_all_replicas_agree` was not as strict. It never let two histories arise, and its one row was on every copy, so it passed
+without the leap. Now it has the script's faults: a commit in a term that the third node never sees, which must be there at each leader in turn. And
+`a_disk_that_returns_after_two_old_ones_were_accepted_takes_up_their_history` lets the old disks commit, brings the sound one back, and demands one history at each leader. Without the leap it reads `1 3 4`, `1 2 4` and
+`1 3 4`, as the script did. The two are stricter than the script, which accepted any answer that all leaders gave.
+
+The wait could be spared only if the machine knew that the run in between had promised nothing. It would have to keep the proof until a replica first ends its recall, and beside it the run's number and the peers' runs
+that it has vouched for (RUN-1, RUN-2). That was not built: it would buy one command less, in a rare case.

@@ -1,7 +1,7 @@
 //! When a partition goes on without a disk, when it waits for a person, and what that person is told.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use crate::faults::{rows, shop};
 use crate::harness::{Cluster, connect, copy_dir, eventually, sql, text, try_sql};
 
-fn copy_disk(cluster: &Cluster, node: usize) -> std::path::PathBuf {
+fn copy_disk(cluster: &Cluster, node: usize) -> PathBuf {
     let (disk, copy) = (cluster.data_dir(node), cluster.dir.path().join(format!("copy-{node}")));
     cluster.signal(node, Signal::STOP);
     copy_dir(&disk, &copy);
@@ -221,35 +221,72 @@ fn two_old_disks_wait_for_a_person_who_is_told_which_databases_may_lose_commits(
     assert_eq!(rows(&url), "1");
 }
 
+/// Nodes 0 and 1 commit row 2 in a term that node 2 never sees, and come back on copies from before it.
+/// Returns the URL, and where the latest disk of node 0 is.
+fn lose_a_term_from_two_disks(cluster: &Cluster) -> (String, PathBuf) {
+    cluster.run("fleet autopilot off");
+    let url = shop(cluster, "shop");
+    lead_shop_at(cluster, 2);
+    overtake_copies(cluster, &url);
+    let copies = [0, 1].map(|node| copy_disk(cluster, node));
+    cluster.kill(2);
+    sql(&cluster.url_at(&url, 0), "INSERT INTO t VALUES (2)");
+    (0..2).for_each(|node| cluster.kill(node));
+    let (disk, latest) = (cluster.data_dir(0), cluster.dir.path().join("latest"));
+    fs::rename(&disk, &latest).unwrap();
+    fs::rename(&copies[0], &disk).unwrap();
+    roll_back(cluster, 1, &copies[1]);
+    (0..3).for_each(|node| cluster.restart(node));
+    let command = "`rookery fleet forget 0` and `rookery fleet forget 1`";
+    await_advice(cluster, &url, "the latest disks of node 0 and node 1", command);
+    (url, latest)
+}
+
+fn lead_shop_at(cluster: &Cluster, leader: usize) {
+    let partition = cluster.show("shop")["partitions"][0]["id"].take();
+    cluster.run(&format!("db move shop --partition {partition} --to {leader} --wait"));
+}
+
+fn restart_on(cluster: &Cluster, node: usize, disk: &Path) {
+    cluster.kill(node);
+    fs::remove_dir_all(cluster.data_dir(node)).unwrap();
+    fs::rename(disk, cluster.data_dir(node)).unwrap();
+    cluster.restart(node);
+}
+
+fn rows_at_each_leader(cluster: &Cluster, url: &str) -> [String; 3] {
+    [1, 0, 2].map(|leader| {
+        lead_shop_at(cluster, leader);
+        rows(url)
+    })
+}
+
 /// Its node has run on another disk meanwhile, and may have acknowledged commits there.
 #[test]
 fn a_disk_that_returns_in_place_of_an_old_one_proves_nothing_and_then_all_replicas_agree() {
     let cluster = Cluster::start();
-    let url = shop(&cluster, "shop");
-    let copies = [0, 1].map(|node| copy_disk(&cluster, node));
-    overtake_copies(&cluster, &url);
-    (0..3).for_each(|node| cluster.kill(node));
-    let (disk, latest) = (cluster.data_dir(0), cluster.dir.path().join("latest"));
-    fs::rename(&disk, &latest).unwrap();
-    fs::rename(&copies[0], &disk).unwrap();
-    roll_back(&cluster, 1, &copies[1]);
-    (0..3).for_each(|node| cluster.restart(node));
-    let command = "`rookery fleet forget 0` and `rookery fleet forget 1`";
-    await_advice(&cluster, &url, "the latest disks of node 0 and node 1", command);
-
-    cluster.kill(0);
-    fs::remove_dir_all(&disk).unwrap();
-    fs::rename(&latest, &disk).unwrap();
-    cluster.restart(0);
+    let (url, latest) = lose_a_term_from_two_disks(&cluster);
+    restart_on(&cluster, 0, &latest);
     await_advice(&cluster, &url, "the latest disks of node 1,", "`rookery fleet forget 1`");
 
     cluster.run("fleet forget 1");
     await_all_up(&cluster);
-    let partition = cluster.show("shop")["partitions"][0]["id"].take();
-    for leader in [1, 0, 2] {
-        cluster.run(&format!("db move shop --partition {partition} --to {leader} --wait"));
-        assert_eq!(rows(&url), "1");
-    }
+    assert_eq!(rows_at_each_leader(&cluster, &url), ["1 2"; 3]);
+}
+
+/// Without a leap, rows 2 and 3 have the same term and index, and the two logs seem to match.
+#[test]
+fn a_disk_that_returns_after_two_old_ones_were_accepted_takes_up_their_history() {
+    let cluster = Cluster::start();
+    let (url, latest) = lose_a_term_from_two_disks(&cluster);
+    cluster.run("fleet forget 0");
+    await_all_up(&cluster);
+    sql(&url, "INSERT INTO t VALUES (3)");
+    sql(&url, "INSERT INTO t VALUES (4)");
+
+    restart_on(&cluster, 0, &latest);
+    await_all_up(&cluster);
+    assert_eq!(rows_at_each_leader(&cluster, &url), ["1 3 4"; 3]);
 }
 
 #[test]

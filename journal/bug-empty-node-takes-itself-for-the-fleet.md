@@ -10,3 +10,6 @@ and so does the relay before it lets "not found" stand.
 **Test.** `a_node_on_an_empty_disk_denies_no_database_of_another_cell`.
 
 **Cost.** One more round trip to the directory for a list, or a name that does not exist; not measured.
+
+**Attacked.** An independent review read the fix and reran the script. By reading it found a sibling: a status of another cell that came from such a node passed for whole, so `fleet drain` could take a node that it did not
+list for empty. [Such a cell now counts as not heard](bug-drain-taken-for-undone.md).

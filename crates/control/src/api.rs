@@ -287,7 +287,8 @@ pub struct FleetStatus {
     /// What to do, if partitions wait for nodes that may never answer.
     pub advice: Option<String>,
     pub nodes: Vec<NodeStatus>,
-    /// Of these, only some nodes may be listed, and nothing is known of one that does not answer.
+    /// Their directories did not answer. Of these, only some nodes may be listed, `draining` may be out
+    /// of date, and nothing is known of a node that does not answer.
     pub cells_not_heard: Vec<u16>,
     /// The listed nodes that may hold a replica or have a client. The others can be switched off.
     pub nodes_in_use: usize,

@@ -121,12 +121,8 @@ fn drain_output(node: &str, draining: bool, news: &str) -> Output {
 }
 
 fn await_drained(client: &Client, node: &str) -> Result<()> {
-    /// Each status may come from another node's mirror, and one that lags has yet to hear of the drain.
-    const MIRROR_LAG_MAX: std::time::Duration = std::time::Duration::from_secs(10);
     let bar = progress_bar(format!("draining node {node}"));
-    let (mut has_begun, mut undone_since) = (false, None);
     let is_empty = client.poll(&["fleet"], |fleet: FleetStatus| {
-        let since = undone_since.take().unwrap_or_else(std::time::Instant::now);
         let Some(status) = fleet.nodes.iter().find(|status| status.id == node.into()) else {
             return fleet.cells_not_heard.is_empty().then_some(true);
         };
@@ -136,10 +132,8 @@ fn await_drained(client: &Client, node: &str) -> Result<()> {
         let replicas_at_first = bar.length().unwrap_or(1).max(status.replicas as u64);
         bar.set_length(replicas_at_first);
         bar.set_position(replicas_at_first - status.replicas as u64);
-        has_begun |= status.draining;
-        undone_since = (has_begun && !status.draining).then_some(since);
-        let is_undone = undone_since.is_some_and(|it| it.elapsed() >= MIRROR_LAG_MAX);
-        (status.is_empty || is_undone).then_some(status.is_empty)
+        // The status of a cell that was heard is later than the order.
+        (status.is_empty || !status.draining).then_some(status.is_empty)
     })?;
     ensure!(is_empty, "the drain of node {node} was undone before it finished");
     Ok(())

@@ -34,6 +34,15 @@ pub struct NodeReport {
     load: Option<NodeLoad>,
 }
 
+/// A cell, as one of its nodes sees it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CellReport {
+    /// The disks that answer come last.
+    nodes: Vec<NodeReport>,
+    /// Its mirror has just caught up. If not, it may lack any node or drain, however long ago those came.
+    is_current: bool,
+}
+
 /// The disks that a cell's nodes have heard of.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Disks {
@@ -50,8 +59,9 @@ impl Control {
     }
 
     pub async fn fleet_status(&self) -> FleetStatus {
-        let (mut reports, mut cells_not_heard) = (self.status_here().await, Vec::new());
-        if !self.mirror.has_caught_up() {
+        let CellReport { nodes: mut reports, is_current } = self.status_here().await;
+        let mut cells_not_heard = Vec::new();
+        if !is_current {
             cells_not_heard.push(self.cell().unwrap_or(CellId::FIRST).0);
         }
         for (cell, theirs) in
@@ -60,8 +70,10 @@ impl Control {
             // Of a cell that does not answer, only its contacts are known.
             let contacts =
                 || self.agent.contacts(cell).into_iter().map(|it| self.report_on(it, None));
-            cells_not_heard.extend(theirs.is_err().then_some(cell.0));
-            reports.extend(theirs.unwrap_or_else(|_| Vec::from_iter(contacts())));
+            let theirs = theirs
+                .unwrap_or_else(|_| CellReport { nodes: contacts().collect(), is_current: false });
+            cells_not_heard.extend((!theirs.is_current).then_some(cell.0));
+            reports.extend(theirs.nodes);
         }
         let blockers = BTreeSet::from_iter(reports.iter().flat_map(|it| &it.report.blocked_by));
         let blockers = Vec::from_iter(blockers.into_iter().map(String::as_str));
@@ -87,8 +99,7 @@ impl Control {
         }
     }
 
-    /// The disks that answer come last.
-    pub(crate) async fn status_here(&self) -> Vec<NodeReport> {
+    pub(crate) async fn status_here(&self) -> CellReport {
         // Without the directory, the mirror's roster is the best there is.
         let (caught_up, directory, loads, reports) = tokio::join!(
             biased;
@@ -103,13 +114,15 @@ impl Control {
         let linked = reports.into_iter().map(|(node, report)| self.report_on(node, report.ok()));
         let loads: BTreeMap<NodeId, NodeLoad> = loads.unwrap_or_default();
         let with_load = |it: NodeReport| NodeReport { load: loads.get(&it.node.id).cloned(), ..it };
+        let is_current = caught_up.is_ok();
         let directory = caught_up.and(directory);
         let by_the_record = |it: NodeReport| {
             let is_unlisted = |members: &Members| members.all().all(|node| node != it.node.id);
             let is_empty = it.report.replicas == 0 && directory.as_ref().is_ok_and(is_unlisted);
             NodeReport { is_empty: it.is_empty || is_empty, ..it }
         };
-        silent.chain(linked.map(with_load)).map(by_the_record).collect()
+        let nodes = silent.chain(linked.map(with_load)).map(by_the_record).collect();
+        CellReport { nodes, is_current }
     }
 
     /// Returns once it is recorded that the node is to hold nothing, or may hold replicas again.

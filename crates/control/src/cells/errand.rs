@@ -50,7 +50,7 @@ pub enum Errand {
     Spread,
     /// `(Vec<AuditEntry>, Vec<String>)`: with the nodes that did not answer.
     Audit(AuditQuery),
-    /// `Vec<(NodeInfo, NodeReport)>`
+    /// `CellReport`
     Status,
     /// `Disks`
     Disks,

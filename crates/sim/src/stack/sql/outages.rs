@@ -350,3 +350,32 @@ fn no_node_of_a_cell_that_does_not_answer_is_said_to_be_empty() {
         assert!(status.cells_not_heard == [CELLS[1].0] && status.nodes_in_use >= far.len() + 3);
     });
 }
+
+/// `fleet drain` would take such a status for proof that its drain was undone.
+#[test]
+fn a_status_from_a_mirror_that_has_missed_a_drain_says_that_its_cell_was_not_heard() {
+    play(async |it| {
+        let (root, machines) =
+            (it.fleet.machines_in(CellId::FIRST)[0], it.fleet.machines_in(CELLS[1]));
+        let (laggard, others) = (machines[0], &machines[1..]);
+        let id = it.at(laggard, async |it| it.node_status().await).await.id;
+        for &other in others {
+            it.fleet.wires.cut(laggard, other);
+            it.fleet.wires.cut(other, laggard);
+        }
+        it.rest(5).await;
+        let node = id.to_string();
+        it.at(others[0], async move |it| it.set_draining(&node, true).await).await.unwrap();
+        let hear = async |asked| {
+            let status = it.at(asked, async |it| it.fleet_status().await).await;
+            let node = status.nodes.into_iter().find(|node| node.id == id).unwrap();
+            (node.answers, node.draining, status.cells_not_heard)
+        };
+        assert_eq!(hear(others[0]).await, (false, true, vec![]));
+        others.iter().for_each(|&other| it.fleet.crash(other));
+        it.rest(5).await;
+        for asked in [root, laggard] {
+            assert_eq!(hear(asked).await, (true, false, vec![CELLS[1].0]));
+        }
+    });
+}

@@ -666,7 +666,7 @@ Those that can be reproduced are in the README's [known issues](../README.md#kno
 - **Redmine still gets a few 40001 in the first visits to a new database,** and one run of 300 visits did not end within its time. Whether it was starved or stalled is not known.
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
   On idle machines the longest waits of those seeds were 4.8 and 7.3 s.
-- **Two cells stay apart if both lose all their contacts at once, no node of the later cell has a contact's address, and its nodes have kept their own.** One that has moved [dials its seeds](bug-cells-stay-apart.md).
+- **Two cells stay apart if both lose all their contacts at once, no node of the later cell has a contact's address, and its nodes have kept their own.** One that is restarted [dials its seeds](bug-cells-stay-apart.md).
 - **All nodes were once `up` while a partition was in mid-swap** (`a_zone_counts_until_it_is_forgotten...`, seed 11, on a build that was never committed). It may only be that the test reads the leader's applied state.
 - **The wait for every node to be `up` reached 68 s once more,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known.
 

@@ -1,5 +1,6 @@
 //! `rookery node` and `rookery init`, as they are used on separate machines.
 
+use std::ops::Range;
 use std::thread;
 use std::time::Duration;
 
@@ -118,11 +119,20 @@ fn a_copy_of_a_cluster_at_other_addresses_stays_apart_from_it() {
 
 #[test]
 fn cells_find_each_other_by_their_seeds_when_every_node_has_a_new_address() {
+    restart_two_cells([(6, 6..9), (6, 6..12)]);
+}
+
+#[test]
+fn a_cell_that_has_stayed_finds_the_first_at_the_new_addresses_in_its_seeds() {
+    restart_two_cells([(6, 6..9), (0, 6..9)]);
+}
+
+/// Node N of each cell comes back in the place `first + N`, with the places of its `seeds`.
+fn restart_two_cells(cells: [(u16, Range<u16>); 2]) {
     let machines = Machines::new();
-    // Node N listens in the place `first + N`.
-    let start = |first: u16, node: u16, seeds: u16| {
+    let start = |node: u16, (first, seeds): (u16, Range<u16>)| {
         let own = machines.address(first + node, 0);
-        let seeds = Vec::from_iter((first..first + seeds).map(|it| machines.address(it, 0)));
+        let seeds = Vec::from_iter(seeds.map(|it| machines.address(it, 0)));
         let words = format!(
             "--name {node} --data-dir disk{node} --advertise {own} --join {} --secret-file secret \
              --cell-nodes 3 --memory 1GB",
@@ -139,16 +149,16 @@ fn cells_find_each_other_by_their_seeds_when_every_node_has_a_new_address() {
             cells.iter().copied().max().filter(|&last| cells.len() == 6 && last > 0)
         })
     };
-    let first_cell = [0, 1, 2].map(|node| start(0, node, 3));
+    let first_cell = [0, 1, 2].map(|node| start(node, (0, 0..3)));
     success(&mut machines.command(0, "init --secret-file secret"));
     let url = success(&mut machines.operator(0, "db create shop --size 1GB --tps 1"));
-    let second_cell = [3, 4, 5].map(|node| start(0, node, 3));
+    let second_cell = [3, 4, 5].map(|node| start(node, (0, 0..3)));
     let cell = await_all(0);
     success(&mut machines.operator(0, &format!("db move shop --cell {cell} --wait")));
     sql(&url, "CREATE TABLE t AS SELECT 1");
     drop((first_cell, second_cell));
 
-    let _nodes = [0, 1, 2, 3, 4, 5].map(|node| start(6, node, if node < 3 { 3 } else { 6 }));
+    let _nodes = [0, 1, 2, 3, 4, 5].map(|node| start(node, cells[usize::from(node / 3)].clone()));
     await_all(6);
     let url = url.replace(&machines.address(0, 1), &machines.address(6, 1));
     assert_eq!(eventually("an answer", || try_sql(&url, "TABLE t").ok()), "1");

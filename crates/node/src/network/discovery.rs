@@ -74,8 +74,6 @@ pub struct AddressBook {
     pub seeds: Vec<String>,
     /// `None` until it is known, when nothing is dialled but seeds.
     shunned: Mutex<Option<BTreeSet<String>>>,
-    /// The node had addresses to shun when it started, so it needs its seeds in any cell.
-    has_moved: AtomicBool,
     /// Who was last seen at each address.
     seen: Mutex<BTreeMap<String, Option<NodeId>>>,
     changed: Notify,
@@ -85,8 +83,8 @@ pub struct AddressBook {
 
 impl AddressBook {
     pub fn new(seeds: Vec<String>) -> AddressBook {
-        let (shunned, has_moved, seen, changed, is_open) = Default::default();
-        AddressBook { seeds, shunned, has_moved, seen, changed, is_open }
+        let (shunned, seen, changed, is_open) = Default::default();
+        AddressBook { seeds, shunned, seen, changed, is_open }
     }
 
     pub fn check_dialling(&self, address: &str) -> io::Result<()> {
@@ -104,19 +102,12 @@ impl AddressBook {
 impl TcpNetwork {
     pub(super) fn open_book(self: &Arc<Self>, remembered: Addresses) {
         let Addresses { peers, shunned, .. } = remembered;
-        self.book.has_moved.store(!shunned.is_empty(), Ordering::Relaxed);
         *self.book.shunned.lock() = Some(shunned);
         self.book.changed.notify_one();
         let early = std::mem::take(&mut *self.book.seen.lock()).into_keys().collect();
         self.book.is_open.store(true, Ordering::Relaxed);
-        self.learn([self.seeds().to_vec(), peers, early].concat());
-    }
-
-    /// A node of a later cell has no more need of them. They would be dialled by the whole fleet.
-    fn seeds(&self) -> &[String] {
-        let is_needed = CellId::are_near(self.cell(), Some(CellId::FIRST))
-            || self.book.has_moved.load(Ordering::Relaxed);
-        if is_needed { &self.book.seeds } else { &[] }
+        // Even in a later cell: the first may have moved, and then it shuns this node until they meet.
+        self.learn([self.book.seeds.clone(), peers, early].concat());
     }
 
     /// Takes the addresses of a peer's peers.
@@ -168,7 +159,7 @@ impl TcpNetwork {
 
     async fn pursue(self: Arc<Self>, address: String) {
         let (mut pause, mut last_seen, mut last_error) = (REDIAL_PAUSE_MIN, Instant::now(), None);
-        while last_seen.elapsed() < ABSENCE_MAX || self.seeds().contains(&address) {
+        while last_seen.elapsed() < ABSENCE_MAX || self.book.seeds.contains(&address) {
             match self.dial(&address).await {
                 Ok(node) => {
                     self.book.seen.lock().insert(address.clone(), Some(node));

@@ -13,3 +13,6 @@ calls that depend on each other.
 
 **Cost.** In a cursor that has something volatile elsewhere, or locks its rows, `nextval` comes early again, and `setval` after a write gets
 0A000.
+
+**Attacked.** An independent review compared fourteen cursors with PostgreSQL, whole and split: sequences in subqueries, sorts, unions and set-returning outputs, and `WITH HOLD`. One still gave the last
+number in every row: that whose `nextval` was in a `WITH` query, since reading kept rows did not count as volatile. That is fixed, and in the story. Cursors with settings or advisory locks got the known 0A000.

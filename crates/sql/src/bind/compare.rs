@@ -6,6 +6,7 @@ use rookery_value::cast::{self, CastContext};
 use rookery_value::{Category, Error, MICROS_PER_DAY, Result, SqlState, Type, Value};
 
 use super::coerce::array_of;
+use super::scope::Clause;
 use super::{Binder, Located, fault};
 use crate::expr::{Expr, Kind, Op};
 use crate::tree;
@@ -136,7 +137,34 @@ impl Binder<'_> {
 
     /// A volatile field is computed once, though an ordering compares it twice.
     fn compare_rows(&mut self, symbol: &str, mut pairs: Vec<[Expr; 2]>) -> Result<Expr> {
-        let repeated = if ["=", "<>"].contains(&symbol) { 0 } else { pairs.len() - 1 };
+        // A check has no slots, and may call nothing whose effects would show a second computation.
+        let is_plain = ["=", "<>"].contains(&symbol) || self.scope().clause == Clause::Check;
+        let repeated = if is_plain { 0 } else { pairs.len() - 1 };
+        // A field is not computed at all if the fields before it decide.
+        let is_volatile = |at: &usize| pairs[*at].iter().any(Expr::is_volatile);
+        let strictly = symbol.trim_end_matches('=');
+        if pairs.len() <= ORDERED_FIELDS_MAX
+            && let Some(at) = (1..repeated).find(is_volatile)
+        {
+            self.count_join()?;
+            let rest = pairs.split_off(at);
+            let rest = self.compare_rows(symbol, rest)?;
+            return self.computing_once(pairs, at, |binder, pairs| {
+                let decisive = binder.compare_fields(strictly, pairs.clone())?;
+                let tied = Expr::junction(Op::And, vec![binder.compare_fields("=", pairs)?, rest]);
+                Ok(Expr::junction(Op::Or, vec![decisive, tied]))
+            });
+        }
+        self.computing_once(pairs, repeated, |binder, pairs| binder.compare_fields(symbol, pairs))
+    }
+
+    /// Puts the volatile fields of the first `repeated` pairs in slots, for the expression that `body` makes.
+    fn computing_once(
+        &mut self,
+        mut pairs: Vec<[Expr; 2]>,
+        repeated: usize,
+        body: impl FnOnce(&mut Self, Vec<[Expr; 2]>) -> Result<Expr>,
+    ) -> Result<Expr> {
         let mut drawn = Vec::new();
         for field in pairs[..repeated].iter_mut().flatten().filter(|field| field.is_volatile()) {
             // Like a join, each makes the plan deeper than its text.
@@ -146,7 +174,7 @@ impl Binder<'_> {
         }
         let within =
             |body, (slot, field)| Expr::apply(Op::Let(slot), vec![field, body], Type::Bool);
-        Ok(drawn.into_iter().rev().fold(self.compare_fields(symbol, pairs)?, within))
+        Ok(drawn.into_iter().rev().fold(body(self, pairs)?, within))
     }
 
     /// `(a, b) < (x, y)` becomes `a < x OR (a = x AND b < y)`, whose arms an index can answer.

@@ -94,6 +94,8 @@ pub struct Binder<'a> {
     moves_sequences: bool,
     /// Counts the volatile things bound, so that a caller can tell whether a part has any.
     volatiles: usize,
+    /// Its rows are kept, so what reads them is not volatile, but the calls are made as they are read.
+    has_volatile_with: bool,
     depth: usize,
     deepest: usize,
     joins: usize,
@@ -171,6 +173,7 @@ impl<'a> Binder<'a> {
             effects: false,
             moves_sequences: false,
             volatiles: 0,
+            has_volatile_with: false,
             depth: 0,
             deepest: 0,
             joins: 0,

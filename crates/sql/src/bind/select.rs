@@ -62,8 +62,9 @@ impl Binder<'_> {
     pub(super) fn plan_select(&mut self, select: Select) -> (Query, SlotSet) {
         let Select { relation, outputs, .. } = select;
         let exprs = || outputs.iter().map(|output| &output.expr);
-        let is_volatile_within =
-            relation.is_volatile() || exprs().any(|it| it.is_volatile() && it.has_subquery());
+        let is_volatile_within = self.has_volatile_with
+            || relation.is_volatile()
+            || exprs().any(|it| it.is_volatile() && it.has_subquery());
         let (plan, free) = self.plan_for(relation, exprs(), false);
         (Query { plan, outputs, is_volatile_within }, free)
     }

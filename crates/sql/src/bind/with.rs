@@ -165,6 +165,7 @@ impl Binder<'_> {
 
     fn share(&mut self, select: Select, volatile: bool) -> State {
         let (query, mut free) = self.plan_select(select);
+        self.has_volatile_with |= volatile;
         // It must run again for each outer row, even one with the same values as the last.
         if volatile && !free.is_empty() {
             let (round, mut outer) = match self.scope_mut().round.take() {

@@ -325,9 +325,22 @@ impl PartialEq for Expr {
             (Kind::Parameter(a), Kind::Parameter(b)) => a == b,
             (Kind::Slot(a), Kind::Slot(b)) => a == b,
             (Kind::Apply(a), Kind::Apply(b)) => {
-                Arc::ptr_eq(a, b) || (a.size == b.size && a.op == b.op && a.operands == b.operands)
+                Arc::ptr_eq(a, b) || (a.size == b.size && a.is_like(b))
             }
             _ => false,
+        }
+    }
+}
+
+impl Application {
+    fn is_like(&self, other: &Application) -> bool {
+        match ((&self.op, &self.operands[..]), (&other.op, &other.operands[..])) {
+            // Each that is bound has a slot of its own.
+            ((Op::Let(ours), [value, body]), (Op::Let(theirs), [their_value, their_body])) => {
+                let renaming = [(value.in_slot(*theirs), value.in_slot(*ours))];
+                value == their_value && *body == their_body.replacing(&renaming)
+            }
+            (ours, theirs) => ours == theirs,
         }
     }
 }

@@ -13,3 +13,7 @@ MiB. [shares.md](../docs/shares.md#all-that-is-written-for-a-tenant) lists all t
 
 **Cost.** A database that uses keys needs room for a day of them. A partition's sizes have an entry for its keys; those that an earlier build wrote
 are not counted. A transaction that rewrites a full database more than four times gets 53100. Setting a key reads it twice; not measured.
+
+**Attacked.** An independent review reran both scripts, and tried keys under savepoints and beside staged writes, whole and split. It found two faults, both fixed
+(`a_full_database_takes_an_idempotency_key_only_with_a_delete`). A full database refused the key itself, so an application that always sets one could not delete to make room. The key of a transaction that has not grown
+is now judged at the commit. And a split database held its keys only against what its home stored, so that one of 200 kB came to 273 kB. They now count with the rest of the transaction, which near the size costs a count of the partitions.

@@ -15,3 +15,6 @@ What remains, by reading: without a salvage, nothing is recorded if no mirror sh
 and `a_directory_that_has_lost_commits_erases_no_database_that_an_absent_node_holds`.
 
 **Cost.** Two new rows in the directory, and one more read for each page of the feed; not measured. After a loss, a node that was away keeps its replicas of databases that were dropped before it.
+
+**Attacked.** An independent review only read the fix, and found that the gap could be lost again. Each term adds one while a forgotten node is a voter, and only the latest 64 were kept, though the loss lies in the oldest.
+Old gaps are now joined (`a_gap_is_remembered_however_many_terms_follow`). At worst, the mirrors then start afresh once without need.

@@ -179,10 +179,14 @@ impl Backend {
         let (id, transaction, then) = (step.id, step.transaction.unwrap_or(step.id), step.then);
         let following = step.following.len();
         let ends_block = matches!(step.following.last(), Some(Work::Nothing));
+        let resizes = keeper.leader.resizes.count();
         let (mut open, mut reply) = match self.run_if_logged_in(keeper, step, &mut wire).await {
             Ok(ran) => ran,
             Err(reply) => return encoded(&reply),
         };
+        if let Some(size_bytes) = keeper.leader.resizes.since(resizes) {
+            open.kv.set_size(size_bytes);
+        }
         reply.effects.has_run_statement = open.has_run_statement;
         let budget = open.budget.clone();
         let then = if reply.effects.finished.len() == following { then } else { Then::Stay };

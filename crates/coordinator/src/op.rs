@@ -113,6 +113,8 @@ pub(crate) enum Answer {
     Inventory(Box<Inventory>),
     Move(Box<catch_up::Reply>),
     Ranges(Vec<(KeyRange, Access)>),
+    /// In bytes.
+    Growth(i64),
 }
 
 /// Left to itself, serde would copy rows one byte at a time.
@@ -326,7 +328,9 @@ impl Op {
             Op::DiscardSequence(id) => at.sequence_discard(id).await.map(done),
             Op::SequenceInView(id) => at.sequence_in_view(id).await.map(Answer::Sequence),
             Op::Id => at.id().await.map(Answer::Id),
-            Op::ClaimIdempotencyKey(key) => at.claim_idempotency_key(&key).await.map(done),
+            Op::ClaimIdempotencyKey(key) => {
+                at.claim_idempotency_key(&key).await.map(Answer::Growth)
+            }
             Op::Flush => Ok(Answer::Done),
             Op::Reconfirm => at.reconfirm().await.map(done),
             Op::Certify => at.certify().await.map(done),

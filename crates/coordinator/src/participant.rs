@@ -54,6 +54,8 @@ pub(crate) enum Request {
     RaiseCounters(Counters),
     /// `Withdrawals`: all that the partition has, with these.
     Withdraw(rookery_transaction::Withdrawals),
+    /// The tenant's new size, in bytes.
+    Resized(u64),
     Contention(contention::Ask),
     Abandon(u64),
     /// To a source of a move, and the next three from there to its targets.
@@ -194,6 +196,10 @@ impl Services {
             }
             Request::Withdraw(more) => reply(leader.withdraw(&more).await),
             Request::RaiseCounters(known) => reply(leader.raise_counters(known).await),
+            Request::Resized(size_bytes) => {
+                leader.resizes.note(size_bytes);
+                reply(kv::Result::Ok(()))
+            }
             Request::Contention(ask) => ask.answer(&leader).await,
             Request::Abandon(order) => reply(coordinator.abandon(&site, order).await),
             // A leader that is handing over needs a lull.

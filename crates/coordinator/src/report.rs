@@ -90,6 +90,17 @@ impl Coordinator {
         Some(Report { layout, partitions })
     }
 
+    /// Tells a partition's leader of its tenant's new size, if it can be reached within `patience`.
+    pub async fn note_size(
+        &self,
+        partition: PartitionId,
+        hints: &[NodeId],
+        size_bytes: u64,
+        patience: Duration,
+    ) {
+        self.insist::<()>(partition, hints, &Request::Resized(size_bytes), patience).await;
+    }
+
     /// The counters to report for a tenant: as `known`, but none lower than was reported before.
     pub async fn raise_counters(
         &self,

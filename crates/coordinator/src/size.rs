@@ -42,6 +42,11 @@ impl Growth {
         }
     }
 
+    /// An idempotency key is judged at the commit, since deletes may yet make up for it.
+    pub fn add_key(&mut self, bytes: i64) {
+        self.bytes += bytes;
+    }
+
     /// Counts a write, unless there is no room for it.
     pub async fn add(
         &mut self,

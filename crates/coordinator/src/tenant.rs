@@ -11,7 +11,7 @@ use rookery_runtime::NodeId;
 use rookery_transaction::{Leader, LocalTransaction, Owner, PresentLeaders, Receipt};
 
 use crate::Coordinator;
-use crate::op::{Mark, Op};
+use crate::op::{Answer, Mark, Op};
 use crate::participant::Request;
 use crate::party::Party;
 use crate::router::Mooring;
@@ -170,10 +170,14 @@ impl TenantTransaction {
 
     pub async fn claim_idempotency_key(&mut self, key: &str) -> kv::Result<()> {
         match &mut self.0 {
-            Kind::Whole(whole) => whole.claim_idempotency_key(key).await,
+            Kind::Whole(whole) => whole.claim_idempotency_key(key).await.map(drop),
             Kind::Split(split) => {
                 split.intend_to_write().await?;
-                split.call_home(Op::ClaimIdempotencyKey(key.to_owned())).await.map(drop)
+                let claim = Op::ClaimIdempotencyKey(key.to_owned());
+                if let Answer::Growth(bytes) = split.call_home(claim).await? {
+                    split.growth.add_key(bytes);
+                }
+                Ok(())
             }
         }
     }

@@ -24,6 +24,7 @@ use crate::loan::Lender;
 use crate::locks::{Claim, LockTable, Verdict};
 use crate::old_views::OldViews;
 use crate::prepared::Prepared;
+use crate::resizes::Resizes;
 use crate::sequence::Sequences;
 use crate::soft_locks::SoftLocks;
 use crate::{Anchorage, Disks, LocalTransaction, Meter, Owner, Wait};
@@ -54,6 +55,7 @@ pub struct Leader {
     pub(crate) disks: Arc<Disks>,
     /// What the tenant's open transactions have staged here.
     pub(crate) staged_bytes: Arc<AtomicU64>,
+    pub resizes: Resizes,
     host: mpsc::UnboundedSender<Event>,
     shared: Mutex<Shared>,
     pub(crate) bulletin: Bulletin,
@@ -201,6 +203,7 @@ impl Leader {
             store,
             disks,
             staged_bytes: Arc::default(),
+            resizes: Resizes::default(),
             host,
             shared,
             bulletin,

@@ -43,6 +43,7 @@ mod overflow;
 mod predictions;
 mod prepared;
 mod read;
+mod resizes;
 mod restore;
 mod searched;
 mod sequence;

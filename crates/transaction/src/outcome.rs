@@ -115,8 +115,8 @@ impl LocalTransaction {
     }
 
     /// Fails with [`kv::Error::AlreadyCommitted`] if a transaction with this key has committed,
-    /// and waits for one that is running.
-    pub async fn claim_idempotency_key(&mut self, key: &str) -> kv::Result<()> {
+    /// and waits for one that is running. Returns the bytes that it adds to the tenant.
+    pub async fn claim_idempotency_key(&mut self, key: &str) -> kv::Result<i64> {
         if key.len() > kv::KEY_BYTES_MAX {
             return Err(kv::Error::TooLarge(format!(
                 "an idempotency key has at most {} bytes",
@@ -133,12 +133,13 @@ impl LocalTransaction {
             return Err(kv::Error::AlreadyCommitted);
         }
         if self.reader(&view, Sees::Everything).get(index, key).await?.is_some() {
-            return Ok(());
+            return Ok(0);
         }
         let row =
             cells::single(&format::encode(&Outcome { stamp: self.unique_id()?, ticket: None }));
         let growth = IndexSize { rows: 1, bytes: (key.len() + row.len()) as i64 };
-        self.write(claim, (key, &[]), Pending::Put(row), growth).await
+        self.write(claim, (key, &[]), Pending::Put(row), growth).await?;
+        Ok(growth.bytes)
     }
 
     /// Locks a ticket's lane, and returns what has been decided for the ticket, if anything.

@@ -720,7 +720,12 @@ impl LocalTransaction {
         if index >= IndexId::FIRST_USER && growth.rows > 0 {
             self.let_searches_end(index, (key, key)).await?;
         }
-        if index.is_charged() {
+        if index == IndexId::IDEMPOTENCY_KEYS && self.buffer.net_bytes() <= 0 {
+            // A key is set before the deletes that make up for it, so it is judged at the commit.
+            self.used_bytes.get_or_insert_with(|| self.state.used_bytes());
+            self.buffer.statement().net_bytes += growth.bytes;
+            self.buffer.statement().grow(index, growth);
+        } else if index.is_charged() {
             self.charge(growth.bytes)?;
             self.buffer.statement().grow(index, growth);
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use rookery_coordinator::{PartitionReport, Report};
 use rookery_layout::{PartitionId, Quota};
@@ -23,7 +24,7 @@ use crate::cells::Errand;
 use crate::credentials::Password;
 use crate::directory::{NewTenant, Request, Restore};
 use crate::orders::{Call, MEANT};
-use crate::record::{Chore, TenantRecord};
+use crate::record::{Chore, PartitionRecord, TenantRecord};
 use crate::{Control, Error, Result, Scope, agent};
 
 /// PostgreSQL's own limit, past which clients cut a name short.
@@ -238,6 +239,7 @@ impl Control {
             Request::Resize { name: record.name.to_string(), id: record.id, resize, check };
         let resized = self.order(&request).await?;
         self.tell_all(agent::Request::CatchUp).await;
+        self.announce_size(&resized).await;
         Ok(resized)
     }
 
@@ -255,6 +257,16 @@ impl Control {
         let Quota { size_bytes, tps } = former.quota;
         let back = ResizeDatabase { size_bytes: Some(size_bytes), tps: Some(tps) };
         self.order_resize(former, back, None).await.and(Err(refusal))
+    }
+
+    /// For the statements that are running, which may commit without another word from their gateways.
+    async fn announce_size(&self, record: &TenantRecord) {
+        let size_bytes = record.quota.size_bytes;
+        let tell = async |partition: &PartitionRecord| {
+            let hints = Vec::from_iter(partition.holders());
+            self.coordinator.note_size(partition.id, &hints, size_bytes, REPORT_PATIENCE).await;
+        };
+        join_all(record.partitions.iter().map(&tell)).await;
     }
 
     /// A quota adds up sizes, so a customer may not declare one below what the database holds.

@@ -216,9 +216,7 @@ impl Office {
     async fn note_gap(&self, reached: Version) -> Result<()> {
         let mut rows = Rows::locking(&self.leader).await?;
         let gap = (reached, Version(rows.draw()?));
-        let add = |gaps: Option<Gaps>| {
-            Gaps::from_iter([gap].into_iter().chain(gaps.unwrap_or_default()).take(GAPS_MAX))
-        };
+        let add = |gaps: Option<Gaps>| with_gap(gaps.unwrap_or_default(), gap);
         rows.replace_single(Single::Gaps, add).await?;
         rows.commit().await
     }
@@ -337,5 +335,33 @@ impl Rows {
     async fn outdate_mirrors(mut self) -> Result<()> {
         let floor = Version(self.draw()?);
         self.trim(&[floor]).await
+    }
+}
+
+/// Each term adds one while a forgotten node is a voter, and the loss lies in the oldest. So old gaps are
+/// joined and never dropped, at the price of a needless fresh start for a mirror that lies between them.
+fn with_gap(mut gaps: Gaps, gap: (Version, Version)) -> Gaps {
+    gaps.insert(0, gap);
+    if let Some(&(oldest_from, _)) = gaps.get(GAPS_MAX) {
+        gaps.truncate(GAPS_MAX);
+        gaps[GAPS_MAX - 1].0 = oldest_from;
+    }
+    gaps
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gap_is_remembered_however_many_terms_follow() {
+        let terms = 3 * GAPS_MAX as u64;
+        let all = (0..terms).map(|term| (Version(10 * term), Version(10 * term + 5)));
+        let gaps = all.fold(Gaps::new(), with_gap);
+        let is_in_gap =
+            |cursor| gaps.iter().any(|it| it.0 < Version(cursor) && Version(cursor) < it.1);
+        assert_eq!(gaps.len(), GAPS_MAX);
+        assert!((0..terms).all(|term| is_in_gap(10 * term + 1)));
+        assert!(!is_in_gap(10 * terms - 12));
     }
 }

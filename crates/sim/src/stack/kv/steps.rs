@@ -56,7 +56,7 @@ impl Running {
                 transaction.rollback_to(self.savepoint.expect("a savepoint came first"))
             }
             Step::ClaimIdempotencyKey(key) => {
-                self.transaction.claim_idempotency_key(&key.to_string()).await?
+                self.transaction.claim_idempotency_key(&key.to_string()).await?;
             }
             Step::Witness { attempt, rows, row_bytes } => {
                 transaction.intend_to_write().await?;

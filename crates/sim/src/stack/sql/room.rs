@@ -287,6 +287,43 @@ fn idempotency_keys_count_toward_the_size_also_once_restored() {
 }
 
 #[test]
+fn a_full_database_takes_an_idempotency_key_only_with_a_delete() {
+    for partitions in [1, 2] {
+        play(async move |scene| {
+            let mut session = scene.create(1, 10 * MB, partitions).await;
+            session.run_script(&add(40)).await.unwrap();
+            scene.resize(Operator, scene.used_bytes(1).await - 100_000).await.unwrap();
+            let keyed =
+                |sql| format!("BEGIN; SET LOCAL rookery.idempotency_key = '{sql}'; {sql}; COMMIT");
+            let (update, delete) =
+                (keyed("UPDATE t SET body = body"), keyed("DELETE FROM t WHERE id = 1"));
+            let scripts =
+                [&*update, "ROLLBACK", &delete, &delete, "ROLLBACK", &keyed("TRUNCATE t")];
+            assert_eq!(states(&mut session, &scripts).await, "53100 ok ok RK001 ok ok");
+        });
+    }
+}
+
+#[test]
+fn a_statement_that_outlasts_a_resize_commits_only_within_the_new_size() {
+    for partitions in [1, 2] {
+        play(async move |scene| {
+            let mut session = scene.create(1, 10 * MB, partitions).await;
+            let slow = format!("{} WHERE (SELECT pg_sleep(5)) IS NOT NULL", add(30));
+            for (sizes, expected) in [(&[1000, MB][..], "ok"), (&[MB / 2], "53100")] {
+                let resize = async {
+                    scene.fleet.outside.sleep(REST).await;
+                    for &size_bytes in sizes {
+                        scene.resize(ann(), size_bytes).await.unwrap();
+                    }
+                };
+                assert_eq!(futures::join!(session.state_after(&slow), resize).0, expected);
+            }
+        });
+    }
+}
+
+#[test]
 fn a_customer_cannot_hold_more_than_the_size_that_its_quota_counts() {
     for partitions in [1, 2] {
         play(async move |scene| {

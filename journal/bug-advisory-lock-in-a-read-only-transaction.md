@@ -10,3 +10,6 @@
 
 **Cost.** Each further statement confirms the lock. To take a key exclusively after sharing it gets 0A000. As in PostgreSQL's SERIALIZABLE,
 the snapshot may be older than the lock.
+
+**Attacked.** An independent review compared it with PostgreSQL, whole and split: errors, chained transactions, cursors, `pg_advisory_unlock_all`, and a session's lock on the same key. Only the differences that
+docs/compatibility.md lists showed. A deadlock of two such transactions got 40P01, a closed connection freed the lock, and after a move of the leader the next statement or the commit got 40001.

@@ -10,3 +10,6 @@ succeeded and named an old backup, the new one was gone, and a restore gave the 
 **Test.** `a_backup_taken_after_the_disks_were_put_back_is_the_latest_and_stays`.
 
 **Cost.** None in requests or formats. A database that is restored from such a backup skips a few more terms.
+
+**Attacked.** An independent review put all three disks of a real cluster back to the same snapshots twice, with `--keep 2`, and split the database in between. Each of nine backups was the latest and restored to the present rows,
+as did backups of the restored databases.

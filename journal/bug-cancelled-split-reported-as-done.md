@@ -9,3 +9,5 @@
 **Test.** `a_split_that_is_called_off_is_not_reported_as_done`.
 
 **Cost.** One more call at the end.
+
+**Attacked.** An independent review reran the script. On real processes it also cancelled a merge, and a split that another order followed at once. Each `--wait` said that the order was cancelled.

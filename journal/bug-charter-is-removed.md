@@ -10,3 +10,5 @@ A root that loses its first charter leads to the same.
 **Test.** `a_passage_outlives_the_salvage_of_either_directory`.
 
 **Cost.** None.
+
+**Attacked.** An independent review only read the fix, and the recovery's own removals, which spare the charter too. It found nothing.

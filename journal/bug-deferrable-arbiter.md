@@ -11,3 +11,5 @@ youngest.
 **Test.** `tests/sql/deferrable_arbiters.slt`.
 
 **Cost.** None.
+
+**Attacked.** An independent review compared some fifty statements with PostgreSQL, whole and split: named and inferred arbiters, a deferrable primary key, twin indexes, `LIKE`, `REINDEX`, `TRUNCATE` and changes of type. None differed.

@@ -9,3 +9,5 @@
 **Test.** `rows_that_were_deleted_leave_the_bill_though_the_reading_of_that_is_lost`.
 
 **Cost.** After such an event each node reads one key for each of its replicas, at most every half minute; not measured. One new message.
+
+**Attacked.** An independent review read the fix and reran the script. It found nothing. If only a lagging replica answers, a size can be lowered too far until the next reading, which is in the customer's favour.

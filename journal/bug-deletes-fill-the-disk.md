@@ -13,3 +13,6 @@ in `transaction/src/disks.rs`). Otherwise it gets 53100, which says to delete in
 
 **Cost.** On a nearly full disk a very large delete is refused, though it might just have fitted. A bulk entry that is in flight as the second follower
 becomes exhausted still waits until one has room.
+
+**Attacked.** An independent review filled real disks of 120 MB until 53100. Large deletes by a cascade, by `WITH` and by a change of key were refused, and fifteen that were rolled back to a savepoint took no room to speak of.
+Then 300 small deletes, a neighbour's insert and the drop succeeded, and no node ended. Exhausted followers were not tried.

@@ -12,3 +12,6 @@ it is still accepted.
 **Test.** The end of the story `tests/protocol/pipelines`.
 
 **Cost.** One more field in a step's reply.
+
+**Attacked.** An independent review compared twenty pipelines with PostgreSQL, whole and split. No `DISCARD ALL` committed a write before it, or was undone by an error after it. It is still accepted after `SET` or `SHOW`,
+and so is `VACUUM` after a write, where PostgreSQL gives 25001.

@@ -9,3 +9,5 @@
 **Test.** `a_founder_that_has_asked_for_a_cell_still_counts_toward_the_first`.
 
 **Cost.** None.
+
+**Attacked.** An independent review only read the fix. It found nothing.

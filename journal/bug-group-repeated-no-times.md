@@ -9,3 +9,5 @@
 **Test.** `tests/sql/patterns.slt`.
 
 **Cost.** None.
+
+**Attacked.** An independent review compared some thirty such patterns with PostgreSQL, in the matching, replacing and splitting functions and `SIMILAR TO`: groups that are first, nested, several, or in a comment. None differed.

@@ -10,3 +10,5 @@ disks' reserves as any growth is, and fails once it has found no room for half a
 **Test.** `a_restore_that_does_not_fit_is_refused_or_else_given_up`.
 
 **Cost.** Ordering a restore asks every node of the cell for its room.
+
+**Attacked.** An independent review read the fix and reran the script: the restore was refused, and no node ended. It tried no other case.

@@ -12,3 +12,5 @@ A cell that does not answer, and a database that was dropped in its new cell, [w
 **Test.** `a_salvaged_cell_takes_back_no_database_that_had_left_it`.
 
 **Cost.** A salvage waits five seconds for a cell that is silent.
+
+**Attacked.** An independent review only read the fix. It found nothing beyond what is said above to remain.

@@ -9,3 +9,5 @@
 **Test.** `a_replica_stops_waiting_for_a_disk_that_is_replaced_after_it_was_located`.
 
 **Cost.** One errand to each cell every five seconds, while such a stranger is silent.
+
+**Attacked.** An independent review only read the fix. It found nothing.

@@ -9,3 +9,5 @@
 **Test.** `a_peer_that_is_dead_when_its_run_or_this_one_is_succeeded_is_not_waited_for`.
 
 **Cost.** None.
+
+**Attacked.** An independent review only read the fix. It found nothing.

@@ -9,3 +9,6 @@
 **Test.** `a_forget_from_before_disks_had_stamps_still_counts_at_first_hand`. The upgrade itself was run by hand, on real processes.
 
 **Cost.** None.
+
+**Attacked.** An independent review upgraded real clusters of 371472b. With the third node forgotten, two served without a command, also after a restart, and the third came back with every row. Then one node was upgraded on a
+snapshot that remembered a forget which had since been lifted, while the only other holder of a commit was down. It waited for that one, and the commit was there.

@@ -31,7 +31,7 @@ or a second restart would make a copy look sound. A snapshot of a volume shows n
 people to run it. Now the last voter is *salvaged* (`partition/src/host/salvage.rs`). We thought of letting forgotten voters vote and acknowledge by proxy, which
 would keep every change in the log. But they may return, with other committed entries at the same indexes, before they have been removed. So the survivor leaps to a position
 that they cannot have reached, as the only member. That leap would also make the true members of a partition erase themselves, if the survivor had merely missed its own removal,
-so every node of the cell is asked first. Left out: a partition with two voters left and no majority, which takes two losses in the midst of a swap.
+so every node of the cell is asked first. Two losses in the midst of a swap leave two voters and no majority: see [bug-salvage-left-out-moves.md](bug-salvage-left-out-moves.md).
 
 ## Two holes that a second reader closed
 **A salvaged directory may lack its newest tenants.** Their nodes then erased them as orphans, and the sequence drew their ids again. Refusing to salvage a directory

@@ -8,7 +8,7 @@ volume shows nothing. Commits were lost in silence, and their last copies erased
 Which cluster a disk belongs to is in [cluster-identity.md](cluster-identity.md).
 
 ## The design
-The code has the rules in full: RUN-1 to 6 in `partition/src/runs.rs`, P9 to P14 in `recall.rs`, and ASIDE-1 to 3 in `host/aside.rs`.
+The code has the rules in full: RUN-1 to 6 in `partition/src/runs.rs`, P9 to P14 in `recall.rs`, and ASIDE-1 to 4 in `host/aside.rs`.
 
 1. **A disk is current, unproved or old.** It is current if this run made it, has caught up on it, or was given proof. A single replica is also
    current once it has recalled and owes nothing.
@@ -51,10 +51,9 @@ the same terms as their successors, and the replicas then differ unnoticed. Empt
   peers' memory shows that. A snapshot of a machine's memory is a run that was frozen, and is refused as one.
 - The stamps that a node hears reach its disk only with its own writes, twice a second at most, so its restart forgets the latest. The model found that.
 - A node that holds no replica of a partition may remember more of a member's disk, and says so when they meet. The recall does not wait for that.
-- A replica is not set aside if its partition has since been dropped, as by a merge. And a node that has no room for the file stops, each time it starts, until it is given some.
-- A copy that is started on the same machine as its original takes over the file, so the original has no proof at its next start, and may be taken for old.
+- A copy that is started on the same machine as its original takes over the file, so the original has no proof at its next start, and may be taken for old. It may then wait, but loses nothing
+  ([bug-succeeded-copy-kept-its-proof.md](bug-succeeded-copy-kept-its-proof.md)).
 - Two processes of one node that both stay linked take turns, and neither is `up` for long. Their logs say so, and no alert does.
-- A partition's log is kept for a follower only up to the partition's size, and to 4 GiB. If more is logged while a snapshot is copied, it starts again.
 
 ## What it costs
 - **Availability.** A power cut that takes one disk now needs `fleet forget`, as does an empty disk while another holder's machine restarts, or its

@@ -20,7 +20,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use rookery_layout::PartitionId;
-use rookery_partition::{Event, Purpose};
+use rookery_partition::{Event, Host, Purpose};
 use rookery_runtime::format::Format;
 use rookery_runtime::panic::{Mutex, RwLock};
 use rookery_runtime::{Moment, NodeId, ServiceId, SharedEnv, SharedNetwork};
@@ -33,8 +33,8 @@ pub use door::LeaderService;
 pub use pace::Pace;
 pub use reshape::{ReshapeError, Shape};
 pub use rookery_partition::{
-    Bar, DiskOrigin, Goal, Members, Position, RecordSummary, Refusal, Stamp, Status, Zones,
-    is_partition,
+    Bar, Candidate, Claim, DiskOrigin, Goal, Lag, Members, Position, RecordSummary, Refusal, Stamp,
+    Status, Zones, is_partition,
 };
 pub use router::RouteError;
 
@@ -163,9 +163,24 @@ impl Cluster {
         }
     }
 
-    /// Erases this node's replica for good, because its tenant was dropped.
-    pub fn destroy(&self, partition: PartitionId) {
-        self.tell(Event::Destroy { partition });
+    /// Erases this node's replica for good, because its partition was dropped, last with these `members`.
+    pub fn destroy(&self, partition: PartitionId, members: Members) {
+        self.tell(Event::Destroy { partition, members: Box::new(members) });
+    }
+
+    /// Those of these replicas that the others may have gone on without.
+    pub async fn maybe_given_up(&self, mut partitions: Vec<PartitionId>) -> Vec<PartitionId> {
+        self.ask(|host| {
+            partitions.retain(|&it| host.may_have_been_given_up(it));
+            partitions
+        })
+        .await
+    }
+
+    /// The latest lists that this node knows, also of partitions that it holds no longer.
+    pub async fn last_members(&self, partitions: Vec<PartitionId>) -> Vec<(PartitionId, Members)> {
+        let list = |host: &Host, partition| Some((partition, host.last_members(partition)?));
+        self.ask(move |host| partitions.into_iter().filter_map(|it| list(host, it)).collect()).await
     }
 
     /// Bars a disk on an operator's word, given just now. It must never come from this node's disk.
@@ -202,14 +217,13 @@ impl Cluster {
         self.ask(move |host| host.durable_bar(node)).await
     }
 
-    /// The replicas whose other voters were all forgotten, and where each one's members were made.
-    pub async fn salvageable(&self) -> Vec<(PartitionId, Position)> {
+    /// The replicas that have no majority without the nodes that were forgotten.
+    pub async fn salvageable(&self) -> Vec<Candidate> {
         self.ask(|host| host.salvageable()).await
     }
 
-    /// That place, for the latest members that this node knows of each partition.
-    pub async fn members_since(&self, partitions: Vec<PartitionId>) -> Vec<Position> {
-        self.ask(|host| partitions.into_iter().map(|it| host.members_since(it)).collect()).await
+    pub async fn claims(&self, partitions: Vec<PartitionId>) -> Vec<Claim> {
+        self.ask(|host| partitions.into_iter().map(|it| host.claim(it)).collect()).await
     }
 
     /// Tries once to have those replicas go on alone. No node may know later members for them.

@@ -72,8 +72,10 @@ pub enum Request {
     Require(Format),
     /// `Vec<(PartitionId, Members)>`, for those of these that this node holds.
     Members(Vec<PartitionId>),
-    /// `Vec<Position>`: for each, where the latest members that this node knows were made.
-    MembersSince(Vec<PartitionId>),
+    /// The same, also for those that it has held.
+    LastMembers(Vec<PartitionId>),
+    /// `Vec<Claim>`: what this node has of each.
+    Claims(Vec<PartitionId>),
     /// `UnixMicros`: its wall clock. With the cell's time, if the asker knows it.
     Clock(Option<UnixMicros>),
     /// `Vec<Size>`: of this node's replicas, none of which is woken.
@@ -154,7 +156,8 @@ impl Service for Agent {
             Ok(Request::Acquaintances) => reply(Ok(self.acquaintances().await)),
             Ok(Request::Doubted) => reply(Ok(self.cluster.status().await.doubted)),
             Ok(Request::Forget(disks)) => reply(self.forget(disks).await),
-            Ok(Request::MembersSince(ids)) => reply(Ok(self.cluster.members_since(ids).await)),
+            Ok(Request::LastMembers(ids)) => reply(Ok(self.cluster.last_members(ids).await)),
+            Ok(Request::Claims(ids)) => reply(Ok(self.cluster.claims(ids).await)),
             Ok(Request::CatchUp) => reply(self.mirror.catch_up(PATIENCE).await),
             Ok(Request::Sweep) => reply(self.sweep().await),
             Ok(Request::Members(partitions)) => reply(Ok(self.cluster.members(partitions).await)),
@@ -268,6 +271,13 @@ impl Agent {
 
     pub fn roster(&self) -> Vec<NodeInfo> {
         self.mirror.read().members.values().map(|member| member.info.clone()).collect()
+    }
+
+    /// The roster, less the nodes that an operator has given up.
+    pub fn unforgotten(&self) -> Vec<NodeInfo> {
+        let (mut nodes, health) = (self.roster(), self.health(BTreeSet::new()));
+        nodes.retain(|node| health(node.id) != Health::Forgotten);
+        nodes
     }
 
     /// The old nodes of the tenants that are arriving from other cells.

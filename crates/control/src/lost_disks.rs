@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rookery_cluster::{Bar, Status};
+use rookery_cluster::{Bar, Lag, Status};
 use rookery_runtime::{NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,7 @@ use crate::{Error, Result};
 
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
 const POLL_PAUSE: Duration = Duration::from_millis(10);
+const WAIT_LOG_INTERVAL: Duration = Duration::from_secs(10);
 const PEERS_ASKED_MAX: usize = 2;
 const PEER_PATIENCE: Duration = Duration::from_millis(500);
 /// Stands for the token in what a node adds to its audit log of its own accord.
@@ -41,6 +42,7 @@ pub struct GivenUp {
 }
 
 pub async fn watch(agent: Arc<Agent>) {
+    let mut log_at = agent.cluster.env().now() + WAIT_LOG_INTERVAL;
     loop {
         agent.cluster.env().sleep(ROUND_PAUSE).await;
         for former in agent.former_disks() {
@@ -50,7 +52,12 @@ pub async fn watch(agent: Arc<Agent>) {
         }
         if !agent.cluster.is_current().await {
             // The disk is adopted once the node is up, even if nobody asks whether it is.
-            agent.report().await;
+            let (Report { waiting_for, .. }, now) =
+                (agent.report().await, agent.cluster.env().now());
+            if let Some(waiting_for) = waiting_for.filter(|_| now >= log_at) {
+                tracing::info!("this node is not up yet, and waits for {waiting_for}");
+                log_at = now + WAIT_LOG_INTERVAL;
+            }
         }
     }
 }
@@ -180,10 +187,15 @@ impl Agent {
                 self.advise(&doubted)
             ));
         }
+        if let count @ 1.. = status.waiting_for_room {
+            return Some(format!(
+                "room on its disk, to set aside {count} replicas that may hold commits which the others lack"
+            ));
+        }
         // A node that hears no majority cannot know how far behind it is.
         let awaited = if status.caught_up { &status.missed } else { &status.awaited };
         if awaited.is_empty() {
-            return (!status.caught_up).then(|| "its replicas to catch up".into());
+            return (!status.caught_up).then(|| self.explain_lags(&status.lags));
         }
         let mut text = format!("word from {}", self.describe(awaited));
         let absent = self.absent(awaited);
@@ -200,6 +212,18 @@ impl Agent {
             );
         }
         Some(format!("{text}. {}", self.advise(&self.names(absent))))
+    }
+
+    fn explain_lags(&self, lags: &[Lag]) -> String {
+        let Some(Lag { partition, last, holder, owed }) = lags.first() else {
+            return "its replicas to catch up".into();
+        };
+        let (count, holder) = (lags.len(), self.name_of(*holder));
+        format!(
+            "its replicas to catch up. {count} are behind, such as {partition}, which has entry {} of term {}, \
+             while node {holder} has entry {} of term {}",
+            last.index, last.term, owed.index, owed.term
+        )
     }
 
     /// For a client of a partition that has no leader. Only this cell's nodes are known to be away.

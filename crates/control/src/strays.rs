@@ -97,7 +97,7 @@ impl Agent {
 
     async fn trace(&self, strays: &[(PartitionId, Members)]) {
         for Fates { dropped, members } in self.ask_fates(self.cells(), strays.to_vec()).await {
-            dropped.into_iter().for_each(|partition| self.cluster.destroy(partition));
+            self.destroy(dropped).await;
             for (partition, members) in members {
                 self.cluster.hear_members(partition, members);
             }
@@ -147,7 +147,7 @@ impl Agent {
 }
 
 /// The latest list of each partition.
-fn latest(lists: impl Iterator<Item = (PartitionId, Members)>) -> Lists {
+pub fn latest(lists: impl Iterator<Item = (PartitionId, Members)>) -> Lists {
     let mut lists = Vec::from_iter(lists);
     lists.sort_by_key(|(partition, members)| (*partition, std::cmp::Reverse(members.made_at())));
     lists.dedup_by_key(|(partition, _)| *partition);

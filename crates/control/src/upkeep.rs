@@ -1,6 +1,6 @@
 //! Keeps one node in step with the directory: on the roster, and rid of replicas of no tenant.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -8,10 +8,11 @@ use std::time::Duration;
 use rookery_layout::PartitionId;
 
 use crate::Result;
-use crate::agent::Agent;
+use crate::agent::{self, Agent};
 use crate::cells::directory_of;
 use crate::directory::{self, Request};
 use crate::record::TenantRecord;
+use crate::strays::{Lists, latest};
 
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
 /// A creation that failed changes nothing in the directory, so only this finds what it left.
@@ -80,12 +81,39 @@ impl Agent {
         self.destroy_orphans(strangers).await
     }
 
+    /// A replica that the others went on without is set aside first. A directory does not know of that,
+    /// but the nodes that held the partition last do (ASIDE-4).
+    pub async fn destroy(&self, partitions: Vec<PartitionId>) {
+        if partitions.is_empty() {
+            return;
+        }
+        let doubtful = self.cluster.maybe_given_up(partitions.clone()).await;
+        let (mut lists, mut silent) = (Lists::new(), Vec::new());
+        if !doubtful.is_empty() {
+            let (me, request) = (self.me(), agent::Request::LastMembers(doubtful.clone()));
+            silent = self.unforgotten();
+            for (node, answer) in self.ask_all::<Lists>(&request, PATIENCE).await {
+                let Ok(answer) = answer else { continue };
+                silent.retain(|member| member.name != node.name);
+                lists.extend(answer.into_iter().filter(|_| node.id != me.id));
+            }
+        }
+        let mut lists = BTreeMap::from_iter(latest(lists.into_iter()));
+        for partition in partitions {
+            match lists.remove(&partition) {
+                // Those that held it last may be the silent ones. It is looked at again later.
+                None if !silent.is_empty() && doubtful.contains(&partition) => {}
+                last => self.cluster.destroy(partition, last.unwrap_or_default()),
+            }
+        }
+    }
+
     pub async fn destroy_orphans(&self, strangers: &[PartitionId]) -> Result<()> {
         for strangers in strangers.chunks(PARTITIONS_PER_REQUEST_MAX) {
             let request = Request::Orphans(strangers.to_vec());
             let orphans: Vec<PartitionId> =
                 directory::ask(&self.cluster, &request, PATIENCE).await?;
-            orphans.into_iter().for_each(|partition| self.cluster.destroy(partition));
+            self.destroy(orphans).await;
         }
         Ok(())
     }

@@ -7,6 +7,8 @@
 //! - The file is named after the node, so every directory that holds a copy of it meets the same one.
 //! - Each run makes the file anew, and holds a lock on it. One that still runs can neither vouch for a
 //!   copy, since it may go on promising things, nor write to its successor's file.
+//! - A process that becomes a new run (RUN-3) does so too. It may have lost the file to a copy, whose disk
+//!   would otherwise still be proved, whatever this one goes on to promise.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -63,36 +65,66 @@ fn check_in(
     files: DiskOrigin,
 ) -> io::Result<(Arc<dyn Log>, DiskOrigin)> {
     let path = directory.join(node.to_string());
-    let (found, mut kept) = (Stamp::read(&*log), Stamp::default());
-    if let Ok(mut earlier) = File::open(&path) {
-        let (has_ended, mut bytes) = (earlier.try_lock().is_ok(), Vec::new());
-        earlier.read_to_end(&mut bytes)?;
-        kept = format::decode(&bytes).unwrap_or_default();
-        kept = if has_ended { kept } else { kept.voided() };
-        // Whatever fails below, no proof is left that this run does not keep up.
-        fs::remove_file(&path)?;
-    }
+    let (found, kept) = (Stamp::read(&*log), take_over(&path)?);
     let origin = found.judge(kept).unwrap_or(files);
     let kept = if origin == DiskOrigin::Proved { found } else { kept.voided() };
-    let file = File::create_new(&path)?;
-    file.lock()?;
-    file.write_all_at(&format::encode(&kept), 0)?;
-    Ok((Arc::new(ProvedLog { log, file, kept: Mutex::new(kept) }), origin))
+    let proof = Mutex::new(Proof::create(&path, kept)?);
+    Ok((Arc::new(ProvedLog { log, path, proof }), origin))
+}
+
+/// Removes the file, and returns the stamp that it had. Whatever fails afterwards, no proof is left
+/// that this run does not keep up.
+fn take_over(path: &Path) -> io::Result<Stamp> {
+    let Ok(mut earlier) = File::open(path) else { return Ok(Stamp::default()) };
+    let (has_ended, mut bytes) = (earlier.try_lock().is_ok(), Vec::new());
+    earlier.read_to_end(&mut bytes)?;
+    let kept: Stamp = format::decode(&bytes).unwrap_or_default();
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => Ok(if has_ended { kept } else { kept.voided() }),
+    }
+}
+
+struct Proof {
+    file: File,
+    kept: Stamp,
+}
+
+impl Proof {
+    fn create(path: &Path, kept: Stamp) -> io::Result<Proof> {
+        let file = File::create_new(path)?;
+        file.lock()?;
+        file.write_all_at(&format::encode(&kept), 0)?;
+        Ok(Proof { file, kept })
+    }
+
+    fn keep(&mut self, stamp: Stamp, path: &Path) -> io::Result<()> {
+        if !stamp.is_of_same_run(self.kept) && self.file.metadata()?.nlink() == 0 {
+            let kept = take_over(path)?.voided().keep_after(self.kept);
+            match Proof::create(path, kept) {
+                Ok(proof) => *self = proof,
+                // The other process has done the same just now, and so has no proof either.
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Ok(()),
+                Err(error) => return Err(error),
+            }
+        }
+        self.kept = stamp.keep_after(self.kept);
+        self.file.write_all_at(&format::encode(&self.kept), 0)
+    }
 }
 
 struct ProvedLog {
     log: Arc<dyn Log>,
-    file: File,
-    kept: Mutex<Stamp>,
+    path: PathBuf,
+    proof: Mutex<Proof>,
 }
 
 impl Log for ProvedLog {
     fn write(&self, writes: Vec<LogWrite>) -> Result<()> {
         self.log.write(writes)?;
-        let mut kept = self.kept.lock();
-        *kept = Stamp::read(&*self.log).keep_after(*kept);
-        let written = self.file.write_all_at(&format::encode(&*kept), 0);
-        written.map_err(|error| Error::Io(format!("in {SHARED_MEMORY}: {error}")))
+        let mut proof = self.proof.lock();
+        let kept = proof.keep(Stamp::read(&*self.log), &self.path);
+        kept.map_err(|error| Error::Io(format!("in {SHARED_MEMORY}: {error}")))
     }
 
     fn groups(&self) -> Vec<GroupId> {
@@ -114,5 +146,36 @@ impl Log for ProvedLog {
 
     fn reclaim(&self) -> Result<()> {
         self.log.reclaim()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_storage::MemoryLog;
+
+    use super::*;
+
+    /// Writes what a current disk does in the run of this number.
+    fn write(log: &dyn Log, number: u64, write: u64) {
+        let (group, run) = (GroupId(u64::MAX - 1), (number, number));
+        let record = format::encode(&(run, true, (run, write), (run, write - 1)));
+        log.write(vec![LogWrite::Record { group, record }]).unwrap();
+    }
+
+    #[test]
+    fn a_copy_is_not_proved_once_the_original_whose_file_it_took_has_succeeded_it() {
+        let memory = tempfile::tempdir().unwrap();
+        let start = |disk: &Arc<MemoryLog>| {
+            check_in(memory.path(), NodeId(1), disk.clone(), DiskOrigin::LastUsed).unwrap()
+        };
+        let original = Arc::new(MemoryLog::default());
+        let (frozen, _) = start(&original);
+        write(&*frozen, 1, 1);
+        let copy = Arc::new(original.copy());
+        write(&*start(&copy).0, 2, 1);
+
+        write(&*frozen, 3, 1);
+        drop(frozen);
+        assert_eq!(start(&copy).1, DiskOrigin::Copy);
     }
 }

@@ -50,6 +50,10 @@ impl Bars {
         self.0.get(&node).map(|&(_, bar)| bar).filter(|&bar| bar != Bar::Lifted)
     }
 
+    pub fn has_ever_been_on(&self, node: NodeId) -> bool {
+        self.0.contains_key(&node)
+    }
+
     /// What is to be merged to bar `node` (BAR-1).
     pub fn against(&self, node: NodeId, bar: Bar) -> Bars {
         let round = self.0.get(&node).map_or(0, |it| it.0 + u32::from(it.1 == Bar::Lifted));

@@ -50,7 +50,10 @@ pub(crate) enum Work {
 
 pub(crate) enum Outcome {
     LogWritten,
-    StoreFlushed,
+    StoreFlushed {
+        /// On the disk, or the most there is if that is not known.
+        spare_bytes: u64,
+    },
     /// For each partition, its new view and how many commands that includes.
     Applied(Vec<(View, usize)>),
     Loaded(PartitionId, Box<(State, Vec<Entry>)>),
@@ -58,6 +61,8 @@ pub(crate) enum Outcome {
     Salvaged(Vec<(PartitionId, Members)>),
     /// With the term of the last entry.
     SetAside(PartitionId, u64),
+    /// With the reason. The replica is untouched, so the node can go on.
+    NotSetAside(PartitionId, String),
     EntriesRead(PartitionId, Vec<Entry>),
     ChunkRead {
         partition: PartitionId,
@@ -116,7 +121,7 @@ impl Job {
             Work::FlushStore => {
                 store.flush()?;
                 log.reclaim()?;
-                Outcome::StoreFlushed
+                Outcome::StoreFlushed { spare_bytes: spare_bytes(store) }
             }
             Work::Apply(applications) => Outcome::Applied(apply(applications, log, store)?),
             Work::Load(partition, record) => {
@@ -137,10 +142,17 @@ impl Job {
                 Outcome::ChunkRead { partition: view.partition, chunk, to }
             }
             Work::Salvage(replicas) => salvage(replicas, log, store)?,
-            Work::SetAside(partition, record) => set_aside(partition, &record, log, store)?,
+            Work::SetAside(partition, record) => match set_aside(partition, &record, log, store) {
+                Err(storage::Error::Io(reason)) => Outcome::NotSetAside(partition, reason),
+                outcome => outcome?,
+            },
             Work::Install(installation) => install(*installation, store)?,
         }))
     }
+}
+
+fn spare_bytes(store: &dyn Store) -> u64 {
+    store.room().map_or(u64::MAX, |room| room.spare_bytes.try_into().unwrap_or(0))
 }
 
 fn apply(
@@ -238,6 +250,10 @@ fn set_aside(
     store: &dyn Store,
 ) -> storage::Result<Outcome> {
     let Position { term, index } = record.last();
+    let bytes = State::read(partition, &*store.snapshot())?.map_or(0, |it| it.stored_bytes());
+    if bytes >= spare_bytes(store) {
+        return Ok(Outcome::NotSetAside(partition, format!("no room for {bytes} bytes")));
+    }
     store.set_aside(&format!("{}-{term}-{index}", partition.0), &mut |file| {
         let mut keep = |remnant: Remnant| {
             let bytes = format::encode(&remnant);

@@ -48,7 +48,7 @@ mod zones;
 pub use bars::{Bar, Bars, Returns};
 pub use command::{Change, Command, Commit, Part, RunId, Tally, Write};
 pub use goal::{Goal, Progress};
-pub use host::{Effect, Event, Host, Status, TICK};
+pub use host::{Candidate, Claim, Effect, Event, Host, Lag, Status, TICK};
 pub use job::{Done, Job, Purpose};
 pub use members::{MemberChange, Members, Swap};
 pub use message::Envelope;

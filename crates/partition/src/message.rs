@@ -94,6 +94,8 @@ pub(crate) enum Message {
     },
     Dropped {
         partition: PartitionId,
+        /// The last list that the sender knows of (ASIDE-4).
+        members: Members,
     },
     Replica(PartitionId, ReplicaMessage),
 }
@@ -121,6 +123,14 @@ pub(crate) enum ReplicaMessage {
         start: ByteBuf,
     },
     Chunk(Box<Chunk>),
+    /// I am still taking the snapshot at `index`, but wait for my turn or my disk.
+    Taking {
+        index: u64,
+    },
+    /// The snapshot at `index` is no longer on offer.
+    Withdrawn {
+        index: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

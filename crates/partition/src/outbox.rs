@@ -88,10 +88,11 @@ mod tests {
         let (mut outbox, mut envelopes, mut longest) = (Outbox::default(), 0, Duration::ZERO);
         for number in 0..messages_per_second {
             let now = Moment(Duration::from_secs(1) * number / messages_per_second);
-            let message = Message::Dropped { partition: PartitionId(now.0.as_micros() as u64) };
+            let partition = PartitionId(now.0.as_micros() as u64);
+            let message = Message::Dropped { partition, members: Default::default() };
             outbox.push(NodeId(u64::from(number % 8)), message, 0, now + wait_max(round_trip));
             while let Some(to) = outbox.next_to_leave(now) {
-                let Message::Dropped { partition } = outbox.take(to)[0] else { unreachable!() };
+                let Message::Dropped { partition, .. } = outbox.take(to)[0] else { unreachable!() };
                 longest = longest.max(now.0 - Duration::from_micros(partition.0));
                 envelopes += 1;
             }

@@ -356,6 +356,11 @@ impl Recall {
         self.open.get(&partition).map(|it| it.members.made_at()).unwrap_or_default()
     }
 
+    /// That list.
+    pub fn list(&self, partition: PartitionId) -> Option<&Members> {
+        self.open.get(&partition).map(|it| &it.members)
+    }
+
     pub fn is_done(&self) -> bool {
         self.open.is_empty() && self.inventories.is_empty()
     }

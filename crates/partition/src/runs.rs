@@ -70,6 +70,10 @@ impl Stamp {
         if self.is_current { self } else { Stamp { mark: self.mark.max(kept.mark), ..self } }
     }
 
+    pub fn is_of_same_run(self, other: Stamp) -> bool {
+        self.run == other.run
+    }
+
     /// The same mark, which proves nothing.
     pub fn voided(self) -> Stamp {
         Stamp { is_current: false, ..self }

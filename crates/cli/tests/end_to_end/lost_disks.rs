@@ -207,6 +207,21 @@ fn an_empty_disk_beside_a_snapshot_waits_and_the_disk_that_was_given_up_is_set_a
 }
 
 #[test]
+fn three_empty_disks_serve_nothing_and_do_not_say_that_the_database_is_gone() {
+    let cluster = Cluster::start();
+    let url = lose_a_commit_from(&cluster, &[]);
+    (0..3).for_each(|node| fs::remove_dir_all(cluster.data_dir(node)).unwrap());
+    (0..3).for_each(|node| cluster.restart(node));
+    for node in 0..3 {
+        let refusal = eventually("an answer", || {
+            let error = try_sql(&cluster.url_at(&url, node), "SELECT id FROM t");
+            error.expect_err("it answered").as_db_error().cloned()
+        });
+        assert_eq!(refusal.code().code(), "57P03", "{refusal}");
+    }
+}
+
+#[test]
 fn two_old_disks_wait_for_a_person_who_is_told_which_databases_may_lose_commits() {
     let cluster = Cluster::start();
     let url = lose_a_commit_from(&cluster, &[0, 1]);

@@ -60,6 +60,8 @@ pub enum Errand {
     Require(Format),
     /// `Fates`: what became of those partitions.
     Trace(Lists),
+    /// `Vec<Vec<Claim>>`: what each node has of those partitions, if all answer that are not forgotten.
+    Claims(Vec<PartitionId>),
     /// `Resolution`: where this label leads, as far as the cell knows.
     Resolve(Label),
     /// `Candidacy`: this very node's address, and whether it leads that partition.
@@ -104,6 +106,7 @@ impl Service for Runner {
             Ok(Errand::Disks) => reply(Ok(control.disks_here().await)),
             Ok(Errand::Forget(disks)) => reply(Ok(control.forget_here(disks).await)),
             Ok(Errand::Trace(strays)) => reply(Ok(agent.trace_here(strays).await)),
+            Ok(Errand::Claims(partitions)) => reply(agent.claims_here(partitions).await),
             Ok(Errand::Resolve(label)) => {
                 reply(Box::pin(async { control.names()?.resolve_here(label).await }).await)
             }

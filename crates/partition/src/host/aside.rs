@@ -4,49 +4,219 @@
 //! that took no part in that may hold commits which the others lack.
 //!
 //! ASIDE-1. Such a replica is copied to a file before any of it is erased or overwritten.
-//! ASIDE-2. It takes no part while it is being copied.
+//! ASIDE-2. It takes no part while it is being copied, or waits for room to be, and nothing erases it meanwhile.
 //! ASIDE-3. Only a person deletes the file.
+//! ASIDE-4. That holds too if the partition has since been dropped, as by a merge. So the news of a drop
+//!     comes with the last list of members, which shows a leap (P14).
+
+use std::time::Duration;
 
 use rookery_layout::PartitionId;
+use rookery_runtime::Moment;
 
 use super::Host;
 use super::slots::Input;
-use crate::Members;
 use crate::job::Work;
+use crate::record::Standing;
 use crate::replica::Replica;
+use crate::{Members, Position};
+
+const RETRY_PAUSE: Duration = Duration::from_secs(5);
 
 pub(super) enum Aside {
-    /// With the list to act on afterwards. Messages are sent again, and so are not kept.
-    Copying(Option<Members>),
+    Copying {
+        /// The list or the drop to act on afterwards. Messages are sent again, and so are not kept.
+        then: Option<Box<Input>>,
+        /// After an attempt that failed, when to make the next, unless that is running.
+        retry_at: Option<Moment>,
+        has_failed: bool,
+    },
     /// The copy holds the log up to its entries of this term.
     Copied { term: u64 },
 }
 
 impl Host {
     /// Returns whether the replica has been set aside, and begins that if not.
-    pub(super) fn set_aside(&mut self, partition: PartitionId, list: Option<&Members>) -> bool {
-        let record = self.slots[&partition].record().clone();
+    pub(super) fn set_aside(&mut self, partition: PartitionId, next: Option<Input>) -> bool {
+        let last = self.slots[&partition].record().last();
         match self.asides.get_mut(&partition) {
-            Some(Aside::Copied { term }) if *term == record.last().term => return true,
-            Some(Aside::Copying(kept)) => *kept = list.cloned().or(kept.take()),
+            Some(Aside::Copied { term }) if *term == last.term => return true,
+            Some(Aside::Copying { then, .. }) => {
+                if next.is_some() && !matches!(then.as_deref(), Some(Input::Drop(_))) {
+                    *then = next.map(Box::new);
+                }
+            }
             _ => {
                 self.with(partition, Replica::step_down);
-                self.asides.insert(partition, Aside::Copying(list.cloned()));
-                self.out.run(Work::SetAside(partition, Box::new(record)));
+                let then = next.map(Box::new);
+                let aside = Aside::Copying { then, retry_at: None, has_failed: false };
+                self.asides.insert(partition, aside);
+                self.start_copy(partition);
             }
         }
         false
     }
 
+    fn start_copy(&mut self, partition: PartitionId) {
+        let record = Box::new(self.slots[&partition].record().clone());
+        self.out.run(Work::SetAside(partition, record));
+    }
+
     pub(super) fn is_being_set_aside(&self, partition: PartitionId) -> bool {
-        matches!(self.asides.get(&partition), Some(Aside::Copying(_)))
+        matches!(self.asides.get(&partition), Some(Aside::Copying { .. }))
+    }
+
+    /// Whether a replica is to be set aside before it gives way to a list that was `made_at`.
+    pub(super) fn must_be_set_aside(&self, partition: PartitionId, made_at: Position) -> bool {
+        let record = self.slots.get(&partition).map(|slot| slot.record());
+        self.is_being_set_aside(partition)
+            || record
+                .is_some_and(|it| it.standing == Standing::Member && it.may_hold_more_than(made_at))
+    }
+
+    /// ASIDE-4. The tombstone keeps the later list, for the next replica that returns.
+    pub(super) fn drop_replica(&mut self, partition: PartitionId, last: Members) {
+        let own = self.slots.get(&partition).map(|slot| slot.record().members.made_at());
+        let known = self.last_members(partition).filter(|it| it.made_at() > last.made_at());
+        let later = known.unwrap_or(last);
+        let later = (Some(later.made_at()) > own).then_some(later);
+        let made_at = later.as_ref().map(Members::made_at).unwrap_or_default();
+        let next = Input::Drop(later.clone().unwrap_or_default());
+        if !self.must_be_set_aside(partition, made_at) || self.set_aside(partition, Some(next)) {
+            self.close(partition, Standing::Dropped, later);
+        }
+    }
+
+    /// The latest list that this node has or has been told, even of a partition that it holds no longer.
+    pub fn last_members(&self, partition: PartitionId) -> Option<Members> {
+        let slot = self.slots.get(&partition);
+        let own = slot.map(|it| &it.record().members);
+        let owed = slot.and_then(|it| it.debt()).map(|debt| &debt.members);
+        let lists = [own, owed, self.recall.list(partition)].into_iter().flatten();
+        lists.filter(|it| it.since > 0).max_by_key(|it| it.made_at()).cloned()
+    }
+
+    /// Whether the others may have gone on without the replica here, unknown to it (ASIDE-4).
+    pub fn may_have_been_given_up(&self, partition: PartitionId) -> bool {
+        self.members(partition).is_some()
+            && (self.out.bars.has_ever_been_on(self.out.me) || self.recall.is_open(partition))
     }
 
     pub(super) fn was_set_aside(&mut self, partition: PartitionId, term: u64) {
         tracing::warn!(%partition, "a replica may hold commits that the others lack, and is set aside");
         let before = self.asides.insert(partition, Aside::Copied { term });
-        if let Some(Aside::Copying(Some(members))) = before {
-            self.deliver(partition, Input::Members(members));
+        if let Some(Aside::Copying { then: Some(input), .. }) = before {
+            self.deliver(partition, *input);
         }
+    }
+
+    pub(super) fn was_not_set_aside(&mut self, partition: PartitionId, error: &str) {
+        if let Some(Aside::Copying { retry_at, has_failed, .. }) = self.asides.get_mut(&partition) {
+            *retry_at = Some(self.out.now + RETRY_PAUSE);
+            if !std::mem::replace(has_failed, true) {
+                tracing::warn!(%partition, error, "a replica cannot be set aside yet, and stays as it is");
+            }
+        }
+    }
+
+    pub(super) fn retry_asides(&mut self) {
+        let now = self.out.now;
+        let due = self.asides.iter_mut().filter_map(|(&partition, aside)| match aside {
+            Aside::Copying { retry_at, .. } => retry_at.take_if(|at| *at <= now).map(|_| partition),
+            Aside::Copied { .. } => None,
+        });
+        Vec::from_iter(due).into_iter().for_each(|partition| self.start_copy(partition));
+    }
+
+    pub(super) fn count_waiting_for_room(&self) -> usize {
+        let waits = |aside: &&Aside| matches!(aside, Aside::Copying { has_failed: true, .. });
+        self.asides.values().filter(waits).count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_runtime::NodeId;
+    use rookery_storage::{MemoryLog, MemoryStore, Room};
+
+    use super::*;
+    use crate::recall::TERM_LEAP;
+    use crate::record::Record;
+    use crate::{DiskOrigin, Effect, Event, Survey};
+
+    const PARTITION: PartitionId = PartitionId(7);
+    const VOTERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+
+    /// A node that is back with a replica whose last entry is of term 2.
+    struct Returner {
+        host: Host,
+        store: MemoryStore,
+    }
+
+    impl Returner {
+        fn new() -> Returner {
+            let record = Record::at(Position { term: 2, index: 9 }, list(1, 1));
+            let survey = Survey { records: vec![(PARTITION, record)], ..Survey::default() };
+            let host = Host::new(VOTERS[0], DiskOrigin::LastUsed, survey, 0, Moment::default());
+            Returner { host, store: MemoryStore::new(rookery_kv::cells::merge) }
+        }
+
+        fn tell(&mut self, after: Duration, event: Event) {
+            let (now, mut events) = (self.host.out.now + after, vec![event]);
+            while let Some(event) = events.pop() {
+                self.host.step(now, event);
+                for effect in self.host.flush() {
+                    let Effect::Run(job) = effect else { continue };
+                    events.push(Event::Done(job.run(&MemoryLog::default(), &self.store).unwrap()));
+                }
+            }
+        }
+
+        fn destroy(&mut self, last: Members) {
+            self.tell(
+                Duration::ZERO,
+                Event::Destroy { partition: PARTITION, members: last.into() },
+            );
+        }
+
+        /// The files that were set aside, and whether the replica is still there.
+        fn state(&self) -> (usize, bool) {
+            (self.store.files_set_aside().len(), self.host.members(PARTITION).is_some())
+        }
+    }
+
+    fn list(since_term: u64, since: u64) -> Members {
+        Members { voters: VOTERS.into(), since, since_term, ..Members::default() }
+    }
+
+    #[test]
+    fn a_replica_of_a_dropped_partition_is_set_aside_if_the_others_had_gone_on_without_it() {
+        for (last, files) in
+            [(list(2 + TERM_LEAP, 8), 1), (list(3, 20), 0), (Members::default(), 0)]
+        {
+            let mut returner = Returner::new();
+            returner.destroy(last.clone());
+            assert_eq!(returner.state(), (files, false));
+            let told = returner.host.last_members(PARTITION).unwrap();
+            assert!(told.made_at() >= last.made_at());
+        }
+    }
+
+    #[test]
+    fn a_replica_that_there_is_no_room_to_set_aside_waits_for_it_and_is_not_erased_meanwhile() {
+        let mut returner = Returner::new();
+        let room = |spare_bytes| Room { spare_bytes, reserve_bytes: 1 << 20, is_exhausted: false };
+        let tick = || Event::Tick { linked: Vec::new() };
+        returner.store.set_room(room(0));
+        let members = Members { voters: VOTERS[1..].into(), ..list(2 + TERM_LEAP, 8) }.into();
+        returner.tell(Duration::ZERO, Event::Members { partition: PARTITION, members });
+        returner.destroy(Members::default());
+        returner.tell(RETRY_PAUSE, tick());
+        assert_eq!((returner.state(), returner.host.status().waiting_for_room), ((0, true), 1));
+
+        returner.store.set_room(room(1 << 20));
+        returner.tell(RETRY_PAUSE, tick());
+        assert_eq!(returner.state(), (1, false));
+        assert!(returner.host.status().caught_up);
     }
 }

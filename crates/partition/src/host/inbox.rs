@@ -146,7 +146,9 @@ impl Host {
             Message::Members { partition, members } => {
                 self.deliver(partition, Input::Members(members))
             }
-            Message::Dropped { partition } => self.deliver(partition, Input::Drop),
+            Message::Dropped { partition, members } => {
+                self.deliver(partition, Input::Drop(members))
+            }
             Message::Replica(partition, _) if !self.is_readmitted(from, partition) => {}
             Message::Replica(partition, message) => {
                 self.deliver(partition, Input::Message(from, message))
@@ -277,12 +279,12 @@ impl Host {
             // A peer's restart may have opened a recall while the replica was closing (P5).
             self.recall.cancel(partition);
             if !promise.dropped {
-                self.out.send(from, Message::Dropped { partition });
+                self.tell_of_drop(from, partition);
             }
             return false;
         }
         if promise.dropped {
-            self.deliver(partition, Input::Drop);
+            self.deliver(partition, Input::Drop(promise.members));
             return false;
         }
         let held = record.is_some_and(|record| record.standing == Standing::Member);
@@ -483,6 +485,11 @@ mod tests {
         }
         host.receive_message(holder, answer);
         assert!(!host.status().caught_up);
+        let [lag] = &host.status().lags[..] else { panic!("it does not say what it lacks") };
+        assert_eq!(
+            (lag.partition, lag.last.index, lag.holder, lag.owed.index),
+            (PARTITION, 1, holder, 2)
+        );
 
         let entries = vec![eraftpb::Entry { term: 2, index: 2, ..Default::default() }].into();
         let (msg_type, term, log_term, index) = (MessageType::MsgAppend, 2, 1, 1);
@@ -602,7 +609,10 @@ mod tests {
     fn a_recall_that_was_ended_from_above_is_not_begun_again_by_the_same_stale_list() {
         let members = Box::new(Members { voters: VOTERS.into(), since: 6, ..Members::default() });
         let partition = PARTITION;
-        for end in [Event::Destroy { partition }, Event::Members { partition, members }] {
+        for end in [
+            Event::Destroy { partition, members: Box::default() },
+            Event::Members { partition, members },
+        ] {
             let (mut host, stale) = recalling(VOTERS.into());
             host.step(Moment::default(), end);
             settle(&mut host);

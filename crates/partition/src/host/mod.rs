@@ -26,12 +26,13 @@ use crate::job::{Application, Outcome, Work};
 use crate::message::{Message, ReplicaMessage};
 use crate::outside::Outside;
 use crate::peers::PULSE_INTERVAL;
-use crate::recall::{DiskOrigin, Recall, Trust};
+use crate::recall::{DiskOrigin, Recall, Recollection, Trust};
 use crate::record::{Record, Standing};
 use crate::replica::{DOZE, Replica};
 use crate::{Done, Envelope, Goal, Job, Members, Position, State, Survey, View};
 use aside::Aside;
 use inbox::Question;
+pub use salvage::{Candidate, Claim};
 use slots::{Founding, Input, Slot};
 
 /// How often the shell sends [`Event::Tick`].
@@ -94,6 +95,8 @@ pub enum Event {
     },
     Destroy {
         partition: PartitionId,
+        /// The last list that any node is known to have had, or an empty one (ASIDE-4).
+        members: Box<Members>,
     },
     /// The list that some replica of the partition has, however old.
     Members {
@@ -116,7 +119,7 @@ pub enum Event {
     Replaced {
         node: NodeId,
     },
-    /// Makes this node the only member of partitions whose other voters were all forgotten.
+    /// Makes this node the only member of partitions whose majorities were forgotten.
     Salvage {
         partitions: Vec<PartitionId>,
     },
@@ -192,6 +195,20 @@ pub struct Status {
     pub unproved: Vec<NodeId>,
     /// The nodes on old disks that, with others that may be, are a majority of some partition here (P13).
     pub doubted: Vec<NodeId>,
+    /// The replicas that must be set aside, and for which the disk has had no room (ASIDE-2).
+    pub waiting_for_room: usize,
+    /// The voters here that have yet to catch up, in order.
+    pub lags: Vec<Lag>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Lag {
+    pub partition: PartitionId,
+    /// Where the log ends here.
+    pub last: Position,
+    /// The node whose log it must reach, and where that ended.
+    pub holder: NodeId,
+    pub owed: Position,
 }
 
 pub struct Host {
@@ -313,7 +330,7 @@ impl Host {
             Event::Members { partition, members } => {
                 self.deliver(partition, Input::Members(*members))
             }
-            Event::Destroy { partition } => self.deliver(partition, Input::Drop),
+            Event::Destroy { partition, members } => self.deliver(partition, Input::Drop(*members)),
             Event::Forget { node } => self.forget(node),
             Event::ForgottenEarlier { node } => self.recollect_forget(node),
             Event::Accept { node } => {
@@ -388,6 +405,8 @@ impl Host {
             copies: beside_barred(Trust::Old),
             unproved: beside_barred(Trust::Unproved),
             doubted: self.recall.all_doubted().into_iter().collect(),
+            waiting_for_room: self.count_waiting_for_room(),
+            lags: self.lagging(),
         }
     }
 
@@ -396,13 +415,29 @@ impl Host {
         self.newborn || self.out.log.marked_write() > 0
     }
 
+    /// No majority counts on a learner, and it is filled at the pace of a move.
+    fn debt_as_voter<'a>(&self, slot: &'a Slot) -> Option<&'a Recollection> {
+        slot.debt().filter(|it| !it.members.learners.contains(&self.out.me))
+    }
+
     fn is_caught_up(&self) -> bool {
-        // No majority counts on a learner, and it is filled at the pace of a move.
-        let is_owing =
-            |slot: &Slot| slot.debt().is_some_and(|it| !it.members.learners.contains(&self.out.me));
         self.recall.is_done()
-            && !self.slots.values().any(is_owing)
+            && !self.asides.keys().any(|&partition| self.is_being_set_aside(partition))
+            && !self.slots.values().any(|slot| self.debt_as_voter(slot).is_some())
             && !self.lags.iter().any(|(&partition, &(_, log))| self.lags_behind(partition, log))
+    }
+
+    fn lagging(&self) -> Vec<Lag> {
+        let lag = |(&partition, slot): (&PartitionId, &Slot)| {
+            let debt = self.debt_as_voter(slot);
+            let known = self.lags.get(&partition).filter(|it| self.lags_behind(partition, it.1));
+            let logs = debt.into_iter().flat_map(|it| &it.logs).chain(known);
+            let &(holder, owed) = logs.max_by_key(|it| it.1)?;
+            Some(Lag { partition, last: slot.record().last(), holder, owed })
+        };
+        let mut lags = Vec::from_iter(self.slots.iter().filter_map(lag));
+        lags.sort_by_key(|it| it.partition);
+        lags
     }
 
     fn lags_behind(&self, partition: PartitionId, log: Position) -> bool {
@@ -515,11 +550,11 @@ impl Host {
                 }
                 self.answer_questions();
             }
-            Outcome::StoreFlushed => {
+            Outcome::StoreFlushed { spare_bytes } => {
                 self.flushing_store = false;
                 for partition in std::mem::take(&mut self.untruncated) {
                     let mut truncated = true;
-                    self.with(partition, |replica, out| truncated = replica.flush_finished(out));
+                    self.with(partition, |it, out| truncated = it.flush_finished(spare_bytes, out));
                     self.untruncated.extend((!truncated).then_some(partition));
                 }
             }
@@ -534,6 +569,7 @@ impl Host {
                 lists.into_iter().for_each(|(partition, members)| self.salvaged(partition, members))
             }
             Outcome::SetAside(partition, term) => self.was_set_aside(partition, term),
+            Outcome::NotSetAside(partition, error) => self.was_not_set_aside(partition, &error),
             Outcome::Erased(partition) => self.erased(partition),
             Outcome::EntriesRead(partition, entries) => {
                 self.with(partition, |replica, _| replica.entries_read(entries));
@@ -579,6 +615,7 @@ impl Host {
             self.compare_notes();
         }
         self.tick_foundings();
+        self.retry_asides();
         self.rouse_dozers();
         self.awake.retain(|partition| {
             let Some(Slot::Loaded(replica)) = self.slots.get_mut(partition) else { return false };

@@ -40,7 +40,8 @@ pub(super) enum Input {
     Want,
     Recalled(Recollection),
     Members(Members),
-    Drop,
+    /// With the last list that the sender knows of, or an empty one.
+    Drop(Members),
 }
 
 /// A partition that this node has just created.
@@ -144,7 +145,7 @@ impl Host {
         let standing = self.slots.get(&partition).map(|slot| slot.record().standing);
         match (input, standing) {
             (input, Some(Standing::Dropped)) => self.turn_away(partition, input),
-            (Input::Drop, _) => self.close(partition, Standing::Dropped, None),
+            (Input::Drop(last), _) => self.drop_replica(partition, last),
             (Input::Members(members), Some(Standing::Member)) => {
                 self.hear_members(partition, members)
             }
@@ -200,7 +201,7 @@ impl Host {
             Input::Want => replica.want_leader(out),
             Input::Recalled(recollection) => replica.recalled(recollection, out),
             Input::Members(members) => replica.learn_of_commit(members.made_at()),
-            Input::Drop => unreachable!("it ends a replica, and never reaches it"),
+            Input::Drop(_) => unreachable!("it ends a replica, and never reaches it"),
         });
     }
 
@@ -223,13 +224,18 @@ impl Host {
             (Input::Want, false) => {
                 self.out.effects.push(Effect::Elsewhere { partition, leader: None })
             }
-            (Input::Message(from, _), true) => self.out.send(from, Message::Dropped { partition }),
+            (Input::Message(from, _), true) => self.tell_of_drop(from, partition),
             (Input::Message(from, _), false) if standing == Some(Standing::Removed) => {
                 let members = self.slots[&partition].record().members.clone();
                 self.out.send(from, Message::Members { partition, members });
             }
             _ => {}
         }
+    }
+
+    pub(super) fn tell_of_drop(&mut self, node: NodeId, partition: PartitionId) {
+        let members = self.slots[&partition].record().members.clone();
+        self.out.send(node, Message::Dropped { partition, members });
     }
 
     fn hear_members(&mut self, partition: PartitionId, members: Members) {
@@ -241,7 +247,9 @@ impl Host {
         // P14. An entry from after a leap may be committed, though that is not known here yet.
         let is_given_up = record.last().term >= made_at.term + TERM_LEAP;
         if is_latest && !is_given_up && (!is_listed || record.is_superseded_by(&members)) {
-            if record.may_hold_more_than(made_at) && !self.set_aside(partition, Some(&members)) {
+            if self.must_be_set_aside(partition, made_at)
+                && !self.set_aside(partition, Some(Input::Members(members.clone())))
+            {
                 return;
             }
             self.close(partition, Standing::Removed, Some(members.clone()));

@@ -1,4 +1,4 @@
-//! Three hosts, for tests that hold back the writes to the leader's log or choose its batches of events.
+//! Three hosts, for tests that hold back the writes to a log or of a snapshot, or choose its batches of events.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
@@ -6,12 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use rookery_kv::IndexId;
 use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId, format};
-use rookery_storage::{MemoryLog, MemoryStore, Store};
+use rookery_storage::{MemoryLog, MemoryStore, Room, Store};
 
 use crate::group_commit::INTAKE_BYTES_MAX;
 use crate::job::Work;
 use crate::tail::NODE_CACHE_BYTES_MAX;
-use crate::{Change, Command, Commit, DiskOrigin, Effect, Event, Host, Job, Survey, TICK, Write};
+use crate::{
+    Change, Command, Commit, DiskOrigin, Effect, Event, Goal, Host, Job, Survey, TICK, Write, Zones,
+};
 
 const PARTITION: PartitionId = PartitionId(7);
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -25,6 +27,10 @@ struct Trio {
     slow: usize,
     /// `Some` while that log writes nothing.
     held: Option<Vec<Job>>,
+    /// `Some` while the chunks that the last node is sent wait to be written.
+    chunks: Option<VecDeque<Job>>,
+    /// How many snapshots it has begun to write.
+    snapshots_begun: usize,
     /// Nothing reaches these.
     deaf: Vec<NodeId>,
     committed: usize,
@@ -44,6 +50,8 @@ impl Trio {
             term: 0,
             slow: LEADER,
             held: None,
+            chunks: None,
+            snapshots_begun: 0,
             deaf: Vec::new(),
             committed: 0,
             confirmed: 0,
@@ -61,6 +69,10 @@ impl Trio {
             for effect in host.flush() {
                 match (effect, self.held.as_mut().filter(|_| node == self.slow)) {
                     (Effect::Run(job @ Job(Work::WriteLog(_))), Some(held)) => held.push(job),
+                    (Effect::Run(Job(Work::Install(it))), _) if self.chunks.is_some() => {
+                        self.snapshots_begun += usize::from(it.chunk.start.is_empty());
+                        self.chunks.as_mut().unwrap().push_back(Job(Work::Install(it)));
+                    }
                     (Effect::Run(job), _) => {
                         events.push_back((node, Event::Done(job.run(log, store).unwrap())));
                     }
@@ -82,10 +94,42 @@ impl Trio {
     }
 
     fn propose_to(&mut self, partition: PartitionId, row: &[u8]) {
-        let write = Write { index: IndexId::FIRST_USER, key: b"key", change: Change::Put(row) };
+        self.put(partition, b"key", row);
+    }
+
+    fn put(&mut self, partition: PartitionId, key: &[u8], row: &[u8]) {
+        let write = Write { index: IndexId::FIRST_USER, key, change: Change::Put(row) };
         let commit = Command::Commit(Commit { writes: vec![write], ..Commit::default() });
         let (term, command) = (self.term, format::encode(&commit).into());
         self.tell(LEADER, Event::Propose { partition, term, command });
+    }
+
+    /// Partitions of two chunks each, which the first two nodes hold and the last is to join.
+    fn with_newcomer(partitions: impl Iterator<Item = PartitionId>) -> Trio {
+        let mut trio = Trio { held: None, chunks: Some(VecDeque::new()), ..Trio::with_held_log() };
+        let zones = Zones { of: NODES.map(|node| (node, None)).into(), ..Zones::default() };
+        for partition in partitions {
+            trio.tell(LEADER, Event::Create { partition, voters: NODES[..2].into() });
+            trio.put(partition, b"large", &rookery_kv::cells::single(&[0; 300 << 10]));
+            let goal = Box::new(Goal { voters: NODES.into(), zones: zones.clone() });
+            trio.tell(LEADER, Event::Reshape { partition, term: trio.term, goal });
+        }
+        trio
+    }
+
+    /// Lets a tick pass, in which the last node writes so many chunks.
+    fn tick(&mut self, chunks: usize) {
+        self.now = self.now + TICK;
+        (0..3).for_each(|node| self.tell(node, Event::Tick { linked: NODES.into() }));
+        for _ in 0..chunks {
+            let Some(job) = self.chunks.as_mut().and_then(VecDeque::pop_front) else { return };
+            let (_, log, store) = &self.nodes[2];
+            self.tell(2, Event::Done(job.run(log, store).unwrap()));
+        }
+    }
+
+    fn has_joined(&self, partition: PartitionId) -> bool {
+        self.nodes[2].0.members(partition).is_some_and(|it| it.voters.contains(&NODES[2]))
     }
 
     fn release_log(&mut self) {
@@ -171,4 +215,52 @@ fn a_round_that_is_asked_for_along_with_a_tick_is_sent_again_if_it_is_lost() {
     trio.deaf.clear();
     trio.tell(LEADER, tick());
     assert_eq!(trio.confirmed, 1);
+}
+
+#[test]
+fn snapshots_of_busy_partitions_that_wait_long_for_their_turns_are_each_taken_once() {
+    let partitions = (10..130).map(PartitionId);
+    let mut trio = Trio::with_newcomer(partitions.clone());
+    // A turn takes twelve seconds, and there are two.
+    for tick in 0..300 {
+        partitions
+            .clone()
+            .filter(|it| it.0 % 10 == tick % 10)
+            .for_each(|it| trio.propose_to(it, b""));
+        trio.tick(1);
+    }
+    let joined = partitions.clone().filter(|&it| trio.has_joined(it)).count();
+    assert_eq!((joined, trio.snapshots_begun), (120, 120));
+}
+
+#[test]
+fn a_snapshot_that_has_been_withdrawn_gives_up_its_place_at_once() {
+    let partitions = (10..130).map(PartitionId);
+    let mut trio = Trio::with_newcomer(partitions.clone());
+    (0..20).for_each(|_| trio.tick(0));
+    // The leader hears nothing for so long that it withdraws its offers, and its next are lost.
+    for node in [LEADER, 1].repeat(60) {
+        (trio.now, trio.deaf) = (trio.now + TICK / 2, vec![NODES[2]]);
+        trio.tell(node, Event::Tick { linked: NODES.into() });
+    }
+    partitions.clone().for_each(|it| trio.propose_to(it, b""));
+    trio.deaf.clear();
+    (0..150).for_each(|_| trio.tick(usize::MAX));
+    assert!(partitions.into_iter().all(|it| trio.has_joined(it)));
+}
+
+#[test]
+fn the_log_after_a_snapshot_is_kept_while_that_is_copied_if_the_disk_has_room() {
+    let (partition, row) = (PartitionId(10), rookery_kv::cells::single(&[0; 50 << 10]));
+    for (spare_bytes, snapshots) in [(1 << 30, 1), (1 << 20, 2)] {
+        let mut trio = Trio::with_newcomer([partition].into_iter());
+        trio.nodes[LEADER].2.set_room(Room { spare_bytes, reserve_bytes: 0, is_exhausted: false });
+        // Many times the partition's size is logged, over two checkpoints.
+        for _ in 0..120 {
+            trio.propose_to(partition, &row);
+            trio.tick(0);
+        }
+        (0..100).for_each(|_| trio.tick(1));
+        assert_eq!((trio.has_joined(partition), trio.snapshots_begun), (true, snapshots));
+    }
 }

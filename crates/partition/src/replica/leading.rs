@@ -149,6 +149,7 @@ impl Replica {
         if !self.is_leader() {
             return;
         }
+        self.led_in = term;
         let leadership = self
             .leadership
             .get_or_insert_with(|| Box::new(Leadership { term, ..Leadership::default() }));

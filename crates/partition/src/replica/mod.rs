@@ -43,6 +43,9 @@ const APPENDS_IN_FLIGHT_MAX: usize = 128;
 /// The log is kept for a lagging follower while it is smaller than the snapshot that would
 /// replace it, within these bounds.
 const RETAINED_BYTES: std::ops::RangeInclusive<u64> = (1 << 20)..=(4 << 30);
+/// A follower that is being filled from a snapshot would have to start again. For that, this many times
+/// the snapshot is kept beyond the upper bound, but never more than the disk has left to spare.
+const RETAINED_SNAPSHOTS_MAX: u64 = 16;
 /// A replica leaves memory after this long without a request or a message.
 const IDLE_MAX: Duration = Duration::from_secs(60);
 /// Followers learn of a commit with the next entry. They are told apart only if none comes for this long.
@@ -74,6 +77,8 @@ pub(crate) struct Replica {
     incoming: Option<Box<transfer::Incoming>>,
     /// The record that the replica leaves behind, once its jobs have come back.
     tombstone: Option<Box<Record>>,
+    /// The latest term in which it has led, since it was loaded.
+    pub led_in: u64,
     pub used_at: Moment,
     /// When its log last grew, plus [`DOZE`].
     dozes_until: Moment,
@@ -120,6 +125,7 @@ impl Replica {
             leadership: None,
             incoming: None,
             tombstone: None,
+            led_in: 0,
             used_at: out.now,
             dozes_until: out.now,
             is_dozing: false,
@@ -190,6 +196,8 @@ impl Replica {
             ReplicaMessage::Confirmed { term, round } => self.confirmed(from, term, round),
             ReplicaMessage::Fetch { index, start } => self.serve_chunk(from, index, start, out),
             ReplicaMessage::Chunk(chunk) => self.receive_chunk(from, chunk),
+            ReplicaMessage::Taking { index } => drop(self.renew_offer(from, index, out)),
+            ReplicaMessage::Withdrawn { index } => self.offer_withdrawn(from, index),
         }
     }
 
@@ -428,7 +436,7 @@ impl Replica {
     }
 
     /// Truncates the log, and returns whether nothing is left to truncate.
-    pub fn flush_finished(&mut self, out: &mut Outside) -> bool {
+    pub fn flush_finished(&mut self, spare_bytes: u64, out: &mut Outside) -> bool {
         if self.tombstone.is_some() {
             return true;
         }
@@ -437,16 +445,8 @@ impl Replica {
             return false;
         }
         let (start, end) = (self.record().truncated.index, self.record().last_index);
-        let (least, most) = RETAINED_BYTES.into_inner();
-        let retained_entries_max = self.state.stored_bytes().clamp(least, most)
-            / (self.log_bytes / (end - start).max(1)).max(1);
-        let needed = self.followers().filter(|&(node, _)| out.peers.is_remembered(node));
-        let needed = needed.map(|(_, progress)| match progress.state {
-            ProgressState::Snapshot => progress.pending_snapshot,
-            _ => progress.matched.max(start),
-        });
-        let needed = needed.filter(|&index| end - index <= retained_entries_max);
-        let index = needed.fold(self.flushing.min(self.record().digested), u64::min);
+        let needed = self.retained_from(spare_bytes, out).unwrap_or(u64::MAX);
+        let index = needed.min(self.flushing).min(self.record().digested);
         if index > start {
             tracing::debug!(partition = %self.partition, index, "the log is truncated");
             self.log_bytes -= self.log_bytes / (end - start) * (index - start);
@@ -458,6 +458,32 @@ impl Replica {
             out.log.push(self.partition, [tail.record.write(self.partition), truncate]);
         }
         self.record().truncated.index == self.state.applied.index
+    }
+
+    /// The earliest index after which some follower needs the log, and is worth keeping it for.
+    fn retained_from(&mut self, spare_bytes: u64, out: &Outside) -> Option<u64> {
+        let mut filling = std::mem::take(&mut self.leadership.as_mut()?.offer.filling);
+        let (start, end) = (self.record().truncated.index, self.record().last_index);
+        let ((least, most), stored) = (RETAINED_BYTES.into_inner(), self.state.stored_bytes());
+        let entry_bytes = (self.log_bytes / (end - start).max(1)).max(1);
+        let usual_max = stored.clamp(least, most) / entry_bytes;
+        let filling_max = spare_bytes.min(most + RETAINED_SNAPSHOTS_MAX * stored) / entry_bytes;
+        let mut needs = Vec::new();
+        for (node, progress) in self.followers().filter(|it| out.peers.is_remembered(it.0)) {
+            let is_taking = progress.state == ProgressState::Snapshot;
+            let index = if is_taking { progress.pending_snapshot } else { progress.matched };
+            let lag = end - index.max(start);
+            let is_filling = filling.contains(&node)
+                && out.is_alive(node)
+                && index >= start
+                && (is_taking || lag > usual_max);
+            if lag <= usual_max || is_filling && lag <= filling_max {
+                needs.push((node, index.max(start), is_filling));
+            }
+        }
+        filling.retain(|&node| needs.iter().any(|&(it, _, is_filling)| it == node && is_filling));
+        self.leadership.as_mut()?.offer.filling = filling;
+        needs.into_iter().map(|(_, index, _)| index).min()
     }
 
     /// Repeats what may have been lost, and returns whether there is any reason to tick again.

@@ -4,7 +4,11 @@
 //! next only when it has written the last, so memory is bounded and a slow disk sets the pace. The
 //! chunks go to the generation not in use, and until the last one the follower is what it was.
 //! From then until the store has flushed, it is *switching*, and deaf to Raft.
+//!
+//! A node's snapshots take turns, so a follower may wait long between chunks. It says so meanwhile, and
+//! the leader keeps its offer, and the log that follows it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +34,8 @@ pub(super) struct Offer {
     used_at: Moment,
     /// Whether anybody has fetched a chunk of it.
     is_taken: bool,
+    /// The followers that have taken up an offer, and have yet to catch up with the log after it.
+    pub filling: BTreeSet<NodeId>,
 }
 
 pub(super) struct Incoming {
@@ -38,6 +44,8 @@ pub(super) struct Incoming {
     start: ByteBuf,
     step: Step,
     progressed_at: Moment,
+    /// When the leader was last told that the snapshot is being taken.
+    told_at: Moment,
 }
 
 enum Step {
@@ -76,7 +84,8 @@ impl Replica {
 
     pub(super) fn offer(&mut self, view: &View, out: &Outside) {
         if let Some(leadership) = self.leadership.as_mut().filter(|it| it.offer.wanted) {
-            leadership.offer = Offer { wanted: false, used_at: out.now, is_taken: false };
+            let offer = &mut leadership.offer;
+            (offer.wanted, offer.used_at, offer.is_taken) = (false, out.now, false);
             self.raft.mut_store().offer = Some(view.clone());
             self.raft.ping();
         }
@@ -90,12 +99,27 @@ impl Replica {
         out: &mut Outside,
     ) {
         let purpose = purpose(to, self.members().voters.iter().copied(), out);
-        let offer =
-            self.raft.store().offer.as_ref().filter(|view| view.state.applied.index == index);
-        if let (Some(view), Some(leadership)) = (offer, &mut self.leadership) {
-            (leadership.offer.used_at, leadership.offer.is_taken) = (out.now, true);
-            out.run(Work::ReadChunk { view: view.clone(), start, to, purpose });
+        if let Some(view) = self.renew_offer(to, index, out) {
+            self.leadership.iter_mut().for_each(|leadership| leadership.offer.is_taken = true);
+            out.run(Work::ReadChunk { view, start, to, purpose });
         }
+    }
+
+    /// Keeps the snapshot at `index` on offer for `taker`, or tells it that it is too late.
+    pub(super) fn renew_offer(
+        &mut self,
+        taker: NodeId,
+        index: u64,
+        out: &mut Outside,
+    ) -> Option<View> {
+        let offer = self.raft.store().offer.clone().filter(|it| it.state.applied.index == index);
+        let (Some(view), Some(leadership)) = (offer, &mut self.leadership) else {
+            self.send(taker, ReplicaMessage::Withdrawn { index }, out);
+            return None;
+        };
+        leadership.offer.used_at = out.now;
+        leadership.offer.filling.insert(taker);
+        Some(view)
     }
 
     /// Whether Raft would replace its log with the snapshot that `offer` describes.
@@ -116,10 +140,20 @@ impl Replica {
         if snapshot.index < log.committed || log.match_term(snapshot.index, snapshot.term) {
             // Raft answers with how far the log already reaches.
             drop(self.raft.step(offer));
-        } else if self.needs(&offer) && self.incoming.is_none() {
-            let (start, step) = (ByteBuf::new(), Step::Queued);
-            self.incoming = Some(Box::new(Incoming { offer, start, step, progressed_at: out.now }));
-            out.fetch_queue.push_back(self.partition);
+        } else if self.needs(&offer) {
+            match self.incoming.as_deref() {
+                None => out.fetch_queue.push_back(self.partition),
+                Some(former) if former.index() >= snapshot.index => return,
+                // The later offer has taken its place at the leader, and takes its turn here.
+                Some(Incoming { step: Step::Queued, .. }) => {}
+                Some(Incoming { step: Step::Fetching { .. }, .. }) => {
+                    out.fetch_queue.push_back(self.partition)
+                }
+                Some(_) => return,
+            }
+            let (start, step, progressed_at, told_at) =
+                (ByteBuf::new(), Step::Queued, out.now, out.now);
+            self.incoming = Some(Box::new(Incoming { offer, start, step, progressed_at, told_at }));
         }
     }
 
@@ -131,7 +165,7 @@ impl Replica {
             Step::Fetching { .. } => {}
             _ => return,
         }
-        incoming.step = Step::Fetching { since: out.now };
+        (incoming.step, incoming.told_at) = (Step::Fetching { since: out.now }, out.now);
         let (leader, index, start) =
             (NodeId(incoming.offer.from), incoming.index(), incoming.start.clone());
         self.send(leader, ReplicaMessage::Fetch { index, start }, out);
@@ -150,6 +184,14 @@ impl Replica {
         {
             incoming.step = Step::Received(chunk);
         }
+    }
+
+    /// Gives up its place at once. A chunk that has come is written first, and the next is then refused too.
+    pub(super) fn offer_withdrawn(&mut self, from: NodeId, index: u64) {
+        self.incoming.take_if(|it| {
+            matches!(it.step, Step::Queued | Step::Fetching { .. })
+                && (from.0, index) == (it.offer.from, it.index())
+        });
     }
 
     pub(super) fn advance_transfer(&mut self, out: &mut Outside) {
@@ -223,6 +265,12 @@ impl Replica {
             } else if out.now - since >= FETCH_RETRY {
                 self.fetch(out);
             }
+        } else if let Some(incoming) = self.incoming.as_deref_mut()
+            && out.now - incoming.told_at >= FETCH_RETRY
+        {
+            incoming.told_at = out.now;
+            let (leader, index) = (NodeId(incoming.offer.from), incoming.index());
+            self.send(leader, ReplicaMessage::Taking { index }, out);
         }
         self.tick_offer(out);
         self.incoming.is_some() || self.raft.store().offer.is_some()
@@ -237,6 +285,7 @@ impl Replica {
             self.raft.mut_store().offer = None;
             for taker in takers {
                 self.raft.report_snapshot(taker.0, SnapshotStatus::Failure);
+                self.leadership.iter_mut().for_each(|it| _ = it.offer.filling.remove(&taker));
             }
         } else if idle >= FETCH_RETRY {
             takers.into_iter().for_each(|taker| self.ask_if_installed(taker, out));

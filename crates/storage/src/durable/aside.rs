@@ -1,29 +1,74 @@
 //! Files that are kept for a person to look at, beside the log and the store.
 
 use std::fs::{self, File};
-use std::io::{BufWriter, Write};
+use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
+use super::reserve::Volume;
 use super::sync_directory;
 use crate::{Error, Fill, Result};
 
 /// The directory that holds them, within the node's.
 pub const SET_ASIDE_REPLICAS: &str = "replicas-set-aside";
 
-/// A file has its name only once it is whole.
+/// The free space is looked at once for this much.
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// A file has its name only once it is whole, and otherwise leaves nothing behind.
 pub fn keep(store: &Path, name: &str, fill: &mut Fill<'_>) -> Result<()> {
     // A person may remove the directory at any moment, and that is no damage.
     let failed = |error| Error::Io(format!("cannot set a replica aside: {error}"));
     let directory = store.with_file_name(SET_ASIDE_REPLICAS);
     let draft = directory.join(format!("{name}.new"));
     let file = fs::create_dir_all(&directory).and_then(|()| File::create(&draft));
-    let mut file = BufWriter::new(file.map_err(failed)?);
-    fill(&mut file)?;
+    let file = Sparing { file: file.map_err(failed)?, store };
+    let mut file = BufWriter::with_capacity(BUFFER_BYTES, file);
+    let filled = fill(&mut file);
     let mut finish = || {
         file.flush()?;
-        file.get_ref().sync_all()?;
+        file.get_ref().file.sync_all()?;
         fs::rename(&draft, directory.join(name))?;
         directory.ancestors().take(2).try_for_each(sync_directory)
     };
-    finish().map_err(failed)
+    let kept = filled.and_then(|()| finish().map_err(failed));
+    kept.inspect_err(|_| _ = fs::remove_file(&draft))
+}
+
+/// A file that stays out of the disk's reserve, without which the log could not be written.
+struct Sparing<'a> {
+    file: File,
+    store: &'a Path,
+}
+
+impl Write for Sparing<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let volume = Volume::of(self.store)?;
+        let needed_bytes = volume.reserve_bytes() + bytes.len() as u64;
+        if volume.total_bytes > 0 && volume.free_bytes < needed_bytes {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.file.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_that_could_not_be_set_aside_leaves_no_part_of_its_file() {
+        let node = tempfile::tempdir().unwrap();
+        let store = node.path().join("store");
+        fs::create_dir(&store).unwrap();
+        let kept = keep(&store, "7-2-9", &mut |file| {
+            file.write_all(&[0; 2 * BUFFER_BYTES])?;
+            Err(io::Error::from(io::ErrorKind::StorageFull).into())
+        });
+        assert!(matches!(kept, Err(Error::Io(_))));
+        assert_eq!(node.path().join(SET_ASIDE_REPLICAS).read_dir().unwrap().count(), 0);
+    }
 }

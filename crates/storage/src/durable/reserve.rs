@@ -44,7 +44,7 @@ impl Volume {
         Ok(Volume { total_bytes: it.f_blocks * it.f_frsize, free_bytes: it.f_bavail * it.f_frsize })
     }
 
-    fn reserve_bytes(self) -> u64 {
+    pub fn reserve_bytes(self) -> u64 {
         let (least, most) = RESERVE_BYTES.into_inner();
         (self.total_bytes / DISK_BYTES_PER_RESERVE_BYTE).clamp(least, most)
     }

@@ -10,7 +10,7 @@ use rookery_control::{Error, Scope};
 use rookery_layout::PartitionId;
 use rookery_transaction::Insistence;
 
-use super::{SqlStack, voters_of};
+use super::{SqlStack, name, voters_of};
 use crate::fleet::Fleet;
 use crate::run;
 use crate::stack::{Operator, Stack};
@@ -274,4 +274,109 @@ fn a_directory_on_two_old_disks_waits_and_then_takes_what_it_lost_from_the_mirro
         let list = async move { control.list_databases(&Scope::Operator).await };
         assert_eq!(fleet.on(directory[0], |_| list).await.unwrap().unwrap().len(), 3);
     });
+}
+
+/// Its leader leaves, so the swap lasts until that has handed over. Returns the old voters, the leader first.
+async fn begin_swap(scene: &Scene, absent: Option<usize>) -> Vec<usize> {
+    let (fleet, home) = (&*scene.fleet, scene.stack.partitions(0)[0]);
+    let mut machines = scene.holders(home).await;
+    machines.sort_by_key(|&it| (it != fleet.leader_of(home).unwrap().0, Some(it) == absent));
+    let is_heir = |it: &usize| {
+        !machines.contains(it) && scene.stack.zone(*it) == scene.stack.zone(machines[0])
+    };
+    machines.extend(fleet.machines().find(is_heir));
+    let voters = Vec::from_iter(machines[1..].iter().map(|&it| fleet.id(it)));
+    let node = fleet.node(machines[0]).unwrap();
+    let shape =
+        Shape { voters, lead: None, insistence: Insistence::Firm, zones: fleet.redundancy.zones() };
+    let cluster = node.cluster.clone();
+    node.cluster.env().spawn(async move { _ = cluster.reshape(home, &[], &shape, REST).await });
+    while fleet.leader_of(home).is_none_or(|(_, leader)| leader.state().members.swap.is_none()) {
+        fleet.outside.sleep(Duration::from_micros(200)).await;
+    }
+    machines
+}
+
+#[test]
+fn a_partition_goes_on_from_one_of_the_two_replicas_that_are_left_in_the_midst_of_a_move() {
+    for lost in [[0, 1], [1, 2], [1, 3]] {
+        play(6, move |scene: Scene| async move {
+            scene.run("CREATE TABLE kept (a int)").await;
+            scene.fleet.outside.sleep(REST).await;
+            scene.run("SELECT * FROM kept").await;
+            let machines = begin_swap(&scene, None).await;
+            lost.iter().for_each(|&it| scene.fleet.crash(machines[it]));
+            scene.fleet.outside.sleep(REST).await;
+            for it in lost {
+                scene.forget(machines[it]).await;
+            }
+            scene.run("SELECT * FROM kept; CREATE TABLE later (a int)").await;
+            scene.repair().await;
+            scene.run("SELECT * FROM later").await;
+        });
+    }
+}
+
+#[test]
+fn the_replica_that_was_joining_goes_on_if_it_has_commits_that_the_last_voter_lacks() {
+    play(6, async |scene: Scene| {
+        let (fleet, home) = (&*scene.fleet, scene.stack.partitions(0)[0]);
+        fleet.outside.sleep(REST).await;
+        let holders = scene.holders(home).await;
+        let laggard = *holders.iter().find(|&&it| it != fleet.leader_of(home).unwrap().0).unwrap();
+        fleet.crash(laggard);
+        scene.run("CREATE TABLE kept (a int)").await;
+        let machines = begin_swap(&scene, Some(laggard)).await;
+        machines[..2].iter().for_each(|&machine| fleet.crash(machine));
+        fleet.start(laggard);
+        fleet.outside.sleep(REST).await;
+        for &machine in &machines[..2] {
+            scene.forget(machine).await;
+        }
+        scene.run("SELECT * FROM kept").await;
+    });
+}
+
+#[test]
+fn a_forgotten_replica_that_returns_once_its_partition_has_been_dropped_is_set_aside() {
+    for restarts in [false, true] {
+        play(3, move |scene: Scene| async move {
+            let (fleet, home) = (&*scene.fleet, scene.stack.partitions(0)[0]);
+            fleet.outside.sleep(REST).await;
+            fleet.crash(0);
+            scene.run("CREATE TABLE lost (a int)").await;
+            fleet.crash(2);
+            let links = [(0, 1), (1, 0)].into_iter();
+            links.clone().for_each(|(from, to)| fleet.wires.cut(from, to));
+            if restarts {
+                fleet.crash(1);
+            }
+            fleet.start(0);
+            fleet.outside.sleep(REST).await;
+            let control = scene.stack.listing.nodes.lock()[&0].control.clone();
+            for machine in [1, 2] {
+                fleet.redundancy.set_forgotten(fleet.id(machine), true);
+                let control = control.clone();
+                let forget = async move { control.forget(&machine.to_string()).await };
+                fleet.on(0, |_| forget).await.unwrap().unwrap();
+            }
+            let drop = async || {
+                let control = control.clone();
+                let drop = async move { control.drop_database(&Scope::Operator, &name(0)).await };
+                fleet.on(0, |_| drop).await?.ok()
+            };
+            fleet.insist("drop a tenant", drop).await;
+            fleet.outside.sleep(REST).await;
+
+            fleet.redundancy.set_forgotten(fleet.id(1), false);
+            links.for_each(|(from, to)| fleet.wires.mend(from, to));
+            if restarts {
+                fleet.start(1);
+            }
+            let is_erased = async || fleet.hosted(1).await.filter(|it| !it.contains(&home));
+            fleet.insist("erase the replica", is_erased).await;
+            let has_table = |file: &Vec<u8>| file.windows(4).any(|it| it == b"lost");
+            assert!(fleet.node(1).unwrap().store.files_set_aside().iter().any(has_table));
+        });
+    }
 }

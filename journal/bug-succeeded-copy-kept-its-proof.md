@@ -1,0 +1,13 @@
+# A copy of a disk could stay proved after its original had succeeded it
+
+**How it showed.** By reading. A node hangs, and a copy of its directory is started on the same machine and takes over the file of stamps. The original wakes, becomes a new run (RUN-3), and promises more.
+The copy is then started again, and the file proves it current, though it lacks those promises. Only its peers' memory stood between that and a lost commit.
+
+**Cause.** The original went on writing its stamps to a file that had been unlinked.
+
+**Fix.** A process that becomes a new run takes the file back, as a new process would, before that run says anything.
+
+**Test.** `a_copy_is_not_proved_once_the_original_whose_file_it_took_has_succeeded_it`.
+
+**Cost.** One system call for each run. What stays is safe, but needless: a test bed never makes its original a new run, so that one has no proof at its next start, and is taken for old if the test bed
+had caught up. A file for each directory would end that, but then a directory that a true successor has left behind would be proved. It is among the README's known issues.

@@ -10,7 +10,7 @@ use rookery_layout::PartitionId;
 use rookery_runtime::{CellId, NodeId};
 
 use super::{SqlStack, name};
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, Node};
 use crate::run;
 use crate::stack::Operator;
 use crate::world::{Process, World};
@@ -118,7 +118,10 @@ impl Trial {
         }
         self.await_all_up().await;
         for partition in [self.home(), directory_of(CellId::FIRST)] {
-            let members = fleet.leader_of(partition).unwrap().1.state().members.clone();
+            // Members change when their entry is committed. The leader's store applies it a job later.
+            let ask = |node: Node| async move { node.cluster.members(vec![partition]).await };
+            let lists = fleet.on(fleet.leader_of(partition).unwrap().0, ask).await.unwrap();
+            let [(_, members)] = &lists[..] else { panic!("its leader does not hold {partition}") };
             let survives =
                 |zone| members.majority(|it| Fleet::machine_named_in(it) % ZONES != zone);
             assert!((0..ZONES).all(survives), "all are up, and {partition} has {members:?}");

@@ -42,6 +42,10 @@ impl Office {
             holders.entry(record.name.to_string()).or_default().push(self.cell());
         }
         let mut rows = Rows::locking(&self.leader).await?;
+        // Several of its nodes may have been forgotten at once.
+        if rows.get(LOSSES, &cell.0.to_be_bytes(), EXCLUSIVE).await? == Some(Loss::GivenUp) {
+            return rows.conclude(Ok(())).await;
+        }
         for (name, cells) in holders {
             if rows.deed(&name, SHARED).await?.is_some_and(|deed| deed.cell == cell) {
                 rows.ensure_deed(&name, &cells).await?;

@@ -18,7 +18,7 @@ the call again. What no node can know remains: a call that a proxy or the networ
 
 **Test.** `an_order_that_was_given_up_is_never_carried_out` and
 `an_order_whose_answer_was_lost_is_not_carried_out_again_after_a_later_one` in the simulator, and `end_to_end/orders.rs` on real processes.
-`an_order_that_waited_at_a_paused_node_does_not_bring_a_revoked_token_back` fails only with both the confirmation and the id taken out, since either is enough for it.
+`an_order_that_waited_at_a_paused_node_does_not_bring_a_revoked_token_back` passed without the fix as first written, since a contact that wakes has no link by which to pass its copy on. It now pauses the node that gave the order too, and fails without.
 
 **Cost.** Each order takes one more round trip under its locks, and one more row for up to ten minutes; not measured. The directory's leader must be able to reach
 the node that took the call, in whichever cell. Changes are refused for a second at a node that has just woken. The directory has a new index, `ORDERS`,

@@ -674,6 +674,9 @@ Those that can be reproduced are in the README's [known issues](../README.md#kno
 
 These have no test yet. Most were found by reading:
 - **A node that was paused during a `fleet forget` bars the forgotten node when it wakes,** though that has returned since. No loss was shown.
+- **A snapshot starts again if over 4 GiB is logged while it is copied.**
+- **A returning replica is erased, and not set aside, if its partition has been merged away meanwhile.** A node with no room for a replica that it must set aside stops at every start
+  ([going-on-by-proof.md](going-on-by-proof.md) has these and two more).
 - **One very large row is in memory in about four uncharged forms during a move.** Rows of 115 MiB took a node of 1 GiB to 1,054 MiB.
 - **Two series of backups that 371472b wrote into one folder are still ordered by their clocks.** A backup that is renamed to another well-formed name of its series is still pruned, and a restore whose order ends in 503 can leave its hold.
 - **A commit that lands between a customer's shrinking of a database and the count of its size gets in.**

@@ -113,6 +113,35 @@ fn an_order_that_waited_at_a_paused_node_does_not_bring_a_revoked_token_back() {
             fleet.outside.sleep(REST).await;
             assert!(scene.at(asked, list).await.is_empty());
         }
+        // A contact that wakes has no link to pass its copy on by. The node that gave the order has time to make one.
+        let (other, mut revoked) = (fleet.machines_in(CellId::FIRST)[0], 0);
+        for step in 0..30 {
+            scene.at(asked, async |it| it.autopilot(None).await).await;
+            let control = scene.stack.listing.nodes.lock()[&asked].control.clone();
+            let process = fleet.node(asked).unwrap().process;
+            let issued = process.run(issue(control));
+            fleet.outside.sleep(Duration::from_micros(250 * step)).await;
+            let is_recorded = async || !scene.at(other, list).await.is_empty();
+            scene.isolate(asked, Wires::cut);
+            process.set_paused(true);
+            fleet.outside.sleep(REST).await;
+            let was_recorded = is_recorded().await;
+            let revoke_all = async |it: Arc<Control>| {
+                for token in it.list_tokens(&Scope::Operator).await? {
+                    it.revoke_token(&Scope::Operator, &token.id).await?;
+                }
+                Ok(())
+            };
+            scene.at(other, revoke_all).await;
+            scene.isolate(asked, Wires::mend);
+            process.set_paused(false);
+            _ = issued.await;
+            fleet.outside.sleep(REST).await;
+            assert!(!was_recorded || !is_recorded().await, "the token is back");
+            revoked += usize::from(was_recorded);
+            scene.at(other, revoke_all).await;
+        }
+        assert!(revoked > 0);
     });
 }
 

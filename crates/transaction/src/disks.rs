@@ -175,6 +175,12 @@ impl Leader {
         self.admit_writes(&self.state(), bytes, 0, true)
     }
 
+    /// The same, of a restore. It is never small, or many that had only begun would use up the reserve.
+    pub fn admit_restored(&self, bytes: u64) -> kv::Result<()> {
+        let demand = Demand { bytes: COPIES_OF_LOGGED * bytes, held_bytes: u64::MAX, grows: true };
+        self.disks.admit(&self.state().members.voters, demand)
+    }
+
     /// Admits the keys of deletes that are about to be logged, or to be published from a staged run.
     pub(crate) fn admit_deletes(&self, logged_bytes: u64, published_bytes: u64) -> kv::Result<()> {
         if logged_bytes + published_bytes <= SMALL_DELETE_BYTES_MAX {

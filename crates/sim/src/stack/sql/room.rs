@@ -388,6 +388,21 @@ fn a_restore_that_does_not_fit_is_refused_or_else_given_up() {
 }
 
 #[test]
+fn a_restore_takes_none_of_the_reserve_however_little_it_has_loaded() {
+    play(async |scene| {
+        scene.create(1, 1000 * MB, 1).await.run_script(&add(50)).await.unwrap();
+        scene.back_up().await;
+        let withholds_rows = &scene.stack.listing.files.withholds_rows;
+        withholds_rows.store(true, Relaxed);
+        scene.restore().await.unwrap();
+        scene.set_room(1, 0).await;
+        withholds_rows.store(false, Relaxed);
+        scene.fleet.outside.sleep(20 * REST).await;
+        assert!(scene.settle(2).await.failure.unwrap().contains("has no room for it"));
+    });
+}
+
+#[test]
 fn a_large_row_is_backed_up_in_pieces_and_comes_back_whole() {
     for partitions in [1, 2] {
         play(async move |scene| {

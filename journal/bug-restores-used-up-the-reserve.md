@@ -6,6 +6,9 @@
 
 **Fix.** What a restore loads is always held to the room above the reserve.
 
-**Test.** `a_restore_takes_none_of_the_reserve_however_little_it_has_loaded`, and `disk.restores` in `make siege-of-disks`.
+**Test.** `a_restore_takes_none_of_the_reserve_however_little_it_has_loaded`.
 
 **Cost.** A small restore that was granted now fails too, if the disk is down to its reserve for half a minute.
+
+**Still open.** `disk.restores` has a second cause, and still does harm. The log's engine rewrites the entries of many small partitions before it gives their files up, which took a log from 25 to
+46 MB and a disk to 1 MB free. No room is set aside for that. It is a known issue.

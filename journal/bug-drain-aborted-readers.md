@@ -10,7 +10,7 @@ all readers are asked at once and waited for, for at most half a second (`transa
 
 **Test.** `a_drain_has_late_readers_give_way_and_then_lets_nobody_join`, `a_handover_that_aborts_writers_first_has_readers_give_way`.
 
-**Cost.** A forced handover holds the tenant up for as long as its readers take to give way, which is five round trips. One that needs over half a second is still lost. Not measured.
+**Cost.** A forced handover holds the tenant up for as long as its readers take to give way, which is five round trips. One that needed over half a second was still lost, [until later](bug-slow-readers-were-aborted-in-the-end.md). Not measured.
 
 **Attacked.** An independent review moved the leaders of three partitions beside slow writers, singly and all at once, with flushes of 30 ms and with round trips of 10 ms. None of some 5,000 readers was aborted. By reading, two
 forced handovers at the same instant could each keep the other's readers from joining, and so lose them. That was not seen.

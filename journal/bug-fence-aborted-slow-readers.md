@@ -8,6 +8,6 @@
 
 **Test.** `a_reader_that_is_slow_to_give_way_outlasts_a_fence_that_aborts_writers`.
 
-**Cost.** New transactions wait for as long as those readers take; not measured. A reader that needs more than 3 s to give way is still aborted, so that the move ends.
+**Cost.** New transactions wait for as long as those readers take; not measured. A reader that needed more than 3 s to give way was still aborted, [until later](bug-slow-readers-were-aborted-in-the-end.md).
 
 **Attacked.** An independent review ran readers that pause for up to 2 s through dozens of splits and merges under writes, and ran both scripts again. No reader was aborted.

@@ -652,7 +652,7 @@ again on the last third. `a_tenant_is_split_cut_again_and_merged_unasked_until_a
 ## Three faults of the new move of rows
 - **A merge could lose acknowledged rows** (builds from 2d7ea62 until ed8767f; found by reading, and by `split` seed 750486). A shadow was emptied in the same commit that first wrote to it. See MOVE-7.
 - **A split never ended after its home failed over** (2 of 2,824 `split` seeds). The deposed leader's move and its successor's deadlocked at partitions that were not yet in the layout, where nobody looks for
-  deadlocks. A move now waits 3 s for a lock. It has no test of its own.
+  deadlocks. A move now waits 3 s for a lock. `a_move_does_not_deadlock_with_that_of_a_deposed_leader`.
 - **A move did not end in a minute under steady writes** (`sql` seed 19, in `whole_nodes_survive_faults`). After each handover that failed it forgot that writers had to be slowed, and spent seconds
   finding that out again. It now remembers.
 
@@ -661,6 +661,7 @@ Those that can be reproduced are in the README's [known issues](../README.md#kno
 
 - **Moving one family rewrites every index that it is in,** where the old mover read less than twice the family's own rows. The test of that was removed with it (2d7ea62), and nothing replaces it.
 - **Two tests are no longer shown to be able to fail:** `an_index_that_is_dropped_during_a_split_is_not_copied` and `skip_locked_skips_no_row_for_being_moved`. Their entries in `tests/mended-bugs` patched the old mover.
+- **A node that loses 40% of its processor to another task was not found slow** on separate machines ([benchmarks.md](../docs/benchmarks.md#the-main-job-on-separate-machines)).
 - **A writer that is overtaken at an anchor where it only locked gets a needless 40P01** (by reading). `Party::certify` passes over that anchor, whose prepare still asks for it.
 - **A node that loses 40% of its processor to another task was not found slow** on separate machines ([benchmarks.md](../docs/benchmarks.md#the-main-job-on-separate-machines)).
 - **Redmine still gets a few 40001 in the first visits to a new database,** and one run of 300 visits did not end within its time. Whether it was starved or stalled is not known.
@@ -683,3 +684,4 @@ These have no test yet. Most were found by reading:
 - **A temporary enum in a primary key survives a backup,** under a made-up name.
 - **An index that 371472b let depend on the session's time zone is not noticed,** and one that it left invalid is not built again.
 - **A reader that needs over half a second to give way is aborted by a forced handover,** and one that needs over three seconds by a split's last fence.
+- **A power loss in chaos leaves the proofs in `/dev/shm`,** so only the simulator, the model and the end-to-end tests try a restart without them.

@@ -135,7 +135,10 @@ impl LeaderService for Backend {
                     };
                     let began = self.env.now();
                     let reply = self.step(&leader, &caller, account, step).await;
-                    self.pace.observe(self.env.now() - began);
+                    // Or the writers that wait for a copy would slow it down.
+                    if !leader.is_throttled() {
+                        self.pace.observe(self.env.now() - began);
+                    }
                     return reply;
                 }
                 Action::Cancel(step) => {

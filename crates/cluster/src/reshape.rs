@@ -27,8 +27,12 @@ const SHORT_DRAINS: u32 = 4;
 /// For a tenant that always has a slow transaction open. A longer pause is better than aborting it.
 const DRAIN_PATIENCE: Duration = Duration::from_millis(180);
 const DRAIN_RETRY: Duration = Duration::from_millis(500);
-/// Transactions that have outlasted this many drains are aborted by the next.
+/// Writers that have outlasted this many drains are aborted by the next.
 const DRAINS_BEFORE_FORCE: u32 = SHORT_DRAINS + 8;
+/// Readers are not, and across partitions they need five round trips to give way. Each further drain
+/// waits this much longer for them, up to a limit.
+const READERS_PATIENCE_STEP: Duration = Duration::from_millis(500);
+const READERS_PATIENCE_MAX: Duration = Duration::from_secs(3);
 
 /// Which nodes are to hold a partition, and which to lead it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -233,13 +237,21 @@ impl Cluster {
         if draining.finish(patience).await {
             return self.hand_over(leader, heirs).await;
         }
-        if may_force() {
-            draining.spare_readers().await;
+        let for_readers = may_force().then(|| {
+            (READERS_PATIENCE_STEP * (failures - DRAINS_BEFORE_FORCE + 1)).min(READERS_PATIENCE_MAX)
+        });
+        if let Some(patience) = for_readers
+            && draining.spare_readers(patience).await
+        {
             return self.hand_over(leader, heirs).await;
         }
         drop(draining);
         if !leader.is_draining() {
             self.answer_waiters(leader.partition(), &Found::Here(leader.clone()));
+        }
+        // The tenant gets as long as it was held up.
+        if let Some(patience) = for_readers {
+            leader.await_lull(patience).await;
         }
     }
 }

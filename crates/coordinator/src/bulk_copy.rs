@@ -22,6 +22,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use futures::{FutureExt, TryFutureExt};
 use rookery_kv::{self as kv, IndexId, KeyRange, PackedRows, Pair};
 use rookery_layout::{Destination, PartitionId, Transition};
+use rookery_runtime::MESSAGE_BYTES_MAX;
 use rookery_runtime::panic::Mutex;
 use rookery_transaction::{CopyBatch, CopyStream, IndexKey, Shadowing};
 use rustc_hash::FxHashMap;
@@ -38,6 +39,8 @@ pub(crate) const STREAMS_PER_NODE_MAX: usize = 4;
 const BATCHES_AHEAD_MAX: usize = 3;
 /// More than a batch of ordinary rows has.
 pub(crate) const LARGE_BYTES: usize = 4 << 20;
+/// It leaves room for the rest of a batch.
+const SENDABLE_BYTES_MAX: usize = MESSAGE_BYTES_MAX - LARGE_BYTES;
 const HOLDERS_BYTES_MAX: usize = 16 << 20;
 const HOLDER_OVERHEAD_BYTES: usize = 80;
 /// A source reports after this long, and is then told to go on.
@@ -128,6 +131,7 @@ impl Coordinator {
                     }
                 }
                 Err(kv::Error::StaleLayout) => break,
+                Err(lasting @ kv::Error::TooLarge(_)) => return Err(lasting),
                 Err(_) => self.env.sleep(RETRY_PAUSE).await,
             }
         }
@@ -160,6 +164,7 @@ impl Coordinator {
                 false => None,
             };
             let rows = site.leader.read_for_copy(stream, &mut rest, limits).await?;
+            rows.iter().try_for_each(|(_, row)| check_sendable(row))?;
             turn.take_if(|_| rows.iter().all(|(_, row)| row.len() < LARGE_BYTES));
             let range = KeyRange { start, end: (!rest.is_empty()).then(|| rest.start.clone()) };
             let is_due = self.env.now() >= report_at;
@@ -250,6 +255,15 @@ impl Coordinator {
         }
         Ok(())
     }
+}
+
+/// An earlier build let a row grow to any size, and a move sends rows whole.
+pub(crate) fn check_sendable(row: &[u8]) -> kv::Result<()> {
+    if row.len() <= SENDABLE_BYTES_MAX {
+        return Ok(());
+    }
+    let (bytes, limit) = (row.len(), kv::ROW_BYTES_MAX);
+    Err(kv::Error::TooLarge(format!("a row of {bytes} bytes is past the limit of {limit}")))
 }
 
 impl Holders {

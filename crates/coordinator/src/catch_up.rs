@@ -9,6 +9,8 @@
 //!             its parent is, and a parent that arrives at a partition gathers its entries.
 //! CATCH-UP-2. A row on its way between two sources may be read at both. A key that stays at both is
 //!             two rows, of which a shadow could hold only one, so the move fails until one is deleted.
+//! CATCH-UP-3. One key may bring a large row, or any number of entries. While the tenant waits, a batch
+//!             gives up at either. What it has written by then breaks CATCH-UP-1, and must be undone.
 //!
 //! Keys come in order of rank, so that rows find their parents there. One that does not is only
 //! placed less well.
@@ -22,13 +24,15 @@ use rookery_transaction::{Changes, IndexKey, LocalTransaction, ShadowStep, Shado
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::bulk_copy::LARGE_BYTES;
+use crate::bulk_copy::{LARGE_BYTES, check_sendable};
 use crate::op::{Answer, Op};
 use crate::party::Party;
 
 /// The last batch is done while the tenant waits.
 const BATCH_KEYS_MAX: usize = 4096;
-const BATCH_BYTES: usize = 1 << 20;
+pub(crate) const BATCH_BYTES: usize = 1 << 20;
+/// What carrying an entry to its parent counts for besides its bytes.
+const GATHERED_OVERHEAD_BYTES: usize = BATCH_BYTES / BATCH_KEYS_MAX;
 /// A row that keeps changing partitions is hardly caught between two this often in a row.
 const LOOKS_FOR_DUPLICATES: usize = 4;
 
@@ -50,6 +54,13 @@ pub(crate) struct Backlog {
     pub to_copy: BTreeMap<IndexId, u64>,
 }
 
+/// How much one batch may do (CATCH-UP-3).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effort {
+    Any,
+    Brief,
+}
+
 /// What a move's transaction asks of one partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Ask {
@@ -62,14 +73,15 @@ pub(crate) enum Ask {
         start: Vec<u8>,
         keys_max: usize,
     },
-    /// With whether the first of them is the first of the batch. Only that may have a large row, or
-    /// the home would be sent one by each source.
+    /// With whether the first of them may have a large row. Only the first of a batch may, or the
+    /// home would be sent one by each source.
     Rows(Vec<IndexKey>, bool),
     Has(Vec<IndexKey>),
     /// The same, once the commits that are prepared there have been decided.
     StillHas(Vec<IndexKey>),
     Assign(Vec<IndexKey>, Vec<SharedRow>),
-    TakePrefixed(Vec<IndexKey>),
+    /// With the last key that was taken there.
+    TakePrefixed(Vec<IndexKey>, Option<IndexKey>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -154,18 +166,23 @@ impl Party {
         Ok(())
     }
 
-    /// Takes a batch of keys off the backlog, and returns about how many bytes that wrote.
+    /// Takes a batch of keys off the backlog, and returns about how many bytes that wrote, or `None`
+    /// if it is too much for an [`Effort::Brief`].
     pub async fn catch_up(
         &mut self,
         transition: &Transition,
         round: u32,
         backlog: &mut Backlog,
         keys_max: usize,
-    ) -> kv::Result<usize> {
+        effort: Effort,
+    ) -> kv::Result<Option<usize>> {
         let keys_max = keys_max.min(BATCH_KEYS_MAX);
         let (keys, is_all) = self.changed_keys(transition, round, backlog, keys_max).await?;
         let count = keys.len();
-        let changes = self.read_changes(transition, keys).await?;
+        let changes = self.read_changes(transition, keys, effort).await?;
+        if changes.is_empty() && count > 0 {
+            return Ok(None);
+        }
         match changes.last().filter(|_| !is_all || changes.len() < count) {
             Some(((index, key), _)) => {
                 backlog.written.drain(..backlog.position(*index));
@@ -173,8 +190,9 @@ impl Party {
             }
             None => backlog.written.clear(),
         }
-        let bytes = changes.iter().map(size_bytes).sum();
-        self.apply_changes(transition, changes).await.map(|()| bytes)
+        let bytes: usize = changes.iter().map(size_bytes).sum();
+        let gathered_bytes = self.apply_changes(transition, changes, effort).await?;
+        Ok(gathered_bytes.map(|it| bytes + it))
     }
 
     /// The next keys of all sources, in order, and whether they are the last.
@@ -204,6 +222,7 @@ impl Party {
         &mut self,
         transition: &Transition,
         keys: Vec<IndexKey>,
+        effort: Effort,
     ) -> kv::Result<Vec<Change>> {
         let mut asked = BTreeMap::<PartitionId, Vec<usize>>::new();
         for (at, (index, key)) in keys.iter().enumerate() {
@@ -212,7 +231,8 @@ impl Party {
             }
         }
         let ask = |places: &[usize]| {
-            Ask::Rows(places.iter().map(|&at| keys[at].clone()).collect(), places[0] == 0)
+            let may_be_large = places[0] == 0 && effort == Effort::Any;
+            Ask::Rows(places.iter().map(|&at| keys[at].clone()).collect(), may_be_large)
         };
         let replies = self.ask_each(asked.iter().map(|it| (*it.0, ask(it.1))).collect()).await?;
         let mut changes = Vec::from_iter(keys.into_iter().map(|key| (key, None)));
@@ -262,11 +282,13 @@ impl Party {
         Err(kv::Error::Interrupted)
     }
 
+    /// Returns what [`Party::gather_in_shadows`] does.
     async fn apply_changes(
         &mut self,
         transition: &Transition,
         changes: Vec<Change>,
-    ) -> kv::Result<()> {
+        effort: Effort,
+    ) -> kv::Result<Option<usize>> {
         let destination = |((index, key), row): &Change| {
             row.as_ref().map(|row| transition.destination(*index, key, row))
         };
@@ -312,7 +334,7 @@ impl Party {
             }
         }
         self.assign(assignments).await?;
-        self.gather_in_shadows(transition, arrivals.into_iter().collect()).await
+        self.gather_in_shadows(transition, arrivals.into_iter().collect(), effort).await
     }
 
     async fn holders(
@@ -333,35 +355,44 @@ impl Party {
         Ok(holders)
     }
 
-    /// CATCH-UP-1. `arrivals` says where the keys with each of some prefixes now belong.
+    /// CATCH-UP-1. `arrivals` says where the keys with each of some prefixes now belong. Returns what
+    /// it has carried, in bytes, unless it has given up (CATCH-UP-3).
     async fn gather_in_shadows(
         &mut self,
         transition: &Transition,
         arrivals: BTreeMap<IndexKey, PartitionId>,
-    ) -> kv::Result<()> {
-        let mut partitions = transition.partitions();
+        effort: Effort,
+    ) -> kv::Result<Option<usize>> {
+        let (mut partitions, mut bytes) = (transition.partitions(), 0);
         partitions.retain(|it| transition.to.partitions.contains(it));
+        let mut last_taken = BTreeMap::<PartitionId, IndexKey>::new();
         while !arrivals.is_empty() && !partitions.is_empty() {
             let ask = |&partition: &PartitionId| {
                 let elsewhere = arrivals.iter().filter(|it| *it.1 != partition);
-                (partition, Ask::TakePrefixed(elsewhere.map(|it| it.0.clone()).collect()))
+                let prefixes = elsewhere.map(|it| it.0.clone()).collect();
+                (partition, Ask::TakePrefixed(prefixes, last_taken.get(&partition).cloned()))
             };
             let (mut assignments, mut unfinished) = (Assignments::new(), Owners::new());
             let replies = self.ask_each(partitions.iter().map(ask).collect()).await?;
             for (partition, reply) in partitions.into_iter().zip(replies) {
                 let Reply::Taken(rows) = reply else { unreachable!("they were asked for") };
                 unfinished.extend((!rows.is_empty()).then_some(partition));
+                last_taken.extend(rows.last().map(|(key, _)| (partition, key.clone())));
                 for (key, row) in rows {
+                    bytes += key.1.len() + row.len() + GATHERED_OVERHEAD_BYTES;
                     // No key of a parent starts with another's.
                     let parent =
                         arrivals.range(..=key.clone()).next_back().expect("it has a prefix");
                     assign(&mut assignments, *parent.1, key, Some(row.into()));
                 }
             }
+            if effort == Effort::Brief && bytes > BATCH_BYTES {
+                return Ok(None);
+            }
             self.assign(assignments).await?;
             partitions = unfinished;
         }
-        Ok(())
+        Ok(Some(bytes))
     }
 
     async fn assign(&mut self, assignments: Assignments) -> kv::Result<()> {
@@ -411,8 +442,9 @@ impl Ask {
                 let (keys, is_all) = at.changed_keys(round, indexes, start, keys_max).await?;
                 Reply::Keys(keys, is_all)
             }
-            Ask::Rows(keys, is_first) => {
-                let rows = at.read_rows(&keys, is_first).await?;
+            Ask::Rows(keys, may_be_large) => {
+                let rows = at.read_rows(&keys, may_be_large).await?;
+                rows.iter().flatten().try_for_each(|row| check_sendable(row))?;
                 Reply::Rows(rows.into_iter().map(|row| row.map(ByteBuf::from)).collect())
             }
             Ask::Has(keys) => Reply::Has(at.has_rows(&keys).await?),
@@ -424,7 +456,9 @@ impl Ask {
                 let rows = rows.into_iter().map(|row| row.map(Arc::unwrap_or_clone));
                 at.assign(&keys, rows.collect()).await.map(|()| Reply::Done)?
             }
-            Ask::TakePrefixed(prefixes) => Reply::Taken(at.take_prefixed(&prefixes).await?),
+            Ask::TakePrefixed(prefixes, after) => {
+                Reply::Taken(at.take_prefixed(&prefixes, after, BATCH_KEYS_MAX).await?)
+            }
         })
     }
 }

@@ -13,7 +13,8 @@ use rookery_layout::{Account, LayoutVersion, PartitionId, Scheme, Transition};
 use rookery_runtime::panic::Panicked;
 use rookery_runtime::{Caller, NodeId, Service, format};
 use rookery_transaction::{
-    CopyBatch, CopyStream, Counters, Drawn, IndexKey, Insistence, Leader, Owner, Shadowing, Tally,
+    CopyBatch, CopyStream, Counters, Drawn, IndexKey, Insistence, Leader, Nudge, Owner, Shadowing,
+    Tally,
 };
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -30,6 +31,7 @@ pub(crate) enum Request {
     Interrupt(Owner),
     /// To a transaction's anchor.
     IsOpen(Owner),
+    IsWriter(Owner),
     Prepare(Owner, Vec<PartitionId>),
     Inquire(Owner),
     Decide(Owner, bool),
@@ -65,6 +67,8 @@ pub(crate) enum Request {
     AcceptCopy(CopyBatch),
     /// To any partition: its next keys from this one on.
     Neighbours(IndexId, ByteBuf),
+    /// From a mover, with the delay for the writers that are anchored here.
+    Throttle(Duration),
 }
 
 /// Ops for a transaction's part here.
@@ -162,6 +166,7 @@ impl Services {
             Request::Prepare(owner, writers) => reply(prepare(&site, owner, writers).await),
             Request::Interrupt(owner) => reply(leader.interrupt(owner)),
             Request::IsOpen(owner) => reply(Ok(coordinator.anchored.lock().contains_key(&owner))),
+            Request::IsWriter(owner) => reply(Ok(leader.is_writer(owner))),
             Request::Inquire(owner) => reply(leader.inquire(owner).await),
             Request::Decide(owner, commits) => reply(leader.decide(owner, commits).await),
             Request::Waits => reply(Ok(site.waits(Duration::ZERO))),
@@ -201,6 +206,10 @@ impl Services {
                 reply(kv::Result::Ok(()))
             }
             Request::Contention(ask) => ask.answer(&leader).await,
+            Request::Throttle(delay) => {
+                leader.throttle(delay);
+                reply(Ok(()))
+            }
             Request::Abandon(order) => reply(coordinator.abandon(&site, order).await),
             // A leader that is handing over needs a lull.
             Request::AcceptCopy(_) | Request::ShadowsHave(..) if leader.is_draining() => {
@@ -265,6 +274,23 @@ impl Service for Services {
 }
 
 impl Coordinator {
+    /// A guest hears that its transaction writes only with its next request, which may never come.
+    /// A drain waits for readers however long they take, so it asks the anchor which this is.
+    fn nudge_guest(self: &Arc<Self>, host: &Arc<Leader>, node: NodeId, owner: Owner) -> Nudge {
+        let (coordinator, host, nudge) =
+            (self.clone(), Arc::downgrade(host), self.nudge(node, owner));
+        Arc::new(move || {
+            nudge();
+            let Some(host) = host.upgrade().filter(|host| host.is_draining()) else { return };
+            let asker = coordinator.clone();
+            coordinator.env.spawn(async move {
+                if asker.ask(owner.anchor, &Request::IsWriter(owner)).await == Ok(true) {
+                    host.note_writer_elsewhere(owner);
+                }
+            });
+        })
+    }
+
     async fn work(
         self: &Arc<Self>,
         site: &Site,
@@ -283,7 +309,7 @@ impl Coordinator {
                 });
             }
             let mut transaction = site.leader.join(owner, account, version).await?;
-            transaction.tether(self.nudge(node, owner))?;
+            transaction.tether(self.nudge_guest(&site.leader, node, owner))?;
             // A call from this node runs inside its anchor's step, which is paced already. Paced twice,
             // the step could wait for a turn that had been given to this call, which only it can run.
             let payer = self.shares.get().zip(account).filter(|_| node != self.me());

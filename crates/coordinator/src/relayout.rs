@@ -22,24 +22,29 @@
 //!         If either of the first two takes too long it is lowered, and there are more rounds.
 //! MOVE-7. A commit applies its discards after its writes. So a transaction that empties a shadow
 //!         writes nothing there that is to stay.
+//! MOVE-8. Every way of getting no nearer the end is a *stall*. Each doubles the delay of the tenant's
+//!         writers (THROTTLE-1), so that the move ends. If the longest delay is not enough, it is called off.
+//! MOVE-9. The home has decided an abandonment before it answers. The partitions that it leaves unused
+//!         may then be destroyed, and a commit that was only prepared there would be rolled back.
 //!
 //! Left out: an index is rebuilt whole, even if few of its rows change partitions. And there must be
 //! room for it twice.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use rookery_cluster::RouteError;
-use rookery_kv::{self as kv, IndexId};
+use rookery_kv::{self as kv, IndexId, Savepoint};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Scheme, Transition};
-use rookery_runtime::NodeId;
+use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{Insistence, Leader, ShadowStep, Shadowing};
 use serde::{Deserialize, Serialize};
 
-use crate::catch_up::{Ask, Backlog};
+use crate::catch_up::{Ask, BATCH_BYTES, Backlog, Effort};
 use crate::op::{Answer, Mark, Op};
 use crate::participant::Request;
 use crate::party::Party;
@@ -58,19 +63,32 @@ const FENCE_RETRY: Duration = Duration::from_millis(500);
 const FENCES_BEFORE_FORCE: u32 = 8;
 /// A round with less to write is as short as one with nothing.
 const NEGLIGIBLE_BYTES: usize = 16 << 10;
-/// Once a long round has been hardly shorter than the last, catch-up no longer keeps to the pace.
-/// After this many, new transactions wait for one batch in [`THROTTLE_PERIOD`], then for two, and so on.
-const STALLED_ROUNDS_MAX: u32 = 2;
-const THROTTLE_PERIOD: u32 = 4;
+/// A round with more is long even in one batch, which the handover would have to commit.
+const SHORT_ROUND_BYTES_MAX: usize = 2 * BATCH_BYTES;
+/// What a row of a bulk copy counts for in the size of its round.
+const COPIED_ROW_BYTES: usize = 256;
+/// A batch that takes this long has carried a family, and it is not the pace that holds it back. A bulk
+/// copy counts as one such, since it may have taken hours.
+const SLOW_BATCH: Duration = Duration::from_secs(1);
+/// A delay is also at least what a batch takes.
+const DELAY_MIN: Duration = Duration::from_millis(10);
+const DELAY_MAX: Duration = Duration::from_secs(20);
+/// A delay shows only two rounds later.
+const STALLS_AT_DELAY_MAX: u32 = 4;
+const THROTTLE_RENEWAL: Duration = Duration::from_millis(500);
+const OUTRUN: &str = "it is written faster than the new layout can catch up, however it is slowed";
+const NEVER_DRAINED: &str = "its transactions neither end nor give way in time for a handover";
 /// See [`Coordinator::limit_move_batches`].
 const BATCHES_PER_DOUBLING: u32 = 64;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     /// The home's layout has the very scheme that was asked for, by this order.
     pub done: bool,
     /// The home has heard of this order: a later one, or another with the same number.
     pub overtaken_by: Option<u64>,
+    /// Why the move cannot end, and should be abandoned. To ask again is to have it try again.
+    pub obstacle: Option<String>,
     /// Rows dealt with, out of about `rows`, in the latest bulk copy.
     pub rows_seen: u64,
     pub rows: u64,
@@ -85,6 +103,8 @@ pub(crate) struct Pursuit {
     /// That of the latest order, so that an operator's does not wait behind the autopilot's.
     insistence: Insistence,
     pub progress: Progress,
+    /// With the order that it stands in the way of, until that has been told.
+    obstacle: Option<(u64, String)>,
 }
 
 /// What the home stores of its tenant's latest move.
@@ -109,12 +129,17 @@ struct Mover {
     target: Scheme,
     /// The round whose bulk copy is complete.
     copied: Option<Shadowing>,
+    round_began: Moment,
     /// The batches of catch-up in this round.
     batches: u32,
     /// What they have written, and what those of the last round did.
     bytes: usize,
     bytes_before: usize,
-    stalled_rounds: u32,
+    /// From the first stall on, catch-up no longer keeps to the pace. The second begins the delay.
+    has_stalled: bool,
+    delay: Duration,
+    stalls_at_delay_max: u32,
+    obstacle: Option<String>,
     failed_handovers: u32,
 }
 
@@ -122,7 +147,7 @@ struct Mover {
 enum Then {
     Stop,
     GoOn,
-    Pause,
+    Pause(Duration),
     /// For this many bytes.
     KeepPace(usize),
     Copy(Arc<Transition>, Shadowing, BTreeMap<IndexId, u64>),
@@ -182,18 +207,25 @@ impl Coordinator {
             return Ok(Progress { overtaken_by: Some(latest), ..Progress::default() });
         }
         (pursuit.order, pursuit.insistence) = (order, insistence);
+        if let Some((_, obstacle)) = pursuit.obstacle.take().filter(|it| it.0 == order) {
+            return Ok(Progress { obstacle: Some(obstacle), ..Progress::default() });
+        }
         let done = !pursuit.running && layout.order == order;
         if !done && !std::mem::replace(&mut pursuit.running, true) {
             let mut mover = Mover::new(self.clone(), site.clone(), order, target);
             self.env.spawn(async move {
-                if let Err(error) = mover.run().await {
-                    let home = mover.site.leader.partition();
-                    tracing::info!(%home, %error, "a move was interrupted");
+                let home = mover.site.leader.partition();
+                match mover.run().await {
+                    Ok(()) => {}
+                    Err(kv::Error::TooLarge(reason)) => mover.obstacle = Some(reason),
+                    Err(error) => tracing::info!(%home, %error, "a move was interrupted"),
                 }
-                mover.site.pursuit.lock().running = false;
+                let mut pursuit = mover.site.pursuit.lock();
+                pursuit.obstacle = mover.obstacle.map(|reason| (order, reason));
+                pursuit.running = false;
             });
         }
-        Ok(Progress { done, ..pursuit.progress })
+        Ok(Progress { done, ..pursuit.progress.clone() })
     }
 
     /// MOVE-4, MOVE-5.
@@ -209,7 +241,9 @@ impl Coordinator {
             party.abandon_move(&record, &[]).await?;
             party.record(&Record { order, ..Record::default() })?;
         }
-        party.commit(None).await.map(|()| party.layout.clone())
+        party.commit(None).await?;
+        site.leader.await_rows().await?; // MOVE-9
+        Ok(party.layout.clone())
     }
 
     /// Joins partitions that were each filled from a backup into one tenant, with their rows where
@@ -238,6 +272,22 @@ impl Coordinator {
         Ok(try_join_all(pleas).await?.contains(&true))
     }
 
+    /// THROTTLE-3.
+    async fn keep_throttling(&self, site: &Site, delay: Duration) -> Infallible {
+        if delay.is_zero() {
+            return std::future::pending().await;
+        }
+        let (all, request) = (site.leader.layout().partitions(), Request::Throttle(delay));
+        let renew = async |&partition: &PartitionId| {
+            loop {
+                _ = self.ask::<()>(partition, &request).await;
+                self.env.sleep(THROTTLE_RENEWAL).await;
+            }
+        };
+        join_all(all.iter().map(renew)).await;
+        unreachable!("a layout has a partition")
+    }
+
     /// A transaction of a move, which also reaches partitions that are not yet in the layout.
     async fn own_party(self: &Arc<Self>, site: &Arc<Site>) -> kv::Result<Party> {
         let mut party =
@@ -252,6 +302,7 @@ impl Coordinator {
 impl Mover {
     fn new(coordinator: Arc<Coordinator>, site: Arc<Site>, order: u64, target: Scheme) -> Mover {
         Mover {
+            round_began: coordinator.env.now(),
             coordinator,
             site,
             order,
@@ -260,7 +311,10 @@ impl Mover {
             batches: 0,
             bytes: 0,
             bytes_before: usize::MAX,
-            stalled_rounds: 0,
+            has_stalled: false,
+            delay: Duration::ZERO,
+            stalls_at_delay_max: 0,
+            obstacle: None,
             failed_handovers: 0,
         }
     }
@@ -279,26 +333,40 @@ impl Mover {
                 coordinator.env.sleep(FENCE_RETRY).await;
                 continue;
             }
-            let began = coordinator.env.now();
-            let then = {
-                let cell = coordinator.own_party(&site).await?.enrol();
-                let mut party = cell.party.lock().await;
-                let then = self.step(&mut party).await?;
-                party.commit(None).await.map(|()| then)?
+            let goes_on = tokio::select! {
+                biased;
+                never = coordinator.keep_throttling(&site, self.delay) => match never {},
+                goes_on = self.take_turn() => goes_on?,
             };
-            match then {
-                Then::Stop => break,
-                Then::GoOn => {}
-                Then::Pause => coordinator.env.sleep(FENCE_RETRY).await,
-                Then::KeepPace(bytes) => coordinator.cluster.rest_after_copying(began, bytes).await,
-                Then::Copy(transition, shadowing, rows) => {
-                    tracing::info!(home = %site.leader.partition(), "a move copies in bulk");
-                    coordinator.copy_all(&site, self.order, &transition, shadowing, &rows).await?;
-                    self.copied = Some(shadowing);
-                }
+            if !goes_on || self.obstacle.is_some() {
+                break;
             }
         }
         Ok(())
+    }
+
+    /// One transaction, and what follows from it. Says whether there is more to do.
+    async fn take_turn(&mut self) -> kv::Result<bool> {
+        let (coordinator, site) = (self.coordinator.clone(), self.site.clone());
+        let began = coordinator.env.now();
+        let then = {
+            let cell = coordinator.own_party(&site).await?.enrol();
+            let mut party = cell.party.lock().await;
+            let then = self.step(&mut party).await?;
+            party.commit(None).await.map(|()| then)?
+        };
+        match then {
+            Then::Stop => return Ok(false),
+            Then::GoOn => {}
+            Then::Pause(pause) => coordinator.env.sleep(pause).await,
+            Then::KeepPace(bytes) => coordinator.cluster.rest_after_copying(began, bytes).await,
+            Then::Copy(transition, shadowing, rows) => {
+                tracing::info!(home = %site.leader.partition(), "a move copies in bulk");
+                coordinator.copy_all(&site, self.order, &transition, shadowing, &rows).await?;
+                self.copied = Some(shadowing);
+            }
+        }
+        Ok(true)
     }
 
     /// One transaction of the move (MOVE-2), all but its commit.
@@ -355,29 +423,30 @@ impl Mover {
             }
         };
         if backlog.has_keys() {
-            if self.stalled_rounds > STALLED_ROUNDS_MAX + self.batches % THROTTLE_PERIOD {
-                party.raise_fences(&all, Duration::ZERO, false).await?;
-            }
-            let bytes = party.catch_up(&transition, round, backlog, self.keys_max()).await?;
+            let bytes = party.catch_up(&transition, round, backlog, self.keys_max(), Effort::Any);
+            let bytes = bytes.await?.expect("only a brief effort gives up");
             (self.batches, self.bytes) = (self.batches + 1, self.bytes + bytes);
             if backlog.has_keys() {
-                return Ok(if self.stalled_rounds > 0 {
-                    Then::GoOn
-                } else {
-                    Then::KeepPace(bytes)
-                });
+                return Ok(if self.has_stalled { Then::GoOn } else { Then::KeepPace(bytes) });
             }
         }
         let was_copied = !backlog.to_copy.is_empty();
         if was_copied && self.copied != Some(shadowing) {
             return Ok(Then::Copy(transition.into(), shadowing, backlog.to_copy.clone()));
         }
-        let (batches, bytes) = (std::mem::take(&mut self.batches), std::mem::take(&mut self.bytes));
+        let copied_bytes = backlog.to_copy.values().sum::<u64>() as usize * COPIED_ROW_BYTES;
+        let bytes = std::mem::take(&mut self.bytes) + copied_bytes;
+        let (batches, now) = (std::mem::take(&mut self.batches), self.coordinator.env.now());
+        let took = now - std::mem::replace(&mut self.round_began, now);
+        let is_long = was_copied || batches > 1 || bytes > SHORT_ROUND_BYTES_MAX;
         let (is_shrinking, mut then) = (bytes < self.bytes_before / 5 * 4, Then::GoOn);
-        if was_copied {
+        if was_copied && round == 0 {
             self.bytes_before = usize::MAX;
-        } else if batches > 1 || is_shrinking && bytes > NEGLIGIBLE_BYTES {
-            self.stalled_rounds += u32::from(!is_shrinking);
+        } else if is_long || is_shrinking && bytes > NEGLIGIBLE_BYTES {
+            if !is_shrinking {
+                let longest = if was_copied { SLOW_BATCH } else { DELAY_MAX };
+                self.stall(longest.min(took / batches.max(1)), OUTRUN);
+            }
             self.bytes_before = bytes;
         } else if self.hand_over(party, &transition, shadowing).await? {
             (record.shadowing, record.backlog) = (None, None);
@@ -385,8 +454,9 @@ impl Mover {
         } else {
             party.broadcast(&all, Op::LowerFence).await?;
             self.failed_handovers += 1;
-            // Writers that had to be slowed for this handover would outrun the way to the next too.
-            (self.bytes_before, then) = (usize::MAX, Then::Pause);
+            // The tenant gets at least as long as it was held up.
+            let pause = FENCE_RETRY.max(self.coordinator.env.now() - now);
+            (self.bytes_before, then) = (usize::MAX, Then::Pause(pause));
         }
         tracing::info!(home = %party.anchor(), round, bytes, "a move ends a round");
         party.take_step(&all, ShadowStep::NextRound).await?;
@@ -394,20 +464,38 @@ impl Mover {
         Ok(then)
     }
 
+    /// MOVE-8.
+    fn stall(&mut self, batch_time: Duration, cause: &str) {
+        if !std::mem::replace(&mut self.has_stalled, true) && batch_time < SLOW_BATCH {
+            return;
+        }
+        self.stalls_at_delay_max += u32::from(self.delay == DELAY_MAX);
+        if self.stalls_at_delay_max > STALLS_AT_DELAY_MAX {
+            self.obstacle = Some(cause.into());
+        }
+        self.delay = (2 * self.delay).max(batch_time).clamp(DELAY_MIN, DELAY_MAX);
+        let (home, delay) = (self.site.leader.partition(), self.delay);
+        tracing::info!(%home, ?delay, "a move slows its tenant's writers");
+    }
+
     /// MOVE-3, MOVE-6. Says whether the transaction is now one that changes the layout.
     async fn hand_over(
-        &self,
+        &mut self,
         party: &mut Party,
         transition: &Transition,
         Shadowing { open_round, .. }: Shadowing,
     ) -> kv::Result<bool> {
-        let (all, env) = (transition.partitions(), &self.coordinator.env);
+        let (all, env) = (transition.partitions(), self.coordinator.env.clone());
         let began = env.now();
         tracing::info!(home = %party.anchor(), "a move raises the fence");
         let force = self.failed_handovers >= FENCES_BEFORE_FORCE;
-        if force && self.coordinator.must_spare(&self.site).await?
-            || !party.raise_fences(&all, FENCE_PATIENCE, force).await?
-        {
+        if force && self.coordinator.must_spare(&self.site).await? {
+            return Ok(false);
+        }
+        if !party.raise_fences(&all, FENCE_PATIENCE, force).await? {
+            if force {
+                self.stall(Duration::ZERO, NEVER_DRAINED);
+            }
             return Ok(false);
         }
         // It grows, so that a move ends even where everything is slow.
@@ -415,11 +503,17 @@ impl Mover {
         let give_up = env.now() + patience;
         let mut round = party.survey_round(transition, open_round).await?;
         if !round.backlog.to_copy.is_empty() {
+            self.stall(Duration::ZERO, OUTRUN);
             return Ok(false);
         }
+        party.mark(Mark::Savepoint);
         while round.backlog.has_keys() {
-            party.catch_up(transition, open_round, &mut round.backlog, self.keys_max()).await?;
-            if round.backlog.has_keys() && env.now() > give_up {
+            let (backlog, keys_max) = (&mut round.backlog, self.keys_max());
+            let written =
+                party.catch_up(transition, open_round, backlog, keys_max, Effort::Brief).await?;
+            if written.is_none() || backlog.has_keys() && env.now() > give_up {
+                party.mark(Mark::RollbackTo(Savepoint(1))); // CATCH-UP-3
+                self.stall(Duration::ZERO, OUTRUN);
                 return Ok(false);
             }
         }

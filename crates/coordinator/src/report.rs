@@ -64,7 +64,7 @@ pub(crate) async fn own(site: &Site) -> kv::Result<PartitionReport> {
         entered: leader.meter().entered(),
         sizes: state.index_sizes(),
         tally: state.tally,
-        progress: site.pursuit.lock().progress,
+        progress: site.pursuit.lock().progress.clone(),
         layout: Some(layout).filter(|layout| layout.home() == leader.partition()),
     })
 }

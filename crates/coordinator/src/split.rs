@@ -11,7 +11,7 @@ use rookery_kv::{
     TransactionStatus, Wait, Whose,
 };
 use rookery_layout::{Destination, KeyHash, Owners, PartitionId, Placement};
-use rookery_runtime::NodeId;
+use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{Owner, Receipt};
 use serde::de::DeserializeOwned;
 use tokio::sync::MutexGuard;
@@ -47,6 +47,8 @@ pub(crate) struct SplitTransaction {
     pub(crate) growth: Growth,
     borrowed: Option<Borrowed>,
     id: Option<TransactionId>,
+    /// When it began, until the throttle of a move has let it write.
+    unadmitted_since: Option<Moment>,
     pub owner: Owner,
     pub wrote: bool,
     pub read_only: bool,
@@ -96,6 +98,7 @@ impl SplitTransaction {
         SplitTransaction {
             growth,
             owner: party.terms.owner,
+            unadmitted_since: Some(party.terms.began),
             cell: party.enrol(),
             coordinator,
             site,
@@ -396,6 +399,11 @@ impl Transaction for SplitTransaction {
     }
 
     async fn intend_to_write(&mut self) -> kv::Result<()> {
+        // THROTTLE-2. The party is left free, so that it can give way.
+        if let Some(began) = self.unadmitted_since.filter(|_| self.site.leader.is_throttled()) {
+            Box::pin(self.site.leader.await_throttle(began)).await?;
+        }
+        self.unadmitted_since = None;
         self.party().await?.intend_to_write().await?;
         self.site.stock_ids(&self.coordinator, self.router.layout.home()).await
     }

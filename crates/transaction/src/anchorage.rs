@@ -37,7 +37,7 @@ const DEAR_FOR: Duration = Duration::from_secs(2);
 /// How long a fence waits for transactions that have only read, before they must give way.
 const FENCE_READERS_AFTER: Duration = Duration::from_millis(40);
 /// Across partitions that takes several round trips, after the call that is under way. A fence that
-/// aborts writers waits this long for it.
+/// aborts writers waits this long for it, and then fails. It never aborts a reader.
 const GIVING_WAY_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -253,15 +253,15 @@ impl LocalTransaction {
                 {
                     leader.ask_to_give_way(shared, running);
                 }
-                let spared =
-                    if shared.locks.is_writer(running) { patience } else { GIVING_WAY_MAX };
-                if waited >= spared && force && shared.harbour.anchored.contains_key(&running) {
+                let is_doomed = force && waited >= patience && shared.locks.is_writer(running);
+                if is_doomed && shared.harbour.anchored.contains_key(&running) {
                     shared.harbour.leave(running);
                     leader.wound_locked(shared, running, kv::Error::StaleLayout);
                 }
             }
             let drained = shared.harbour.anchored.keys().all(|&it| it == owner);
-            let awaits_readers = force && !shared.harbour.running(owner).is_empty();
+            let awaits_readers =
+                force && waited < GIVING_WAY_MAX && !shared.harbour.running(owner).is_empty();
             (drained || !awaits_readers && waited >= patience * (1 + u32::from(force)))
                 .then_some(drained)
         };

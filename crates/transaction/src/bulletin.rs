@@ -15,6 +15,7 @@ pub(crate) struct Bulletin {
     deposed: AtomicBool,
     draining: AtomicBool,
     entangled: AtomicBool,
+    moving: AtomicBool,
     /// A prepared transaction has yet to apply a change of the catalog.
     schema_is_due: AtomicBool,
     schema: AtomicU64,
@@ -28,6 +29,7 @@ impl Bulletin {
             (&self.deposed, shared.deposed),
             (&self.draining, shared.drain.askers > 0),
             (&self.entangled, entangled),
+            (&self.moving, shared.state.shadowing.is_some()),
             (&self.schema_is_due, shared.prepared.values().any(|it| it.changes_schema)),
         ] {
             if flag.load(Acquire) != value {
@@ -49,6 +51,10 @@ impl Bulletin {
 
     pub fn is_entangled(&self) -> bool {
         self.entangled.load(Acquire)
+    }
+
+    pub fn is_moving(&self) -> bool {
+        self.moving.load(Acquire)
     }
 
     pub fn is_schema_due(&self) -> bool {

@@ -8,7 +8,7 @@
 //! A session's advisory lock may be held for hours, and no drain can wait for that. Its holder
 //! makes a [`Plea`] instead, which puts off the moves that nobody is waiting for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,8 +24,6 @@ use crate::{Leader, LocalTransaction, Owner};
 const WAVE_INTERVAL: Duration = Duration::from_millis(150);
 /// A transaction that has only read, and still runs after this long, must give way.
 const READERS_PATIENCE: Duration = Duration::from_millis(40);
-/// Across partitions, giving way takes five round trips.
-const SPARING_READERS_MAX: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// If it takes longer, readers that have yet to be confirmed are lost, and the handover is not.
 const CONFIRMATION_MAX: Duration = Duration::from_millis(100);
@@ -85,6 +83,8 @@ pub(crate) struct Drain {
     pub askers: u32,
     /// The handover is about to happen, and would take with it whatever joined now.
     is_closed: bool,
+    /// They have only read here, and will not give way, since they write at other partitions.
+    writers_elsewhere: BTreeSet<Owner>,
     given_up: u32,
     pleas: u32,
     pleading_since: Moment,
@@ -98,6 +98,7 @@ impl Drop for Draining<'_> {
         let mut shared = self.0.shared();
         shared.drain.askers -= 1;
         shared.drain.is_closed &= shared.drain.askers > 0;
+        shared.drain.writers_elsewhere.clear();
         shared.drain.given_up += 1;
         self.0.bulletin.post(&shared);
     }
@@ -113,11 +114,14 @@ impl Draining<'_> {
         self.await_transactions(patience, grace, |_, _| true).await
     }
 
-    /// For a handover that will not wait for writers any longer. Those that only read need not be lost.
-    pub async fn spare_readers(&self) {
+    /// For a handover that will not wait for writers any longer. Says whether all that only read have
+    /// ended or given way within `patience`.
+    pub async fn spare_readers(&self, patience: Duration) -> bool {
         self.0.shared().drain.is_closed = true;
-        let is_reader = |shared: &Shared, owner| !shared.locks.is_writer(owner);
-        self.await_transactions(SPARING_READERS_MAX, |_, _| Duration::ZERO, is_reader).await;
+        let is_reader = |shared: &Shared, owner| {
+            !shared.locks.is_writer(owner) && !shared.drain.writers_elsewhere.contains(&owner)
+        };
+        self.await_transactions(patience, |_, _| Duration::ZERO, is_reader).await
     }
 
     /// Says whether all that are `awaited` have ended or given way. Each is asked to give way after
@@ -167,6 +171,17 @@ impl Leader {
         shared.drain.askers += 1;
         self.bulletin.post(&shared);
         Draining(self)
+    }
+
+    /// At its anchor, this holds for the whole of a transaction.
+    pub fn is_writer(&self, owner: Owner) -> bool {
+        self.shared().locks.is_writer(owner)
+    }
+
+    /// Has the present drain count a transaction's part here as a writer's.
+    pub fn note_writer_elsewhere(&self, owner: Owner) {
+        let drain = &mut self.shared().drain;
+        drain.writers_elsewhere.extend((drain.askers > 0).then_some(owner));
     }
 
     /// How many drains have ended without a handover.

@@ -113,6 +113,7 @@ pub(crate) struct Shared {
     /// Ids given to transactions that have neither ended nor had their commit applied.
     pub running: BTreeSet<TransactionId>,
     pub harbour: Harbour,
+    pub throttle: crate::throttle::Throttle,
     pub prepared: BTreeMap<Owner, Prepared>,
     pub forgotten: Vec<Owner>,
     /// Each entry with the round that it confirms, since a majority takes it only from its leader.
@@ -176,6 +177,7 @@ impl Leader {
             viewers: BTreeSet::new(),
             running: BTreeSet::new(),
             harbour: Harbour::default(),
+            throttle: Default::default(),
             prepared: BTreeMap::new(),
             forgotten: Vec::new(),
             in_flight: VecDeque::new(),

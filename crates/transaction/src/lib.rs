@@ -53,6 +53,7 @@ mod soft_locks;
 mod spill;
 mod staging;
 mod tenancy;
+mod throttle;
 mod transaction;
 mod withdrawals;
 mod working_set;

@@ -11,11 +11,14 @@
 //!             have no locks of their own.
 //! OVERFLOW-3. Nothing above this crate sees a pointer or a piece. So a move reads whole rows, and
 //!             must leave the overflow indexes alone. A backup alone copies both as they are stored.
+//! OVERFLOW-4. Writers of different columns do not wait for each other, but those that make a large row
+//!             larger do, or together they could take it far past its limit.
 
-use rookery_kv::{self as kv, ColumnId, IndexId, IndexSize, cells};
+use rookery_kv::{self as kv, Access, ColumnId, IndexId, IndexSize, Sees, cells};
 use rookery_partition::State;
 
 use crate::buffer::{Layer, Pending};
+use crate::locks::Claim;
 use crate::read::{Batch, Reader};
 use crate::{Leader, LocalTransaction};
 
@@ -51,7 +54,36 @@ pub(crate) fn whole_bytes(row: &[u8]) -> usize {
     row.len() + lengths.sum::<u64>() as usize
 }
 
+/// The bytes in the cells of a row, stored or assembled, that `patch` leaves alone.
+fn unpatched_bytes(row: &[u8], patch: &[u8]) -> usize {
+    let patched = Vec::from_iter(cells::iter(patch).map(|(column, _)| column));
+    let (mut bytes, mut cells) = (0, cells::iter(row).peekable());
+    while let Some((column, inline)) = cells.next() {
+        let pointer = cells.next_if(|next| next.0 == column).and_then(|next| next.1?.first_chunk());
+        let pointed = pointer.map(|&length| u64::from_le_bytes(length) as usize);
+        if patched.binary_search(&column).is_err() {
+            bytes += pointed.or(inline.map(<[u8]>::len)).unwrap_or(0);
+        }
+    }
+    bytes
+}
+
 impl LocalTransaction {
+    /// OVERFLOW-4. Returns by how much the columns outside `patch` have grown since `old` was read.
+    pub(crate) async fn lock_growth(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        old: &[u8],
+        patch: &[u8],
+    ) -> kv::Result<isize> {
+        self.staging.await_index(index).await?;
+        let view = self.take(Claim::key(index.overflow(), key, Access::EXCLUSIVE)).await?;
+        let row = self.reader(&view, Sees::Everything).get_inline(index, key).await?;
+        let bytes = |row: &[u8]| unpatched_bytes(row, patch) as isize;
+        Ok(row.map_or(0, |row| bytes(&row) - bytes(old)))
+    }
+
     /// Writes the pieces for `write`, which takes `old` to a row of `new_bytes`, and deletes those
     /// that it leaves unused. Returns what to write in the row's own place.
     pub(crate) async fn write_overflow(

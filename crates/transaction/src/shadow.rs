@@ -241,15 +241,25 @@ impl LocalTransaction {
     }
 
     /// Deletes and returns rows of shadows whose keys start with one of `prefixes`, as many as fit
-    /// in an answer.
+    /// in an answer, and about `rows_max` at most. The prefixes are in order, and it goes on `after` the
+    /// last key that was taken, or each call would read through the deletes of all before it.
     pub async fn take_prefixed(
         &mut self,
         prefixes: &[IndexKey],
+        after: Option<IndexKey>,
+        rows_max: usize,
     ) -> kv::Result<Vec<(IndexKey, ByteBuf)>> {
         let (mut taken, mut bytes) = (Vec::new(), 0);
         for &(index, ref prefix) in prefixes {
             let mut rest = KeyRange::prefixed(prefix);
-            while !rest.is_empty() && bytes < ANSWER_BYTES_MAX {
+            match &after {
+                Some((last_index, _)) if index < *last_index => continue,
+                Some((last_index, last)) if index == *last_index => {
+                    rest.start = rest.start.max(KeyRange::successor(last));
+                }
+                _ => {}
+            }
+            while !rest.is_empty() && bytes < ANSWER_BYTES_MAX && taken.len() < rows_max {
                 self.staging.await_index(index).await?;
                 let view = self.acquire(Claim::key(index, prefix, Access::UNLOCKED)).await?;
                 let reader = self.reader(&view, Sees::Everything);

@@ -23,7 +23,7 @@ use rookery_kv::{
 };
 use rookery_layout::{Account, LayoutVersion};
 use rookery_partition::{Command, State, Tally, View};
-use rookery_runtime::{NodeId, format};
+use rookery_runtime::{Moment, NodeId, format};
 use tokio::sync::oneshot;
 
 use crate::ahead::Ahead;
@@ -33,7 +33,7 @@ use crate::idle::{IDLE_NOTICE_INTERVAL, OVERTAKE_AFTER, REFUSE_AFTER};
 use crate::leader::{Hold, Kept, Sequel, Shared};
 use crate::loan::{LENDER_BYTES_MAX, Loans};
 use crate::locks::{Claim, Owner, Role};
-use crate::overflow::may_overflow;
+use crate::overflow::{INLINE_ROW_BYTES_MAX, may_overflow};
 use crate::prepared::STUCK_AFTER;
 use crate::read::{BATCH_ROWS_MAX, Glimpse, Reader};
 use crate::soft_locks::{self, Applicant, Kind};
@@ -60,6 +60,8 @@ pub struct LocalTransaction {
     /// `None` once a commit has taken it over.
     pub(crate) hold: Option<Hold>,
     owner: Owner,
+    /// When it began, if a move was under way, which may slow it.
+    began_in_move: Option<Moment>,
     /// Kept here if this is all of the transaction, and otherwise by whoever coordinates it.
     anchorage: Option<Anchorage>,
     /// Whether it is one part of a transaction across partitions.
@@ -130,6 +132,7 @@ impl LocalTransaction {
     ) -> LocalTransaction {
         LocalTransaction {
             began_at_round: leader.count.load(Ordering::SeqCst),
+            began_in_move: shared.state.shadowing.map(|_| leader.env.now()),
             leader,
             hold: Some(Hold { owner, id: None }),
             owner,
@@ -812,6 +815,10 @@ impl Transaction for LocalTransaction {
             Mode::ReadOnly(_) => return Err(kv::Error::ReadOnly),
             Mode::Reading | Mode::GaveWay(_) => {}
         }
+        // A part of a larger transaction has waited at its anchor.
+        if let Some(began) = self.began_in_move.filter(|_| self.anchorage.is_some()) {
+            Box::pin(self.leader.await_throttle(began)).await?;
+        }
         {
             let leader = self.leader.clone();
             let mut shared = leader.lock()?;
@@ -953,6 +960,10 @@ impl Transaction for LocalTransaction {
         let claim = Claim::key(index, key, Access::new(ColumnSet::NONE, columns));
         if patch.is_empty() {
             return Ok(());
+        }
+        if growth.bytes > 0 && new_bytes > INLINE_ROW_BYTES_MAX {
+            let others_growth = Box::pin(self.lock_growth(index, key, old, &patch)).await?;
+            check_row_size(new_bytes.saturating_add_signed(others_growth))?;
         }
         self.write(claim, (key, old), Pending::Patch(patch), growth).await
     }

@@ -143,7 +143,7 @@ impl Control {
         let raised = self.coordinator.raise_counters(home, known, REPORT_PATIENCE).await;
         let Counters { moves_done, tally } = raised.ok_or_else(|| leaderless(home))?;
         let progress =
-            if record.splitting { reports[&home].1.progress } else { Default::default() };
+            if record.splitting { reports[&home].1.progress.clone() } else { Default::default() };
         let describe =
             |(id, (leader, report)): (&PartitionId, &(NodeId, PartitionReport))| PartitionDetail {
                 id: id.0,

@@ -1,4 +1,4 @@
-//! Calling off a split, on an operator's word or because a node is running out of room.
+//! Calling off a split, on an operator's word, because a node is running out of room, or because it cannot end.
 //!
 //! CANCEL-1. A cancellation is only recorded here. The steward then has the tenant's home abandon the
 //!           move, and keeps the partitions of whichever layout the home says is in force. So one

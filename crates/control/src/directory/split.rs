@@ -180,6 +180,9 @@ impl Office {
                 Ok(Progress { overtaken_by: Some(latest), .. }) => {
                     return self.renumber(record, order, latest).await.map(|()| None);
                 }
+                Ok(Progress { obstacle: Some(reason), .. }) => {
+                    self.cancel_split(&record.name, record.id, Some(order), &reason).await?;
+                }
                 Ok(progress) if !progress.done => self.cluster().env().sleep(POLL_PAUSE).await,
                 ended => break ended.map(|_| (scheme.partitions.clone(), true)),
             }

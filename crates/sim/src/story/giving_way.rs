@@ -88,7 +88,7 @@ fn a_handover_that_aborts_writers_first_has_readers_give_way() {
         writer.insert(INDEX, b"j", cells::single(b"row")).await.unwrap();
         let draining = leader.drain();
         assert!(!draining.finish(Duration::ZERO).await);
-        draining.spare_readers().await;
+        assert!(draining.spare_readers(Duration::from_millis(500)).await);
         drop(writer);
         assert!(draining.finish(Duration::ZERO).await);
     });

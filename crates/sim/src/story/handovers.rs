@@ -31,7 +31,7 @@ fn by_family() -> Cut {
     Cut { rows, witnesses, ..Cut::by_row(vec![0, 1, 2]) }
 }
 
-async fn leader(fleet: &Fleet, slot: usize) -> Arc<Leader> {
+pub async fn leader(fleet: &Fleet, slot: usize) -> Arc<Leader> {
     let partition = fleet.stack.partitions(0)[slot];
     fleet.insist("find a leader", || fleet.stack.voters(fleet, partition)).await;
     fleet.leader_of(partition).unwrap().1

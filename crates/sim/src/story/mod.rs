@@ -14,6 +14,7 @@ mod followers;
 mod giving_way;
 mod handovers;
 mod inside;
+mod moves;
 mod packets;
 mod snapshots;
 mod unlocked;

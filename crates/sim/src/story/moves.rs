@@ -1,0 +1,236 @@
+//! Stories of moves that must end, whatever their tenant does, and without keeping its readers waiting.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{join, join_all};
+use rookery_history::Failure;
+use rookery_kv::{self as kv, ColumnId, IndexId, Transaction, cells};
+use rookery_layout::PartitionId;
+use rookery_transaction::Owner;
+
+use super::handovers::leader;
+use super::inside::{create, once};
+use super::unlocked::connect;
+use super::{reshape, schedules, split, spread};
+use crate::fleet::Fleet;
+use crate::scenario::Workload;
+use crate::stack::{Cut, Place};
+
+const INSTANT: Duration = Duration::from_millis(1);
+
+async fn await_that(fleet: &Fleet, is_so: impl Fn() -> bool) {
+    while !is_so() {
+        fleet.outside.sleep(INSTANT).await;
+    }
+}
+
+/// Splits the tenant and merges it again, while a client repeats each script and another only reads.
+/// Returns how many of the scripts have committed.
+async fn split_and_merge_under(fleet: &Arc<Fleet>, scripts: &[String]) -> usize {
+    const READ_MAX: Duration = Duration::from_millis(500);
+    let commits = AtomicUsize::new(0);
+    for slots in [vec![0, 1, 2], vec![0]] {
+        let moving = split(fleet, Cut::by_row(slots)).shared();
+        let write = async |script: &String| {
+            let mut session = connect(fleet, 3, "SELECT").await;
+            while moving.peek().is_none() {
+                match session.query(script, false).await {
+                    Ok(_) => _ = commits.fetch_add(1, Relaxed),
+                    Err(failure) => assert!(matches!(failure, Failure::Refused(_))),
+                }
+            }
+        };
+        let read = async {
+            let mut session = connect(fleet, 3, "SELECT").await;
+            while moving.peek().is_none() {
+                let reading = session.run_script("BEGIN; SELECT FROM items WHERE id = 0; COMMIT");
+                fleet.outside.timeout(READ_MAX, reading).await.expect("it was held up").unwrap();
+                fleet.outside.sleep(20 * INSTANT).await;
+            }
+        };
+        futures::join!(moving.clone(), join_all(scripts.iter().map(write)), read);
+    }
+    commits.into_inner()
+}
+
+/// MOVE-8. Any one of the statements writes more than a batch.
+#[test]
+fn a_move_ends_though_its_tenant_writes_faster_than_it_catches_up() {
+    const COUNTERS: &str = "CREATE TABLE counters (id int PRIMARY KEY, count int);
+        INSERT INTO counters SELECT id, 0 FROM generate_series(0, 79) id";
+    once((Workload::Sql, 0), async |fleet| {
+        let mut session = connect(&fleet, 3, COUNTERS).await;
+        let add = |client: usize| {
+            let (first, last) = (20 * client, 20 * client + 19);
+            format!("UPDATE counters SET count = count + 1 WHERE id BETWEEN {first} AND {last}")
+        };
+        let commits = split_and_merge_under(&fleet, &[0, 1, 2, 3].map(add)).await;
+        let sum = session.query("SELECT sum(count) FROM counters", false).await.unwrap();
+        assert_eq!(sum[0][0], Some((20 * commits).to_string()));
+        session.run_script("DROP TABLE counters").await.unwrap();
+    });
+}
+
+/// MOVE-8. A transaction that empties an index has it copied again.
+#[test]
+fn a_move_ends_though_tables_are_reloaded_again_and_again() {
+    const TABLES: [&str; 2] = ["one", "two"];
+    once((Workload::Sql, 0), async |fleet| {
+        let create = TABLES.map(|it| format!("CREATE TABLE {it} (id int PRIMARY KEY)"));
+        let mut session = connect(&fleet, 3, &create.join(";")).await;
+        let reload = |it| format!("TRUNCATE {it}; INSERT INTO {it} SELECT generate_series(1, 50)");
+        split_and_merge_under(&fleet, &TABLES.map(reload)).await;
+        for table in TABLES {
+            assert_eq!(session.count(table).await, Some(50));
+        }
+        session.run_script("DROP TABLE one, two").await.unwrap();
+    });
+}
+
+/// CATCH-UP-3. The parent changes partitions under the fence.
+#[test]
+fn a_large_family_is_carried_before_the_handover_and_not_in_it() {
+    const NOTES: i64 = 6000;
+    once((Workload::Sql, 0), async |fleet| {
+        reshape(&fleet, fleet.stack.partitions(0)[0], &[2]).await;
+        let fill = format!(
+            "INSERT INTO items (id, birth, twin, family) VALUES (99, 0, 99, 0);
+            INSERT INTO notes (item) SELECT 99 FROM generate_series(1, {NOTES})"
+        );
+        let (mut session, home) = (connect(&fleet, 3, &fill).await, leader(&fleet, 0).await);
+        session.run_script("BEGIN; UPDATE items SET family = 1 WHERE id = 99").await.unwrap();
+        let cut = Cut { rows: Place::ByColumn { changes: true }, ..Cut::by_row(vec![0, 1]) };
+        let watching = async {
+            await_that(&fleet, || home.anchor(None).now_or_never().is_none()).await;
+            session.run_script("COMMIT").await.unwrap();
+            let large_shadows = || {
+                let sizes = home.state().sizes.clone();
+                sizes.iter().filter(|(index, size)| index.is_shadow() && size.rows >= NOTES).count()
+            };
+            let before = large_shadows();
+            await_that(&fleet, || large_shadows() < before).await;
+            assert!(home.state().shadowing.is_some(), "the handover has carried them");
+        };
+        join(split(&fleet, cut), watching).await;
+        let listed = session.query("SELECT FROM notes WHERE item = 99", false).await.unwrap();
+        assert_eq!(listed.len() as i64, NOTES);
+        session.run_script("DELETE FROM items WHERE id = 99").await.unwrap();
+    });
+}
+
+/// MOVE-8. The reader does not heed its nudge, as if it were in a very long call.
+#[test]
+fn a_move_is_called_off_rather_than_abort_a_reader() {
+    once((Workload::Sql, 0), async |fleet| {
+        let home = leader(&fleet, 0).await;
+        let (mut reader, anchorage) = home.anchor(None).await.unwrap();
+        reader.tether(Arc::new(|| {})).unwrap();
+        fleet.stack.order_split(0, Cut::by_row(vec![0, 1]));
+        let has_begun = async || {
+            fleet.stack.pursue_split(&fleet, 0).await;
+            home.state().shadowing
+        };
+        fleet.insist("begin", has_begun).await;
+        let ending = await_that(&fleet, || home.state().shadowing.is_none());
+        fleet.outside.timeout(Duration::from_secs(180), ending).await.expect("it never ends");
+        assert!(home.layout().is_whole() && !home.is_throttled());
+        assert_eq!(reader.reconfirm().await, Ok(()));
+        drop((reader, anchorage));
+        split(&fleet, Cut::by_row(vec![0, 1])).await;
+    });
+}
+
+#[test]
+fn a_leader_hands_over_only_once_a_slow_reader_has_given_way() {
+    once((Workload::Kv, 0), async |fleet| {
+        let home = leader(&fleet, 0).await;
+        let mut reader = home.begin(None).unwrap();
+        reader.tether(Arc::new(|| {})).unwrap();
+        let give_way = async {
+            fleet.outside.sleep(Duration::from_secs(20)).await;
+            assert_eq!(reader.open_view().and_then(|()| reader.keep_view()), Ok(()));
+        };
+        join(reshape(&fleet, home.partition(), &[1, 2, 0]), give_way).await;
+    });
+}
+
+#[test]
+fn a_leader_does_not_take_a_writer_that_has_only_read_there_for_a_reader() {
+    const IDLE: &str = "BEGIN; SELECT FROM items WHERE id = 0; SELECT FROM items WHERE id = 1;
+        SELECT FROM items WHERE id = 0 FOR UPDATE";
+    once((Workload::Sql, 0), async |fleet| {
+        spread(&fleet, Place::ByKey).await;
+        let mut idle = connect(&fleet, 3, IDLE).await;
+        let other = leader(&fleet, 1).await;
+        let heir =
+            other.voters().into_iter().filter_map(|it| fleet.machine_of(it)).find(|&it| it != 1);
+        reshape(&fleet, other.partition(), &[heir.unwrap()]).await;
+        assert!(other.drains_given_up() > 1, "the transaction was not in the way");
+        idle.run_script("ROLLBACK").await.unwrap();
+    });
+}
+
+/// MOVE-9.
+#[test]
+fn the_home_has_abandoned_a_move_by_the_time_that_it_says_so() {
+    for seed in schedules() {
+        once((Workload::Kv, seed), async |fleet| {
+            let home = leader(&fleet, 0).await;
+            let (mut writer, anchorage) = home.anchor(None).await.unwrap();
+            writer.intend_to_write().await.unwrap();
+            fleet.stack.order_split(0, Cut::by_row(vec![0, 1, 2]));
+            fleet.stack.pursue_split(&fleet, 0).await;
+            await_that(&fleet, || home.state().shadowing.is_some()).await;
+            fleet.stack.cancel_split(&fleet, 0).await;
+            assert_eq!(home.state().shadowing, None);
+            drop((writer, anchorage));
+            split(&fleet, Cut::by_row(vec![0, 1, 2])).await;
+        });
+    }
+}
+
+/// The partitions are in no layout yet, so nobody looks for deadlocks there.
+#[test]
+fn a_move_does_not_deadlock_with_that_of_a_deposed_leader() {
+    once((Workload::Kv, 0), async |fleet| {
+        let owner = Owner { id: 1, anchor: fleet.stack.partitions(0)[0] };
+        let (one, other) = (leader(&fleet, 1).await, leader(&fleet, 2).await);
+        let deposed = async {
+            let mut first = one.join(owner, None, None).await.unwrap();
+            first.enter_move().await.unwrap();
+            await_that(&fleet, || !one.waits(Duration::from_millis(100)).is_empty()).await;
+            let mut second = other.join(owner, None, None).await.unwrap();
+            let mut entering = Box::pin(second.enter_move());
+            assert!((&mut entering).now_or_never().is_none(), "there was no deadlock");
+            entering.await.unwrap();
+        };
+        join(deposed, split(&fleet, Cut::by_row(vec![0, 1, 2]))).await;
+    });
+}
+
+/// OVERFLOW-4.
+#[test]
+fn updates_of_different_columns_do_not_take_a_row_past_its_limit() {
+    const APART: PartitionId = PartitionId(99);
+    const INDEX: IndexId = IndexId(99);
+    let patch = |column, bytes| {
+        let mut patch = Vec::new();
+        cells::push(&mut patch, (ColumnId(column), Some(&vec![7; bytes])));
+        patch
+    };
+    once((Workload::Kv, 0), async move |fleet| {
+        create(&fleet, APART).await;
+        let leader = fleet.leader_of(APART).unwrap().1;
+        let ([mut maker, mut first, mut second], row) =
+            ([(); 3].map(|()| leader.begin(None).unwrap()), patch(0, 1));
+        maker.insert(INDEX, b"k", row.clone()).await.unwrap();
+        maker.commit(None).await.unwrap();
+        first.update(INDEX, b"k", &row, patch(1, 2 << 20)).await.unwrap();
+        let growing = second.update(INDEX, b"k", &row, patch(2, kv::ROW_BYTES_MAX - (1 << 20)));
+        let (grown, committed) = join(growing, first.commit(None)).await;
+        assert!(matches!((grown, committed), (Err(kv::Error::TooLarge(_)), Ok(()))));
+    });
+}

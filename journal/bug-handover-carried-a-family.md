@@ -1,0 +1,12 @@
+# A handover stopped a database for as long as it took to carry a family
+
+**How it showed.** A shop with 300,000 sales changed its region just before the handover. Reads of another table waited for seconds.
+
+**Cause.** A parent that arrives in a shadow gathers all its entries. That had no bound and did not count in the batch's size, so it could happen under the fence, or in the transaction that went on to raise it. So could a row of 120 MiB.
+
+**Fix.** What is gathered counts, and a round of more than two batches' bytes is never followed by the handover. Under the fence, catch-up gives up at a row of over 1 MiB or at more than a batch of entries, and is rolled back to a savepoint,
+since a family that is half carried would never be gathered again (CATCH-UP-3). The next round carries it, with the fence down. If that keeps happening, [writers are throttled](bug-split-never-ended.md).
+
+**Test.** `a_large_family_is_carried_before_the_handover_and_not_in_it`, which also fails without the rollback.
+
+**Cost.** A handover is given up more often. A client that moves a large family without pause has all writers wait for longer than carrying it takes. A family is still carried in one transaction.

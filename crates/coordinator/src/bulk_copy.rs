@@ -22,8 +22,8 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use futures::{FutureExt, TryFutureExt};
 use rookery_kv::{self as kv, IndexId, KeyRange, PackedRows, Pair};
 use rookery_layout::{Destination, PartitionId, Transition};
-use rookery_runtime::MESSAGE_BYTES_MAX;
 use rookery_runtime::panic::Mutex;
+use rookery_runtime::{MESSAGE_BYTES_MAX, ServiceId, format};
 use rookery_transaction::{CopyBatch, CopyStream, IndexKey, Shadowing};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -31,7 +31,7 @@ use tokio::sync::{SemaphorePermit, mpsc};
 
 use crate::participant::Request;
 use crate::site::Site;
-use crate::{Coordinator, Progress};
+use crate::{Coordinator, Progress, SEARCH_MAX, decode_reply};
 
 /// With the limits on batches and holders, this bounds the memory that copies take at a source.
 pub(crate) const STREAMS_PER_NODE_MAX: usize = 4;
@@ -41,6 +41,8 @@ const BATCHES_AHEAD_MAX: usize = 3;
 pub(crate) const LARGE_BYTES: usize = 4 << 20;
 /// It leaves room for the rest of a batch.
 const SENDABLE_BYTES_MAX: usize = MESSAGE_BYTES_MAX - LARGE_BYTES;
+/// What a batch of a few rows has besides them, mostly the keys of its range.
+const FRAMING_BYTES: usize = 4 * kv::KEY_BYTES_MAX;
 const HOLDERS_BYTES_MAX: usize = 16 << 20;
 const HOLDER_OVERHEAD_BYTES: usize = 80;
 /// A source reports after this long, and is then told to go on.
@@ -228,8 +230,8 @@ impl Coordinator {
             let began = self.env.now();
             let send = async |(target, rows): (PartitionId, PackedRows)| {
                 let rows = common.clone().unwrap_or(rows);
-                let batch = CopyBatch { stream, range: range.clone(), rows, may_repeat_keys };
-                self.ask::<()>(target, &Request::AcceptCopy(batch)).await
+                self.send(target, CopyBatch { stream, range: range.clone(), rows, may_repeat_keys })
+                    .await
             };
             let sends = stream::iter(Vec::from_iter(targets.iter().copied().zip(rows).map(send)));
             let at_once = if turn.is_some() { 1 } else { targets.len().max(1) };
@@ -238,6 +240,16 @@ impl Coordinator {
             self.cluster.rest_after_copying(began, cost_bytes).await;
         }
         Ok(copied)
+    }
+
+    /// A batch may be one very large row, so it is kept only as encoded, in a buffer that need not grow.
+    async fn send(&self, target: PartitionId, batch: CopyBatch) -> kv::Result<()> {
+        let mut request = Vec::with_capacity(batch.rows.size().bytes as usize + FRAMING_BYTES);
+        format::append(&mut request, &Request::AcceptCopy(batch));
+        let call =
+            self.cluster.call(target, &[], ServiceId::Participant, request.into(), SEARCH_MAX);
+        let reply = call.await.and_then(|(_, reply)| decode_reply(&reply));
+        reply.map_err(|_| kv::Error::LeaderLost)?
     }
 
     /// At a target, whose node keeps to its own pace too.

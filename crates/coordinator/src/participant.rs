@@ -123,11 +123,13 @@ pub(crate) struct Services(pub Arc<Coordinator>);
 
 #[async_trait]
 impl LeaderService for Services {
-    async fn answer(&self, leader: Arc<Leader>, caller: Caller, request: Bytes) -> Bytes {
-        let Ok(request) = format::decode(&request) else {
+    async fn answer(&self, leader: Arc<Leader>, caller: Caller, encoded: Bytes) -> Bytes {
+        let Ok(request) = format::decode(&encoded) else {
             self.0.cluster.network().sever(caller.node);
             return Bytes::new();
         };
+        // It may hold a very large row.
+        drop(encoded);
         let site = match &request {
             Request::Work(Work { owner, join: None, .. }) => {
                 self.0.host_of(*owner, self.0.site(&leader))

@@ -5,7 +5,7 @@
 **Cause.** A parent that arrives in a shadow gathers all its entries. That had no bound and did not count in the batch's size, so it could happen under the fence, or in the transaction that went on to raise it. So could a row of 120 MiB.
 
 **Fix.** What is gathered counts, and a round of more than two batches' bytes is never followed by the handover. Under the fence, catch-up gives up at a row of over 1 MiB or at more than a batch of entries, and is rolled back to a savepoint,
-since a family that is half carried would never be gathered again (CATCH-UP-3). The next round carries it, with the fence down. If that keeps happening, [writers are throttled](bug-split-never-ended.md).
+since a family that is half carried would never be gathered again (CATCH-UP-3). The next round carries it, with the fence down. Each step of gathering now goes on after the last, where it read through all the deletes before it. If families keep moving, [writers are throttled](bug-split-never-ended.md).
 
 **Test.** `a_large_family_is_carried_before_the_handover_and_not_in_it`, which also fails without the rollback.
 

@@ -665,6 +665,8 @@ Those that can be reproduced are in the README's [known issues](../README.md#kno
 - **A writer that is overtaken at an anchor where it only locked gets a needless 40P01** (by reading). `Party::certify` passes over that anchor, whose prepare still asks for it.
 - **A node that loses 40% of its processor to another task was not found slow** on separate machines ([benchmarks.md](../docs/benchmarks.md#the-main-job-on-separate-machines)).
 - **Redmine still gets a few 40001 in the first visits to a new database,** and one run of 300 visits did not end within its time. Whether it was starved or stalled is not known.
+- **Vendure stalls with 32 shoppers,** for up to 142 s, in the queue for the serial lock. Its hang for good with a pool of 10 is its own, and happens on PostgreSQL too.
+- **One very large row is in memory in up to three uncharged forms during a move.** Rows of 115 MiB take a node of 1 GiB to 907 MiB, and rows of 100 MiB one of 640 MiB past its memory.
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
   On idle machines the longest waits of those seeds were 4.8 and 7.3 s.
 - **Two cells stay apart if both lose all their contacts at once, no node of the later cell has a contact's address, and its nodes have kept their own.** One that is restarted [dials its seeds](bug-cells-stay-apart.md).

@@ -74,7 +74,7 @@ fn a_move_ends_though_its_tenant_writes_faster_than_it_catches_up() {
     });
 }
 
-/// MOVE-8. A transaction that empties an index has it copied again.
+/// MOVE-8. Each reload is more than a batch.
 #[test]
 fn a_move_ends_though_tables_are_reloaded_again_and_again() {
     const TABLES: [&str; 2] = ["one", "two"];
@@ -157,19 +157,25 @@ fn a_leader_hands_over_only_once_a_slow_reader_has_given_way() {
     });
 }
 
+/// It waits for a lock at its anchor, so it has told no other partition that it writes.
 #[test]
 fn a_leader_does_not_take_a_writer_that_has_only_read_there_for_a_reader() {
-    const IDLE: &str = "BEGIN; SELECT FROM items WHERE id = 0; SELECT FROM items WHERE id = 1;
-        SELECT FROM items WHERE id = 0 FOR UPDATE";
+    const READ: &str = "BEGIN; SELECT FROM items WHERE id = 0; SELECT FROM items WHERE id = 1";
+    const WRITE: &str = "UPDATE items SET twin = twin WHERE id = 0";
     once((Workload::Sql, 0), async |fleet| {
         spread(&fleet, Place::ByKey).await;
-        let mut idle = connect(&fleet, 3, IDLE).await;
-        let other = leader(&fleet, 1).await;
-        let heir =
-            other.voters().into_iter().filter_map(|it| fleet.machine_of(it)).find(|&it| it != 1);
-        reshape(&fleet, other.partition(), &[heir.unwrap()]).await;
-        assert!(other.drains_given_up() > 1, "the transaction was not in the way");
-        idle.run_script("ROLLBACK").await.unwrap();
+        let mut holder = connect(&fleet, 3, &format!("BEGIN; {WRITE}")).await;
+        let (mut waiter, other) = (connect(&fleet, 3, READ).await, leader(&fleet, 1).await);
+        let mut heirs = other.voters().into_iter().filter_map(|it| fleet.machine_of(it));
+        let moving = async {
+            fleet.outside.sleep(100 * INSTANT).await;
+            reshape(&fleet, other.partition(), &[heirs.find(|&it| it != 1).unwrap()]).await;
+            assert!(other.drains_given_up() > 1, "the transaction was not in the way");
+            holder.run_script("ROLLBACK").await.unwrap();
+        };
+        let (written, ()) = join(waiter.query(WRITE, false), moving).await;
+        assert!(matches!(written, Err(Failure::Refused(_))), "{written:?}");
+        waiter.run_script("ROLLBACK").await.unwrap();
     });
 }
 

@@ -15,3 +15,7 @@ given up takes an update lock on all that it reads, so those who give up togethe
 
 **Cost.** Those who give up together can abort each other. Before, they went on one at a time, and a writer that idled for ten seconds cost fewer of them a 40001.
 The request for the serial lock and its reply have changed, and nothing stored has. Speed was not measured.
+
+**Measured,** once each, with Vendure, 32 shoppers and a pool of 40, on a machine whose load was two to three times its cores. Before, a whole tenant lost 22 checkouts of 100, and its longest statement took 114 s.
+Now it lost 3 of 200, and that took 13 s; a split one lost none, and 17 s. Redmine with 8 writers lost none of 100 visits, whole or split, and its longest statement took 4.4 s.
+Waiting 30 s for a conflict that is only suspected, and not taking a holder for stalled while it waits for one that is busy, was tried. The first wave then lost none, but a later one lost more, so it was not kept.

@@ -20,5 +20,4 @@ get 40001 in those two cases.
 **Attacked.** An independent review tried the excuses that validation accepts, and two let a phantom commit. Another's lock on a *range*, even an empty one, excused every row that anybody put there later. Now only a lock on the
 entry itself does, so a bulk write that was under way can cost a worker a 40001. And the transaction's own lock on one column excused another's change to the rest. It now counts only if it bears on the searched columns. Both are in the test.
 
-Still open: a transaction's own lock hides a phantom if it has written one searched column of that row and another changes a second, or if it writes the row after four further searches of the table. Validating every search before each statement
-would make a loop over many jobs quadratic, and telling own writes from others' needs a read of committed rows alone, which `kv` lacks.
+What it left open is in [bug-skip-locked-own-writes.md](bug-skip-locked-own-writes.md).

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rookery_kv::{
     self as kv, Access, Advice, IndexId, KeyRange, Pair, Savepoint, Scan, Sees, SequenceId,
-    SequenceState, Transaction, TransactionId, Wait, Whose,
+    SequenceState, Transaction, TransactionId, Wait,
 };
 use rookery_layout::Layout;
 use rookery_transaction::LocalTransaction;
@@ -87,7 +87,9 @@ pub(crate) enum Op {
     LowerFence,
     SetLayout(Box<Layout>),
     Export(Ask),
-    Claims(IndexId, KeyRange, Whose),
+    Claims(IndexId, KeyRange, Duration),
+    TryLockRange(IndexId, KeyRange, Access),
+    Unclaim(IndexId, ByteBuf),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -178,7 +180,7 @@ impl Op {
             Op::Get(Lookup { access, .. })
             | Op::Scan(Scan { access, .. })
             | Op::Evaluate(Scan { access, .. }, _) => *access != Access::UNLOCKED,
-            Op::GetFresh(_) | Op::Lock(..) | Op::LockRange(..) => true,
+            Op::GetFresh(_) | Op::Lock(..) | Op::LockRange(..) | Op::TryLockRange(..) => true,
             _ => self.writes(),
         }
     }
@@ -318,8 +320,14 @@ impl Op {
             Op::LockRange(index, range, access) => {
                 at.lock_range(index, &range, access).await.map(done)
             }
-            Op::Claims(index, range, whose) => {
-                at.claims(index, &range, whose).await.map(Answer::Ranges)
+            Op::TryLockRange(index, range, access) => {
+                Box::pin(try_lock_range(at, index, range, access, coordinator))
+                    .await
+                    .map(Answer::Flag)
+            }
+            Op::Unclaim(index, key) => at.unclaim(index, &key).await.map(done),
+            Op::Claims(index, range, delay) => {
+                at.claims(index, &range, delay).await.map(Answer::Ranges)
             }
             Op::Discard(index) => {
                 at.discard(index);
@@ -372,26 +380,47 @@ impl Op {
     }
 }
 
-/// A client is told that its transaction has ended before all of its parts are. So before a lock
-/// is refused, its holders' anchors are asked whether they still want it.
 async fn lock(
     at: &mut LocalTransaction,
     &Lookup { index, ref key, access, .. }: &Lookup,
     wait: Wait,
     coordinator: &Coordinator,
 ) -> kv::Result<bool> {
-    if at.lock(index, key, access, wait).await? {
-        return Ok(true);
-    }
+    Ok(at.lock(index, key, access, wait).await?
+        || end_holders(at, index, KeyRange::only(key), access, coordinator).await?
+            && at.lock(index, key, access, wait).await?)
+}
+
+async fn try_lock_range(
+    at: &mut LocalTransaction,
+    index: IndexId,
+    range: KeyRange,
+    access: Access,
+    coordinator: &Coordinator,
+) -> kv::Result<bool> {
+    Ok(at.try_lock_range(index, &range, access).await?
+        || end_holders(at, index, range.clone(), access, coordinator).await?
+            && at.try_lock_range(index, &range, access).await?)
+}
+
+/// A client is told that its transaction has ended before all of its parts are. So before a lock
+/// is refused, its holders' anchors are asked whether they still want it. False if one does.
+async fn end_holders(
+    at: &mut LocalTransaction,
+    index: IndexId,
+    range: KeyRange,
+    access: Access,
+    coordinator: &Coordinator,
+) -> kv::Result<bool> {
     let here = at.leader().partition();
-    for holder in at.holders(index, key, access)? {
+    for holder in at.holders(index, range, access)? {
         let request = Request::IsOpen(holder);
         if holder.anchor == here || coordinator.ask(holder.anchor, &request).await != Ok(false) {
             return Ok(false);
         }
         coordinator.sites_of(here).iter().for_each(|site| site.end_guest(holder));
     }
-    at.lock(index, key, access, wait).await
+    Ok(true)
 }
 
 async fn get(at: &mut LocalTransaction, lookup: &Lookup) -> kv::Result<Answer> {

@@ -3,12 +3,13 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use rookery_kv::{
     self as kv, Access, IndexId, IndexSize, KeyRange, Pair, Read, Savepoint, Scan, SchemaVersion,
     Sees, SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId,
-    TransactionStatus, Wait, Whose,
+    TransactionStatus, Wait,
 };
 use rookery_layout::{Destination, KeyHash, Owners, PartitionId, Placement};
 use rookery_runtime::{Moment, NodeId};
@@ -66,6 +67,8 @@ enum Unsent {
     Mark(Mark),
     Discard(IndexId),
     Abandon,
+    /// Members must know which of their locks were undone before the transaction waits anywhere.
+    Undo,
 }
 
 impl Drop for SplitTransaction {
@@ -216,6 +219,11 @@ impl SplitTransaction {
             match *unsent {
                 Unsent::Mark(mark) => party.mark(mark),
                 Unsent::Abandon => party.abandon_writes(),
+                Unsent::Undo if party.mode != Mode::Writing => {}
+                Unsent::Undo => {
+                    let holders = party.members_that(|_, it| it.touched && !it.queue.is_empty());
+                    Box::pin(party.broadcast(&holders, Op::Flush)).await?;
+                }
                 Unsent::Discard(index) => {
                     for partition in party.layout.partitions() {
                         Box::pin(party.post(partition, Op::Discard(index)))
@@ -496,14 +504,24 @@ impl Transaction for SplitTransaction {
         Ok(true)
     }
 
+    async fn unclaim(&mut self, index: IndexId, key: &[u8]) -> kv::Result<()> {
+        let (mut party, router) = self.enter().await?;
+        router.foresight.forget(index, key);
+        let owners = router.layout.owners_of_key(index, key);
+        let anchor = router.anchor;
+        let holders = party
+            .members_that(|it, member| owners.contains(&it) && (member.touched || it == anchor));
+        party.broadcast(&holders, Op::Unclaim(index, key.to_vec().into())).await.map(drop)
+    }
+
     async fn claims(
         &mut self,
         index: IndexId,
         range: &KeyRange,
-        whose: Whose,
+        delay: Duration,
     ) -> kv::Result<Vec<(KeyRange, Access)>> {
         let (mut party, router) = self.enter().await?;
-        let op = Op::Claims(index, range.clone(), whose);
+        let op = Op::Claims(index, range.clone(), delay);
         let answers = if router.layout.is_copied(index) {
             vec![party.read_copy(op).await?]
         } else {
@@ -538,6 +556,29 @@ impl Transaction for SplitTransaction {
             router.owners_of_range(&mut party, index, range, (access, Sees::Everything)).await?;
         router.route(&owners)?;
         party.lock_each(&owners, access, op).await.map(drop)
+    }
+
+    async fn try_lock_range(
+        &mut self,
+        index: IndexId,
+        range: &KeyRange,
+        access: Access,
+    ) -> kv::Result<bool> {
+        let (mut party, router) = self.enter().await?;
+        party.intend_to_write().await?;
+        let op = Op::TryLockRange(index, range.clone(), access);
+        if router.reads_copy(index, access) {
+            return Ok(party.read_copy(op).await?.is_true());
+        }
+        let owners =
+            router.owners_of_range(&mut party, index, range, (access, Sees::Everything)).await?;
+        router.route(&owners)?;
+        for partition in owners {
+            if !party.call(partition, op.clone()).await?.is_true() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> kv::Result<()> {
@@ -598,6 +639,7 @@ impl Transaction for SplitTransaction {
         self.savepoints = savepoint.0;
         self.growth.restore(savepoint);
         self.mark(Mark::RollbackTo(savepoint));
+        self.unsent.push_back(Unsent::Undo);
     }
 
     fn release(&mut self, savepoint: Savepoint) {

@@ -10,16 +10,29 @@ pub struct ColumnId(pub u16);
 
 /// Some of a row's columns, and possibly the fact that the row exists.
 ///
-/// Tables with over 63 columns share bits, which can cause a needless wait and nothing worse.
+/// Tables with over 59 columns share bits, which can cause a needless wait and nothing worse.
+///
+/// The last bits are *marks*, which stand for no column. With them, claims on a row conflict with each
+/// other and not with a plain read, and a claim can be told from a lock that was taken in passing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ColumnSet(u64);
 
 impl ColumnSet {
     /// How many it can tell apart.
-    pub const COLUMNS: u16 = 63;
+    pub const COLUMNS: u16 = 59;
     pub const NONE: ColumnSet = ColumnSet(0);
     pub const EXISTENCE: ColumnSet = ColumnSet(1);
-    pub const ALL: ColumnSet = ColumnSet(u64::MAX);
+    /// The row's existence and every column.
+    pub const UNMARKED: ColumnSet = ColumnSet((2 << ColumnSet::COLUMNS) - 1);
+    /// ON CONFLICT writes it to keep out others that look for the same key. That claims no row.
+    pub const PROBE_MARK: ColumnSet = ColumnSet(1 << 60);
+    /// FOR UPDATE and FOR NO KEY UPDATE write it. A lock that is taken in passing reads it.
+    pub const UPDATE_MARK: ColumnSet = ColumnSet(1 << 61);
+    /// FOR UPDATE writes it. FOR KEY SHARE reads it, and so does the claim of a row that was picked in passing.
+    pub const KEY_MARK: ColumnSet = ColumnSet(1 << 62);
+    /// Nobody writes it. See [`Access::conditional`].
+    const CONDITION_MARK: ColumnSet = ColumnSet(1 << 63);
+    pub const ALL: ColumnSet = ColumnSet(!ColumnSet::CONDITION_MARK.0);
 
     pub const fn of(column: ColumnId) -> ColumnSet {
         ColumnSet(2 << (column.0 % ColumnSet::COLUMNS))
@@ -96,6 +109,28 @@ impl Access {
         Access::new(columns, ColumnSet::NONE)
     }
 
+    /// The lock on all that a scan passes over. A row that it picks gets a claim of its own.
+    pub fn in_passing(read: ColumnSet, write: ColumnSet) -> Access {
+        let mark = if write.is_empty() { ColumnSet::NONE } else { ColumnSet::UPDATE_MARK };
+        Access::new(read & ColumnSet::UNMARKED | mark, write.without(ColumnSet::KEY_MARK))
+    }
+
+    /// The same lock, on a row that has yet to be tested: see [`crate::Transaction::unclaim`].
+    pub fn conditional(self) -> Access {
+        Access { read: self.read | ColumnSet::CONDITION_MARK, ..self }
+    }
+
+    pub const fn is_conditional(self) -> bool {
+        self.read.overlaps(ColumnSet::CONDITION_MARK)
+    }
+
+    /// Whether it is a lock for writing, and neither one in passing nor a probe.
+    pub const fn is_claim(self) -> bool {
+        let is_in_passing =
+            self.read.overlaps(ColumnSet::UPDATE_MARK) && !self.read.overlaps(ColumnSet::KEY_MARK);
+        !is_in_passing && !ColumnSet::PROBE_MARK.covers(self.write)
+    }
+
     pub const fn reads(self) -> ColumnSet {
         self.read
     }
@@ -109,7 +144,8 @@ impl Access {
     }
 
     pub const fn covers(self, other: Access) -> bool {
-        self.read.covers(other.read) && self.write.covers(other.write)
+        self.read.covers(other.read.without(ColumnSet::CONDITION_MARK))
+            && self.write.covers(other.write)
     }
 }
 

@@ -28,7 +28,7 @@ pub use spill::Spilled;
 pub use spread::{Evaluator, Read, Spread, Stretch};
 pub use transaction::{
     IndexSize, Pair, Savepoint, Scan, Sees, SequenceId, SequenceRule, SequenceState, Transaction,
-    TransactionId, TransactionStatus, Wait, Whose,
+    TransactionId, TransactionStatus, Wait,
 };
 
 /// The longest key, and the largest row, that an index takes.
@@ -53,6 +53,8 @@ impl IndexId {
     /// The ids between the catalog and this one hold the partition's own records, which do not
     /// count against the tenant's size, but for its idempotency keys.
     pub const FIRST_USER: IndexId = IndexId(16);
+    /// It has no rows. Its keys are locked by `pg_advisory_lock` and its kin.
+    pub const ADVISORY_LOCKS: IndexId = IndexId(IndexId::FIRST_USER.0 + 1);
     /// Those below [`IndexId::FIRST_USER`] that belong to the tenant, and not to one partition's life.
     pub const TENANTS_OWN: [IndexId; 3] =
         [IndexId::CATALOG, IndexId::IDEMPOTENCY_KEYS, IndexId::SEQUENCES];

@@ -19,7 +19,7 @@ pub struct Read {
 }
 
 /// What one read of an index covers.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub enum Stretch {
     /// A whole key of a unique index.
     Point(Vec<u8>),

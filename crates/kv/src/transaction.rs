@@ -67,13 +67,18 @@ pub trait Transaction: Send {
         wait: Wait,
     ) -> Result<bool>;
 
-    /// Some of the keys and ranges within `range` that are locked for writing just now. It takes no
-    /// lock. Of a single key it always tells.
+    /// Says that the row which was just read with a [conditional](Access::conditional) lock is not
+    /// wanted. If the lock was taken for that read, it becomes one for reading the same columns.
+    async fn unclaim(&mut self, index: IndexId, key: &[u8]) -> Result<()>;
+
+    /// Some of the keys and ranges within `range` that others have locked for writing just now. It
+    /// takes no lock. Of a single key it always tells. Those who insert there within `delay` wait
+    /// until then for this transaction to end.
     async fn claims(
         &mut self,
         index: IndexId,
         range: &KeyRange,
-        whose: Whose,
+        delay: Duration,
     ) -> Result<Vec<(KeyRange, Access)>>;
 
     /// Takes the locks that have been left for the commit to take, so that it will wait for none.
@@ -81,6 +86,14 @@ pub trait Transaction: Send {
 
     /// Locks a range without reading it, such as a whole index ahead of a bulk write.
     async fn lock_range(&mut self, index: IndexId, range: &KeyRange, access: Access) -> Result<()>;
+
+    /// The same under [`Wait::No`].
+    async fn try_lock_range(
+        &mut self,
+        index: IndexId,
+        range: &KeyRange,
+        access: Access,
+    ) -> Result<bool>;
 
     /// Locks `key` and adds a row there. The caller knows that the key is absent: it has read it
     /// with [`Access::EXCLUSIVE`], or the key holds something unique, such as a primary key.
@@ -172,15 +185,6 @@ pub enum Sees {
 pub enum Wait {
     Yes,
     No,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Whose {
-    /// Those who insert there within `delay` wait until then for this transaction to end.
-    Others {
-        delay: Duration,
-    },
-    Anybody,
 }
 
 /// A key and its row.

@@ -11,7 +11,7 @@ use crate::error::KvResult;
 use crate::expr::{Act, Effect};
 
 /// No table has this id, since the catalog's start higher.
-pub(crate) const LOCKS: IndexId = IndexId(IndexId::FIRST_USER.0 + 1);
+pub(crate) const LOCKS: IndexId = IndexId::ADVISORY_LOCKS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct AdvisoryLock {

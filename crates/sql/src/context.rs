@@ -104,6 +104,7 @@ impl Context<'_> {
         if count == 0 {
             return Vec::new();
         }
+        self.state.searches.own.has_savepoints = true;
         let duties = restored.map_or_else(|| Arc::new(self.state.duties.clone()), |it| it.duties);
         let private = &self.state.private;
         let savepoint = |_| Savepoint {

@@ -237,17 +237,16 @@ impl Context<'_> {
             let uses = |table| is_utility || prepared.bound.relations.contains(&table);
             Box::pin(self.validate_searches_of(uses)).await?;
         }
-        self.state.searches.has_read_on |= !prepared.sizes.is_empty();
-        self.state.searches.stand_alone = !self.state.has_written
-            && prepared.bound.shape.targets.is_empty()
-            && matches!(prepared.action, Action::Query(_))
-            && prepared.sizes.len() == 1;
+        self.tell_searches_of(prepared);
         if let Some(command) = prepared.writing_command() {
             if let Action::Write(write) = &prepared.action {
                 self.refuse_temporary_if_read_only(write.source().0.oid)?;
             }
             self.refuse_if_read_only(command)?;
             self.state.has_written = true;
+        }
+        for &rows in &prepared.bound.searched {
+            Box::pin(self.prepare_search(rows)).await?;
         }
         // A query of the catalog may show sizes.
         if prepared.bound.relations.contains(&Oid::HEAD)
@@ -292,6 +291,14 @@ impl Context<'_> {
         })
     }
 
+    fn tell_searches_of(&mut self, prepared: &Prepared) {
+        self.state.searches.has_read_on |= !prepared.sizes.is_empty();
+        self.state.searches.stand_alone = !self.state.has_written
+            && prepared.bound.shape.targets.is_empty()
+            && matches!(prepared.action, Action::Query(_))
+            && prepared.sizes.len() == 1;
+    }
+
     /// For a write, as if REINDEX had been the statement before. It comes before the write's own lock on each
     /// table, which two writers could not both upgrade.
     async fn rebuild_stale(&mut self, prepared: &Prepared) -> Result<()> {
@@ -299,9 +306,6 @@ impl Context<'_> {
             return Ok(());
         }
         self.kv.begin_statement();
-        if !self.state.searches.is_empty() {
-            self.validate_searches_of(|_| true).await?;
-        }
         ddl::rebuild_stale(self, &prepared.stale).await
     }
 

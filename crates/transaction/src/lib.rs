@@ -27,6 +27,7 @@ mod ahead;
 mod anchorage;
 mod buffer;
 mod bulletin;
+mod conditional;
 mod counters;
 mod disks;
 mod expiry;

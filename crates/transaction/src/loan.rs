@@ -69,7 +69,7 @@ impl LocalTransaction {
         // For all its columns, so that a row has one loan at most.
         self.repay_before(&Claim::key(index, key, Access::EXCLUSIVE)).await?;
         self.loans.asking = true;
-        let view = self.take(Claim::key(index, key, access).passing()).await?;
+        let view = self.take(Claim::key(index, key, access).seeing(sees).passing()).await?;
         let row = self.reader(&view, sees).get(index, key).await?;
         self.loans.asking = false;
         let passed = std::mem::take(&mut self.loans.passed);

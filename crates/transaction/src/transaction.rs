@@ -10,6 +10,7 @@
 //!             uses, even one that nobody changes without deleting the row.
 //! GIVE-WAY-4. The parts of a transaction across partitions give way together or not at all.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use bytes::Bytes;
 use rookery_kv::{
     self as kv, Access, Advice, ColumnSet, IndexId, IndexSize, KeyRange, PackedRows, Pair,
     Savepoint, Scan, SchemaVersion, Sees, SequenceId, SequenceRule, SequenceState, Transaction,
-    TransactionId, TransactionStatus, Wait, Whose, cells,
+    TransactionId, TransactionStatus, Wait, cells,
 };
 use rookery_layout::{Account, LayoutVersion};
 use rookery_partition::{Command, State, Tally, View};
@@ -28,11 +29,12 @@ use tokio::sync::oneshot;
 
 use crate::ahead::Ahead;
 use crate::buffer::{Buffer, Pending};
+use crate::conditional::Conditional;
 use crate::handover::PresentLeaders;
 use crate::idle::{IDLE_NOTICE_INTERVAL, OVERTAKE_AFTER, REFUSE_AFTER};
 use crate::leader::{Hold, Kept, Sequel, Shared};
 use crate::loan::{LENDER_BYTES_MAX, Loans};
-use crate::locks::{Claim, Owner, Role};
+use crate::locks::{Claim, Owner, Role, Standing};
 use crate::overflow::{INLINE_ROW_BYTES_MAX, may_overflow};
 use crate::prepared::STUCK_AFTER;
 use crate::read::{BATCH_ROWS_MAX, Glimpse, Reader};
@@ -80,7 +82,10 @@ pub struct LocalTransaction {
     pub(crate) loans: Loans,
     pub(crate) staging: Staging,
     /// The last lock that it took to write. A row is mostly written right after it was read so.
-    last_claim: Option<Claim>,
+    pub(crate) last_claim: Option<Claim>,
+    pub(crate) conditional: Conditional,
+    /// How many locks it had at each savepoint.
+    locks_at_savepoints: Vec<usize>,
     glimpse: Option<Glimpse>,
     pub(crate) ahead: Option<Box<Ahead>>,
     lock_timeout: Option<Duration>,
@@ -148,6 +153,8 @@ impl LocalTransaction {
             loans: Loans::default(),
             staging: Staging::default(),
             last_claim: None,
+            conditional: Conditional::default(),
+            locks_at_savepoints: Vec::new(),
             glimpse: None,
             ahead: None,
             lock_timeout: None,
@@ -446,6 +453,7 @@ impl LocalTransaction {
             Box::pin(self.take_update_lock(lock)).await;
         }
         let to_write = (!claim.access.writes().is_empty()).then(|| claim.clone());
+        let mut is_noted = false;
         loop {
             let (sender, verdict);
             {
@@ -458,6 +466,9 @@ impl LocalTransaction {
                         reads.push(claim);
                     }
                     return Ok(view);
+                }
+                if !std::mem::replace(&mut is_noted, true) {
+                    self.conditional.note(&shared.locks, self.owner, &claim, true);
                 }
                 let passing = (claim.passes() && !shared.lenders.is_empty()).then(|| claim.clone());
                 claim = match shared.locks.try_acquire(self.owner, claim) {
@@ -515,8 +526,13 @@ impl LocalTransaction {
     }
 
     /// The transactions whose locks stand in the way of this one.
-    pub fn holders(&self, index: IndexId, key: &[u8], access: Access) -> kv::Result<Vec<Owner>> {
-        let (shared, claim) = (self.leader.lock()?, Claim::key(index, key, access));
+    pub fn holders(
+        &self,
+        index: IndexId,
+        range: KeyRange,
+        access: Access,
+    ) -> kv::Result<BTreeSet<Owner>> {
+        let (shared, claim) = (self.leader.lock()?, Claim::range(index, range, access));
         Ok(shared.locks.holders(self.owner, &claim).map(|(holder, _)| holder).collect())
     }
 
@@ -532,6 +548,7 @@ impl LocalTransaction {
         }
         let (leader, claim) =
             (self.leader.clone(), Claim::key(index, key, access).advised(&self.advice));
+        self.conditional.keep();
         let mut shared = leader.lock_for(self.owner)?;
         if let Some(lock) = self.update_lock_for(&claim) {
             let Applicant { owner, patience, .. } =
@@ -547,7 +564,9 @@ impl LocalTransaction {
     /// Takes a lock unless a running writer has it. SKIP LOCKED should notice neither a transaction
     /// that has only read nor one that has committed, so across partitions those are waited for.
     async fn lock_unless_taken(&mut self, claim: Claim) -> kv::Result<bool> {
+        self.intend_to_write().await?;
         let (leader, owner, mut give_up) = (&self.leader, self.owner, None);
+        self.conditional.note(&leader.lock()?.locks, owner, &claim, false);
         // Whoever waits for a range has claimed none of its rows. But a claim that keeps out even
         // those who only count them could starve them, and has a weaker one to fall back on.
         let goes_first = claim.index >= IndexId::FIRST_USER
@@ -716,11 +735,13 @@ impl LocalTransaction {
                 "index row requires {bytes} bytes, maximum size is {limit}"
             )));
         }
+        self.conditional.keep();
         let covers = |last: &Claim| last.is_key(index, key) && last.access.covers(claim.access);
         if !self.last_claim.take().is_some_and(|last| covers(&last)) {
             self.take(claim).await?;
         }
         if index >= IndexId::FIRST_USER && growth.rows > 0 {
+            self.leader.lock()?.locks.set_standing(self.owner, index, key, Standing::Inserted);
             self.let_searches_end(index, (key, key)).await?;
         }
         if index == IndexId::IDEMPOTENCY_KEYS && self.buffer.net_bytes() <= 0 {
@@ -806,6 +827,7 @@ impl Transaction for LocalTransaction {
     }
 
     fn begin_statement(&mut self) {
+        self.conditional.keep();
         self.buffer.begin_statement();
     }
 
@@ -850,11 +872,17 @@ impl Transaction for LocalTransaction {
         self.staging.await_index(index).await?;
         let updates =
             !access.writes().is_empty() && !access.writes().overlaps(ColumnSet::EXISTENCE);
-        if updates && self.may_borrow() && index >= IndexId::FIRST_USER {
-            return self.borrow(index, key, access, sees).await;
+        let row = if updates && self.may_borrow() && index >= IndexId::FIRST_USER {
+            self.borrow(index, key, access, sees).await?
+        } else {
+            let view = self.acquire(Claim::key(index, key, access).seeing(sees)).await?;
+            self.reader(&view, sees).get(index, key).await?
+        };
+        let has_rows = index >= IndexId::FIRST_USER && index != IndexId::ADVISORY_LOCKS;
+        if row.is_none() && has_rows && !access.writes().is_empty() {
+            self.leader.lock()?.locks.set_standing(self.owner, index, key, Standing::Absent);
         }
-        let view = self.acquire(Claim::key(index, key, access)).await?;
-        self.reader(&view, sees).get(index, key).await
+        Ok(row)
     }
 
     fn rivals(&self, index: IndexId, key: &[u8]) -> &[Vec<u8>] {
@@ -900,23 +928,24 @@ impl Transaction for LocalTransaction {
         if wait == Wait::Yes {
             return self.acquire(claim).await.map(|_| true);
         }
-        self.intend_to_write().await?;
         self.lock_unless_taken(claim).await
+    }
+
+    async fn unclaim(&mut self, index: IndexId, key: &[u8]) -> kv::Result<()> {
+        self.downgrade(index, key)
     }
 
     async fn claims(
         &mut self,
         index: IndexId,
         range: &KeyRange,
-        whose: Whose,
+        delay: Duration,
     ) -> kv::Result<Vec<(KeyRange, Access)>> {
         let mut shared = self.leader.lock()?;
-        if let Whose::Others { delay } = whose
-            && !delay.is_zero()
-        {
+        if !delay.is_zero() {
             shared.searched.add(self.owner, index, range.clone(), self.leader.env.now(), delay);
         }
-        Ok(shared.locks.written(index, range, (whose != Whose::Anybody).then_some(self.owner)))
+        Ok(shared.locks.written(index, range, self.owner))
     }
 
     async fn complete_locks(&mut self) -> kv::Result<()> {
@@ -933,6 +962,16 @@ impl Transaction for LocalTransaction {
             self.acquire(Claim::range(index, range.clone(), access)).await?;
         }
         Ok(())
+    }
+
+    async fn try_lock_range(
+        &mut self,
+        index: IndexId,
+        range: &KeyRange,
+        access: Access,
+    ) -> kv::Result<bool> {
+        Ok(range.is_empty()
+            || self.lock_unless_taken(Claim::range(index, range.clone(), access)).await?)
     }
 
     async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> kv::Result<()> {
@@ -982,10 +1021,15 @@ impl Transaction for LocalTransaction {
     }
 
     fn savepoint(&mut self) -> Savepoint {
-        self.buffer.savepoint()
+        let savepoint = self.buffer.savepoint();
+        self.locks_at_savepoints.resize(savepoint.0 - 1, 0);
+        self.locks_at_savepoints.push(self.leader.shared().locks.count(self.owner));
+        savepoint
     }
 
     fn rollback_to(&mut self, savepoint: Savepoint) {
+        let count = savepoint.0.checked_sub(1).and_then(|at| self.locks_at_savepoints.get(at));
+        self.leader.shared().locks.undo(self.owner, count.copied().unwrap_or(0));
         let runs = self.buffer.rollback_to(savepoint);
         self.unstage(runs);
     }

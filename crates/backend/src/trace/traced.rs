@@ -2,13 +2,15 @@
 
 use std::ops::{Deref, DerefMut};
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use rookery_coordinator::TenantTransaction;
 use rookery_cutter::trace::Act;
 use rookery_kv::{
     Access, IndexId, IndexSize, KeyRange, PackedRows, Pair, Result, Savepoint, Scan, SchemaVersion,
     Sees, SequenceId, SequenceRule, SequenceState, Spread, Stretch, Transaction, TransactionId,
-    TransactionStatus, Wait, Whose,
+    TransactionStatus, Wait,
 };
 use rookery_sql::TransactionState;
 use rookery_transaction::Receipt;
@@ -223,6 +225,17 @@ impl Transaction for Traced {
         self.inner.kv().lock_range(index, range, access).await
     }
 
+    async fn try_lock_range(
+        &mut self,
+        index: IndexId,
+        range: &KeyRange,
+        access: Access,
+    ) -> Result<bool> {
+        self.note_range(index, range);
+        self.accesses().into_iter().for_each(|it| it.note_range(index, range, access));
+        self.inner.kv().try_lock_range(index, range, access).await
+    }
+
     async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> Result<()> {
         self.note(Act::Insert, index, key, &row);
         self.note_key_lock(index, key, Access::EXCLUSIVE, true);
@@ -267,13 +280,17 @@ impl Transaction for Traced {
         self.inner.kv().lock(index, key, access, wait).await
     }
 
+    async fn unclaim(&mut self, index: IndexId, key: &[u8]) -> Result<()> {
+        self.inner.kv().unclaim(index, key).await
+    }
+
     async fn claims(
         &mut self,
         index: IndexId,
         range: &KeyRange,
-        whose: Whose,
+        delay: Duration,
     ) -> Result<Vec<(KeyRange, Access)>> {
-        self.inner.kv().claims(index, range, whose).await
+        self.inner.kv().claims(index, range, delay).await
     }
 
     async fn complete_locks(&mut self) -> Result<()> {

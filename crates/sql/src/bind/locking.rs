@@ -7,7 +7,7 @@ use rookery_value::{Result, SqlState};
 use super::scope::{Item, Lockable};
 use super::{Binder, fault};
 use crate::catalog::Table;
-use crate::plan::{Claim, Contention, Marks};
+use crate::plan::{Claim, Contention};
 use crate::tree::each;
 
 impl Binder<'_> {
@@ -117,17 +117,15 @@ fn title(strength: LockClauseStrength) -> &'static str {
 
 /// These conflict with each other, and with foreign keys, as PostgreSQL's row locks do.
 fn access(strength: LockClauseStrength, table: &Table) -> Access {
-    let marks = Marks::of(table);
     let unique = table.indexes.iter().filter(|index| index.unique && index.predicate.is_none());
     let keys: ColumnSet = unique.filter_map(|index| index.plain_columns()).flatten().collect();
     match strength {
-        LockClauseStrength::LcsForkeyshare => Access::read(keys | marks.key),
+        LockClauseStrength::LcsForkeyshare => Access::read(keys | ColumnSet::KEY_MARK),
         LockClauseStrength::LcsForshare => Access::read(ColumnSet::ALL),
         LockClauseStrength::LcsFornokeyupdate => {
             let ids = table.columns.iter().map(|column| column.id);
             let others: ColumnSet = ids.filter(|&id| !keys.overlaps(ColumnSet::of(id))).collect();
-            let mark = if keys.overlaps(marks.update) { ColumnSet::NONE } else { marks.update };
-            Access::new(ColumnSet::ALL, others | mark)
+            Access::new(ColumnSet::ALL, others | ColumnSet::UPDATE_MARK)
         }
         _ => Access::EXCLUSIVE,
     }

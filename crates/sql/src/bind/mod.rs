@@ -132,6 +132,8 @@ pub struct Bound {
     pub moves_sequences: bool,
     /// The tables of which a sample might lead to a better plan.
     pub unsampled: BTreeSet<Oid>,
+    /// The rows of the tables that it searches with SKIP LOCKED.
+    pub searched: BTreeSet<rookery_kv::IndexId>,
 }
 
 impl Bound {
@@ -297,6 +299,7 @@ impl<'a> Binder<'a> {
             effects: self.effects,
             moves_sequences: self.moves_sequences,
             unsampled: self.planner.unsampled.into_inner(),
+            searched: self.planner.searched,
         })
     }
 

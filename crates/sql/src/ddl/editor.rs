@@ -335,12 +335,8 @@ async fn write(context: &mut Context<'_>, catalog: &mut Catalog, oid: Oid) -> Re
 }
 
 pub async fn lock(context: &mut Context<'_>, entry: Oid) -> Result<()> {
-    context
-        .kv
-        .lock(IndexId::CATALOG, &entry.key(), Access::EXCLUSIVE, Wait::Yes)
-        .await
-        .sql()
-        .map(drop)
+    context.kv.lock(IndexId::CATALOG, &entry.key(), Access::EXCLUSIVE, Wait::Yes).await.sql()?;
+    Box::pin(context.conclude_searches_of(entry)).await
 }
 
 fn table_in(catalog: &Catalog, oid: Oid) -> Option<&Table> {

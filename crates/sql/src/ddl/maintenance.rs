@@ -10,7 +10,6 @@ use super::editor::find;
 use crate::Context;
 use crate::catalog::{Entry, Oid, Relation, Table, Timing, UNRECORDED};
 use crate::error::KvResult;
-use crate::plan::Marks;
 use crate::system::{Class, Names};
 use crate::tree::{self, each};
 
@@ -29,7 +28,7 @@ const LOCK_COLUMN: ColumnSet = ColumnSet::of(ColumnId(1));
 const ROW_SHARE_COLUMN: ColumnSet = ColumnSet::of(ColumnId(2));
 /// ROW EXCLUSIVE and SHARE conflict with each other and neither with itself, which no one column can
 /// say. So each holder of the first writes one of these, and the modes that keep it out read them all.
-const ROW_EXCLUSIVE_COLUMNS: Range<u16> = 3..63;
+const ROW_EXCLUSIVE_COLUMNS: Range<u16> = 3..ColumnSet::COLUMNS;
 
 const VACUUM_WORKERS_MAX: u32 = 1024;
 
@@ -52,6 +51,10 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
     }
     let wait = if lock.nowait { Wait::No } else { Wait::Yes };
     for name in each!(RangeVar in lock.relations) {
+        let refusal = || {
+            let message = format!("could not obtain lock on relation \"{}\"", name.relname);
+            Error::new(SqlState::LOCK_NOT_AVAILABLE, message)
+        };
         // The name may stand for another table by the time that the lock is granted.
         let oid = loop {
             let names = Names { lookups: &UNRECORDED, ..context.names() };
@@ -59,8 +62,7 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
             if let Some(oid) = guess
                 && !lock_entry(context, oid, held_mode, wait).await?
             {
-                let message = format!("could not obtain lock on relation \"{}\"", name.relname);
-                return Err(Error::new(SqlState::LOCK_NOT_AVAILABLE, message));
+                return Err(refusal());
             }
             let oid = context.look_up(|it, names| lockable(find(it, names, name)?)).await?;
             if guess == Some(oid) {
@@ -70,9 +72,16 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
         if let Some(Entry::Table(table)) = context.catalog().entry(oid)
             && (SHARE..ACCESS_EXCLUSIVE).contains(&lock.mode)
         {
+            // It claims no row, so SKIP LOCKED goes past it, or waits if it is exclusive.
+            let mark =
+                if lock.mode == EXCLUSIVE { ColumnSet::UPDATE_MARK } else { ColumnSet::NONE };
             let (rows, access) =
-                (table.rows, Marks::of(table).against_writers(lock.mode == EXCLUSIVE));
-            context.kv.lock_range(rows, &KeyRange::ALL, access).await.sql()?;
+                (table.rows, Access::new(ColumnSet::UNMARKED | ColumnSet::PROBE_MARK, mark));
+            if wait == Wait::Yes {
+                context.kv.lock_range(rows, &KeyRange::ALL, access).await.sql()?;
+            } else if !context.kv.try_lock_range(rows, &KeyRange::ALL, access).await.sql()? {
+                return Err(refusal());
+            }
         }
     }
     Ok(())

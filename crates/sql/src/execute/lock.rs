@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use rookery_kv::{Access, KeyRange, Sees, Wait, Whose};
+use rookery_kv::{Access, ColumnSet, KeyRange, Sees, Wait};
 use rookery_value::{Result, Value};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
@@ -58,9 +58,10 @@ impl Operator for Locking {
                     }
                     self.charge.add_row(frame, [&key])?;
                 }
-                if !claim(lock, context, frame).await? {
-                    let search = lock.search.and_then(|cache| Search::begun(cache, frame));
-                    search.inspect(|search| search.skip(frame.key(&lock.row)));
+                let is_claimed = claim(lock, context, frame).await?;
+                let search = lock.search.and_then(|cache| Search::begun(cache, frame));
+                search.inspect(|search| search.note_try(frame.key(&lock.row), is_claimed));
+                if !is_claimed {
                     continue 'rows;
                 }
             }
@@ -106,14 +107,14 @@ async fn attainable(
         return Err(row_is_locked(table));
     }
     // L5.
-    let marks = access.writes() & (lock.marks.update | lock.marks.key);
-    let weaker = Access::new(access.reads().without(lock.marks.probe), marks);
+    let marks = access.writes() & (ColumnSet::UPDATE_MARK | ColumnSet::KEY_MARK);
+    let weaker = Access::new(access.reads().without(ColumnSet::PROBE_MARK), marks);
     if !marks.is_empty() && context.kv.lock(table.rows, key, weaker, Wait::No).await.sql()? {
         return Ok(Some(weaker));
     }
     // L6.
-    let (row, whose) = (KeyRange::only(key), Whose::Others { delay: Duration::ZERO });
-    let held = context.kv.claims(table.rows, &row, whose).await.sql()?;
-    let is_unclaimed = !held.is_empty() && !held.iter().any(|it| lock.marks.is_claim(it.1));
+    let row = KeyRange::only(key);
+    let held = context.kv.claims(table.rows, &row, Duration::ZERO).await.sql()?;
+    let is_unclaimed = !held.is_empty() && !held.iter().any(|it| it.1.is_claim());
     Ok(is_unclaimed.then_some(access))
 }

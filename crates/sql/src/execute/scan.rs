@@ -42,6 +42,7 @@ impl Scanning {
     pub fn new(plan: &Arc<Scan>, appetite: Appetite) -> Scanning {
         let batch_rows = match appetite {
             Appetite::All => None,
+            Appetite::About(_) if plan.claims_rows() => Some(1),
             Appetite::AtMost(rows) | Appetite::About(rows) => Some(rows.max(1)),
         };
         let batch = Vec::new().into_iter();
@@ -152,9 +153,6 @@ impl Scanning {
             }
             if let Some(scan) = self.open.as_mut().filter(|scan| !scan.range.is_empty()) {
                 scan.limit = self.batch_rows;
-                if self.plan.impatient {
-                    probe(scan, &self.plan.row.table, context).await?;
-                }
                 let batch = match self.fragment.as_ref().zip(context.kv.spread()) {
                     Some((fragment, spread)) => spread.sift(scan, fragment).await,
                     None => context.kv.scan(scan).await,
@@ -167,8 +165,7 @@ impl Scanning {
                     Box::pin(context.foresee(self.fetches())).await?;
                 }
                 if self.batch.len() > 0 {
-                    let doubled = self.batch_rows.map(|rows| rows.saturating_mul(2));
-                    self.batch_rows = doubled.filter(|&rows| rows <= LIMITED_BATCH_ROWS_MAX);
+                    self.batch_rows = self.batch_rows.and_then(|rows| self.next_batch_rows(rows));
                     continue;
                 }
             }
@@ -185,9 +182,55 @@ impl Scanning {
                         return Ok(Some((key, entry)));
                     }
                 }
-                Some(Stretch::Range(range)) => self.open = Some(self.kv_scan(range)),
+                Some(Stretch::Range(range)) => {
+                    let may_overreach = self.may_overreach(&range, context);
+                    let mut scan = self.kv_scan(range);
+                    if self.plan.impatient || may_overreach {
+                        Box::pin(self.narrow(&mut scan, context)).await?;
+                    }
+                    self.open = Some(scan);
+                }
             }
         }
+    }
+
+    /// A row that was claimed ahead, and then not asked for, would be skipped by SKIP LOCKED.
+    fn next_batch_rows(&self, rows: usize) -> Option<usize> {
+        match self.plan.claims_rows() {
+            true => Some(rows.saturating_sub(self.batch.len()).max(1)),
+            false => Some(rows.saturating_mul(2)).filter(|&rows| rows <= LIMITED_BATCH_ROWS_MAX),
+        }
+    }
+
+    /// Whether the first rows of each partition would be claimed, to give the first of them all.
+    fn may_overreach(&self, range: &KeyRange, context: &mut Context<'_>) -> bool {
+        let index = self.plan.index();
+        self.batch_rows.is_some()
+            && self.plan.claims_rows()
+            && context.kv.spread().is_some_and(|spread| {
+                spread.partitions_for(index, &Stretch::Range(range.clone())).len() > 1
+            })
+    }
+
+    /// Puts off the part of a scan's range that its next batch is not expected to reach. For NOWAIT
+    /// it locks what is left, since the scan itself would wait.
+    async fn narrow(&mut self, scan: &mut kv::Scan, context: &mut Context<'_>) -> Result<()> {
+        let mut look =
+            kv::Scan { access: Access::UNLOCKED, limit: self.batch_rows, ..scan.clone() };
+        if look.limit.is_some()
+            && let Some((last, _)) = context.kv.scan(&mut look).await.sql()?.pop()
+        {
+            let reached = scan.range.take_through(&last, scan.direction);
+            let rest =
+                Some(std::mem::replace(&mut scan.range, reached)).filter(|it| !it.is_empty());
+            self.stretches.get_or_insert_default().extend(rest.map(Stretch::Range));
+        }
+        if self.plan.impatient
+            && !context.kv.try_lock_range(scan.index, &scan.range, scan.access).await.sql()?
+        {
+            return Err(row_is_locked(&self.plan.row.table));
+        }
+        Ok(())
     }
 }
 
@@ -224,6 +267,9 @@ impl Operator for Scanning {
                 }
                 return Ok(true);
             }
+            if plan.access.is_conditional() {
+                context.kv.unclaim(table.rows, key).await.sql()?;
+            }
             frame.take_turns(context).await;
         }
         self.look.iter().for_each(|look| look.end());
@@ -246,17 +292,6 @@ async fn get(
         return Err(row_is_locked(&plan.row.table));
     }
     context.kv.get(index, key, access, Sees::EarlierStatements).await.sql()
-}
-
-/// For NOWAIT: locks the rows of the next batch one by one, since a scan itself would wait.
-async fn probe(scan: &kv::Scan, table: &Table, context: &mut Context<'_>) -> Result<()> {
-    let mut look = kv::Scan { access: Access::UNLOCKED, ..scan.clone() };
-    for (key, _) in context.kv.scan(&mut look).await.sql()? {
-        if !context.kv.lock(scan.index, &key, scan.access, Wait::No).await.sql()? {
-            return Err(row_is_locked(table));
-        }
-    }
-    Ok(())
 }
 
 pub(super) fn row_is_locked(table: &Table) -> Error {

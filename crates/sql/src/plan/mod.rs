@@ -16,7 +16,6 @@
 
 mod estimate;
 mod join;
-mod marks;
 mod path;
 mod planner;
 mod relation;
@@ -24,7 +23,6 @@ mod scan;
 mod stage;
 mod step;
 
-pub use marks::Marks;
 pub use path::{Choice, Edge, Path, Span};
 pub use planner::Planner;
 pub use relation::{IndexShape, JoinKind, Relation, Source, TableRow, TableSource};

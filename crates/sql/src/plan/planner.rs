@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use rookery_kv::Transaction;
+use rookery_kv::{IndexId, Transaction};
 use rookery_value::Type;
 use rookery_value::key::Order;
 
@@ -32,6 +32,8 @@ pub struct Planner<'a> {
     pub(super) effort: Cell<usize>,
     /// Whether a plan goes through the whole catalog.
     pub reads_catalog: bool,
+    /// The rows of the tables that a plan searches with SKIP LOCKED.
+    pub searched: BTreeSet<IndexId>,
     caches: u32,
 }
 
@@ -63,8 +65,17 @@ pub(super) struct Planned {
 
 impl<'a> Planner<'a> {
     pub fn new(knowledge: Option<(&'a dyn Transaction, &'a Cache)>) -> Planner<'a> {
-        let (is_ordering, unsampled, claims, effort, caches) = Default::default();
-        Planner { knowledge, is_ordering, unsampled, claims, effort, reads_catalog: false, caches }
+        let (is_ordering, unsampled, claims, effort, searched, caches) = Default::default();
+        Planner {
+            knowledge,
+            is_ordering,
+            unsampled,
+            claims,
+            effort,
+            reads_catalog: false,
+            searched,
+            caches,
+        }
     }
 
     pub fn new_cache(&mut self) -> CacheId {

@@ -5,6 +5,8 @@
 //!
 //! L1. If it looks up whole keys, or every row on its path is wanted, it takes the claim's lock at
 //!     once. Reading first and upgrading later would deadlock with another that does the same.
+//!     The claim on a key is given up if its row then fails a condition. If a later step may drop the
+//!     row, the lock is as strong, but counts as taken in passing (L6).
 //! L2. Otherwise it locks its path only for the columns that pick the rows, and a lock step above
 //!     then claims each row that was picked. So updates of different rows do not block each other.
 //! L3. Whatever of that the claim will write is write-locked from the start, existence and index
@@ -23,8 +25,8 @@ use rookery_kv::{Access, ColumnSet};
 use super::planner::{Demand, Planned};
 use super::step::cheap_first;
 use super::{
-    Claim, Contention, Locks, Marks, Over, Plan, Planner, Relation, RowLock, Scan, SearchOrder,
-    SortKey, Stage, Step, TableSource,
+    Claim, Contention, Locks, Over, Plan, Planner, Relation, RowLock, Scan, SearchOrder, SortKey,
+    Stage, Step, TableSource,
 };
 use crate::catalog::Index;
 use crate::catalog::row::POINTER;
@@ -34,6 +36,16 @@ pub(super) struct OpenClaim {
     lock: RowLock,
     /// The scan leaves its rows locked and wholly read, so no lock step is needed.
     met: bool,
+}
+
+/// How well a scan's path picks the rows that are to be claimed.
+enum Aim {
+    Exact,
+    /// It looks up whole keys, and gives the rows that pass its own filter.
+    TestedKeys,
+    /// The same, but a later step may drop them.
+    Keys,
+    Wide,
 }
 
 impl Planner<'_> {
@@ -65,9 +77,14 @@ impl Planner<'_> {
         if let Some(claim) = self.claims.iter_mut().rfind(|open| open.lock.row.first == row.first) {
             let stops_early = demand.wish.limited && !candidate.ordered;
             let all_wanted = demand.direct && scan.filter.is_empty() && !stops_early;
-            let exact = candidate.pointed || all_wanted;
-            let locked = apply_claim(&mut scan, &claim.lock, exact);
-            claim.met = locked && demand.direct && candidate.ordered;
+            let gives_at_once = demand.direct && candidate.ordered;
+            let aim = match (all_wanted, candidate.pointed) {
+                (true, _) => Aim::Exact,
+                (false, true) if gives_at_once => Aim::TestedKeys,
+                (false, true) => Aim::Keys,
+                (false, false) => Aim::Wide,
+            };
+            claim.met = apply_claim(&mut scan, &claim.lock, aim) && gives_at_once;
             if claim.met {
                 scan.decoded |= claim.lock.decoded;
                 scan.keeps_stored = claim.lock.once;
@@ -99,8 +116,8 @@ impl Planner<'_> {
             demand.needed.insert(row.key());
             let access = access | Access::read(decoded);
             let search = (contention == Contention::Skip).then(|| self.new_cache());
-            let marks = Marks::of(&row.table);
-            let lock = RowLock { row, access, decoded, contention, once, watched, search, marks };
+            self.searched.extend(search.map(|_| row.table.rows));
+            let lock = RowLock { row, access, decoded, contention, once, watched, search };
             self.claims.push(OpenClaim { lock, met: false });
         }
         let Planned { plan: input, ordered } = self.meet(input, Demand { direct: true, ..demand });
@@ -108,7 +125,7 @@ impl Planner<'_> {
         // A picked row gets a lock of its own, even if that of L3 would do.
         let picked = |lock: RowLock| match lock.access.writes().is_empty() {
             true => lock,
-            false => RowLock { access: lock.access | Access::read(lock.marks.key), ..lock },
+            false => RowLock { access: lock.access | Access::read(ColumnSet::KEY_MARK), ..lock },
         };
         let task = Locks { rows: unmet.map(|claim| picked(claim.lock)).collect(), order };
         if task.rows.is_empty() {
@@ -120,8 +137,15 @@ impl Planner<'_> {
     }
 }
 
+impl Scan {
+    /// Whether it takes the lock of FOR UPDATE, or the like, on all the rows that it reads ahead.
+    pub fn claims_rows(&self) -> bool {
+        !self.reads_entries() && self.access.reads().overlaps(ColumnSet::KEY_MARK)
+    }
+}
+
 /// Sets a scan's locks by the rules above. Returns whether they are all that the claim needs.
-fn apply_claim(scan: &mut Scan, claim: &RowLock, exact: bool) -> bool {
+fn apply_claim(scan: &mut Scan, claim: &RowLock, aim: Aim) -> bool {
     if claim.contention == Contention::Skip {
         (scan.access, scan.entry_access) = (Access::UNLOCKED, Access::UNLOCKED);
         scan.search = claim.search;
@@ -134,13 +158,14 @@ fn apply_claim(scan: &mut Scan, claim: &RowLock, exact: bool) -> bool {
     if index.is_some_and(|index| writes.overlaps(entry_inputs(index))) {
         scan.entry_access = Access::EXCLUSIVE;
     }
-    let reads = scan.access.reads();
-    scan.access = if exact {
-        scan.access | claim.access
-    } else {
-        claim.marks.in_passing(reads, reads & writes)
+    let (reads, whole) = (scan.access.reads(), scan.access | claim.access);
+    scan.access = match aim {
+        Aim::Exact => whole,
+        Aim::TestedKeys => whole.conditional(),
+        Aim::Keys => Access::in_passing(whole.reads(), writes),
+        Aim::Wide => Access::in_passing(reads, reads & writes),
     };
-    exact
+    matches!(aim, Aim::Exact | Aim::TestedKeys)
 }
 
 /// The slots that decide which rows `relation` gives, or what it computes of them.

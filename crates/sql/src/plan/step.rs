@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use rookery_kv::{Access, ColumnId, ColumnSet, IndexId};
 use rookery_value::{Result, Value};
 
-use super::{Contention, Expansion, Grouping, Limit, Marks, Path, SortKey, TableRow, Window};
+use super::{Contention, Expansion, Grouping, Limit, Path, SortKey, TableRow, Window};
 use crate::catalog::Oid;
 use crate::context::Context;
 use crate::expr::{Expr, Slot, SlotSet};
@@ -116,7 +116,6 @@ pub struct RowLock {
     pub watched: Vec<Slot>,
     /// And where its search is kept.
     pub search: Option<CacheId>,
-    pub marks: Marks,
 }
 
 pub struct Values {

@@ -60,6 +60,9 @@ impl Bulk {
         let table = &*writer.table;
         let together = context.kv.insert_together(table.rows, &self.rows).await;
         let together = together.sql().map_err(|error| (error, first_line))?;
+        for (row_key, _) in self.rows.iter().take_while(|_| together) {
+            context.state.searches.own.note_insert(table.rows, row_key);
+        }
         if !together || !writer.secondary.is_empty() || !writer.parents.is_empty() {
             let inputs = (writer.indexes().map(|index| index.inputs))
                 .chain(writer.parents.iter().map(|link| link.child_columns))

@@ -5,7 +5,7 @@
 //! upserts of a new key deadlock on the upgrade. So the probe write-locks a column that no table
 //! has, which holds back other probes and nobody else.
 
-use rookery_kv::{Access, ColumnId, ColumnSet, Sees};
+use rookery_kv::{Access, ColumnSet, Sees};
 use rookery_syntax::ast::{self, OnConflictAction};
 use rookery_value::{Error, Result, SqlState};
 
@@ -22,9 +22,9 @@ use crate::expr::Expr;
 use crate::plan::{Output, TableRow};
 use crate::tree::{self, each};
 
-const PROBE: Access = Access::new(ColumnSet::NONE, ColumnSet::of(ColumnId(0)));
-/// It writes a column that no entry has, so that it keeps out other probes and no query.
-const ENTRY_PROBE: Access = Access::new(row::POINTER, ColumnSet::of(ColumnId(62)));
+const PROBE: Access = Access::new(ColumnSet::NONE, ColumnSet::PROBE_MARK);
+/// It keeps out other probes, and no query.
+const ENTRY_PROBE: Access = Access::new(row::POINTER, ColumnSet::PROBE_MARK);
 
 pub struct OnConflict {
     /// The unique indexes whose conflicts are handled.

@@ -193,6 +193,7 @@ impl TableWriter {
         if let Some(clustered) = &self.clustered {
             self.claim(context, clustered, row_key, values).await?;
         }
+        context.state.searches.own.note_insert(self.table.rows, row_key);
         context.kv.insert(self.table.rows, row_key, row).await.sql()
     }
 
@@ -235,6 +236,7 @@ impl TableWriter {
         if let Some(error) = self.flaw(context, new, positions.clone(), Some(change.written))? {
             return Err(Box::pin(self.explain(context, error, change, old.key, new)).await?);
         }
+        context.before_change(self, old.key).await?;
         let Buffers { encoder, row_key, key, old_key } = buffers;
         let rows = self.table.rows;
         if change.may_move {
@@ -244,6 +246,7 @@ impl TableWriter {
         let row_key = if moved { row_key } else { old.key };
         if let Some(clustered) = self.clustered.as_ref().filter(|_| moved) {
             self.claim(context, clustered, row_key, new).await?;
+            context.state.searches.own.note_insert(rows, row_key);
             context.kv.delete(rows, old.key, old.stored).await.sql()?;
             context.kv.insert(rows, row_key, encoder.row(&self.table, new).to_vec()).await.sql()?;
         } else {
@@ -284,6 +287,7 @@ impl TableWriter {
         buffers: &mut Buffers,
     ) -> Result<()> {
         context.take_turns(WRITE_STEPS).await;
+        context.before_change(self, old.key).await?;
         context.kv.delete(self.table.rows, old.key, old.stored).await.sql()?;
         for index in &self.secondary {
             if index.entry(context, old.values, old.key, &mut buffers.key)?.is_some() {

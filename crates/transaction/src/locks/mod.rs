@@ -11,6 +11,7 @@ mod holders;
 mod listing;
 mod overtaking;
 mod stale;
+mod standing;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,6 +26,7 @@ use holders::Holders;
 pub use listing::ListedLock;
 use overtaking::Overtaking;
 use stale::{REMOVED_AT_ONCE_MAX, Stale};
+pub(crate) use standing::Standing;
 
 use crate::transaction::UNLOCKED_READS_MAX;
 
@@ -95,6 +97,9 @@ pub(crate) struct Claim {
     /// The statement that asked for it.
     statement: Option<QueryId>,
     is_plain_read: bool,
+    /// It is for finding a row, and not for seeing that a key is free.
+    is_query: bool,
+    standing: Standing,
 }
 
 #[derive(Clone, Debug)]
@@ -193,6 +198,8 @@ impl Claim {
             passes: false,
             statement: None,
             is_plain_read: false,
+            is_query: false,
+            standing: Standing::Firm,
         }
     }
 
@@ -204,6 +211,8 @@ impl Claim {
             passes: false,
             statement: None,
             is_plain_read: false,
+            is_query: false,
+            standing: Standing::Firm,
         }
     }
 
@@ -234,6 +243,11 @@ impl Claim {
 
     pub fn is_key(&self, index: IndexId, key: &[u8]) -> bool {
         self.index == index && matches!(&self.span, Span::Key(own) if **own == *key)
+    }
+
+    /// Whether both are on one key.
+    pub fn is_at(&self, other: &Claim) -> bool {
+        matches!(&other.span, Span::Key(key) if self.is_key(other.index, key))
     }
 
     pub fn to_range(&self) -> KeyRange {
@@ -307,7 +321,7 @@ impl LockTable {
     /// Grants `claim` if that needs no waiting, and otherwise hands it back.
     pub fn try_acquire(&mut self, owner: Owner, claim: Claim) -> Result<(), Claim> {
         self.sweep_if_released(owner);
-        if self.indexes.get(&claim.index).is_some_and(|locks| locks.holds(owner, &claim)) {
+        if self.holds(owner, &claim) {
             return Ok(());
         }
         if self.stretch(owner, &claim) {
@@ -322,6 +336,31 @@ impl LockTable {
         }
         self.grant(owner, claim);
         Ok(())
+    }
+
+    pub fn holds(&self, owner: Owner, claim: &Claim) -> bool {
+        self.indexes.get(&claim.index).is_some_and(|locks| locks.holds(owner, claim))
+    }
+
+    /// Leaves of a lock on a key only what reads the row. Nothing may have been written under it.
+    pub fn downgrade(&mut self, owner: Owner, claim: &Claim) {
+        let access = Access::read(claim.access.reads() & ColumnSet::UNMARKED);
+        let read = Claim { access, ..claim.clone() };
+        let is_light = self.weight(owner, read.class()) < SPAN_WEIGHT;
+        let holdings = self.holdings.get_mut(&owner).filter(|_| is_light);
+        let (Span::Key(key), Some(holdings)) = (&claim.span, holdings) else { return };
+        let is_it = |held: &Claim| held.is_key(claim.index, key) && held.access == claim.access;
+        // It may have been replaced by a span, or have left one to cover it.
+        let mut latest = holdings.claims.iter().enumerate().rev().take(CLAIMS_SEARCHED_MAX);
+        let Some((place, _)) = latest.find(|it| is_it(it.1)) else { return };
+        holdings.claims.remove(place);
+        let class = holdings.weights.iter_mut().find(|it| it.0 == claim.class());
+        class.expect("a claim that is held is weighed").1 -= weight(claim);
+        self.indexes.entry(claim.index).or_default().remove_key(owner, key, claim.access);
+        if !self.holds(owner, &read) {
+            self.record(owner, read);
+        }
+        self.cancel_wait(owner);
     }
 
     /// Like [`LockTable::try_acquire`], but ahead of those who wait.
@@ -339,13 +378,13 @@ impl LockTable {
         &self,
         index: IndexId,
         range: &KeyRange,
-        except: Option<Owner>,
+        except: Owner,
     ) -> Vec<(KeyRange, Access)> {
         let Some(locks) = self.indexes.get(&index).filter(|_| !range.is_empty()) else {
             return Vec::new();
         };
         let writes = |&(holder, access): &(Owner, Access)| {
-            !access.writes().is_empty() && Some(holder) != except && !self.stale.is_released(holder)
+            !access.writes().is_empty() && holder != except && !self.stale.is_released(holder)
         };
         let keys = locks.keys.range::<[u8], _>(range.bounds()).take(CLAIMS_SEARCHED_MAX);
         let keys = keys.flat_map(|(key, holders)| {
@@ -364,7 +403,10 @@ impl LockTable {
         keys: &[&[u8]],
         range: &KeyRange,
     ) -> bool {
-        let claim = |key| Claim::key(index, key, Access::EXCLUSIVE);
+        let claim = |key| Claim {
+            standing: Standing::Inserted,
+            ..Claim::key(index, key, Access::EXCLUSIVE)
+        };
         keys.last().inspect(|last| _ = self.stretch(owner, &claim(last)));
         let all = Claim::range(index, range.clone(), Access::EXCLUSIVE);
         self.indexes.get(&index).is_some_and(|locks| locks.holds(owner, &all))
@@ -458,7 +500,7 @@ impl LockTable {
         Wait {
             waiter: waiter.owner,
             blocker: waiter.blocker.owner,
-            reason: waiter.blocker.reason,
+            reason: self.reason(waiter),
             writes: self.is_writer(waiter.owner),
             may_overtake: self.may_overtake(waiter),
         }
@@ -782,7 +824,8 @@ impl LockTable {
         if let Some(reader) = owners.find(|&owner| !self.is_writer(owner)) {
             return self.evict(reader);
         }
-        let among_writers = cycle.iter().all(|it| reason(it) == Reason::BothWrite);
+        let among_writers =
+            cycle.iter().all(|&it| self.reason(&self.waiters[it]) == Reason::BothWrite);
         let overtaker = cycle.iter().find(|&&it| self.waits_for_overtaken(&self.waiters[it]));
         self.end_wait(*overtaker.unwrap_or(&start), among_writers)
     }

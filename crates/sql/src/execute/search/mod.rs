@@ -7,20 +7,23 @@
 //! - it would have come before the last row that was taken, or the rows ran out, and
 //! - nobody had claimed it during the search, and nobody has claimed it now.
 //!
-//! That is also checked around later statements, so that not even a transaction that fails shows both
+//! The transaction's own writes are kept out of that (`own`). It is also checked around later statements, so that not even a transaction that fails shows both
 //! a search and what it missed. To make phantoms rare, inserts wait a little (`transaction::searched`).
+
+mod own;
 
 use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rookery_kv::{Access, ColumnSet, Direction, KeyRange, Sees, Stretch, Whose};
+use rookery_kv::{Access, ColumnSet, Direction, KeyRange, Sees, Stretch};
 use rookery_value::key::Order;
 use rookery_value::{AbortCause, Error, Result, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use self::own::OwnWrites;
 use super::Frame;
 use super::range::Stretches;
 use super::scan::Scanning;
@@ -29,11 +32,8 @@ use crate::catalog::{Entry, Oid, row};
 use crate::context::Context;
 use crate::error::KvResult;
 use crate::expr::{Expr, NoSession, Slot};
-use crate::plan::{CacheId, Marks, Scan, SearchOrder, TableRow};
+use crate::plan::{CacheId, Scan, SearchOrder, TableRow};
 
-/// So many of the latest are also checked around a statement. A loop that takes one job after
-/// another in one transaction would otherwise do quadratic work.
-const CHECKED_EARLY_MAX: usize = 4;
 /// How long inserts wait for a worker whose search they are likely to spoil.
 const DELAY: Duration = Duration::from_millis(500);
 /// The same before that is known. Across partitions, a statement can take longer than a whole insert.
@@ -49,8 +49,7 @@ pub struct Searches {
     pub stand_alone: bool,
     /// A statement has used a table since the client was last answered.
     pub has_read_on: bool,
-    /// How many of `all` have asked inserts to wait.
-    guarded: usize,
+    pub own: OwnWrites,
 }
 
 /// One statement's search of one table.
@@ -72,10 +71,15 @@ struct Progress {
     has_run_out: bool,
     /// Digests of their keys.
     skipped: FxHashSet<u64>,
+    claimed: FxHashSet<u64>,
+    /// It has asked inserts to wait.
+    is_guarded: bool,
 }
 
 /// One run of the search's scan.
 pub(super) struct Look {
+    /// How many looks the transaction had begun before it.
+    number: usize,
     plan: Arc<Scan>,
     columns: Vec<Slot>,
     /// Those of its conditions that depend on `columns` alone, and can be tested at any time.
@@ -136,8 +140,9 @@ impl Search {
         *furthest = furthest.take().max(keys);
     }
 
-    pub fn skip(&self, key: &[u8]) {
-        self.progress.lock().skipped.insert(digest(key));
+    pub fn note_try(&self, key: &[u8], is_claimed: bool) {
+        let Progress { skipped, claimed, .. } = &mut *self.progress.lock();
+        if is_claimed { claimed } else { skipped }.insert(digest(key));
     }
 
     pub fn run_out(&self) {
@@ -151,6 +156,7 @@ impl Search {
         context: &mut Context<'_>,
         frame: &Frame,
     ) -> Result<Arc<Look>> {
+        context.prepare_search(plan.row.table.rows).await?;
         let all = plan.row.table.columns.iter().enumerate();
         let decoded = all.filter(|(_, column)| plan.decoded.overlaps(ColumnSet::of(column.id)));
         let columns = Vec::from_iter(decoded.map(|(position, _)| plan.row.slot(position)));
@@ -158,7 +164,9 @@ impl Search {
         let filter = of_columns.filter_map(|test| test.portable(&columns, context, frame));
         let filter = filter.map(Expr::from).collect();
         let (plan, stretches, seen) = (plan.clone(), stretches.clone(), Mutex::default());
-        let look = Arc::new(Look { plan, columns, filter, stretches, seen });
+        let number = context.state.searches.own.looks;
+        context.state.searches.own.looks += 1;
+        let look = Arc::new(Look { number, plan, columns, filter, stretches, seen });
         let delay = if context.kv.spread().is_some() { EARLY_DELAY } else { Duration::ZERO };
         look.note_claims(look.ranges(), delay, context).await?;
         self.progress.lock().looks.push(look.clone());
@@ -183,10 +191,45 @@ impl Search {
         comes_later && !progress.has_run_out || progress.skipped.contains(&digest(key))
     }
 
-    /// Those that could have missed a row. Without an order, any rows will do if there are enough.
-    fn looks_at_risk(&self, context: &Context<'_>) -> Vec<Arc<Look>> {
+    /// Without an order, any rows will do if there are enough.
+    fn is_content(&self) -> bool {
+        self.order.is_empty() && self.is_whole_order && !self.progress.lock().has_run_out
+    }
+
+    /// Whether it has looked only for whole keys, and has locked a row for each.
+    fn has_claimed_all(&self) -> bool {
         let progress = self.progress.lock();
-        let is_content = self.order.is_empty() && self.is_whole_order && !progress.has_run_out;
+        let mut stretches = progress.looks.iter().flat_map(|look| &look.stretches);
+        stretches.clone().count() == progress.claimed.len()
+            && stretches.all(|it| matches!(it, Stretch::Point(_)))
+    }
+
+    /// Whether it asked the same as an `earlier` search and went as far, so that a phantom which has
+    /// yet to come for that one will be one for this too.
+    fn repeats(&self, earlier: &Search) -> bool {
+        let (own, other) = (self.progress.lock(), earlier.progress.lock());
+        let ([look], [former]) = (&own.looks[..], &other.looks[..]) else { return false };
+        let (has_ended, last_entry) = {
+            let seen = former.seen.lock();
+            (seen.has_ended, seen.last_entry.clone())
+        };
+        let has_scanned_as_far = match has_ended {
+            true => look.seen.lock().has_ended,
+            false => last_entry.is_none_or(|it| look.has_passed(&it)),
+        };
+        let has_come_as_far = own.has_run_out
+            || !other.has_run_out && other.furthest.is_some() && own.furthest >= other.furthest;
+        Arc::ptr_eq(&look.plan, &former.plan)
+            && (&look.filter, &look.stretches, &self.order)
+                == (&former.filter, &former.stretches, &earlier.order)
+            && self.is_whole_order == earlier.is_whole_order
+            && has_scanned_as_far
+            && has_come_as_far
+    }
+
+    /// Those that could have missed a row.
+    fn looks_at_risk(&self, context: &Context<'_>) -> Vec<Arc<Look>> {
+        let (is_content, progress) = (self.is_content(), self.progress.lock());
         let looks =
             progress.looks.iter().filter(|it| !is_content && it.is_of_present_table(context));
         looks.cloned().collect()
@@ -207,7 +250,9 @@ impl Search {
 
     async fn validate(&self, context: &mut Context<'_>) -> Result<()> {
         for look in self.looks_at_risk(context) {
-            if self.finds_phantom(&look, context).await? {
+            if self.has_pinned_phantom(&look, context)?
+                || self.finds_phantom(&look, context).await?
+            {
                 let message = format!(
                     "could not serialize access: SKIP LOCKED missed a row of \"{}\" that was written meanwhile",
                     look.plan.row.table.name
@@ -216,6 +261,33 @@ impl Search {
             }
         }
         Ok(())
+    }
+
+    fn has_pinned_phantom(&self, look: &Look, context: &Context<'_>) -> Result<bool> {
+        let (plan, table) = (&look.plan, &look.plan.row.table);
+        let mut values = vec![Value::Null; table.columns.len()];
+        for former in context.state.searches.own.pinned_since(look) {
+            let entry = former.entries.iter().find(|it| it.0 == plan.index());
+            let Some((_, entry)) = entry.filter(|it| look.has_passed(&it.1)) else { continue };
+            let has_entry = |stretch: &Stretch| match stretch {
+                Stretch::Point(key) => key == entry,
+                Stretch::Range(range) => range.contains(entry),
+            };
+            row::decode(table, &former.stored, plan.decoded, &mut values)?;
+            if !self.excuses(look, entry, &former.key, &values)
+                && look.stretches.iter().any(has_entry)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether what the search did is right even with this row in its range.
+    fn excuses(&self, look: &Look, entry: &[u8], key: &[u8], values: &[Value]) -> bool {
+        look.has_seen_or_refused(key, &pick(&look.plan.row, &look.columns, values))
+            || look.seen.lock().claimed.contains(entry)
+            || self.could_pass(&look.plan.row, key, values)
     }
 
     async fn finds_phantom(&self, look: &Look, context: &mut Context<'_>) -> Result<bool> {
@@ -228,6 +300,9 @@ impl Search {
             }
             context.take_turns(ROW_STEPS).await;
             let key = if plan.reads_entries() { row::pointer(&stored) } else { &entry }.to_vec();
+            if context.state.searches.own.is_pinned(table.rows, &key) {
+                continue;
+            }
             if plan.reads_entries() {
                 let row =
                     context.kv.get(table.rows, &key, Access::UNLOCKED, Sees::EarlierStatements);
@@ -235,8 +310,7 @@ impl Search {
                 stored = row;
             }
             row::decode(table, &stored, plan.decoded, &mut values)?;
-            if look.accounts_for(&entry, &key, &pick(&plan.row, &look.columns, &values))
-                || self.could_pass(&plan.row, &key, &values)
+            if self.excuses(look, &entry, &key, &values)
                 || look.is_claimed_now(&key, context).await?
             {
                 continue;
@@ -297,31 +371,19 @@ impl Look {
         context: &mut Context<'_>,
     ) -> Result<()> {
         for range in &ranges {
-            let claims =
-                context.kv.claims(self.plan.index(), range, Whose::Others { delay }).await.sql()?;
-            let marks = Marks::of(&self.plan.row.table);
+            let claims = context.kv.claims(self.plan.index(), range, delay).await.sql()?;
             let is_of_one_entry = |range: &KeyRange| *range == KeyRange::only(&range.start);
-            let claims = claims.into_iter().filter(|it| marks.is_claim(it.1));
+            let claims = claims.into_iter().filter(|it| it.1.is_claim());
             let entries = claims.map(|it| it.0).filter(is_of_one_entry);
             self.seen.lock().claimed.extend(entries.map(|it| it.start));
         }
         Ok(())
     }
 
-    /// What this transaction has written itself is claimed too, unless its lock is on other columns
-    /// than the search reads, and so has kept nobody from making the row match.
     async fn is_claimed_now(&self, key: &[u8], context: &mut Context<'_>) -> Result<bool> {
-        let (table, searched, row) = (&self.plan.row.table, self.plan.decoded, KeyRange::only(key));
-        let is_claim = |lock: &(KeyRange, Access)| Marks::of(table).is_claim(lock.1);
-        let mut held = context.kv.claims(table.rows, &row, Whose::Anybody).await.sql()?;
-        held.retain(is_claim);
-        let bears =
-            |lock: Access| lock.writes().overlaps(searched) || lock.reads().covers(searched);
-        if held.is_empty() || held.iter().any(|it| bears(it.1)) {
-            return Ok(!held.is_empty());
-        }
-        let others = Whose::Others { delay: Duration::ZERO };
-        Ok(context.kv.claims(table.rows, &row, others).await.sql()?.iter().any(is_claim))
+        let (rows, row) = (self.plan.row.table.rows, KeyRange::only(key));
+        let held = context.kv.claims(rows, &row, Duration::ZERO).await.sql()?;
+        Ok(held.iter().any(|it| it.1.is_claim()))
     }
 
     fn may_match(&self, columns: &[Value]) -> bool {
@@ -339,14 +401,12 @@ impl Look {
             })
     }
 
-    fn accounts_for(&self, entry: &[u8], key: &[u8], columns: &[Value]) -> bool {
-        let seen = self.seen.lock();
+    fn has_seen_or_refused(&self, key: &[u8], columns: &[Value]) -> bool {
         !self.may_match(columns)
-            || seen.rows.get(&digest(key)) == Some(&digest(columns))
-            || seen.claimed.contains(entry)
+            || self.seen.lock().rows.get(&digest(key)) == Some(&digest(columns))
     }
 
-    /// If not, this transaction has changed the table, which it has had to itself since its last check.
+    /// If not, it looked at a table that this transaction had changed, and has since undone that.
     fn is_of_present_table(&self, context: &Context<'_>) -> bool {
         let then = &self.plan.row.table;
         let Some(Entry::Table(now)) = context.catalog().entry(then.oid) else { return false };
@@ -356,25 +416,33 @@ impl Look {
 }
 
 impl Context<'_> {
-    /// Before a statement that `uses` a table that was searched. It might change a phantom, which
-    /// would then pass for the transaction's own.
+    /// Before a statement that `uses` a table that was searched. Even its error might show a phantom.
     pub(crate) async fn validate_searches_of(&mut self, uses: impl Fn(Oid) -> bool) -> Result<()> {
-        let latest = self.state.searches.all.iter().rev().filter(|search| uses(search.table));
-        for search in latest.take(CHECKED_EARLY_MAX).cloned().collect::<Vec<_>>() {
+        let used = self.state.searches.all.iter().filter(|search| uses(search.table));
+        for search in Vec::from_iter(used.cloned()) {
             search.validate(self).await?;
         }
         Ok(())
     }
 
+    /// For a table that the transaction has just got to itself, and may now change in any way.
+    pub(crate) async fn conclude_searches_of(&mut self, table: Oid) -> Result<()> {
+        self.validate_searches_of(|it| it == table).await?;
+        self.state.searches.all.retain(|search| search.table != table);
+        Ok(())
+    }
+
     /// Before the client is answered, in a transaction that goes on.
     pub(crate) async fn tend_searches(&mut self) -> Result<()> {
-        while let Some(search) = self.state.searches.all.get(self.state.searches.guarded).cloned() {
+        let is_new = |search: &&Arc<Search>| !search.progress.lock().is_guarded;
+        for search in Vec::from_iter(self.state.searches.all.iter().filter(is_new).cloned()) {
             search.guard(self).await?;
-            self.state.searches.guarded += 1;
+            search.progress.lock().is_guarded = true;
         }
         if std::mem::take(&mut self.state.searches.has_read_on) && !self.state.searches.stand_alone
         {
             self.validate_searches_of(|_| true).await?;
+            self.state.searches.drop_redundant();
         }
         Ok(())
     }
@@ -383,9 +451,7 @@ impl Context<'_> {
     pub(crate) async fn validate_searches(&mut self) -> Result<()> {
         if !self.state.searches.stand_alone {
             self.kv.complete_locks().await.sql()?;
-            for search in self.state.searches.all.clone() {
-                search.validate(self).await?;
-            }
+            self.validate_searches_of(|_| true).await?;
         }
         Ok(())
     }
@@ -394,6 +460,19 @@ impl Context<'_> {
 impl Searches {
     pub fn is_empty(&self) -> bool {
         self.all.is_empty()
+    }
+
+    /// For when all have just been validated. A loop that takes one job after another in one
+    /// transaction would otherwise validate each search again after every later statement.
+    fn drop_redundant(&mut self) {
+        // A statement or cursor that may go on searching has its search in its frame.
+        let is_over = |search: &Arc<Search>| Arc::strong_count(search) == 1;
+        let latest = self.all.pop_if(|it| is_over(it));
+        let is_repeated = |it: &Search| latest.as_ref().is_some_and(|latest| latest.repeats(it));
+        self.all.retain(|it| {
+            !(is_over(it) && (it.is_content() || it.has_claimed_all() || is_repeated(it)))
+        });
+        self.all.extend(latest);
     }
 }
 

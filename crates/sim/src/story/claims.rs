@@ -1,0 +1,250 @@
+//! Stories of what counts as a claim on a row: for SKIP LOCKED, and for a deadlock to be PostgreSQL's.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join;
+use rookery_history::Failure;
+
+use super::inside::once;
+use super::split;
+use super::unlocked::connect;
+use crate::fleet::Fleet;
+use crate::scenario::Workload;
+use crate::stack::{Cut, SqlSession};
+
+const JOBS: &str = "CREATE TABLE jobs (id int PRIMARY KEY, state text, is_due bool, n int);
+    INSERT INTO jobs SELECT generate_series(1, 20), 'held', false, 0";
+const RESET: &str = "DELETE FROM jobs;
+    INSERT INTO jobs SELECT generate_series(1, 20), 'held', false, 0";
+/// Longer than any answer takes.
+const MOMENT: Duration = Duration::from_millis(700);
+
+/// Tells a story to a whole tenant, and to one whose jobs are dealt out by their keys.
+fn whole_and_split<F>(story: impl Fn(Arc<Fleet>) -> F + Copy + Send + 'static)
+where
+    F: Future<Output = ()> + Send,
+{
+    for is_split in [false, true] {
+        once((Workload::Sql, 0), async move |fleet| {
+            let mut owner = connect(&fleet, 3, JOBS).await;
+            if is_split {
+                split(&fleet, Cut::by_row(vec![0, 1, 2])).await;
+            }
+            story(fleet.clone()).await;
+            owner.run_script("DROP TABLE jobs").await.unwrap();
+        });
+    }
+}
+
+fn search(state: &str) -> String {
+    format!("SELECT FROM jobs WHERE state = '{state}' AND is_due FOR UPDATE SKIP LOCKED")
+}
+
+fn is_phantom(outcome: &Result<(), Failure>) -> bool {
+    matches!(outcome, Err(Failure::Refused(why)) if why.contains("SKIP LOCKED missed"))
+}
+
+/// In each, the worker's first search finds nothing, and would have found job 1 after the producer.
+#[test]
+fn a_workers_own_lock_or_write_hides_no_phantom() {
+    whole_and_split(async |fleet| {
+        let one = search("held");
+        let five = ["held", "a", "b", "c", "d"].map(search).join("; ");
+        let stories = [
+            (format!("UPDATE jobs SET state = 'new' WHERE id = 1; {}", search("new")), "COMMIT"),
+            (five.clone(), "DELETE FROM jobs WHERE id = 1; COMMIT"),
+            (five.clone(), "SELECT FROM jobs WHERE id = 1 FOR UPDATE; COMMIT"),
+            (five.clone(), "TRUNCATE jobs; COMMIT"),
+            (five, "SELECT is_due FROM jobs WHERE id = 1"),
+            ([&one[..]; 6].join("; "), "UPDATE jobs SET is_due = false WHERE id = 1; COMMIT"),
+        ];
+        for (before, after) in stories {
+            let mut producer = connect(&fleet, 3, RESET).await;
+            let mut worker = connect(&fleet, 3, &format!("BEGIN; {before}")).await;
+            producer.run_script("UPDATE jobs SET is_due = true WHERE id = 1").await.unwrap();
+            assert!(is_phantom(&worker.run_script(after).await), "{before}; {after}");
+            worker.run_script("ROLLBACK").await.unwrap();
+        }
+    });
+}
+
+/// The phantom comes while the worker's statement waits for the producer.
+#[test]
+fn a_phantom_is_found_that_comes_while_its_worker_waits_to_write_it() {
+    whole_and_split(async |fleet| {
+        for after in ["DELETE FROM jobs WHERE id = 1; COMMIT", "TRUNCATE jobs; COMMIT"] {
+            let mut producer = connect(&fleet, 3, RESET).await;
+            let mut worker = connect(&fleet, 3, &format!("BEGIN; {}", search("held"))).await;
+            producer.run_script("BEGIN; UPDATE jobs SET is_due = true WHERE id = 1").await.unwrap();
+            let commit = async {
+                fleet.outside.sleep(MOMENT).await;
+                producer.run_script("COMMIT").await.unwrap();
+            };
+            assert!(is_phantom(&join(worker.run_script(after), commit).await.0), "{after}");
+            worker.run_script("ROLLBACK").await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_workers_own_writes_are_no_phantoms_even_if_they_are_undone() {
+    whole_and_split(async |fleet| {
+        const TAKE: &str = "UPDATE jobs SET state = 'done' WHERE id =
+            (SELECT id FROM jobs WHERE state = 'held' ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED)";
+        let all = "SELECT FROM jobs WHERE state = 'held' FOR UPDATE SKIP LOCKED";
+        let stories = [
+            format!("SAVEPOINT s; UPDATE jobs SET state = 'x' WHERE id = 1; {all}; ROLLBACK TO s"),
+            format!("SAVEPOINT s; DELETE FROM jobs WHERE id = 1; {all}; ROLLBACK TO s"),
+            format!("SAVEPOINT s; {}; ROLLBACK TO s", [TAKE; 8].join("; ")),
+            format!("{}; UPDATE jobs SET is_due = true", search("held")),
+            format!("{all}; UPDATE jobs SET id = id + 100; INSERT INTO jobs VALUES (1, 'held')"),
+            format!("WITH new AS (INSERT INTO jobs VALUES (0, 'held')) {all}"),
+        ];
+        for story in stories {
+            let mut worker = connect(&fleet, 3, RESET).await;
+            let script = format!("BEGIN; {story}; UPDATE jobs SET n = 1 WHERE id = 9; COMMIT");
+            assert_eq!(worker.run_script(&script).await, Ok(()), "{story}");
+        }
+    });
+}
+
+async fn given(fleet: &Fleet, worker: &mut SqlSession, table: &str) -> Option<usize> {
+    let take = format!("SELECT id FROM {table} FOR UPDATE SKIP LOCKED");
+    let rows = fleet.outside.timeout(MOMENT, worker.query(&take, false)).await;
+    rows.ok().map(|rows| rows.unwrap().len())
+}
+
+#[test]
+fn skip_locked_gives_a_row_that_another_has_locked_and_not_picked() {
+    whole_and_split(async |fleet| {
+        let stories = [
+            ("UPDATE jobs SET state = 'x' WHERE id = 1 AND state = 'other'", 20),
+            ("DELETE FROM jobs WHERE id IN (1, 2, 3) AND id + n = 2", 19),
+            ("SELECT FROM jobs WHERE id = 1 AND is_due FOR UPDATE NOWAIT", 20),
+            ("SELECT FROM jobs WHERE id = 1 AND is_due FOR SHARE", 20),
+            ("SELECT FROM jobs WHERE id = 1 AND n = 0 FOR UPDATE", 19),
+            (
+                "SELECT FROM jobs WHERE id = 1 AND n = 0 FOR UPDATE;
+              SELECT FROM jobs WHERE id = 1 AND n = 1 FOR UPDATE",
+                19,
+            ),
+            ("SELECT FROM jobs ORDER BY id DESC LIMIT 1 FOR UPDATE", 19),
+            ("SELECT FROM jobs ORDER BY id LIMIT 2 FOR SHARE", 18),
+            (
+                "SELECT FROM (SELECT n, id FROM jobs FOR UPDATE) it
+                 WHERE id + n + (random() * 0)::int = 4 LIMIT 1",
+                16,
+            ),
+        ];
+        for (holding, expected) in stories {
+            let mut holder = connect(&fleet, 3, &format!("BEGIN; {holding}")).await;
+            let mut worker = connect(&fleet, 3, "SELECT").await;
+            assert_eq!(given(&fleet, &mut worker, "jobs").await, Some(expected), "{holding}");
+            holder.run_script("ROLLBACK").await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn skip_locked_tells_a_read_from_a_claim_in_a_table_of_any_width() {
+    once((Workload::Sql, 0), async |fleet| {
+        let columns = Vec::from_iter((0..130).map(|n| format!("c{n} int"))).join(", ");
+        let wide = format!("CREATE TABLE wide (id int PRIMARY KEY, {columns})");
+        let mut worker = connect(&fleet, 3, &wide).await;
+        worker.run_script("INSERT INTO wide VALUES (1), (2), (3)").await.unwrap();
+        let holding = "BEGIN; SELECT FROM wide WHERE id = 1 FOR SHARE; SELECT * FROM wide";
+        let mut holder = connect(&fleet, 3, holding).await;
+        assert_eq!(given(&fleet, &mut worker, "wide").await, Some(2));
+        holder.run_script("DROP TABLE wide; COMMIT").await.unwrap();
+    });
+}
+
+/// Each of two runs `first` and then `second`, with its own row for `<a>` and the other's for `<b>`. Returns the one error.
+async fn deadlock(fleet: &Arc<Fleet>, first: &str, second: &str) -> String {
+    connect(fleet, 3, RESET).await;
+    let with = |sql: &str, own: &str, other: &str| sql.replace("<a>", own).replace("<b>", other);
+    let mut one = connect(fleet, 3, &format!("BEGIN; {}", with(first, "1", "2"))).await;
+    let mut two = connect(fleet, 3, &format!("BEGIN; {}", with(first, "2", "1"))).await;
+    let end = async |session: &mut SqlSession, sql: String| {
+        let outcome = session.run_script(&sql).await;
+        session.run_script("ROLLBACK").await.unwrap();
+        outcome
+    };
+    match join(end(&mut one, with(second, "1", "2")), end(&mut two, with(second, "2", "1"))).await {
+        (Err(Failure::Refused(why)), Ok(())) | (Ok(()), Err(Failure::Refused(why))) => why,
+        outcomes => panic!("{first}; {second}: {outcomes:?}"),
+    }
+}
+
+#[test]
+fn only_a_deadlock_that_postgresql_has_too_is_called_one() {
+    const OWN: &str = "UPDATE jobs SET n = 1 WHERE id = <a>";
+    const OTHER: &str = "UPDATE jobs SET n = 1 WHERE id = <b>";
+    const ADD: &str = "INSERT INTO jobs VALUES (10<a>)";
+    whole_and_split(async |fleet| {
+        let stories = [
+            (OWN, OTHER, true),
+            ("SELECT FROM jobs WHERE id = <a> FOR UPDATE", "DELETE FROM jobs WHERE id = <b>", true),
+            ("UPDATE jobs SET n = 1 WHERE id = <a> AND NOT is_due", OTHER, true),
+            (
+                "SAVEPOINT s; UPDATE jobs SET n = 1 WHERE id = <a>; RELEASE s; SAVEPOINT t; ROLLBACK TO t",
+                OTHER,
+                true,
+            ),
+            (ADD, "INSERT INTO jobs VALUES (10<b>)", true),
+            (ADD, "DELETE FROM jobs WHERE id = 10<b>", false),
+            (ADD, "DELETE FROM jobs WHERE n = <a>", false),
+            (OWN, "UPDATE jobs SET n = 1 WHERE id = <b> AND is_due", false),
+            (
+                "UPDATE jobs SET n = 1 WHERE id = -<a>",
+                "UPDATE jobs SET n = 1 WHERE id = -<b>",
+                false,
+            ),
+            (
+                "DELETE FROM jobs WHERE id / 10 = 99 AND id BETWEEN <a>00 AND <a>99",
+                "INSERT INTO jobs VALUES (<b>50)",
+                false,
+            ),
+            (
+                "INSERT INTO jobs VALUES (<a>) ON CONFLICT DO NOTHING",
+                "INSERT INTO jobs VALUES (<b>) ON CONFLICT DO NOTHING",
+                false,
+            ),
+            ("SAVEPOINT s; UPDATE jobs SET n = 1 WHERE id = <a>; ROLLBACK TO s", OTHER, false),
+            (
+                "SAVEPOINT s; SELECT FROM jobs WHERE id = <a> FOR UPDATE; ROLLBACK TO s",
+                OTHER,
+                false,
+            ),
+        ];
+        for (first, second, is_postgresqls) in stories {
+            let why = deadlock(&fleet, first, second).await;
+            assert_eq!(why == "deadlock detected", is_postgresqls, "{first}; {second}: {why}");
+        }
+    });
+}
+
+#[test]
+fn a_deadlock_that_is_retried_from_a_savepoint_does_not_come_back_for_ever() {
+    whole_and_split(async |fleet| {
+        let work = async |own: u8, other: u8| {
+            let update = |id| format!("UPDATE jobs SET n = 1 WHERE id = {id}");
+            let begin = format!("BEGIN; SAVEPOINT block; {}", update(own));
+            let mut session = connect(&fleet, 3, &begin).await;
+            fleet.outside.sleep(MOMENT).await;
+            let (mut block, mut deadlocks) = (update(other), 0);
+            while session.query(&block, false).await
+                == Err(Failure::Refused("deadlock detected".into()))
+            {
+                deadlocks += 1;
+                assert_eq!(deadlocks, 1);
+                block = format!("ROLLBACK TO block; {}; {}", update(own), update(other));
+            }
+            session.run_script("ROLLBACK").await.unwrap();
+            deadlocks
+        };
+        let (one, two) = join(work(1, 2), work(2, 1)).await;
+        assert_eq!(one + two, 1);
+    });
+}

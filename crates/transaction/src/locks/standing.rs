@@ -1,0 +1,74 @@
+//! Which locks PostgreSQL would hold too, and which of them it would wait for.
+//!
+//! It locks only rows that exist and were picked, and frees them at a rollback to a savepoint. A
+//! deadlock through any other lock is a failure to serialize, which ends the whole transaction. So one
+//! that is retried from a savepoint cannot come back for ever through the locks that it has kept.
+//!
+//! This decides how an abort is reported, and never who may hold what. In doubt, PostgreSQL would not wait.
+
+use rookery_kv::{IndexId, Sees};
+
+use super::{CLAIMS_SEARCHED_MAX, Claim, LockTable, Owner, Reason, Span, Waiter};
+
+/// A key is written soon after it was locked, so only so many of the latest locks are looked at.
+const LATEST_MAX: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// On a row that exists, or on what is no row.
+    Firm,
+    /// On a key that has no row.
+    Absent,
+    /// On a row that its holder has inserted, which only another insert would notice.
+    Inserted,
+    /// It was taken since a savepoint that has been rolled back to.
+    Undone,
+}
+
+impl Claim {
+    pub fn seeing(self, sees: Sees) -> Claim {
+        Claim { is_query: sees == Sees::EarlierStatements, ..self }
+    }
+}
+
+impl LockTable {
+    /// For a key that `owner` has just read or written.
+    pub fn set_standing(&mut self, owner: Owner, index: IndexId, key: &[u8], standing: Standing) {
+        let claims = self.holdings.get_mut(&owner).into_iter().flat_map(|it| &mut it.claims);
+        let latest = claims.rev().take(LATEST_MAX).filter(|it| it.standing != Standing::Undone);
+        latest.filter(|it| it.is_key(index, key)).for_each(|it| it.standing = standing);
+    }
+
+    pub fn count(&self, owner: Owner) -> usize {
+        self.holdings.get(&owner).map_or(0, |it| it.claims.len())
+    }
+
+    /// For a rollback to when `owner` had `count` locks. Spans leave no telling which those were.
+    pub fn undo(&mut self, owner: Owner, count: usize) {
+        let Some(holdings) = self.holdings.get_mut(&owner) else { return };
+        let kept = if holdings.spanned.is_empty() { count } else { 0 };
+        let searched = holdings.claims.iter_mut().take(CLAIMS_SEARCHED_MAX);
+        searched.skip(kept).for_each(|it| it.standing = Standing::Undone);
+    }
+
+    /// Why it waits. That is [`Reason::BothWrite`] only if it would in PostgreSQL.
+    pub(super) fn reason(&self, Waiter { claim: wanted, blocker, .. }: &Waiter) -> Reason {
+        if blocker.reason != Reason::BothWrite {
+            return blocker.reason;
+        }
+        let is_query = wanted.is_query || matches!(wanted.span, Span::Range(_));
+        let is_in_the_way = |held: &Claim| {
+            (held.standing == Standing::Firm || held.standing == Standing::Inserted && !is_query)
+                && matches!(held.span, Span::Key(_))
+                && held.access.is_claim()
+                && held.access.writes().overlaps(wanted.access.writes())
+                && held.conflicts_with(wanted)
+        };
+        let held = self.holdings.get(&blocker.owner).into_iter().flat_map(|it| &it.claims);
+        let is_wanted = wanted.access.is_claim() && !wanted.access.is_conditional();
+        match is_wanted && held.take(CLAIMS_SEARCHED_MAX).any(is_in_the_way) {
+            true => Reason::BothWrite,
+            false => Reason::OneWrites,
+        }
+    }
+}

@@ -11,3 +11,5 @@ stuck lane all the same, because its commit was acknowledged or resolved, gets 4
 **Test.** `a_commit_that_is_stuck_at_one_partition_holds_up_no_later_one_of_its_gateway`.
 
 **Cost.** One more lane for each such failure, and so one more row at each partition that uses it, until it expires.
+
+**Attacked.** An independent review only read the fix and reran its script, and found nothing.

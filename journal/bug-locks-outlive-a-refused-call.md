@@ -16,3 +16,7 @@ is followed by a rollback, and one that is too large gets 54000 and not 40001. `
 
 **Cost.** A statement of over 2 MiB waits behind those that are queued on its link, at up to 250 MB/s, and cannot be stopped until it has
 arrived. It used to fail. Not measured.
+
+**Attacked.** An independent review reran the script, and had twelve sessions keep sending 60 MB across one link, whose far end it then paused. The gateway's memory stayed at 1.5 GB,
+and a neighbour's small statements were not delayed. Its statements of 3 MB waited 4 s and ignored their timeout, which is a known issue. A wait for an advisory lock at another partition that has timed out stays queued there, and may hold the lock, until
+that partition's watcher ends it within about a second. It did not open 65,536 calls.

@@ -10,3 +10,5 @@ every commit across partitions is prepared for a flush.
 **Test.** `a_long_wait_for_a_lock_outlasts_its_holders_commit_across_partitions`.
 
 **Cost.** None.
+
+**Attacked.** An independent review only read the fix and reran its script, and found nothing.

@@ -9,9 +9,14 @@ And each part of the index's building was tried again after any 40001, without l
 written nothing. Otherwise, as when a view hides `txid_current()`, it stays open, and the gateway commits it with another step, as it does after a large
 reply. So a wrong guess costs a round trip and nothing else. An explicit COMMIT that is sent by itself always has a ticket.
 Of the pieces of a `COPY FROM`, only the last has one.
-The index gives up, with 40001, when a partition has not answered for 10 s. It stays invalid, as after any other failure.
+The index gives up, with 40001, when a partition has not answered for 10 s. If it was there by then it stays invalid, and the error is [40003](bug-errors-denied-what-was-applied.md).
 
 **Test.** `a_query_that_loses_its_leader_for_good_has_no_unknown_outcome`, `an_index_is_not_built_for_ever_while_a_partition_has_no_leader`.
 `a_query_that_writes_after_all_is_committed` guards the wrong guess.
 
 **Cost.** The gateway looks through the words of each query once more. Not measured. The ticket of `Then::Commit` is optional, which is a change of protocol.
+
+**Attacked.** An independent review hid writes from the guess, behind nested comments and in views, and sent them in eleven shapes of query, pipeline and block to
+whole and split tenants, along with sequences, advisory locks and idempotency keys. Each was applied once. Some 40,000 inserts and copies, half of the inserts disguised, then raced with timeouts and
+cancel requests, two thirds while leaders were killed or paused: none that was refused had been applied, and all that succeeded had. The script passes. It found that the index's 40001
+[could be untrue](bug-errors-denied-what-was-applied.md).

@@ -12,3 +12,6 @@ is dropped, and a partition stops waiting for its gate once it has heard of that
 
 **Cost.** Where commits take over 200 ms, a reader that gives way now pauses the tenant's commits until those under way have ended, where it
 used to pause them for 200 ms again and again. `CloseGate` carries the limit, which is a change of protocol. Not measured.
+
+**Attacked.** An independent review read the closures against wounds and shared pauses, reran the script, and had readers sum balances across three partitions beside transfers and two commits of
+700,000 rows. Every sum was right, and an unrelated writer paused for at most 0.7 s, against 0.6 s before. By reading, a commit that waits at a closed gate heeds no timeout, which can now last 10 s where commits are that slow.

@@ -10,3 +10,5 @@ watchdog took it for one whenever no session's budget lay around the step's.
 **Test.** `only_a_clients_own_deadline_cancels_a_budget_that_has_no_caller`.
 
 **Cost.** Eight bytes for each budget.
+
+**Attacked.** An independent review only read the fix and reran its script, and found nothing.

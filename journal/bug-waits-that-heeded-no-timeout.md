@@ -27,3 +27,8 @@ turn an ordinary failover into 40003 for every client that has a short one.
 `a_reader_that_is_giving_way_heeds_its_timeout`, `a_terminated_session_does_not_wait_for_its_outcome`.
 
 **Cost.** A step that waits to be confirmed is listed as running once more, which takes a mutex twice. Not measured.
+
+**Attacked.** An independent review stopped statements on real processes by a timeout, a cancel request, `pg_terminate_backend` and `db suspend`, in 22 kinds of wait at
+whole and split tenants: rows, unique and idempotency keys, deferred constraints, schemas, sequences, advisory locks, COPY, cursors and others. It timed out waits for a tenant's share, and in the simulator 14
+statements while one partition was dead or paused. None went on for a second more. Twice a write succeeded while `db suspend` was under way, since that had ended its blocker first.
+It did not aim at the serial lock. It found that [an eviction hid 40003](bug-errors-denied-what-was-applied.md), and that a turn on a link can take seconds, which is a known issue.

@@ -7,7 +7,7 @@ use futures::future::poll_fn;
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::EmptyQueryResponse;
 use rookery_backend::protocol::{
-    self, Arguments, Effects, PortalId, Progress, Query, Reply, SessionView, Work,
+    self, Arguments, Effects, PortalId, Progress, Query, Reply, Sequel, SessionView, Work,
 };
 use rookery_backend::wire::{self, Column, Formats, Preface};
 use rookery_syntax::{Class, Discard, Piece};
@@ -18,7 +18,7 @@ use crate::client::{Frame, violation};
 use crate::held::Held;
 use crate::login::Login;
 use crate::message::{self, Output};
-use crate::outcome::{Ending, RETRY_LIMIT};
+use crate::outcome::{Ending, RETRY_LIMIT, is_retryable};
 use crate::session::Session;
 use crate::watch::Watch;
 
@@ -91,6 +91,17 @@ fn as_outage(error: Error) -> Option<Error> {
         )),
         _ => None,
     }
+}
+
+/// An error that invites a retry says that nothing was applied, which is false once a sequel has
+/// committed. The retry would find the invalid index, and under IF NOT EXISTS be content with it.
+fn as_half_done(error: Error) -> Error {
+    if !is_retryable(&error) {
+        return error;
+    }
+    Error::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, "the index was left half built, and invalid")
+        .with_detail(&error.message)
+        .with_hint("Drop the index, and create it again.")
 }
 
 impl Session {
@@ -298,34 +309,49 @@ impl Session {
         Ok(Some(portal))
     }
 
-    /// Commits, and takes the rest of a statement that is many transactions, each until it succeeds,
-    /// or has found no leader for as long as any other statement looks for one.
+    /// Commits, and takes the rest of a statement that is many transactions.
     async fn follow_sequels(&mut self) -> Result<()> {
+        let (mut next, mut has_applied) = (self.commit_part().await?, false);
+        while let Some(sequel) = next {
+            let part = match self.take_sequel(sequel).await {
+                Ok(()) => self.commit_part().await,
+                Err(error) => Err(error),
+            };
+            next = part.map_err(|error| if has_applied { as_half_done(error) } else { error })?;
+            has_applied = true;
+        }
+        Ok(())
+    }
+
+    /// Commits what the last step has left open, and returns that step's sequel.
+    async fn commit_part(&mut self) -> Result<Option<Box<Sequel>>> {
+        let sequel = self.sequel.take();
+        if self.remote.is_begun() {
+            self.step(Work::Nothing, Ending::Commit).await?;
+        }
+        Ok(sequel)
+    }
+
+    /// Until it succeeds, or has found no leader for as long as any other statement looks for one.
+    async fn take_sequel(&mut self, sequel: Box<Sequel>) -> Result<()> {
+        let (mut leaderless_since, mut failures) = (None, 0);
         loop {
-            let sequel = self.sequel.take();
-            if self.remote.is_begun() {
-                self.step(Work::Nothing, Ending::Commit).await?;
+            self.remote.reset().await;
+            self.watch().check()?;
+            let (began, work) = (self.gateway.env.now(), Work::Sequel(sequel.clone(), failures));
+            let error = match self.step(work, Ending::Commit).await {
+                Ok(_) => return Ok(()),
+                Err(error) if !PASSING.contains(&error.state) => return Err(error),
+                Err(error) => error,
+            };
+            let outage = as_outage(error);
+            leaderless_since = outage.as_ref().map(|_| leaderless_since.unwrap_or(began));
+            let has_lasted = |since| self.gateway.env.now() - since >= RETRY_LIMIT;
+            if let Some(outage) = outage.filter(|_| leaderless_since.is_some_and(has_lasted)) {
+                return Err(outage);
             }
-            let Some(sequel) = sequel else { return Ok(()) };
-            let mut leaderless_since = None;
-            for failures in 0.. {
-                self.remote.reset().await;
-                self.watch().check()?;
-                let (began, work) =
-                    (self.gateway.env.now(), Work::Sequel(sequel.clone(), failures));
-                let error = match self.step(work, Ending::Commit).await {
-                    Ok(_) => break,
-                    Err(error) if !PASSING.contains(&error.state) => return Err(error),
-                    Err(error) => error,
-                };
-                let outage = as_outage(error);
-                leaderless_since = outage.as_ref().map(|_| leaderless_since.unwrap_or(began));
-                let has_lasted = |since| self.gateway.env.now() - since >= RETRY_LIMIT;
-                if let Some(outage) = outage.filter(|_| leaderless_since.is_some_and(has_lasted)) {
-                    return Err(outage);
-                }
-                self.gateway.env.sleep(SEQUEL_PAUSE).await;
-            }
+            self.gateway.env.sleep(SEQUEL_PAUSE).await;
+            failures += 1;
         }
     }
 

@@ -595,7 +595,7 @@ fn explain(error: &mut Error, alarm: Option<Error>, watch: Watch<'_>) {
     }
 }
 
-fn is_retryable(error: &Error) -> bool {
+pub fn is_retryable(error: &Error) -> bool {
     [SqlState::SERIALIZATION_FAILURE, SqlState::DEADLOCK_DETECTED].contains(&error.state)
 }
 

@@ -251,7 +251,9 @@ impl Session {
             return Err(error);
         }
         if self.share.budget().is_evicted() {
-            return Err(rookery_budget::Stop::Evicted.into());
+            // The eviction's own error would say that nothing was applied (R4).
+            let is_in_doubt = error.state == SqlState::STATEMENT_COMPLETION_UNKNOWN;
+            return Err(if is_in_doubt { error } else { rookery_budget::Stop::Evicted.into() });
         }
         self.gateway.note_error(&self.database, &error);
         self.recorder.record_abort(&mut error, "");

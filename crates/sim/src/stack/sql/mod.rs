@@ -71,7 +71,7 @@ use rookery_kv::IndexId;
 use rookery_layout::PartitionId;
 use rookery_node::Parts;
 use rookery_runtime::NodeId;
-use tokio::io::DuplexStream;
+use tokio::io::{AsyncRead, AsyncWrite, DuplexStream};
 use tokio_postgres::Config;
 use tracing::{info, trace};
 
@@ -128,11 +128,20 @@ impl Listing {
 
     pub fn dial(&self, fleet: &Fleet, machine: usize) -> Option<DuplexStream> {
         let (near, far) = tokio::io::duplex(STREAM_BYTES);
+        self.serve(fleet, machine, far).map(|()| near)
+    }
+
+    fn serve(
+        &self,
+        fleet: &Fleet,
+        machine: usize,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) -> Option<()> {
         let process = fleet.node(machine)?.process;
         let origin =
             Origin { address: [127, 0, 0, 1].into(), needs_tls: false, is_balanced: false };
-        process.run(self.nodes.lock()[&machine].gateway.clone().serve(far, origin));
-        Some(near)
+        process.run(self.nodes.lock()[&machine].gateway.clone().serve(stream, origin));
+        Some(())
     }
 }
 

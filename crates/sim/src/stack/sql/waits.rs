@@ -1,18 +1,23 @@
 //! Every wait of a statement ends, for a true reason, and heeds its timeout until the commit begins.
 
+use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::poll_fn;
 use futures::join;
 use parking_lot::Mutex;
 use rookery_backend::survey::{Extent, Interruption, SurveyQuestion, SurveyRequest};
+use rookery_budget::Budget;
 use rookery_control::api::{Cut, SplitDatabase};
 use rookery_layout::PartitionId;
 use rookery_runtime::{Env, ServiceId, format};
+use tokio::io::{AsyncRead, DuplexStream, ReadBuf, ReadHalf};
 use tokio_postgres::{AsyncMessage, Client, NoTls, SimpleQueryMessage};
 
-use super::{SqlStack, name, voters_of};
+use super::{STREAM_BYTES, SqlStack, name, voters_of};
 use crate::fleet::Fleet;
 use crate::run;
 use crate::stack::Stack;
@@ -43,6 +48,19 @@ impl Story {
     async fn log_in(&self, machine: usize) -> Client {
         let listing = &self.stack.listing;
         listing.log_in(&self.fleet, &listing.credentials(0), machine).await.unwrap()
+    }
+
+    /// Also returns the budget of the session, which is the one that its connection is polled on.
+    async fn log_in_and_find_budget(&self, machine: usize) -> (Client, Budget) {
+        let (listing, found) = (&self.stack.listing, Arc::new(Mutex::new(None)));
+        let (near, far) = tokio::io::duplex(STREAM_BYTES);
+        let (reader, writer) = tokio::io::split(far);
+        let far = tokio::io::join(BudgetFinder(reader, found.clone()), writer);
+        listing.serve(&self.fleet, machine, far).unwrap();
+        let (client, traffic) = listing.credentials(0).connect_raw(near, NoTls).await.unwrap();
+        self.fleet.outside.spawn(async { drop(traffic.await) });
+        client.batch_execute("SELECT").await.unwrap();
+        (client, found.lock().take().unwrap())
     }
 
     /// "ok", the SQLSTATE of its error, or "no answer" if that takes over `seconds`.
@@ -136,6 +154,19 @@ impl Story {
             story(&reader).await;
         };
         assert_eq!(join!(self.within(10, &writer, &update), reading).0, "ok");
+    }
+}
+
+struct BudgetFinder(ReadHalf<DuplexStream>, Arc<Mutex<Option<Budget>>>);
+
+impl AsyncRead for BudgetFinder {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        *self.1.lock() = Budget::current();
+        Pin::new(&mut self.0).poll_read(context, buffer)
     }
 }
 
@@ -376,6 +407,42 @@ fn an_index_is_not_built_for_ever_while_a_partition_has_no_leader() {
             assert_eq!(join!(index, crashing).0, "40001");
         });
     }
+}
+
+/// A client would retry 40001, and `IF NOT EXISTS` would then take the invalid index for a good one.
+#[test]
+fn an_index_that_is_left_half_built_is_not_reported_as_rolled_back() {
+    play(async |it| {
+        let holders = it.holders(it.home()).await;
+        it.lead(it.home(), holders[0]).await;
+        let (blocker, indexer) = (it.log_in(holders[0]).await, it.log_in(holders[0]).await);
+        blocker.batch_execute("INSERT INTO t SELECT generate_series(101, 9000), 0").await.unwrap();
+        let crashing = async {
+            while text(&blocker, "SELECT 1 FROM pg_class WHERE relname = 'i'").await.is_empty() {}
+            // No part of the building is then committing when the majority is lost.
+            blocker.batch_execute("BEGIN; UPDATE t SET v = 2 WHERE id = 2000").await.unwrap();
+            it.rest(2000).await;
+            holders[1..].iter().for_each(|&machine| it.fleet.crash(machine));
+        };
+        let index = it.within(25, &indexer, "CREATE INDEX CONCURRENTLY i ON t (v)");
+        assert_eq!(join!(index, crashing).0, "40003");
+    });
+}
+
+#[test]
+fn a_session_that_is_evicted_while_its_outcome_is_unknown_says_that_it_is_unknown() {
+    play(async |it| {
+        let (outsider, doomed) = it.outsider_and_majority().await;
+        let (client, budget) = it.log_in_and_find_budget(outsider).await;
+        let evicting = async {
+            it.rest(500).await;
+            doomed.into_iter().for_each(|machine| it.fleet.crash(machine));
+            it.rest(3000).await;
+            budget.evict();
+        };
+        let insert = it.within(40, &client, "INSERT INTO t SELECT 0, 0 FROM pg_sleep(2)");
+        assert_eq!(join!(insert, evicting).0, "40003");
+    });
 }
 
 #[test]

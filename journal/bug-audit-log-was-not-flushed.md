@@ -13,3 +13,5 @@ What is lost is bounded, and only ever in the customer's favour. Commits and siz
 **Test.** `a_change_is_flushed_and_a_read_is_not` and `the_record_of_a_change_outlives_the_disk_of_the_node_that_took_it`.
 
 **Cost.** Two flushes and two round trips for each change; not measured. A node keeps up to 16 MiB more.
+
+**Attacked.** An independent review read the fix, and counted the lines on five nodes after about 800 changes during which three were killed in turn. Others had taken the copies over. A list of the whole fleet showed each call once. It cut no power.

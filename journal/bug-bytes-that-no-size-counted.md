@@ -17,3 +17,5 @@ are not counted. A transaction that rewrites a full database more than four time
 **Attacked.** An independent review reran both scripts, and tried keys under savepoints and beside staged writes, whole and split. It found two faults, both fixed
 (`a_full_database_takes_an_idempotency_key_only_with_a_delete`). A full database refused the key itself, so an application that always sets one could not delete to make room. The key of a transaction that has not grown
 is now judged at the commit. And a split database held its keys only against what its home stored, so that one of 200 kB came to 273 kB. They now count with the rest of the transaction, which near the size costs a count of the partitions.
+
+A second review set keys in a full database in twelve ways, whole and split: alone, twice, around savepoints, and before and after deletes. None made it grow, and every delete went through, also at a size of 1 kB.

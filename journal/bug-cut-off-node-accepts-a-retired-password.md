@@ -14,3 +14,6 @@ since an operator needs those most when the directory is down.
 
 **Cost.** Retiring, suspending and resuming wake the database, and fail with 503 while one of its partitions has no leader. The gateways then have the suspension all the same. A step has nine more bytes and two atomic loads; not measured.
 A partition has one more record. Passwords that an earlier build retired are known only to the mirrors.
+
+**Attacked.** An independent review rotated passwords, suspended and resumed on real processes in two cells: under `LOCK TABLE`, open changes of schema and of rows, in a full database, in a passage, and during a split and a restore. It also backed up, restored, split,
+merged and moved a suspended database. A valid password was never refused afterwards, through any node. Nine suspensions under load, each while a node was cut off or dead, all took effect and were lifted. Nothing broke.

@@ -15,3 +15,5 @@ unless the node itself says that it is empty. Any other status is later than the
 
 **Attacked.** An independent review broke the first fix on real processes, as above, and wrote this one, which only it has tried. In the same case the command now waits for the cell, and then succeeds.
 A drain that really is undone is reported at once. Fourteen runs of the failed test's own faults showed no such status, so for that one failure the cause is still an inference.
+
+A second review read this fix, and drained three nodes in turn on real processes, each while another was paused for four seconds. Each drain ended with an empty node, and none was taken for undone.

@@ -14,3 +14,6 @@ What remains: the first cell cannot be given up, since it is the root. A databas
 **Test.** `the_fleet_goes_on_without_a_cell_whose_nodes_are_all_forgotten_and_takes_it_back`.
 
 **Cost.** The root has one more index, which is read with each deed of another cell. Not measured.
+
+**Attacked.** An independent review lost a cell on real processes, forgot its nodes, restored a database under its name, and brought the cell back. Both databases served through every node, the renamed one could be backed up and dropped, and the other names
+stayed taken. Each `fleet forget` waited 33 s for the silent cell. With the machines back on empty disks before the forget, [they were stranded](bug-machines-join-a-lost-cell.md), which is fixed.

@@ -18,3 +18,5 @@ and `a_directory_that_has_lost_commits_erases_no_database_that_an_absent_node_ho
 
 **Attacked.** An independent review only read the fix, and found that the gap could be lost again. Each term adds one while a forgotten node is a voter, and only the latest 64 were kept, though the loss lies in the oldest.
 Old gaps are now joined (`a_gap_is_remembered_however_many_terms_follow`). At worst, the mirrors then start afresh once without need.
+
+A second review read the joining of gaps, and found no fault.

@@ -10,3 +10,5 @@ It asks again until all have answered, and gives up what has left (RECOVER-6). I
 **Test.** `a_salvage_brings_back_no_database_that_a_silent_cell_has_or_has_dropped`.
 
 **Cost.** A database that has lost two disks waits while another cell's directory is down. The directory has one more row.
+
+**Attacked.** An independent review only read the fix. It looked for a live database that another cell would call dropped, as after a passage there and back, and found none: a cell that is left keeps the partitions (C4).

@@ -28,3 +28,9 @@ without the leap. Now it has the script's faults: a commit in a term that the th
 
 The wait could be spared only if the machine knew that the run in between had promised nothing. It would have to keep the proof until a replica first ends its recall, and beside it the run's number and the peers' runs
 that it has vouched for (RUN-1, RUN-2). That was not built: it would buy one command less, in a rare case.
+
+**The replacements are as strict.** Another reader, who wrote neither, compared them with the script and with the former test. They have the script's faults in its order, and demand exact rows at each of three leaders, where it demanded only equal ones.
+With the leap past old disks taken out, the second test read `1 3 4`, `1 2 4` and `1 3 4`. The first passes then too, so it is evidence for the wait and for the returning disk's commit, and not for the leap. It keeps every assertion and limit of its former self.
+Its copies are now taken after the last write that node 2 sees, so no peer gives them away, which is the harder case. The autopilot is off, as in the script. The one assertion of the script that neither has is that all are `up` with no command: the first demands the wait in its place.
+
+`cells_find_each_other_by_their_seeds_when_every_node_has_a_new_address`, whose steps were moved at the same time, starts each node at the same place with the same seeds as before, and asserts the same.

@@ -81,8 +81,8 @@ impl PendingOrder {
     /// ORDER-2, ORDER-5. Returns the mark that the call leaves on `subject` if it changes that.
     pub async fn confirm(&self, rows: &mut Rows, subject: &[u8]) -> Result<Option<Mark>> {
         let former = rows.get::<(Vec<u8>, Mark)>(MARKS, subject, EXCLUSIVE).await?.map(|it| it.1);
-        let (call, env) = (&self.order.call, self.agent.cluster.env());
-        let now = || Instant::new(self.term, env.now(), env.wall_clock());
+        let call = &self.order.call;
+        let now = || Instant::now(self.term, &self.agent);
         let age_max = || former?.age_max(call.number, self.received, now());
         let age = self.agent.confirm(call, age_max).await?;
         Ok(age.map(|age| Mark::after(former, call.number, now().less(age), self.creates)))
@@ -92,8 +92,8 @@ impl PendingOrder {
 impl Office {
     pub(super) fn under(mut self, order: Order, creates: bool) -> Office {
         let (agent, has_taken_effect) = (self.directory.agent.clone(), false.into());
-        let (term, env) = (self.leader.term(), agent.cluster.env());
-        let received = Instant::new(term, env.now(), env.wall_clock());
+        let term = self.leader.term();
+        let received = Instant::now(term, &agent);
         let pending = PendingOrder { order, agent, term, received, creates, has_taken_effect };
         self.leader.order = Some(Arc::new(pending));
         self

@@ -2,16 +2,18 @@
 //!
 //! Each subject has a [`Mark`] of when the latest call that changed it arrived. Nodes tell only how
 //! long ago a call arrived, so no two nodes' clocks are compared, except after a change of leaders.
+//! For that, a leader whose clock is wrong goes by the cell's (`clock.rs`).
 
 use std::time::Duration;
 
 use rookery_kv::{IndexId, KeyRange};
-use rookery_runtime::{Moment, UnixMicros};
+use rookery_runtime::UnixMicros;
 use serde::{Deserialize, Serialize};
 
 use super::Office;
 use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
 use crate::Result;
+use crate::agent::Agent;
 
 /// From a subject's key to that key and its [`Mark`].
 pub const MARKS: IndexId = IndexId(SUBJECTS.0 + 63);
@@ -38,8 +40,8 @@ pub struct Mark {
 }
 
 impl Instant {
-    pub fn new(term: u64, Moment(steady): Moment, wall: UnixMicros) -> Instant {
-        Instant { term, steady, wall }
+    pub fn now(term: u64, agent: &Agent) -> Instant {
+        Instant { term, steady: agent.cluster.env().now().0, wall: agent.checked_wall_clock() }
     }
 
     pub fn less(self, time: Duration) -> Instant {
@@ -72,8 +74,7 @@ impl Mark {
 
 impl Office {
     pub(super) async fn trim_marks(&self) -> Result<()> {
-        let env = self.cluster().env();
-        let now = Instant::new(self.leader.term(), env.now(), env.wall_clock());
+        let now = Instant::now(self.leader.term(), self.agent());
         let is_old = |mark: &Mark| now.since(mark.arrived).is_none_or(|age| age > MARK_LIFETIME);
         let mut marks: Vec<(Vec<u8>, Mark)> =
             Rows::snapshot(&self.leader)?.scan(MARKS, KeyRange::ALL, SHARED, None).await?;

@@ -4,13 +4,18 @@
 //! it waits for two more, in other zones if the fleet has them, and the three found a cell. One
 //! that has waited long enough makes a cell somewhat too large instead.
 //!
+//! A disk keeps its cell for good, so a machine is not told of one in which no contact answers. It asks
+//! again, and is dealt anew if that cell is given up (LOSS-1).
+//!
 //! A cell's directory is created inside the transaction that records the cell, like a tenant's
 //! partition. Its id is drawn before that, so a founding that fails leaves only an orphan.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use futures::stream::{FuturesUnordered, StreamExt};
 use rookery_cluster::Zones;
 use rookery_kv::{IndexId, KeyRange};
 use rookery_runtime::{CellId, Moment, NodeId, NodeInfo};
@@ -35,6 +40,8 @@ const WAIT_MAX: Duration = Duration::from_secs(10);
 const OTHER_ZONES_WAIT: Duration = Duration::from_secs(4);
 const OVERFLOW_PERCENT: usize = 150;
 const HURRY_PATIENCE: Duration = Duration::from_millis(300);
+/// Less than a sponsor waits for the root.
+const CONTACT_PATIENCE: Duration = Duration::from_secs(1);
 const STEP_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -122,6 +129,24 @@ impl Queue {
 
 impl Office {
     pub(super) async fn admit_node(&self, node: NodeInfo) -> Result<Option<Berth>> {
+        let id = node.id;
+        let Some(berth) = self.deal(node).await? else { return Ok(None) };
+        let CellRecord { id: cell, contacts } = &berth.cell;
+        let needs_contact = *cell != CellId::FIRST && contacts.iter().all(|it| it.id != id);
+        if needs_contact && !self.does_any_answer(contacts).await {
+            return Err(Error::silent_cell(*cell));
+        }
+        Ok(Some(berth))
+    }
+
+    async fn does_any_answer(&self, nodes: &[NodeInfo]) -> bool {
+        let (agent, errand) = (self.agent(), Errand::OpenCalls);
+        let ask = |node| agent.send_errand::<Vec<u64>>(node, &errand, CONTACT_PATIENCE);
+        let answers = FuturesUnordered::from_iter(nodes.iter().map(ask));
+        answers.any(|answer| ready(answer.is_ok())).await
+    }
+
+    async fn deal(&self, node: NodeInfo) -> Result<Option<Berth>> {
         let mut rows = Rows::locking(&self.leader).await?;
         let mut places: Vec<Place> = rows.scan(PLACES, KeyRange::ALL, EXCLUSIVE, None).await?;
         if let Some(place) = places.iter().find(|place| place.name == node.name) {

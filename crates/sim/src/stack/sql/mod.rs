@@ -158,6 +158,10 @@ pub struct SqlStack {
     listing: Arc<Listing>,
 }
 
+fn secret() -> Secret {
+    Secret::from_key([7; 32])
+}
+
 fn name(tenant: usize) -> String {
     format!("tenant{tenant}")
 }
@@ -224,7 +228,7 @@ impl Stack for SqlStack {
         let fresh =
             || Arc::new(SimulatedMachine { thrift: self.thrift.clone(), ..Default::default() });
         let settings = Settings {
-            keyring: Keyring::new(vec![Secret::from_key([7; 32])]),
+            keyring: Keyring::new(vec![secret()]),
             public_address: "rookery:5432".into(),
             names: self.has_names.then(|| NameSettings {
                 zone: "db.test".into(),

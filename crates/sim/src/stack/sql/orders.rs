@@ -3,12 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
+use axum::http::{Request, StatusCode, header};
 use rookery_control::api::{ChangeCell, IssueToken, ResizeDatabase};
-use rookery_control::{Control, Scope};
+use rookery_control::{Control, Scope, http};
 use rookery_layout::PartitionId;
-use rookery_runtime::CellId;
+use rookery_runtime::{CellId, Env, Moment};
+use tower::ServiceExt;
 
-use super::{SqlStack, name};
+use super::{SqlStack, name, secret};
 use crate::fleet::Fleet;
 use crate::run;
 use crate::world::{Process, Wires, World};
@@ -73,6 +76,18 @@ impl Scene {
             it.resize_database(&Scope::Operator, &name(0), resize).await
         };
         self.at(machine, resize).await;
+    }
+
+    /// A call of the API, which has been at the machine's socket since `arrived_at`.
+    async fn resize_over_http(&self, machine: usize, tps: u32, arrived_at: Moment) -> StatusCode {
+        let router = http::router(self.stack.listing.nodes.lock()[&machine].control.clone());
+        let request = Request::patch(format!("/v1/databases/{}", name(0)))
+            .header(header::AUTHORIZATION, format!("Bearer {}", secret().operator_token()))
+            .header(header::CONTENT_TYPE, "application/json")
+            .extension(http::Arrival(arrived_at))
+            .body(Body::from(format!(r#"{{"tps": {tps}}}"#)));
+        let call = router.oneshot(request.unwrap());
+        self.fleet.on(machine, |_| call).await.unwrap().unwrap().status()
     }
 
     async fn tps(&self, machine: usize) -> u32 {
@@ -200,4 +215,31 @@ fn an_order_whose_answer_was_lost_is_not_carried_out_again_after_a_later_one() {
         }
         assert!(overtaken > 0);
     });
+}
+
+#[test]
+fn a_late_call_is_refused_by_a_new_leader_though_its_clock_or_the_last_ones_is_wrong() {
+    const HOUR_MICROS: i64 = 3_600_000_000;
+    for (is_the_last_wrong, error) in [(true, 1), (true, -1), (false, 1), (false, -1)] {
+        play_on(1, 5, async move |scene: Scene| {
+            let fleet = &*scene.fleet;
+            fleet.outside.sleep(REST).await;
+            let (last, _) = fleet.leader_of(PartitionId::ROOT).unwrap();
+            let voters = super::voters_of(fleet, PartitionId::ROOT).await.unwrap();
+            let voters = Vec::from_iter(voters.into_iter().map(Fleet::machine_named_in));
+            for &machine in voters.iter().filter(|&&it| (it == last) == is_the_last_wrong) {
+                fleet.set_clock_error(machine, error * HOUR_MICROS);
+            }
+            let asked = fleet.machines().find(|it| !voters.contains(it)).unwrap();
+            let now = || fleet.node(asked).unwrap().process.now();
+            let long_ago = now();
+            fleet.outside.sleep(REST * 2).await;
+            assert_eq!(scene.resize_over_http(asked, 2, now()).await, StatusCode::OK);
+            fleet.crash(last);
+            fleet.outside.sleep(REST * 2).await;
+            let late = scene.resize_over_http(asked, 3, long_ago).await;
+            assert_eq!((late, scene.tps(asked).await), (StatusCode::SERVICE_UNAVAILABLE, 2));
+            assert_eq!(scene.resize_over_http(asked, 4, now()).await, StatusCode::OK);
+        });
+    }
 }

@@ -674,6 +674,34 @@ fn the_fleet_goes_on_without_a_cell_whose_nodes_are_all_forgotten_and_takes_it_b
     });
 }
 
+/// They are back before anybody has forgotten their former disks.
+#[test]
+fn the_machines_of_a_lost_cell_that_return_empty_found_a_new_one() {
+    play((6, 3), async |scene: Scene| {
+        let (fleet, lost) = (&*scene.fleet, scene.fleet.machines_in(CellId(1)));
+        let root = fleet.machines_in(CellId::FIRST)[0];
+        scene.send_to(CellId::FIRST).await;
+        fleet.outside.sleep(REST).await;
+        for &machine in &lost {
+            fleet.redundancy.set_forgotten(fleet.wipe(machine), true);
+        }
+        lost.iter().for_each(|&machine| fleet.start(machine));
+        fleet.outside.sleep(REST * 5).await;
+        for machine in lost.clone() {
+            let control = scene.control(root);
+            let forget = async move { control.forget(&machine.to_string()).await };
+            fleet.on(root, |_| forget).await.unwrap().unwrap();
+        }
+        fleet.outside.sleep(REST * 5).await;
+        assert_eq!(
+            lost.iter().map(|&it| scene.control(it).cell()).collect::<Vec<_>>(),
+            [Some(CellId(2)); 3]
+        );
+        scene.send_to(CellId(2)).await;
+        scene.check_rows().await;
+    });
+}
+
 /// The cell that it went to is down when the one that it left is salvaged.
 #[test]
 fn a_salvage_brings_back_no_database_that_a_silent_cell_has_or_has_dropped() {

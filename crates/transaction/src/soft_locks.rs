@@ -147,8 +147,10 @@ impl SoftLocks {
 
     /// Frees all that `owner` holds, and ends its wait. Those who wait for it see their queue move.
     pub fn release(&mut self, owner: Owner, now: Moment) {
+        // One that lets go unheard from has got nothing done. It may only be bound for another anchor.
+        let has_worked = self.holders.get(&owner).is_some_and(|it| it.heard_at > it.since);
         for (&other, waiter) in self.waiters.iter_mut().filter(|it| !it.1.stalled.is_zero()) {
-            if self.table.holders(other, &waiter.claim).any(|it| it.0 == owner) {
+            if has_worked && self.table.holders(other, &waiter.claim).any(|it| it.0 == owner) {
                 waiter.stalled = Duration::ZERO;
             }
         }

@@ -20,6 +20,7 @@ use crate::world::{Process, World};
 const ROWS: &str =
     "INSERT INTO items (id, birth, twin, family) SELECT n, 0, n, 0 FROM generate_series(0, 2) n";
 const ADD: &str = "UPDATE items SET birth = birth + 1";
+const READ: &str = "SELECT birth FROM items";
 
 /// With the error that it leads to.
 type Fault = (fn(&Budget), SqlState);
@@ -46,12 +47,12 @@ async fn count(observer: &Client) -> u64 {
     counts.into_iter().sum()
 }
 
-/// If `has_reader`, the script must wait at every partition for an idle reader to give way.
+/// With a `reader`, the script must wait for an idle transaction that has run that query to give way.
 async fn strike_everywhere(
     world: &World,
     fleet: &Fleet,
     stack: &SqlStack,
-    (script, has_reader): (&[&str], bool),
+    (script, reader): (&[&str], Option<&str>),
     fault: &Fault,
     heard: &Mutex<BTreeSet<String>>,
 ) {
@@ -61,8 +62,8 @@ async fn strike_everywhere(
     let (mut client, mut has_heard_leader) = (connect(fleet, stack, gateway).await, false);
     for reading in 1.. {
         let before = count(&observer).await;
-        if has_reader {
-            observer.batch_execute("BEGIN; SELECT birth FROM items").await.unwrap();
+        if let Some(query) = reader {
+            observer.batch_execute(&format!("BEGIN; {query}")).await.unwrap();
         }
         world.strike_at(reading, fault.0);
         let mut outcome = Ok(());
@@ -73,7 +74,7 @@ async fn strike_everywhere(
             };
         }
         let was_spared = world.cancel_strike();
-        if has_reader {
+        if reader.is_some() {
             observer.batch_execute("ROLLBACK").await.unwrap();
         }
         if was_spared {
@@ -191,7 +192,7 @@ fn strike_whole_and_split(fault: Fault) -> BTreeSet<String> {
         let last = format!("ROLLBACK TO s; {ADD}; COMMIT");
         let block = ["BEGIN; SELECT FROM families; SAVEPOINT s", ADD, &last];
         for script in [&[ADD][..], &block] {
-            strike_everywhere(&faulty, fleet, &stack, (script, false), &fault, &messages).await;
+            strike_everywhere(&faulty, fleet, &stack, (script, None), &fault, &messages).await;
         }
         stack.order_split(0, Cut::by_row(vec![0, 1, 2]));
         fleet.insist("split", || stack.pursue_split(fleet, 0)).await;
@@ -200,8 +201,14 @@ fn strike_whole_and_split(fault: Fault) -> BTreeSet<String> {
             fleet.insist("move the lead", lead).await;
         }
         fleet.outside.sleep(Duration::from_secs(1)).await;
-        // Away from its anchor, a transaction reads a clock only when it waits.
-        for script in [(&[ADD][..], false), (&block, false), (&block, true)] {
+        for script in [(&[ADD][..], None), (&block, None), (&block, Some(READ))] {
+            strike_everywhere(&faulty, fleet, &stack, script, &fault, &messages).await;
+        }
+        // Away from its anchor, a transaction reads a clock only when it waits. A reader of all rows
+        // gives way everywhere at once, so it is waited for only at the first partition.
+        for id in 0..3 {
+            let reader = format!("{READ} WHERE id = {id}");
+            let script = (&block[..], Some(&reader[..]));
             strike_everywhere(&faulty, fleet, &stack, script, &fault, &messages).await;
         }
     });

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use rookery_runtime::{Moment, NodeId};
 
+use crate::processor::OVERHEAD_MAX;
 use crate::{CpuUse, LIMIT_SECONDS};
 
 /// The bad rounds that make a node slow. One good round among them is overlooked.
@@ -254,11 +255,16 @@ fn diagnose<'a, Peers: Iterator<Item = &'a Vitals>>(
     peers: impl Fn() -> Peers,
     strictness: f32,
 ) -> Option<Slowness> {
+    // The kernel's work for a busier node looks like another task's. So does a lone peer on the same machine.
+    let more_demand = (vitals.demand - median(peers().map(|it| it.demand))?).max(0.0);
+    let (own_overhead, has_several_peers) =
+        (more_demand * (OVERHEAD_MAX - 1.0), peers().count() > 1);
     Symptom::ALL.into_iter().find_map(|symptom| {
         let (own, peers) =
             (symptom.read(vitals)?, median(peers().filter_map(|it| symptom.read(it)))?);
+        let own = if symptom == Symptom::Others { own - own_overhead } else { own };
         let matters = match symptom {
-            Symptom::Others => vitals.yields_to_others,
+            Symptom::Others => vitals.yields_to_others && has_several_peers,
             Symptom::ServiceTime => vitals.is_strained(),
             _ => true,
         };

@@ -22,7 +22,7 @@ const SURGE_FACTOR: f32 = 1.3;
 /// The rounds after a surge in which a load is known, and new.
 const NEW_LOAD_ROUNDS: Range<u32> = 2..15;
 /// The kernel and a tunnel may together make the node's work this many times as dear.
-const OVERHEAD_MAX: f32 = 2.5;
+pub(crate) const OVERHEAD_MAX: f32 = 2.5;
 /// With less of its cores in tenants' use, a machine says nothing of what load costs.
 const TELLING_SHARE: f32 = 0.03;
 /// The marginal cost, as a share of the mean cost. The guess is off by less than twice either way.

@@ -85,6 +85,21 @@ fn a_node_is_slow_if_another_task_takes_two_fifths_of_its_processors_and_not_of_
 }
 
 #[test]
+fn the_kernels_work_for_a_busy_node_is_not_another_tasks() {
+    let busy = Vitals { demand: 0.4, others: 0.5, utilization: 0.9, ..WELL };
+    let calm = Vitals { demand: 0.1, others: 0.15, utilization: 0.25, ..WELL };
+    assert_eq!(verdicts(|node, _| if node == 3 { busy } else { calm }), []);
+}
+
+#[test]
+fn of_two_nodes_on_one_machine_the_idle_one_is_not_slow() {
+    let (mut health, idle) = (Health::default(), Vitals { others: 0.5, demand: 0.0, ..WELL });
+    let round = BTreeMap::from([(NodeId(0), WELL), (NodeId(1), idle)]);
+    (0..10).for_each(|it| health.observe(Moment(Duration::from_secs(2 * it)), &round));
+    assert_eq!(health.slow().count(), 0);
+}
+
+#[test]
 fn hiccups_and_differences_that_no_tenant_would_feel_are_let_be() {
     assert_eq!(verdicts(one(FAR, |second| second % 20 < 4)), []);
     let quick = Vitals { flush: Some(0.0002), round_trip: Some(0.0001), ..WELL };

@@ -10,3 +10,5 @@ the clocks', so the restore is refused, and names both.
 **Test.** `no_clock_decides_between_the_backups_that_format_1_took_of_two_databases`, on backups that 371472b took.
 
 **Cost.** In such a folder the operator must name the backup. Lists are still in the order of the names.
+
+**Attacked.** An independent review read the fix, and restored the folder of a cluster that was upgraded from 371472b. It found nothing.

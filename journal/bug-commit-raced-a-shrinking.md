@@ -11,3 +11,5 @@ That runs on a task of its own, so hanging up does not avoid it.
 
 **Cost.** A second count for each shrinking by a customer; not measured. One who creates another database between the two changes ends up over its quota, where `rookery quota` shows it and it can grow no further.
 The second count is lost if the node crashes just then, or the order ends in 503.
+
+**Attacked.** An independent review only read the fix, and found nothing beyond what its cost says.

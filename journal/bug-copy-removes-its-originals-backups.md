@@ -20,3 +20,6 @@ are adopted. Until then another cluster must name the backup that it restores, a
 Formats: `Change::Branches`, `Single::Sites`, a branch in backups' names, and the files `.adopted`.
 
 **Not covered.** A clone of the running machines, memory and all, has the same sites. And disks of formats 1 and 2 have no record of sites, so on them only a new address or copied files show a copy.
+
+**Attacked.** An independent review checked `--keep`, and restores by name and by folder, on real processes: after all nodes were killed, each disk was copied or wiped in turn, each zone of two cells was wiped,
+splits and merges, moves between cells, and upgrades from 371472b and a753656. None began a branch, and a later cell still backed up while the root was down. But a restore straight after a recovery [gave an older backup](bug-restore-outran-the-branch.md).

@@ -9,3 +9,5 @@
 **Test.** `a_backup_that_was_renamed_within_its_series_is_not_removed`.
 
 **Cost.** One more request for a backup, and two or three for each that is removed; not measured. A backup of format 2 has no note, so a change of only its time goes unnoticed.
+
+**Attacked.** An independent review looked for sound backups that pass for renamed: those of 371472b and a753656, and of a database that was split, merged and moved between cells. `--keep` removed them all in turn.

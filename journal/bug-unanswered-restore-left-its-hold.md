@@ -10,3 +10,5 @@ A restore that ends also releases the holds of its order's other attempts.
 **Test.** `a_restore_whose_order_has_no_answer_leaves_no_hold_and_loses_none`, which takes the directory away at twelve moments.
 
 **Cost.** One more request for a restore. If that node crashes meanwhile and the order is never repeated, or a cell is away for days, the hold still stays.
+
+**Attacked.** An independent review only read the fix, and found nothing. `tests/mended-bugs` again has an entry for a repeat that drops the first attempt's hold.

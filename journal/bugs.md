@@ -682,8 +682,6 @@ These have no test yet. Most were found by reading:
 - **A returning replica is erased, and not set aside, if its partition has been merged away meanwhile.** A node with no room for a replica that it must set aside stops at every start
   ([going-on-by-proof.md](going-on-by-proof.md) has these and two more).
 - **One very large row is in memory in about four uncharged forms during a move.** Rows of 115 MiB took a node of 1 GiB to 1,054 MiB.
-- **Two series of backups that 371472b wrote into one folder are still ordered by their clocks.** A backup that is renamed to another well-formed name of its series is still pruned, and a restore whose order ends in 503 can leave its hold.
-- **A commit that lands between a customer's shrinking of a database and the count of its size gets in.**
 - **A temporary enum in a primary key survives a backup,** under a made-up name.
 - **An index that 371472b let depend on the session's time zone is not noticed,** and one that it left invalid is not built again.
 - **A reader that needs over half a second to give way is aborted by a forced handover,** and one that needs over three seconds by a split's last fence.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use futures::future::try_join_all;
 use rookery_backup::{Address, Backups, Entry, Hold, Manifest, Series, Source};
-use rookery_runtime::format;
+use rookery_runtime::{CellId, format};
 
 use super::CHANGE_PATIENCE;
 use super::databases::{check_name, summary};
@@ -145,8 +145,7 @@ impl Control {
         let RestoreDatabase { name, from, size_bytes, tps, customer } = order;
         let customer = scope.owner(customer)?;
         check_name("database", &name)?;
-        // Another cell may just have begun a branch.
-        self.catch_up_with_root().await?;
+        self.learn_branch().await?;
         let series = self.series_meant(scope, &from, &name).await?;
         let (place, chance) = (self.locate(&from).await?, self.cluster.env().random_u64());
         let key = request_key.map_or_else(|| chance.to_be_bytes().into(), <[u8]>::to_vec);
@@ -174,6 +173,16 @@ impl Control {
             self.settle_hold(held, created.is_ok()).await;
         }
         created
+    }
+
+    /// BRANCH-3. A cluster that has just come up on old disks must not take the branch that those were on
+    /// for its own, and another cell may just have begun one.
+    async fn learn_branch(&self) -> Result<()> {
+        if self.archive().await?.is_some() {
+            let check = Request::Archive(ArchiveRequest::CheckSites);
+            self.agent.ask_directory::<()>(CellId::FIRST, &check, CHANGE_PATIENCE).await?;
+        }
+        self.catch_up_with_root().await
     }
 
     /// Of an order that was answered. If that was a repeat, the restore has the hold of the first.

@@ -48,6 +48,8 @@ pub enum ArchiveRequest {
     /// `bool`: whether that tenant is being restored under this hold, or ever will be by an order whose
     /// call has been closed.
     NeedsHold { name: String, hold: Hold },
+    /// `()`, once the cell has begun a branch if it has to.
+    CheckSites,
 }
 
 pub struct Calendar {
@@ -97,6 +99,7 @@ impl Office {
                 reply(self.amend_branches(|it| it.are_adopted = is_meant).await)
             }
             ArchiveRequest::NeedsHold { name, hold } => reply(self.needs_hold(&name, hold).await),
+            ArchiveRequest::CheckSites => reply(self.check_sites().await),
         }
     }
 

@@ -209,7 +209,11 @@ impl Request {
             | Request::Copy { .. }
             | Request::Root(_)
             | Request::Loads
-            | Request::Archive(ArchiveRequest::BeginBranch(_) | ArchiveRequest::NeedsHold { .. })
+            | Request::Archive(
+                ArchiveRequest::BeginBranch(_)
+                | ArchiveRequest::NeedsHold { .. }
+                | ArchiveRequest::CheckSites,
+            )
             | Request::Suspension(_)
             | Request::Order { .. } => false,
         }

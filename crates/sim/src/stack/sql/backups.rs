@@ -720,6 +720,29 @@ fn a_cluster_whose_nodes_all_run_elsewhere_finds_its_backups_and_removes_none_un
     play(0, story, |_, _| {});
 }
 
+/// Its disks are from before that branch was begun, and it is asked as soon as it answers.
+#[test]
+fn a_cluster_that_was_just_recovered_does_not_pass_over_a_later_branch() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(1).await;
+        bank.back_up_anew().await;
+        let latest = bank.back_up_anew().await;
+        let latest = latest.rsplit_once('/').unwrap().1;
+        bank.rename(latest, &latest.replace("-t", ".0000abcd-t"));
+        *bank.stack.listing.place.lock() = "recovery";
+        bank.crash(bank.fleet.machines().collect());
+        let restore = |it: Arc<Control>| async move {
+            match it.restore_database(&Operator, restore_order(1, &name(0)), None).await {
+                Err(absent @ rookery_control::Error::Unavailable(_)) => Err(absent),
+                answer => Ok(answer.err().map(|it| it.to_string())),
+            }
+        };
+        let refusal = bank.call("restore", restore).await;
+        assert!(refusal.is_some_and(|it| it.contains("name the one to restore")));
+    };
+    play(0, story, |_, _| {});
+}
+
 /// The directory's leader is lost at every stage of the order, and the caller never asks again.
 #[test]
 fn a_restore_whose_order_has_no_answer_leaves_no_hold_and_loses_none() {

@@ -11,3 +11,5 @@ released only after 32 MiB of writes, whatever the disk. The refused delete had 
 **Test.** `a_reader_does_not_keep_deletes_from_freeing_a_disk_that_is_nearly_full`, `deletes_in_memory_that_leave_no_room_to_compact_are_flushed`. On real file systems the disk ran out in three runs of three before, and in none of three after.
 
 **Cost.** On such a disk there is seldom room for the view's copy, so its reader gets 53000, whichever tenant's it is. One `DELETE` with more keys than the reserve can take is still refused, and is a known issue.
+
+**Attacked.** An independent review read the fix. The flush's test covered only its condition, so `a_node_that_is_below_its_reserve_flushes_its_store` now watches a real store.

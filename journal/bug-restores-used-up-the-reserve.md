@@ -10,5 +10,4 @@
 
 **Cost.** A small restore that was granted now fails too, if the disk is down to its reserve for half a minute.
 
-**Still open.** `disk.restores` has a second cause, and still does harm. The log's engine rewrites the entries of many small partitions before it gives their files up, which took a log from 25 to
-46 MB and a disk to 1 MB free. No room is set aside for that. It is a known issue.
+**Attacked.** An independent review ran twelve restores at once on disks of 100 MB, and watched the files. The neighbour was still refused, for [more causes](bug-restores-overran-a-small-disk.md).

@@ -198,7 +198,7 @@ impl Backups {
 
     async fn await_room(&self, leader: &Leader, bytes: usize) -> Result<()> {
         for _ in 0..ROOM_POLLS_MAX {
-            if leader.admit_restored(bytes as u64).is_ok() {
+            if leader.admit_restored(bytes as u64) {
                 return Ok(());
             }
             self.cluster.env().sleep(ROOM_POLL).await;

@@ -3,6 +3,7 @@
 //! A flush bounds the replay after a crash. But however little it holds, it has keys from all over the
 //! store, and every few flushes a compaction rewrites all that lies between them. So while little is
 //! logged, a larger store is flushed less often. One that has gone quiet is flushed soon, to free memory.
+//! So is one on a small disk, of which the log would otherwise take the reserve.
 
 use std::time::Duration;
 
@@ -14,12 +15,18 @@ const INTERVAL_MAX: Duration = Duration::from_secs(60);
 const STORED_BYTES_PER_SECOND: u64 = 2 << 20;
 /// With this much to replay, a flush is not put off, and with this much it does not even wait its turn.
 const REPLAY_BYTES: std::ops::Range<usize> = 24 << 20..128 << 20;
+/// Nor does it wait once the log has taken one in so many bytes of the room that the last flush left.
+const SPARE_BYTES_PER_LOGGED_BYTE: u64 = 4;
+/// On a disk that has no room, this keeps flushes apart.
+const URGENT_BYTES_MIN: u64 = 2 << 20;
 
 #[derive(Default)]
 pub(crate) struct Checkpoints {
     last: Moment,
     next_look: Moment,
     logged_bytes_at_look: usize,
+    /// On the disk, after the last flush.
+    pub spare_bytes: Option<u64>,
 }
 
 impl Checkpoints {
@@ -30,6 +37,10 @@ impl Checkpoints {
         logged_bytes: usize,
         stored_bytes: impl FnOnce() -> u64,
     ) -> bool {
+        let urgent_bytes = |spare| URGENT_BYTES_MIN.max(spare / SPARE_BYTES_PER_LOGGED_BYTE);
+        if self.spare_bytes.is_some_and(|spare| logged_bytes as u64 >= urgent_bytes(spare)) {
+            return true;
+        }
         if now < self.next_look {
             return logged_bytes >= REPLAY_BYTES.end;
         }
@@ -43,7 +54,7 @@ impl Checkpoints {
     }
 
     pub fn start(&mut self, now: Moment) {
-        *self = Checkpoints { last: now, next_look: now + INTERVAL_MIN, logged_bytes_at_look: 0 };
+        (self.last, self.next_look, self.logged_bytes_at_look) = (now, now + INTERVAL_MIN, 0);
     }
 }
 
@@ -60,6 +71,18 @@ mod tests {
             checkpoints.is_due(Moment(Duration::from_secs(second)), logged_bytes, || stored_bytes)
         };
         (1..).find(is_due).unwrap()
+    }
+
+    #[test]
+    fn the_log_takes_little_of_a_disk_that_is_short_of_room() {
+        let is_due = |spare_bytes, logged_bytes| {
+            let mut checkpoints =
+                Checkpoints { spare_bytes: Some(spare_bytes), ..Default::default() };
+            checkpoints.start(Moment::default());
+            checkpoints.is_due(Moment::default(), logged_bytes, || 1 << 30)
+        };
+        assert!(is_due(0, 2 << 20) && is_due(40 << 20, 10 << 20));
+        assert!(!is_due(0, 1 << 20) && !is_due(1 << 30, 100 << 20));
     }
 
     #[test]

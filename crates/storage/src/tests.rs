@@ -17,7 +17,7 @@ fn merge(base: &[u8], patch: &[u8]) -> Vec<u8> {
     joined[joined.len().saturating_sub(300)..].to_vec()
 }
 
-fn options() -> StorageOptions {
+pub fn options() -> StorageOptions {
     let (salt, disk) = (*b"sixteen of these", DiskSpec::default());
     StorageOptions { merge, salt, disk, memory_bytes: 64 << 20, cores: 2 }
 }

@@ -10,6 +10,8 @@
 //! DISK-4. Always: deletes and drops, the decisions of commits that have prepared, and Rookery's own work.
 //! DISK-5. But a delete writes its keys before it frees anything. One with so many that the disk could
 //!         not take them would end the node, and has to come in parts.
+//! DISK-6. Restores run at all nodes at once, and faster than the room is reported. So each node lets them
+//!         take only a small part of it at a time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
@@ -36,6 +38,8 @@ const SMALL_DELETE_BYTES_MAX: u64 = 16 << 10;
 /// A file's blocks are freed a little after its name has gone, so each compaction ends with a dip in
 /// the room that is measured. Small partitions are judged by the best of so many ticks.
 const RECENT_TICKS: usize = 10;
+/// DISK-6. The restores of all nodes together take one in so many bytes of the room before they hear of it again.
+const SPARE_BYTES_PER_RESTORED_BYTE: i64 = 4;
 
 /// What one node knows of its own disk and its peers'. A node that it knows nothing of is held against
 /// no write, since that would not reach it either.
@@ -52,6 +56,8 @@ struct Disk {
     pledged_bytes: i64,
     /// The part of that which small partitions wrote.
     small_pledged_bytes: i64,
+    /// And the part that was restored.
+    restored_bytes: i64,
 }
 
 /// What is to be written.
@@ -64,6 +70,12 @@ struct Demand {
     grows: bool,
 }
 
+impl Demand {
+    fn of_bulk(bytes: u64) -> Demand {
+        Demand { bytes, held_bytes: u64::MAX, grows: true }
+    }
+}
+
 impl Default for Disks {
     fn default() -> Disks {
         let (known, is_refusing) = Default::default();
@@ -73,8 +85,10 @@ impl Default for Disks {
 
 impl Disks {
     pub fn hear(&self, node: NodeId, room: Room) {
-        let recent_spare_bytes = VecDeque::new();
-        let new = Disk { room, recent_spare_bytes, pledged_bytes: 0, small_pledged_bytes: 0 };
+        let (recent_spare_bytes, pledged_bytes, small_pledged_bytes, restored_bytes) =
+            Default::default();
+        let new =
+            Disk { room, recent_spare_bytes, pledged_bytes, small_pledged_bytes, restored_bytes };
         self.known.lock().entry(node).or_insert(new).room = room;
         self.least_spare_bytes.fetch_min(room.spare_bytes, Relaxed);
     }
@@ -86,6 +100,7 @@ impl Disks {
         for disk in known.values_mut() {
             disk.pledged_bytes /= 2;
             disk.small_pledged_bytes /= 2;
+            disk.restored_bytes /= 2;
             disk.recent_spare_bytes.push_front(disk.room.spare_bytes);
             disk.recent_spare_bytes.truncate(RECENT_TICKS);
         }
@@ -114,6 +129,25 @@ impl Disks {
             known.entry(*node).and_modify(|disk| disk.pledge(demand));
         }
         Ok(())
+    }
+
+    /// DISK-6. A restore is never small, or many that had only begun would use up the reserve.
+    fn admit_restored(&self, nodes: &[NodeId], bytes: u64) -> bool {
+        let demand = Demand::of_bulk(bytes);
+        let mut known = self.known.lock();
+        let parts = SPARE_BYTES_PER_RESTORED_BYTE * known.len() as i64;
+        let takes =
+            |it: &Disk| it.takes(demand) && it.restored_bytes <= it.room.spare_bytes / parts;
+        if !nodes.iter().filter_map(|node| known.get(node)).all(takes) {
+            return false;
+        }
+        for node in nodes {
+            known.entry(*node).and_modify(|disk| {
+                disk.pledge(demand);
+                disk.restored_bytes += bytes as i64;
+            });
+        }
+        true
     }
 
     /// DISK-5. A follower that is exhausted sheds what it cannot take, and is not needed beside a majority.
@@ -170,15 +204,15 @@ impl Disk {
 }
 
 impl Leader {
-    /// Admits `bytes` of new rows that are about to be logged.
+    /// Admits `bytes` of new rows that are about to be staged. They are never small, or a large transaction
+    /// would log its beginning in the reserve each time that it was tried again.
     pub fn admit_growth(&self, bytes: u64) -> kv::Result<()> {
-        self.admit_writes(&self.state(), bytes, 0, true)
+        self.disks.admit(&self.state().members.voters, Demand::of_bulk(COPIES_OF_LOGGED * bytes))
     }
 
-    /// The same, of a restore. It is never small, or many that had only begun would use up the reserve.
-    pub fn admit_restored(&self, bytes: u64) -> kv::Result<()> {
-        let demand = Demand { bytes: COPIES_OF_LOGGED * bytes, held_bytes: u64::MAX, grows: true };
-        self.disks.admit(&self.state().members.voters, demand)
+    /// The same, of a restore, which waits if it is not admitted.
+    pub fn admit_restored(&self, bytes: u64) -> bool {
+        self.disks.admit_restored(&self.state().members.voters, COPIES_OF_LOGGED * bytes)
     }
 
     /// Admits the keys of deletes that are about to be logged, or to be published from a staged run.
@@ -236,6 +270,33 @@ impl LocalTransaction {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_restores_of_all_nodes_leave_the_reserve_though_the_room_is_reported_late() {
+        const SPARE_BYTES: i64 = 60 << 20;
+        const COMMIT_BYTES: i64 = 768 << 10;
+        const LATE_TICKS: usize = 3;
+        let (leaders, nodes) = (<[Disks; 3]>::default(), [0, 1, 2].map(NodeId));
+        let mut spare_bytes = vec![SPARE_BYTES; LATE_TICKS + 1];
+        for tick in 0..100 {
+            let room = Room {
+                spare_bytes: spare_bytes[tick],
+                reserve_bytes: 16 << 20,
+                is_exhausted: false,
+            };
+            let mut left_bytes = spare_bytes[tick + LATE_TICKS];
+            for disks in &leaders {
+                disks.age(&nodes);
+                nodes.iter().for_each(|&node| disks.hear(node, room));
+                while disks.admit_restored(&nodes, COMMIT_BYTES as u64) {
+                    left_bytes -= COMMIT_BYTES;
+                }
+            }
+            spare_bytes.push(left_bytes);
+        }
+        let left_bytes = spare_bytes[spare_bytes.len() - 1];
+        assert!((-8 << 20..COMMIT_BYTES).contains(&left_bytes), "{left_bytes}");
+    }
 
     #[test]
     fn a_dip_in_the_room_refuses_no_small_partition_unless_it_lasts() {

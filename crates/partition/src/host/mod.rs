@@ -552,6 +552,7 @@ impl Host {
             }
             Outcome::StoreFlushed { spare_bytes } => {
                 self.flushing_store = false;
+                self.checkpoints.spare_bytes = Some(spare_bytes);
                 for partition in std::mem::take(&mut self.untruncated) {
                     let mut truncated = true;
                     self.with(partition, |it, out| truncated = it.flush_finished(spare_bytes, out));

@@ -10,6 +10,8 @@
 //!     held it, and then revives the entries that it had moved to its rewrite queue. So a group
 //!     keeps its *floor*, below which it has no entries, and recovery truncates to it again.
 //! D6. A read that fails beside `reclaim` proves nothing, and is repeated after it.
+//! D7. The engine copies the entries of old files before it gives those up. So `reclaim` waits while
+//!     most of the log was appended since entries were last dropped: the next truncation frees that uncopied.
 //!
 //! If a sync fails, the engine panics, and the node must exit. The engine also caches the block
 //! that each thread read last, by its position alone: one thread must not read from two logs.
@@ -17,7 +19,7 @@
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use raft_engine::env::FileSystem;
@@ -58,6 +60,8 @@ pub struct DurableLog<F: FileSystem> {
     progress: Arc<Progress>,
     writing: Mutex<()>,
     reclaiming: Mutex<()>,
+    /// D7. As they are on the disk.
+    appended_bytes: AtomicU64,
 }
 
 struct RaftEntries;
@@ -97,8 +101,17 @@ impl<F: FileSystem> DurableLog<F> {
         };
         let files = Arc::new(Files::new(file_system, disk.clone(), newest.extents));
         let engine = Engine::open_with_file_system(config, files.clone())?;
-        let (writing, reclaiming) = Default::default();
-        let log = DurableLog { engine, files, disk, options, progress, writing, reclaiming };
+        let (writing, reclaiming, appended_bytes) = Default::default();
+        let log = DurableLog {
+            engine,
+            files,
+            disk,
+            options,
+            progress,
+            writing,
+            reclaiming,
+            appended_bytes,
+        };
         log.resume(&newest)?;
         Ok(log)
     }
@@ -128,7 +141,8 @@ impl<F: FileSystem> DurableLog<F> {
         self.delete_unneeded_files()
     }
 
-    fn commit(&self, mut batch: LogBatch) -> Result<()> {
+    /// Returns how many bytes were written.
+    fn commit(&self, mut batch: LogBatch) -> Result<u64> {
         let _writing = self.writing.lock();
         let seal = Seal {
             log_writes: self.progress.log_writes.load(Ordering::Acquire) + 1,
@@ -136,9 +150,31 @@ impl<F: FileSystem> DurableLog<F> {
             extents: self.files.extents(),
         };
         batch.put(SEAL_GROUP, SEAL_KEY.to_vec(), seal.encode(&self.options.salt))?;
-        self.engine.write(&mut batch, true)?; // D1
+        let bytes = self.engine.write(&mut batch, true)?; // D1
         self.progress.log_writes.store(seal.log_writes, Ordering::Release);
-        Ok(())
+        Ok(bytes as u64)
+    }
+
+    /// In the files of new writes, and in those of the copies.
+    fn queue_bytes(&self) -> [u64; 2] {
+        let mut bytes = [0; 2];
+        for file in FileId::list(&self.options.directory).unwrap_or_default() {
+            let metadata = self.options.directory.join(file.name()).metadata();
+            bytes[file.queue] += metadata.map_or(0, |it| it.len());
+        }
+        bytes
+    }
+
+    /// About how much more `reclaim` may copy than it would of a log of the usual size.
+    pub fn uncopied_bytes(&self) -> u64 {
+        let [new_bytes, copied_bytes] = self.queue_bytes();
+        new_bytes.saturating_sub(self.options.total_bytes + copied_bytes)
+    }
+
+    /// D7.
+    fn awaits_truncation(&self) -> bool {
+        let twice_bytes = 2 * self.appended_bytes.load(Ordering::Relaxed);
+        twice_bytes > self.options.total_bytes && twice_bytes > self.queue_bytes()[0]
     }
 
     fn delete_unneeded_files(&self) -> Result<()> {
@@ -226,15 +262,23 @@ impl<F: FileSystem + 'static> Log for DurableLog<F> {
             return Ok(());
         }
         let mut batch = LogBatch::with_capacity(writes.len() + 1);
-        let mut held = FxHashMap::default();
+        let (mut held, mut appends, mut drops) = (FxHashMap::default(), false, false);
         for write in writes {
+            appends |= matches!(write, LogWrite::Append { .. });
+            drops |= matches!(write, LogWrite::Truncate { .. } | LogWrite::Erase { .. });
             let (LogWrite::Append { group, .. }
             | LogWrite::Record { group, .. }
             | LogWrite::Truncate { group, .. }
             | LogWrite::Erase { group }) = write;
             encode(write, held.entry(group).or_insert_with(|| self.held(group)), &mut batch)?;
         }
-        self.commit(batch)
+        let bytes = self.commit(batch)?;
+        if drops {
+            self.appended_bytes.store(0, Ordering::Relaxed);
+        } else if appends {
+            self.appended_bytes.fetch_add(bytes, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     fn groups(&self) -> Vec<GroupId> {
@@ -262,6 +306,9 @@ impl<F: FileSystem + 'static> Log for DurableLog<F> {
     }
 
     fn reclaim(&self) -> Result<()> {
+        if self.awaits_truncation() {
+            return Ok(());
+        }
         let _reclaiming = self.reclaiming.lock();
         let first_files = || self.files.extents().map(|extent| extent.first_file);
         let before = first_files();

@@ -2,7 +2,7 @@
 //!
 //! The free space overstates it. What the memtables hold is yet to be written, and a compaction writes
 //! its files before it removes the old ones. Both are set aside first, and then the *reserve*, which is
-//! for the writes that are never refused.
+//! for the writes that are never refused. What a long log may have to copy comes out of the room above that.
 //!
 //! Another program can still fill the disk. So a disk that is not ample has a *ballast*: a file that holds
 //! nothing, and is removed by a node that would otherwise have no room to start.
@@ -14,8 +14,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use raft_engine::env::DefaultFileSystem;
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
+use super::log::DurableLog;
 use super::reclaim;
 use super::store::DurableStore;
 use crate::{Log, Room, Store};
@@ -50,13 +52,15 @@ impl Volume {
     }
 }
 
-/// What the store takes of the disk, or soon will.
+/// What the store takes of the disk, and what it and the log soon will.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Footprint {
     pub unflushed_bytes: u64,
     pub live_bytes: u64,
     /// Files that are being written, or are about to be removed.
     pub passing_bytes: u64,
+    /// What the log may have to copy, beyond what the reserve allows for.
+    pub uncopied_log_bytes: u64,
 }
 
 impl Footprint {
@@ -73,8 +77,10 @@ impl Footprint {
 
     fn room_on(self, volume: Volume) -> Room {
         let reserve_bytes = volume.reserve_bytes();
+        let left_bytes = volume.free_bytes as i64 - (self.needed_bytes() + reserve_bytes) as i64;
         Room {
-            spare_bytes: volume.free_bytes as i64 - (self.needed_bytes() + reserve_bytes) as i64,
+            // The log seldom makes that copy, so it stops growth but keeps nobody from the reserve.
+            spare_bytes: left_bytes - left_bytes.clamp(0, self.uncopied_log_bytes as i64),
             reserve_bytes,
             is_exhausted: volume.free_bytes < self.unflushed_bytes + reserve_bytes / 4,
         }
@@ -83,7 +89,7 @@ impl Footprint {
 
 pub struct Reserve {
     pub(super) directory: PathBuf,
-    pub(super) log: Arc<dyn Log>,
+    pub(super) log: Arc<DurableLog<DefaultFileSystem>>,
     pub(super) store: Arc<DurableStore>,
 }
 
@@ -116,6 +122,7 @@ impl Reserve {
         let mut room = footprint.room_on(volume()?);
         if !room.is_ample() {
             footprint.passing_bytes = self.table_file_bytes().saturating_sub(footprint.live_bytes);
+            footprint.uncopied_log_bytes = self.log.uncopied_bytes();
             room = footprint.room_on(volume()?);
         }
         self.store.note_room(room);
@@ -181,6 +188,7 @@ fn drop_ballast_if_full(directory: &Path, volume: Volume) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Storage, StoreBatch, StoreWrite};
 
     const MIB: u64 = 1 << 20;
 
@@ -188,7 +196,8 @@ mod tests {
         let volume = Volume { total_bytes: total * MIB, free_bytes: free * MIB };
         let [unflushed_bytes, live_bytes, passing_bytes] =
             [unflushed, live, passing].map(|it| it * MIB);
-        let footprint = Footprint { unflushed_bytes, live_bytes, passing_bytes };
+        let footprint =
+            Footprint { unflushed_bytes, live_bytes, passing_bytes, uncopied_log_bytes: 0 };
         footprint.room_on(volume).spare_bytes / MIB as i64
     }
 
@@ -201,15 +210,42 @@ mod tests {
     }
 
     #[test]
+    fn what_the_log_may_copy_is_taken_from_the_room_above_the_reserve_alone() {
+        let spare_mib = |free| {
+            let volume = Volume { total_bytes: 100 * MIB, free_bytes: free * MIB };
+            let footprint = Footprint { uncopied_log_bytes: 10 * MIB, ..Footprint::default() };
+            footprint.room_on(volume).spare_bytes / MIB as i64
+        };
+        assert_eq!([46, 20, 12].map(spare_mib), [20, 0, -4]);
+    }
+
+    #[test]
     fn deletes_in_memory_that_leave_no_room_to_compact_are_flushed() {
         let is_flushed = |free, unflushed| {
             let volume = Volume { total_bytes: 100 * MIB, free_bytes: free * MIB };
             let (unflushed_bytes, live_bytes) = (unflushed * MIB, 30 * MIB);
-            let footprint = Footprint { unflushed_bytes, live_bytes, passing_bytes: 0 };
+            let footprint = Footprint { unflushed_bytes, live_bytes, ..Footprint::default() };
             footprint.is_worth_flushing(footprint.room_on(volume))
         };
         assert!(is_flushed(47, 15));
         assert!(!is_flushed(47, 1) && !is_flushed(90, 15) && !is_flushed(16, 15));
+    }
+
+    #[test]
+    fn a_node_that_is_below_its_reserve_flushes_its_store() {
+        let directory = tempfile::tempdir().unwrap();
+        let reserve = Storage::create(directory.path(), crate::tests::options()).unwrap().reserve;
+        let (store, mut batch) = (reserve.store.clone(), StoreBatch::default());
+        batch.push(StoreWrite::Put { key: b"key", value: b"value" });
+        store.write(batch).unwrap();
+        store.note_room(Room { spare_bytes: -1, reserve_bytes: 0, is_exhausted: false });
+        std::thread::spawn(move || reserve.keep_tidy());
+        let is_flushed = (0..1000).any(|_| {
+            std::thread::sleep(Duration::from_millis(50));
+            store.footprint().live_bytes > 0
+        });
+        store.note_room(Room { spare_bytes: i64::MAX, reserve_bytes: 0, is_exhausted: false });
+        assert!(is_flushed);
     }
 
     #[test]

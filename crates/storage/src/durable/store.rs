@@ -182,7 +182,7 @@ impl DurableStore {
         Footprint {
             unflushed_bytes: self.count(c"rocksdb.cur-size-all-mem-tables"),
             live_bytes: self.count(c"rocksdb.live-sst-files-size"),
-            passing_bytes: 0,
+            ..Footprint::default()
         }
     }
 

@@ -168,3 +168,23 @@ fn reads_succeed_while_their_entries_are_being_moved() {
         }
     });
 }
+
+#[test]
+fn entries_that_await_their_truncation_are_not_copied() {
+    let directory = tempfile::tempdir().unwrap();
+    let log = open(directory.path(), DefaultFileSystem, true).unwrap();
+    let bytes = || {
+        let files = std::fs::read_dir(directory.path()).unwrap().flatten();
+        files.map(|it| it.metadata().unwrap().len()).sum::<u64>()
+    };
+    for group in 1..30 {
+        log.write(vec![append(group, 1..2, &[0; 2000])]).unwrap();
+    }
+    let (written_bytes, uncopied_bytes) = (bytes(), log.uncopied_bytes());
+    log.reclaim().unwrap();
+    assert_eq!((bytes(), log.uncopied_bytes()), (written_bytes, uncopied_bytes));
+    assert!(uncopied_bytes > written_bytes / 2);
+    log.write((1..30).map(|group| truncate(group, 2)).collect()).unwrap();
+    log.reclaim().unwrap();
+    assert!(bytes() < written_bytes / 4 && log.uncopied_bytes() == 0);
+}

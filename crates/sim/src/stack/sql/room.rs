@@ -175,6 +175,19 @@ fn any_replicas_full_disk_refuses_growth_first_and_deletes_never() {
     }
 }
 
+/// Among other tenants, a transaction is staged half a megabyte at a time.
+#[test]
+fn a_large_transaction_of_a_small_database_logs_nothing_in_the_reserve() {
+    play(async |scene| {
+        let mut session = scene.create(1, 1000 * MB, 1).await;
+        scene.stack.settled(&scene.fleet, 1).await.unwrap();
+        scene.set_room(1, 0).await;
+        assert_eq!(session.state_after(&add(1)).await, "ok");
+        let (_, leader) = scene.fleet.leader_of(scene.fleet.stack.partitions(1)[0]).unwrap();
+        assert!(leader.admit_growth(MB / 2).is_err());
+    });
+}
+
 #[test]
 fn a_delete_whose_keys_the_disks_cannot_take_is_refused_and_holds_no_smaller_one_up() {
     play(async |scene| {

@@ -9,3 +9,5 @@
 **Test.** `tests/sql/foreign_keys.slt`.
 
 **Cost.** None.
+
+**Attacked.** An independent review ran eighteen transactions against PostgreSQL 15, on a whole database: with other pending foreign and unique keys, a dropped column or table, a key that is added again, `ROLLBACK TO` after the drop, `TRUNCATE`, a change of type and a table that is its own parent. Every answer was the same, and no orphan committed under a key that remained.

@@ -9,3 +9,5 @@
 **Test.** `stale_indexes::an_index_that_came_to_depend_on_the_time_zone_is_not_built_again`.
 
 **Cost.** Writes to such a table fail until the index is dropped. A sound index that computes with a `timestamptz` is built once more after the upgrade. Not measured.
+
+**Attacked.** An independent review read the fix, and upgraded and restored three sound indexes over a `timestamptz` from 371472b and from a753656. Their table took writes, and the unique one still refused a duplicate. It tried no other unsound index.

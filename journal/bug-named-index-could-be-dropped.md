@@ -9,3 +9,6 @@
 **Test.** `tests/sql/object_names.slt`.
 
 **Cost.** Dropping a table searches the defaults and checks once more for each of its indexes. Not measured.
+
+**Attacked.** An independent review compared drops with PostgreSQL 15, and found two faults. Both are mended, with tests in `object_names.slt`. An index that a view named could still be dropped. And `DROP TABLE a, b` was refused if a check of `b` named `a` or its index and used no column, since such a check did not count as a part of its table.
+`ALTER COLUMN TYPE` under a named index is accepted, where PostgreSQL refuses; here the index keeps its oid.

@@ -9,3 +9,5 @@
 **Test.** `tests/sql/repeated_keys.slt`.
 
 **Cost.** The tree of a subquery under DISTINCT or GROUP BY is written out twice. Not measured.
+
+**Attacked.** An independent review ran forty queries against PostgreSQL 15, most with subqueries that differ only in a qualifier: over outer and lateral joins, `USING`, equal constants, `ROLLUP`, output names in `ORDER BY`, whole rows, `WITH` and windows. None was matched falsely. The query that left `refusals.slt` gets PostgreSQL's answer.

@@ -9,3 +9,5 @@
 **Test.** `dumps::what_a_dump_restates_means_what_it_did`, with the views `within_a_join` and `within_two_joins`.
 
 **Cost.** None.
+
+**Attacked.** An independent review made eleven views over aliased joins, and then added columns, added namesakes of the other side's columns, or renamed. Each time it ran what `pg_get_viewdef` gave, here and on PostgreSQL 15, and the rows were the same. It did not run `pg_dump` itself.

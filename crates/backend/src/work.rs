@@ -191,12 +191,15 @@ impl Worker<'_, '_, '_> {
         self.open.kv.name_statement(query.text);
         self.schedule(&prepared, &arguments, self.begins && lone).await?;
         let outcome = self.sql().0.execute(&prepared, arguments).await?;
-        // A sequel commits all that came before it, and its pipeline may yet fail.
-        if self.open.has_run_statement && self.session.effects.sequel.is_some() {
-            let message = "CREATE INDEX CONCURRENTLY cannot be executed within a pipeline";
-            return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        match self.open.state.stands_alone.take() {
+            // A sequel would commit all that came before it, and its pipeline may yet fail.
+            Some(command) if self.open.has_run_statement => {
+                let message = format!("{command} cannot be executed within a pipeline");
+                return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+            }
+            Some(_) => {}
+            None => self.open.has_run_statement = true,
         }
-        self.open.has_run_statement |= !std::mem::take(&mut self.open.state.stands_alone);
         // Not the plan's columns: the schema may have changed while the statement waited for it.
         let columns = if let Outcome::Rows(rows) = &outcome { Some(rows.columns()) } else { None };
         preface(self.wire, columns, query.shape, &output)?;

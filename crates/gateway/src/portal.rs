@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes, BytesMut};
 use rookery_backend::protocol::{self, Arguments, PortalId, Progress, Query, Work};
 use rookery_backend::wire::{Formats, Preface};
-use rookery_syntax::{Direction, Excerpt};
+use rookery_syntax::{Class, Direction, Excerpt};
 use rookery_value::{Error, Result, SqlState};
 use rustc_hash::FxHashMap;
 
@@ -316,6 +316,10 @@ impl Session {
         skip: bool,
     ) -> Result<u64> {
         let portal = self.portals.get(name)?;
+        // Its rows may be held, but nothing describes them.
+        if matches!(portal.prepared.class, Class::Fetch { .. } | Class::Show(_)) {
+            return Err(Error::unsupported("FETCH from the portal of a session command"));
+        }
         if matches!(&portal.rows, Rows::Held(held) if held.scrolls) {
             return self.fetch_held(name, (direction, count), &formats, skip);
         }

@@ -62,8 +62,8 @@ pub struct TransactionState {
     pub asked_for_lock: bool,
     /// It may have waited for an advisory lock of its session's.
     pub session_has_waited: bool,
-    /// Set by a statement that no block may hold, for the caller to take. PostgreSQL commits such a one at once.
-    pub stands_alone: bool,
+    /// The name of a statement that no block may hold, for the caller to take. PostgreSQL commits such a one at once.
+    pub stands_alone: Option<&'static str>,
     /// What the rows that its statements hold are counted against.
     pub allowance: Option<Arc<rookery_memory::Allowance>>,
 }

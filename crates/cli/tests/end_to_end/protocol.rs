@@ -46,6 +46,16 @@ fn stories_are_answered_as_postgresql_answers_them() {
 }
 
 #[test]
+fn the_held_rows_of_a_fetch_are_not_sent_undescribed_by_another() {
+    let cluster = Cluster::start();
+    let mut wire = Wire::open(&cluster.create("shop"));
+    wire.query("begin; declare c cursor for select generate_series(1, 3)");
+    wire.say(&["parse - fetch all c", "bind held -", "execute held 1", "sync"]);
+    assert_eq!(wire.hear(), "parsed | bound | row 1 | suspended | ready T");
+    assert_eq!(wire.query("fetch 1 held"), "ERROR 0A000 | ready E");
+}
+
+#[test]
 fn strangers_are_refused() {
     let cluster = Cluster::start();
     let (url, other) = (cluster.create("shop"), cluster.create("other"));

@@ -78,3 +78,14 @@ fn an_index_that_came_to_depend_on_the_time_zone_is_not_built_again() {
     }
     sql(&url, "DROP INDEX visit_day; INSERT INTO visit VALUES (2, '2024-05-01')");
 }
+
+#[test]
+fn a_cast_to_name_makes_an_index_stale_however_it_is_spelled() {
+    let cluster = Cluster::start();
+    let url = restore(&cluster, "recast", "recast");
+    for (table, operand) in [("one", "'É'::pg_catalog.name"), ("many", "('{É}'::_name)[1]")] {
+        let query = format!("SELECT id FROM {table} WHERE lower(word || {operand}) = 'aÉ'");
+        assert_eq!(sql(&url, &query), "1", "{query}");
+        assert!(!sql(&url, &format!("EXPLAIN {query}")).contains("lower_idx"), "{query}");
+    }
+}

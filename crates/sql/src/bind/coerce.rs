@@ -76,7 +76,7 @@ impl Binder<'_> {
     }
 
     fn note_relative(&mut self, location: i32, literal: Expr) {
-        if self.view.is_none() {
+        if self.view.is_none() || self.mentions.is_some() {
             self.relative_literals.push((location, literal));
         }
     }
@@ -203,7 +203,7 @@ impl Binder<'_> {
     fn convert(&mut self, expr: Expr, to: Type) -> Result<Expr> {
         let expr = self.learnt(expr);
         let (from, location) = (expr.ty, expr.location);
-        let collation = expr.collation.max(Collation::of_type(to));
+        let collation = Collation::of_result(std::slice::from_ref(&expr), to);
         let converted = match &expr.kind {
             _ if from == to => return Ok(expr),
             Kind::Parameter(position) if from == Type::Unknown => {

@@ -9,6 +9,7 @@ use rookery_value::Result;
 use super::Binder;
 use super::scope::{Item, RowType};
 use crate::catalog::{Oid, View};
+use crate::expr::Expr;
 use crate::plan::Output;
 use crate::tree;
 
@@ -50,6 +51,13 @@ impl Binder<'_> {
         self.mentions = Some(BTreeMap::new());
         self.view_text(view)?;
         Ok(self.mentions.unwrap_or_default())
+    }
+
+    /// Those of the view's own text.
+    pub fn relative_literals_in(mut self, view: &View) -> Result<Vec<(i32, Expr)>> {
+        self.mentions = Some(BTreeMap::new());
+        self.view_text(view)?;
+        Ok(self.relative_literals)
     }
 
     /// Binds some other text, whose locations say nothing of the present one's.

@@ -1,6 +1,6 @@
 //! Indexes that were filled before some expressions got PostgreSQL's meaning.
 //!
-//! A table's row in the catalog stays in format 1 for as long as it has such an index, so a backup keeps
+//! A table's row in the catalog is written in format 1 for as long as it has such an index, so a backup keeps
 //! that too. No query reads a stale index, and the first write builds it again (`crate::ddl::rebuild_stale`).
 
 use std::collections::BTreeSet;
@@ -18,7 +18,8 @@ const CORRECTED: Format = Format(3);
 const UNCHANGED_CALLS: [&str; 3] = ["lower", "upper", "coalesce"];
 /// and with none of these. To find one in a literal or a name costs only a needless build.
 const SUSPECT_SYNTAX: [&str; 6] = ["~", "::", "||", " in ", "similar", "collate"];
-const NAME_CASTS: [&str; 3] = ["::name", "::\"name\"", "name("];
+/// Once quotes and the schema are left out.
+const NAME_CASTS: [&str; 3] = ["::name", "::_name", "name("];
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
     let (mut entry, format) = (format::decode(bytes)?, Format::of(bytes)?);
@@ -54,7 +55,8 @@ fn is_suspect(formula: &Formula, table: &Table, format: Format) -> bool {
     let has = |ty| columns().any(|column| column.ty.element().unwrap_or(column.ty) == ty);
     // Format 1 let a column become `timestamptz` under an index that then depended on the session's zone.
     let may_need_zone = has(Type::Timestamptz) && (is_intricate || sql.contains(['\'', '+', '-']));
-    let may_have_name = has(Type::Name) || NAME_CASTS.iter().any(|cast| sql.contains(cast));
+    let bare = sql.replace('"', "").replace("pg_catalog.", "");
+    let may_have_name = has(Type::Name) || NAME_CASTS.iter().any(|cast| bare.contains(cast));
     let is_collated = columns().any(|column| column.collation.is_some());
     may_need_zone || may_have_name || format == Format::FIRST && (is_intricate || is_collated)
 }

@@ -195,8 +195,9 @@ pub fn append(table: &mut Table, name: &str, ty: Type, typmod: Typmod) -> Result
 /// Adds a column that is to hold the values of `expr`.
 pub fn append_for(table: &mut Table, name: &str, expr: &Expr) -> Result<()> {
     let position = append(table, name, expr.ty, expr.typmod)?;
-    let is_own = expr.collation.is_c() && !Collation::of_type(expr.ty).is_c();
-    table.columns[position].collation = is_own.then(|| "C".to_owned());
+    let is_own = expr.collation.is_c() != Collation::of_type(expr.ty).is_c();
+    let name = if expr.collation.is_c() { "C" } else { "default" };
+    table.columns[position].collation = is_own.then(|| name.to_owned());
     Ok(())
 }
 
@@ -258,7 +259,9 @@ pub fn admit_collation(name: &[Node]) -> Result<Option<String>> {
 pub fn collation_of(definition: &ast::ColumnDef, ty: Type) -> Result<Option<String>> {
     let Some(clause) = &definition.coll_clause else { return Ok(None) };
     require_collatable(ty)?;
-    admit_collation(&clause.collname)
+    // "default" goes without saying, unless the type has another of its own.
+    let default = Collation::of_type(ty).is_c().then(|| "default".to_owned());
+    Ok(admit_collation(&clause.collname)?.or(default))
 }
 
 pub fn require_identity_type(ty: Type) -> Result<()> {

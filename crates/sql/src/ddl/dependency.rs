@@ -13,7 +13,7 @@ use crate::catalog::{
     Catalog, ColumnDefault, Entry, Formula, IndexPart, Oid, PartSource, Relation, Table, View,
 };
 use crate::system::Names;
-use crate::system::spelling::relations_in;
+use crate::system::spelling::{relations_in, relations_in_view};
 
 /// Something that can be dropped. The parts of a table come with the table's oid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +69,8 @@ impl Object {
             Object::Table(oid) => {
                 parts = parts_of(catalog, oid, None);
                 users.extend(views_on(catalog, oid, None));
+                let indexes = catalog.table(oid).indexes.iter();
+                users.extend(indexes.flat_map(|index| views_naming(catalog, index.oid)));
                 users.extend(
                     catalog.references_to(oid).map(|(t, key)| Object::ForeignKey(t.oid, key.oid)),
                 );
@@ -89,6 +91,7 @@ impl Object {
                     catalog.references_to(table).filter(|(_, key)| key.parent_index == oid);
                 users.extend(relying.map(|(child, key)| Object::ForeignKey(child.oid, key.oid)));
                 users.extend(views_grouping_by(catalog, table, oid));
+                users.extend(views_naming(catalog, oid));
             }
             Object::Default(..) | Object::Check(..) | Object::ForeignKey(..) => {}
         }
@@ -113,7 +116,8 @@ impl Object {
 fn parts_of(catalog: &Catalog, oid: Oid, only: Option<ColumnId>) -> Vec<Object> {
     let table = catalog.table(oid);
     let is_meant = |id: ColumnId| only.is_none_or(|only| only == id);
-    let any_meant = |ids: &[ColumnId]| ids.iter().copied().any(is_meant);
+    // A check may use no column at all.
+    let any_meant = |ids: &[ColumnId]| only.is_none_or(|only| ids.contains(&only));
     let defaults = table.columns.iter().filter(|column| is_meant(column.id));
     // A table's indexes need no mention: its users depend on the table itself.
     let indexes = table.indexes.iter().filter(|_| only.is_some());
@@ -201,6 +205,15 @@ fn views_on(catalog: &Catalog, oid: Oid, column: Option<ColumnId>) -> impl Itera
         sources.any(|source| column.is_none_or(|id| source.used.contains(&id)))
     });
     views.filter_map(|view| catalog.relation(view.oid)).map(Object::of)
+}
+
+/// The views that name an index, which is never among their sources.
+fn views_naming(catalog: &Catalog, index: Oid) -> Vec<Object> {
+    let (names, literal) = (Names::of_stored_text(catalog, &[]), format!("'{}'", index.0));
+    let views = catalog.views().filter(|view| {
+        view.sql.contains(&literal) && relations_in_view(names, view).contains(&index)
+    });
+    views.filter_map(|view| catalog.relation(view.oid)).map(Object::of).collect()
 }
 
 fn views_grouping_by(catalog: &Catalog, table: Oid, index: Oid) -> Vec<Object> {

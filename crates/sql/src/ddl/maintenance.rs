@@ -266,11 +266,11 @@ fn timing_of(table: &Table, name: &str) -> Option<(Oid, Timing)> {
         .or(key.map(|key| (key.oid, key.timing)))
 }
 
-pub fn refuse_in_block(context: &mut Context<'_>, command: &str) -> Result<()> {
-    context.state.stands_alone = true;
+pub fn refuse_in_block(context: &mut Context<'_>, command: &'static str) -> Result<()> {
     if context.session.in_block() {
         let message = format!("{command} cannot run inside a transaction block");
         return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
     }
+    context.state.stands_alone = Some(command);
     Ok(())
 }

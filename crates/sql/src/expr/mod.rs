@@ -72,6 +72,14 @@ impl Collation {
         }
     }
 
+    /// That of a result. Its type's own counts only if it is not computed from text.
+    pub fn of_result(operands: &[Expr], ty: Type) -> Collation {
+        match operands.iter().any(|it| it.ty.element().unwrap_or(it.ty).is_string()) {
+            true => Collation::of(operands),
+            false => Collation::of(operands).max(Collation::of_type(ty)),
+        }
+    }
+
     pub fn of(operands: &[Expr]) -> Collation {
         operands.iter().map(|operand| operand.collation).max().unwrap_or_default()
     }
@@ -120,7 +128,7 @@ impl Expr {
         let volatility = operands.iter().map(Expr::volatility).fold(op.volatility(), Ord::max);
         let pure = op.is_pure() && operands.iter().all(Expr::is_pure);
         let size = operands.iter().map(Expr::size).fold(1, u32::saturating_add);
-        let collation = Collation::of(&operands).max(Collation::of_type(ty));
+        let collation = Collation::of_result(&operands, ty);
         Expr::new(Kind::Apply(Arc::new(Application { op, operands, volatility, pure, size })), ty)
             .collated(collation)
     }

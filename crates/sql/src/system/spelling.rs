@@ -20,7 +20,7 @@ use rookery_value::{Error, Result, Type, Typmod};
 use super::{Names, is_named};
 use crate::Context;
 use crate::bind::{Binder, Bound, Clause};
-use crate::catalog::{Formula, Oid, Relation, Table};
+use crate::catalog::{Formula, Oid, Relation, Table, View};
 use crate::ddl::formula;
 use crate::expr::{Expr, Kind};
 use crate::tree::{self, each};
@@ -81,7 +81,15 @@ pub fn relations_in(
         binder.finish()
     };
     let bound = formula::parse_expression(&formula.sql).and_then(bind);
-    let literals = bound.map(|bound| bound.relative_literals).unwrap_or_default();
+    relations_among(names, bound.map(|bound| bound.relative_literals).unwrap_or_default())
+}
+
+/// The relations that a view names in that way.
+pub fn relations_in_view(names: Names<'_, '_>, view: &View) -> Vec<Oid> {
+    relations_among(names, Binder::new(names, &[]).relative_literals_in(view).unwrap_or_default())
+}
+
+fn relations_among(names: Names<'_, '_>, literals: Vec<(i32, Expr)>) -> Vec<Oid> {
     let oids = literals.into_iter().filter_map(|(_, literal)| match literal.kind {
         Kind::Constant(value) if literal.ty == Type::Regclass => Some(Oid(value.as_int()? as u32)),
         _ => None,

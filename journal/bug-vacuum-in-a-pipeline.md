@@ -1,0 +1,11 @@
+# VACUUM was accepted after a write in a pipeline
+
+**How it showed.** An `UPDATE` and then `VACUUM`, with no Sync between them, both succeeded. PostgreSQL gives 25001, and the update is undone. So it was with `REINDEX CONCURRENTLY` and `DROP INDEX CONCURRENTLY`.
+
+**Cause.** Of the statements that no block may hold, only `CREATE INDEX CONCURRENTLY` was refused in a pipeline, since only that one commits what came before it here.
+
+**Fix.** Each is refused once its transaction has run another statement (`Worker::execute`). Several of them may still follow each other.
+
+**Test.** `crates/cli/tests/protocol/pipelines`.
+
+**Cost.** Such a pipeline now fails, as on PostgreSQL.

@@ -14,4 +14,5 @@
 
 - The fix gave "C" to a cast from text too, so `lower(word::name)` had become wrong, as had a `name` column with `COLLATE "default"`. A type's own collation now counts only where no operand is text (`Collation::of_result`).
   Three expectations of `arguments.slt` held only under the C locale, and are corrected in `tests/sql/rookery/casing.slt`. Such a column is now stored with the collation `default`; one that an earlier build made has "C".
+  `pg_attribute` still says "C" for it, so a dump loses that.
 - An index of a753656 that spelled its cast `pg_catalog.name` or `_name` was not found stale, and queries missed rows (`stale_indexes::a_cast_to_name_makes_an_index_stale_however_it_is_spelled`).

@@ -10,4 +10,4 @@
 
 **Cost.** Such rows count towards the 512 MiB that a session's cursors may hold.
 
-**Attacked.** An independent review sent seventeen exchanges to PostgreSQL 15 as well: exact and changing limits, a closed cursor, a commit, `ROLLBACK TO`, errors midway and 10 MB of rows. A `FETCH` that named the portal of a suspended `FETCH` had come to send rows without a description, which breaks the protocol. It is refused with 0A000 again (`protocol::the_held_rows_of_a_fetch_are_not_sent_undescribed_by_another`).
+**Attacked.** An independent review sent seventeen exchanges to PostgreSQL 15 as well: exact and changing limits, a closed cursor, a commit, `ROLLBACK TO`, errors midway and 10 MB of rows. A `FETCH` that named the portal of a suspended `FETCH` had come to send rows without a description, which breaks the protocol. It is refused with 0A000 again, as the documents now say (`protocol::the_held_rows_of_a_fetch_are_not_sent_undescribed_by_another`).

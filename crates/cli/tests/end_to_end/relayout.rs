@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use crate::harness::{Cluster, eventually, sql, text, try_sql};
+use crate::harness::{Cluster, connect, eventually, sql, text, try_sql};
 use crate::splits::Stop;
 
 const SCHEMA: &str = "
@@ -117,9 +117,13 @@ fn a_move_that_is_cancelled_or_runs_out_of_room_leaves_the_old_layout_serving() 
         assert_eq!((partitions(&cluster), sql(&url, COUNTS)), (1, "2000|2000".into()));
     };
     cluster.refuses("db split tracker --cancel", "is not being split");
+    // The handover waits for this writer, or else the move could end before it is cancelled.
+    let mut writer = connect(&url).unwrap();
+    writer.batch_execute("BEGIN; UPDATE task SET body = '' WHERE id = 1").unwrap();
     cluster.run(&order(&cluster, 3));
     eventually("a copy", || cluster.show("tracker")["split_rows"].as_u64().filter(|&it| it > 0));
     cluster.run("db split tracker --cancel");
+    writer.batch_execute("COMMIT").unwrap();
     eventually("the end", || (cluster.show("tracker")["moves_running"] == 0).then_some(()));
     is_as_it_was();
 

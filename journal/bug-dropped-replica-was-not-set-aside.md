@@ -12,3 +12,7 @@ whose disk was ever barred, or whose replica is still recalling, asks its cell. 
 
 **Cost.** A message has a new field. Such a node asks every node of its cell once for each batch of dropped partitions, which takes 2 s if one hangs. A replica of a database that was dropped is set aside
 too, since a node cannot tell a drop from a merge. A leap that was taken in another cell is seen only if a peer tells of it. Not measured.
+
+**Attacked.** An independent review merged three partitions on real processes after a salvage, and waited until the two were destroyed. Both forgotten nodes then returned, set aside all three replicas with the lost rows,
+and erased them. A node that had merely been down during a merge and a drop erased its replicas and set none aside. By reading, one gap is left: if every node that held the partition last is silent, and a second forgotten node
+answers with its old list, the replica is erased without a file.

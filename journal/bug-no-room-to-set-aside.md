@@ -10,3 +10,5 @@ every 5 s. The node runs its other replicas, is not `up`, and says that it waits
 **Test.** `a_replica_that_there_is_no_room_to_set_aside_waits_for_it_and_is_not_erased_meanwhile` and `a_replica_that_could_not_be_set_aside_leaves_no_part_of_its_file`.
 
 **Cost.** None in speed. The partition lacks that replica until there is room.
+
+**Attacked.** An independent review only read it, for ways to erase a replica that waits for room, and found none.

@@ -12,3 +12,7 @@ every node of both cells must say that it knows no later members, and the surviv
 
 **Cost.** Two requests have changed. The replica that does not go on is set aside like any that misses a leap, so an alert fires though it holds nothing more. If it alone knew the latest members,
 the other waits until it has heard of them, up to a minute.
+
+**Attacked.** An independent review read the rules for each pair of survivors, reran both scripts, and on real processes lost both followers in mid-swap six times, with twelve calls of `fleet forget` at once.
+One replica went on each time. But the simulator showed that [both can](bug-both-survivors-were-salvaged.md) if the first is slow, and a joining member with half a snapshot [kept the last replica from going on](bug-missed-move-forbade-a-salvage.md).
+Both are fixed. In two passages on real processes, a joining member in the other cell had the better log, and went on with the commit that the last voter lacked.

@@ -13,3 +13,6 @@ an earlier. The log is kept for a follower from its first chunk until it has cau
 `the_log_after_a_snapshot_is_kept_while_that_is_copied_if_the_disk_has_room`.
 
 **Cost.** Two new messages. A leader holds its view, and more log, for as long as a slow follower takes. A follower that is slower than the writes can never catch up, and still begins again. Not measured.
+
+**Attacked.** An independent review reran the script, which installed 301 snapshots for 300 databases, and looked at a follower that is stuck. Its log is let go when the disk runs short, but it kept its offer for ever, and with that
+a view of the whole store, so that deleted rows stayed on the disk of the leader. An offer is now withdrawn once the log after it is gone (`a_follower_that_is_stuck_loses_its_snapshot_once_the_log_after_that_is_gone`).

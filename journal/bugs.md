@@ -671,16 +671,11 @@ Those that can be reproduced are in the README's [known issues](../README.md#kno
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
   On idle machines the longest waits of those seeds were 4.8 and 7.3 s.
 - **Two cells stay apart if both lose all their contacts at once, no node of the later cell has a contact's address, and its nodes have kept their own.** One that is restarted [dials its seeds](bug-cells-stay-apart.md).
-- **All nodes were once `up` while a partition was in mid-swap** (`a_zone_counts_until_it_is_forgotten...`, seed 11, on a build that was never committed). It may only be that the test reads the leader's applied state.
-- **The wait for every node to be `up` reached 68 s once more,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known.
-- **Two cells stay apart if both lose all their contacts at once, no node of the later cell has a contact's address, and its nodes have kept their own.** One that has moved [dials its seeds](bug-cells-stay-apart.md).
 - **The wait for every node to be `up` reached 68 s once more,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known. A node [now says](bug-wait-to-be-up-was-not-explained.md) which replica it waits for.
 
 These have no test yet. Most were found by reading:
+- **A forgotten replica of a partition that has since been dropped is erased without a file,** if all who held that last are silent and [another forgotten node answers](bug-dropped-replica-was-not-set-aside.md).
 - **A node that was paused during a `fleet forget` bars the forgotten node when it wakes,** though that has returned since. No loss was shown.
-- **A snapshot starts again if over 4 GiB is logged while it is copied.**
-- **A returning replica is erased, and not set aside, if its partition has been merged away meanwhile.** A node with no room for a replica that it must set aside stops at every start
-  ([going-on-by-proof.md](going-on-by-proof.md) has these and two more).
 - **One very large row is in memory in about four uncharged forms during a move.** Rows of 115 MiB took a node of 1 GiB to 1,054 MiB.
 - **A temporary enum in a primary key survives a backup,** under a made-up name.
 - **An index that 371472b let depend on the session's time zone is not noticed,** and one that it left invalid is not built again.

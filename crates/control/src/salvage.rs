@@ -3,7 +3,7 @@
 //! One survivor goes on alone (`partition/src/host/salvage.rs`), tells the directory so, and is then
 //! repaired like any partition with too few replicas. The danger is a replica that only seems to be the
 //! last, because it missed its own removal. So every node of the cell that is not forgotten must first
-//! say that it knows no later list of members, and likewise of the other cell if the tenant is changing
+//! say what list of members it knows, and likewise of the other cell if the tenant is changing
 //! cells. The rest are asked too, since a mirror that is behind may not know that a tenant has left.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -110,7 +110,7 @@ impl Agent {
         // A late order may have left a member in another cell, though the tenant is not changing cells.
         let (mates, mut strangers) = (self.mates(), self.cluster.network().linked());
         strangers.retain(|node| {
-            !mates.contains(node) && candidates.iter().any(|it| it.remaining.contains(node.id))
+            !mates.contains(node) && candidates.iter().any(|it| it.has_member(node.id))
         });
         for node in strangers {
             let request = Request::Claims(all.clone());
@@ -128,22 +128,10 @@ impl Agent {
                 }
             }
         }
-        for Candidate { partition, claim, remaining } in &candidates {
-            let others = claims.get(partition).into_iter().flatten();
-            let is_better = |theirs: &Claim| {
-                theirs.members_since > claim.members_since
-                    || theirs.node != claim.node
-                        && remaining.contains(theirs.node)
-                        && theirs.beats(claim)
-            };
-            let has_answered = |voter| others.clone().any(|it| it.node == voter);
-            if others.clone().any(is_better) || !remaining.voters.iter().copied().all(has_answered)
-            {
-                partitions.remove(partition);
-            }
-        }
-        let own = candidates.iter().map(|it| (it.partition, it.claim.members_since));
-        let (asked, own) = (Vec::from_iter(partitions.clone()), BTreeMap::from_iter(own));
+        let judge = |it: &Candidate| Some((it.partition, it.judge(claims.get(&it.partition)?)?));
+        let own = BTreeMap::from_iter(candidates.iter().filter_map(judge));
+        partitions.retain(|it| own.contains_key(it));
+        let asked = Vec::from_iter(partitions.clone());
         for asked in asked.chunks(PARTITIONS_PER_REQUEST_MAX) {
             let gone = self.dropped_abroad(asked).await.unwrap_or_else(|error| {
                 tracing::warn!(%error, "partitions that may have left this cell cannot go on yet");

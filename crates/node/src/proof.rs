@@ -105,6 +105,8 @@ impl Proof {
                 Ok(proof) => *self = proof,
                 // The other process has done the same just now, and so has no proof either.
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Ok(()),
+                // Somebody has emptied the machine's shared memory, which is no fault of the disk.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
                 Err(error) => return Err(error),
             }
         }
@@ -177,5 +179,14 @@ mod tests {
         write(&*frozen, 3, 1);
         drop(frozen);
         assert_eq!(start(&copy).1, DiskOrigin::Copy);
+    }
+
+    #[test]
+    fn a_new_run_goes_on_without_proof_if_the_folder_of_stamps_has_been_removed() {
+        let (memory, disk) = (tempfile::tempdir().unwrap(), Arc::new(MemoryLog::default()));
+        let (log, _) = check_in(memory.path(), NodeId(1), disk, DiskOrigin::LastUsed).unwrap();
+        write(&*log, 1, 1);
+        drop(memory);
+        write(&*log, 2, 1);
     }
 }

@@ -227,6 +227,8 @@ pub struct Host {
     /// Voters here that were found to be behind, though they have lost nothing, and behind whom.
     lags: BTreeMap<PartitionId, (NodeId, Position)>,
     asides: BTreeMap<PartitionId, Aside>,
+    /// The replicas that a job is making the only members of their partitions.
+    salvaging: BTreeSet<PartitionId>,
     returns: Returns,
     retiring: bool,
     /// What its last pulses said: whether it is fit and quick, and its bars.
@@ -274,6 +276,7 @@ impl Host {
             questions: BTreeMap::new(),
             lags: BTreeMap::new(),
             asides: BTreeMap::new(),
+            salvaging: BTreeSet::new(),
             returns: Returns::default(),
             retiring: false,
             pulsed: None,

@@ -341,11 +341,14 @@ impl Host {
     }
 
     pub(super) fn evict(&mut self) {
+        let remains = |node| !self.recall.forgotten.contains(&node);
         for (partition, slot) in &mut self.slots {
             if let Slot::Loaded(replica) = slot
                 && replica.is_evictable(self.out.now)
                 && !self.awake.contains(partition)
                 && !self.untruncated.contains(partition)
+                // Its claim to be salvaged rests on having led, and must not weaken once it is made.
+                && (replica.led_in == 0 || replica.record().members.majority(remains))
             {
                 tracing::debug!(%partition, "a replica leaves memory");
                 replica.end_leadership(&mut self.out);

@@ -8,6 +8,7 @@ use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId, format};
 use rookery_storage::{MemoryLog, MemoryStore, Room, Store};
 
+use super::slots::Slot;
 use crate::group_commit::INTAKE_BYTES_MAX;
 use crate::job::Work;
 use crate::tail::NODE_CACHE_BYTES_MAX;
@@ -130,6 +131,11 @@ impl Trio {
 
     fn has_joined(&self, partition: PartitionId) -> bool {
         self.nodes[2].0.members(partition).is_some_and(|it| it.voters.contains(&NODES[2]))
+    }
+
+    fn is_sending_snapshot(&self, partition: PartitionId) -> bool {
+        let slot = &self.nodes[LEADER].0.slots[&partition];
+        matches!(slot, Slot::Loaded(replica) if replica.is_sending_snapshot())
     }
 
     fn release_log(&mut self) {
@@ -263,4 +269,22 @@ fn the_log_after_a_snapshot_is_kept_while_that_is_copied_if_the_disk_has_room() 
         (0..100).for_each(|_| trio.tick(1));
         assert_eq!((trio.has_joined(partition), trio.snapshots_begun), (true, snapshots));
     }
+}
+
+/// The offer is a view of the whole store, which keeps deleted rows on the leader's disk.
+#[test]
+fn a_follower_that_is_stuck_loses_its_snapshot_once_the_log_after_that_is_gone() {
+    let (partition, row) = (PartitionId(10), rookery_kv::cells::single(&[0; 50 << 10]));
+    let mut trio = Trio::with_newcomer([partition].into_iter());
+    let room = Room { spare_bytes: 1 << 20, reserve_bytes: 0, is_exhausted: false };
+    trio.nodes[LEADER].2.set_room(room);
+    let mut was_sending = false;
+    for _ in 0..240 {
+        trio.propose_to(partition, &row);
+        trio.tick(0);
+        was_sending |= trio.is_sending_snapshot(partition);
+    }
+    assert!(was_sending && !trio.is_sending_snapshot(partition));
+    (0..200).for_each(|_| trio.tick(1));
+    assert!(trio.has_joined(partition));
 }

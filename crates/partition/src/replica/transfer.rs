@@ -112,7 +112,10 @@ impl Replica {
         index: u64,
         out: &mut Outside,
     ) -> Option<View> {
-        let offer = self.raft.store().offer.clone().filter(|it| it.state.applied.index == index);
+        // Without the log after it, it is of no use, and would only keep deleted rows on the disk.
+        let is_useful = index >= self.record().truncated.index;
+        let offer = self.raft.store().offer.clone();
+        let offer = offer.filter(|it| is_useful && it.state.applied.index == index);
         let (Some(view), Some(leadership)) = (offer, &mut self.leadership) else {
             self.send(taker, ReplicaMessage::Withdrawn { index }, out);
             return None;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use rookery_cluster::{DiskOrigin, Shape};
 use rookery_control::api::CreateDatabase;
 use rookery_control::{Error, Scope};
@@ -11,7 +12,7 @@ use rookery_layout::PartitionId;
 use rookery_transaction::Insistence;
 
 use super::{SqlStack, name, voters_of};
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, Node};
 use crate::run;
 use crate::stack::{Operator, Stack};
 use crate::world::{Process, World};
@@ -335,6 +336,44 @@ fn the_replica_that_was_joining_goes_on_if_it_has_commits_that_the_last_voter_la
         }
         scene.run("SELECT * FROM kept").await;
     });
+}
+
+#[test]
+fn of_two_replicas_with_the_same_log_only_one_goes_on_however_long_that_takes() {
+    for lost in [[1, 2], [1, 3], [2, 3]] {
+        play(6, move |scene: Scene| async move {
+            let (fleet, home) = (&*scene.fleet, scene.stack.partitions(0)[0]);
+            fleet.outside.sleep(REST).await;
+            scene.run("CREATE TABLE kept (a int)").await;
+            let machines = begin_swap(&scene, None).await;
+            lost.iter().for_each(|&it| fleet.crash(machines[it]));
+            fleet.outside.sleep(REST).await;
+            scene.forget(machines[lost[0]]).await;
+            fleet.node(machines[0]).unwrap().process.set_job_time_max(Duration::from_millis(300));
+            // Each call has both survivors judge anew. The last ones may find no such node any more.
+            fleet.redundancy.set_forgotten(fleet.id(machines[lost[1]]), true);
+            let forget = async |number: u32| {
+                fleet.outside.sleep(number * Duration::from_millis(30)).await;
+                let name = machines[lost[1]].to_string();
+                scene.stack.control(fleet, |it| async move { it.forget(&name).await }).await;
+            };
+            let count_alone = async {
+                let mut alone = BTreeSet::new();
+                for _ in 0..500 {
+                    for &machine in &machines {
+                        let ask = |node: Node| async move { node.cluster.held_alone().await };
+                        let held = fleet.on(machine, ask).await.unwrap_or_default();
+                        alone.extend(held.contains(&home).then_some(machine));
+                    }
+                    fleet.outside.sleep(Duration::from_millis(10)).await;
+                }
+                alone.len()
+            };
+            let (_, count) = futures::join!(join_all((0..100).map(forget)), count_alone);
+            assert!(count <= 1, "{count} replicas went on alone");
+            scene.run("SELECT * FROM kept").await;
+        });
+    }
 }
 
 #[test]

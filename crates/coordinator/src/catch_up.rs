@@ -61,6 +61,12 @@ pub(crate) enum Effort {
     Brief,
 }
 
+/// What one batch has taken off the backlog, and about what it has written.
+pub(crate) struct Batch {
+    pub keys: usize,
+    pub bytes: usize,
+}
+
 /// What a move's transaction asks of one partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Ask {
@@ -73,6 +79,7 @@ pub(crate) enum Ask {
         start: Vec<u8>,
         keys_max: usize,
     },
+    CountChangedKeys(u32, Vec<IndexId>),
     /// With whether the first of them may have a large row. Only the first of a batch may, or the
     /// home would be sent one by each source.
     Rows(Vec<IndexKey>, bool),
@@ -92,6 +99,7 @@ pub(crate) enum Reply {
     Changes(Box<Changes>),
     /// And whether they are all.
     Keys(Vec<IndexKey>, bool),
+    Counts(Vec<usize>),
     Rows(Vec<Option<ByteBuf>>),
     Has(Vec<bool>),
     Taken(Vec<(IndexKey, ByteBuf)>),
@@ -156,6 +164,25 @@ impl Party {
         Ok(Round { backlog, replaced: sum.replaced, indexes: sum.rows.into_keys().collect() })
     }
 
+    /// About how many keys a round would leave to catch up with, if it closed now.
+    pub async fn count_backlog(
+        &mut self,
+        transition: &Transition,
+        round: u32,
+    ) -> kv::Result<usize> {
+        let indexes = self.survey_round(transition, round).await?.backlog.written;
+        let ask = Ask::CountChangedKeys(round, indexes.clone());
+        let mut totals = vec![0; indexes.len()];
+        for reply in self.ask_all(&transition.partitions(), ask).await? {
+            let Reply::Counts(counts) = reply else { unreachable!("they were asked for") };
+            for ((total, count), &index) in totals.iter_mut().zip(counts).zip(&indexes) {
+                *total =
+                    if self.layout.is_copied(index) { count.max(*total) } else { count + *total };
+            }
+        }
+        Ok(totals.into_iter().sum())
+    }
+
     /// Has the commit empty the shadows of the indexes that a round has replaced.
     pub async fn discard_shadows(&mut self, all: &[PartitionId], round: &Round) -> kv::Result<()> {
         for &partition in all {
@@ -166,8 +193,7 @@ impl Party {
         Ok(())
     }
 
-    /// Takes a batch of keys off the backlog, and returns about how many bytes that wrote, or `None`
-    /// if it is too much for an [`Effort::Brief`].
+    /// Takes a batch of keys off the backlog. Returns `None` if it is too much for an [`Effort::Brief`].
     pub async fn catch_up(
         &mut self,
         transition: &Transition,
@@ -175,7 +201,7 @@ impl Party {
         backlog: &mut Backlog,
         keys_max: usize,
         effort: Effort,
-    ) -> kv::Result<Option<usize>> {
+    ) -> kv::Result<Option<Batch>> {
         let keys_max = keys_max.min(BATCH_KEYS_MAX);
         let (keys, is_all) = self.changed_keys(transition, round, backlog, keys_max).await?;
         let count = keys.len();
@@ -190,9 +216,9 @@ impl Party {
             }
             None => backlog.written.clear(),
         }
-        let bytes: usize = changes.iter().map(size_bytes).sum();
+        let (keys, bytes) = (changes.len(), changes.iter().map(size_bytes).sum::<usize>());
         let gathered_bytes = self.apply_changes(transition, changes, effort).await?;
-        Ok(gathered_bytes.map(|it| bytes + it))
+        Ok(gathered_bytes.map(|it| Batch { keys, bytes: bytes + it }))
     }
 
     /// The next keys of all sources, in order, and whether they are the last.
@@ -441,6 +467,9 @@ impl Ask {
             Ask::ChangedKeys { round, indexes, start, keys_max } => {
                 let (keys, is_all) = at.changed_keys(round, indexes, start, keys_max).await?;
                 Reply::Keys(keys, is_all)
+            }
+            Ask::CountChangedKeys(round, indexes) => {
+                Reply::Counts(at.count_changed_keys(round, indexes).await?)
             }
             Ask::Rows(keys, may_be_large) => {
                 let rows = at.read_rows(&keys, may_be_large).await?;

@@ -24,6 +24,7 @@
 //!         writes nothing there that is to stay.
 //! MOVE-8. Every way of getting no nearer the end is a *stall*. Each doubles the delay of the tenant's
 //!         writers (THROTTLE-1), so that the move ends. If the longest delay is not enough, it is called off.
+//!         A long round is also judged while it lasts, or each could be several times as long as the last.
 //! MOVE-9. The home has decided an abandonment before it answers. The partitions that it leaves unused
 //!         may then be destroyed, and a commit that was only prepared there would be rolled back.
 //!
@@ -44,7 +45,7 @@ use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{Insistence, Leader, ShadowStep, Shadowing};
 use serde::{Deserialize, Serialize};
 
-use crate::catch_up::{Ask, BATCH_BYTES, Backlog, Effort};
+use crate::catch_up::{Ask, BATCH_BYTES, Backlog, Batch, Effort};
 use crate::op::{Answer, Mark, Op};
 use crate::participant::Request;
 use crate::party::Party;
@@ -75,6 +76,10 @@ const DELAY_MIN: Duration = Duration::from_millis(10);
 const DELAY_MAX: Duration = Duration::from_secs(20);
 /// A delay shows only two rounds later.
 const STALLS_AT_DELAY_MAX: u32 = 4;
+/// A round is sampled no more often than this, than a delay needs to show, or than keeps counting cheap.
+const SAMPLE_INTERVAL_MIN: Duration = Duration::from_secs(1);
+const SAMPLE_INTERVAL_DELAYS: u32 = 2;
+const SAMPLE_INTERVAL_COUNTS: u32 = 8;
 const THROTTLE_RENEWAL: Duration = Duration::from_millis(500);
 const OUTRUN: &str = "it is written faster than the new layout can catch up, however it is slowed";
 const NEVER_DRAINED: &str = "its transactions neither end nor give way in time for a handover";
@@ -135,12 +140,23 @@ struct Mover {
     /// What they have written, and what those of the last round did.
     bytes: usize,
     bytes_before: usize,
+    /// The keys that they have caught up with.
+    keys: usize,
+    sample: Option<Sample>,
     /// From the first stall on, catch-up no longer keeps to the pace. The second begins the delay.
     has_stalled: bool,
     delay: Duration,
     stalls_at_delay_max: u32,
     obstacle: Option<String>,
     failed_handovers: u32,
+}
+
+/// How a round stood when it was last looked at.
+struct Sample {
+    keys_done: usize,
+    /// Those of the open round.
+    keys_written: usize,
+    next_after: Duration,
 }
 
 /// What a mover does once its transaction has committed.
@@ -311,6 +327,8 @@ impl Mover {
             batches: 0,
             bytes: 0,
             bytes_before: usize::MAX,
+            keys: 0,
+            sample: None,
             has_stalled: false,
             delay: Duration::ZERO,
             stalls_at_delay_max: 0,
@@ -331,6 +349,8 @@ impl Mover {
             // A leader that is draining would wait for one transaction after another.
             if site.leader.is_draining() || coordinator.must_spare(&site).await? {
                 coordinator.env.sleep(FENCE_RETRY).await;
+                // Or an hour of this would pass for slow batches, and set the longest delay at once.
+                self.round_began = self.round_began + FENCE_RETRY;
                 continue;
             }
             let goes_on = tokio::select! {
@@ -423,10 +443,12 @@ impl Mover {
             }
         };
         if backlog.has_keys() {
-            let bytes = party.catch_up(&transition, round, backlog, self.keys_max(), Effort::Any);
-            let bytes = bytes.await?.expect("only a brief effort gives up");
+            let batch = party.catch_up(&transition, round, backlog, self.keys_max(), Effort::Any);
+            let Batch { keys, bytes } = batch.await?.expect("only a brief effort gives up");
             (self.batches, self.bytes) = (self.batches + 1, self.bytes + bytes);
+            self.keys += keys;
             if backlog.has_keys() {
+                self.sample_round(party, &transition, shadowing).await?;
                 return Ok(if self.has_stalled { Then::GoOn } else { Then::KeepPace(bytes) });
             }
         }
@@ -438,8 +460,9 @@ impl Mover {
         let bytes = std::mem::take(&mut self.bytes) + copied_bytes;
         let (batches, now) = (std::mem::take(&mut self.batches), self.coordinator.env.now());
         let took = now - std::mem::replace(&mut self.round_began, now);
+        (self.keys, self.sample) = (0, None);
         let is_long = was_copied || batches > 1 || bytes > SHORT_ROUND_BYTES_MAX;
-        let (is_shrinking, mut then) = (bytes < self.bytes_before / 5 * 4, Then::GoOn);
+        let (is_shrinking, mut then) = (is_well_below(bytes, self.bytes_before), Then::GoOn);
         if was_copied && round == 0 {
             self.bytes_before = usize::MAX;
         } else if is_long || is_shrinking && bytes > NEGLIGIBLE_BYTES {
@@ -462,6 +485,37 @@ impl Mover {
         party.take_step(&all, ShadowStep::NextRound).await?;
         (record.shadowing, record.backlog) = (Some(shadowing.next()), None);
         Ok(then)
+    }
+
+    /// MOVE-8. It is a stall if keys are written as fast as they are caught up with, both in the
+    /// round so far and since the last sample.
+    async fn sample_round(
+        &mut self,
+        party: &mut Party,
+        transition: &Transition,
+        shadowing: Shadowing,
+    ) -> kv::Result<()> {
+        let env = self.coordinator.env.clone();
+        let lasted = env.now() - self.round_began;
+        if lasted < self.sample.as_ref().map_or(SAMPLE_INTERVAL_MIN, |last| last.next_after) {
+            return Ok(());
+        }
+        let keys_written = party.count_backlog(transition, shadowing.open_round).await?;
+        let counting = (env.now() - self.round_began).saturating_sub(lasted);
+        let is_outrun = |last: &Sample| {
+            let written_since = keys_written.saturating_sub(last.keys_written);
+            !is_well_below(written_since, self.keys - last.keys_done)
+                && !is_well_below(keys_written, self.keys)
+        };
+        if self.sample.as_ref().is_some_and(is_outrun) {
+            // Until the first stall, it may be only the pace that makes batches slow.
+            let longest = if self.has_stalled { SLOW_BATCH } else { Duration::ZERO };
+            self.stall(longest.min(lasted / self.batches), OUTRUN);
+        }
+        let interval = (self.delay * SAMPLE_INTERVAL_DELAYS).max(counting * SAMPLE_INTERVAL_COUNTS);
+        let next_after = lasted + interval.max(SAMPLE_INTERVAL_MIN);
+        self.sample = Some(Sample { keys_done: self.keys, keys_written, next_after });
+        Ok(())
     }
 
     /// MOVE-8.
@@ -574,4 +628,8 @@ impl Party {
         let answers = self.broadcast(all, Op::RaiseFence { patience, force }).await?;
         Ok(answers.iter().all(Answer::is_true))
     }
+}
+
+fn is_well_below(amount: usize, other: usize) -> bool {
+    amount.saturating_mul(5) < other.saturating_mul(4)
 }

@@ -25,6 +25,7 @@ const PROGRESS: &[u8] = b"progress";
 
 /// An answer with keys or rows ends once it has this much.
 const ANSWER_BYTES_MAX: usize = 1 << 20;
+const COUNTED_AT_ONCE_MAX: usize = 4096;
 const LOOKUP_THREADS_MAX: usize = 8;
 const LOOKUPS_PER_THREAD_MIN: usize = 512;
 
@@ -105,6 +106,29 @@ impl LocalTransaction {
             Ok((keys, true))
         };
         self.leader.env.offload(list).await.map_err(disk_error)
+    }
+
+    /// How many keys have been written in a round, in each of `indexes`.
+    pub async fn count_changed_keys(
+        &mut self,
+        round: u32,
+        indexes: Vec<IndexId>,
+    ) -> kv::Result<Vec<usize>> {
+        let view = self.peek()?;
+        let count = move |index| {
+            let mut rest = KeyRange::prefixed(&Shadowing::changed_keys_prefix(round, index));
+            let mut count = 0;
+            loop {
+                let (found, is_complete) = changed(&view, &rest, COUNTED_AT_ONCE_MAX)?;
+                count += found.len();
+                match found.last().filter(|_| !is_complete) {
+                    Some(last) => rest.start = KeyRange::successor(last),
+                    None => return storage::Result::Ok(count),
+                }
+            }
+        };
+        let count_all = move || indexes.into_iter().map(count).collect::<storage::Result<_>>();
+        self.leader.env.offload(count_all).await.map_err(disk_error)
     }
 
     /// The rows of the first of `keys`, as many as fit in an answer. One that is larger than an

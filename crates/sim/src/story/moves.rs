@@ -74,6 +74,31 @@ fn a_move_ends_though_its_tenant_writes_faster_than_it_catches_up() {
     });
 }
 
+/// MOVE-8. Every key is new, so a round that is left to end leaves a longer one.
+#[test]
+fn a_move_slows_writers_within_the_round_in_which_they_outrun_it() {
+    const LOAD: &str = "INSERT INTO events SELECT FROM generate_series(1, 6000)";
+    const APPEND: &str = "INSERT INTO events SELECT FROM generate_series(1, 200)";
+    once((Workload::Sql, 0), async |fleet| {
+        let mut session = connect(&fleet, 3, "CREATE TABLE events (id serial PRIMARY KEY)").await;
+        let home = leader(&fleet, 0).await;
+        let open_round = || home.state().shadowing.map(|it| it.open_round);
+        session.run_script(&format!("BEGIN; {LOAD}")).await.unwrap();
+        let appending = async {
+            await_that(&fleet, || open_round().is_some()).await;
+            session.run_script("COMMIT").await.unwrap();
+            let loaded_in = open_round().unwrap();
+            while !home.is_throttled() {
+                assert!(open_round().unwrap() <= loaded_in + 1, "the round of the load has ended");
+                session.run_script(APPEND).await.unwrap();
+                fleet.outside.sleep(20 * INSTANT).await;
+            }
+        };
+        join(split(&fleet, Cut::by_row(vec![0, 1])), appending).await;
+        session.run_script("DROP TABLE events").await.unwrap();
+    });
+}
+
 /// MOVE-8. Each reload is more than a batch.
 #[test]
 fn a_move_ends_though_tables_are_reloaded_again_and_again() {

@@ -10,3 +10,5 @@ them gone and rolled the commit back. It would then have kept its shadows and no
 **Test.** `the_home_has_abandoned_a_move_by_the_time_that_it_says_so`.
 
 **Cost.** A cancellation takes one more commit's time.
+
+**Attacked.** An independent review read the fix, and on real processes cancelled a throttled split and then split again. It found no fault.

@@ -10,3 +10,5 @@ past the size of a message is called off, with the reason.
 **Test.** `updates_of_different_columns_do_not_take_a_row_past_its_limit`.
 
 **Cost.** Such updates of one row wait for each other, as all do in PostgreSQL; not measured. Those that see a small row take no such lock, so the limit can still be passed by 256 KiB for each other column that is being written.
+
+**Attacked.** An independent review only read the fix, and found nothing beyond its stated cost.

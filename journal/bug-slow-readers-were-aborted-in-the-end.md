@@ -13,3 +13,6 @@ A writer's part at a partition where it has only read looks like a reader, and w
 
 A writer that outlasts eight fences is still aborted. Its locks and writes lie where the old layout has its rows, so it must end before the handover, and a client can keep it open for as long as it likes. To wait for it with the fence up would
 stall the tenant for that long, and to wait with the fence down would let overlapping writers put the move off for ever. The error is retryable, and nothing of the transaction is applied.
+
+**Attacked.** An independent review drained a node with two of eight leaders under long writers and idle readers, with round trips of 2 to 20 ms. Each drain took about 10 s, as before, and no reader failed.
+A leader's move has no limit on how long it waits for a reader, but no way was found for a client to keep one from giving way.

@@ -13,3 +13,7 @@ If 20 s is not enough, the move is called off, with the reason. A throttled tena
 
 **Cost.** All of a throttled tenant's writers wait, also those of other tables, for up to a few times what it takes to catch up with one transaction of each client. The delay does not fall until the move ends.
 A transaction that is waiting at the handover gets 40001, unless that is its first statement, which the gateway runs again. One that has read and waits may find its reads changed, and get 40001 too. One new request and one new field are sent; nothing stored changes.
+
+**Attacked.** An independent review split and merged on real processes under deletes, read-then-write, long transactions, repeated `CREATE INDEX`, rows of 1.5 MB, 150 clients and reloads of 10 MB, the deletes and reloads also with a round trip of 10 ms.
+Each ended within 25 s, with the right sums. A throttled statement heeded `statement_timeout` and a cancel, though not `lock_timeout`. The delay ended with a cancelled move, and with one whose leader was killed.
+Steady `COPY` broke it twice: [rounds grew](bug-rounds-grew-under-inserts.md), which is fixed, and the bulk copy chases the appended rows, which is a known issue.

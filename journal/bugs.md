@@ -667,6 +667,7 @@ Those that can be reproduced are in the README's [known issues](../README.md#kno
 - **Redmine still gets a few 40001 in the first visits to a new database,** and one run of 300 visits did not end within its time. Whether it was starved or stalled is not known.
 - **Vendure stalls with 32 shoppers,** for up to 142 s, in the queue for the serial lock. Its hang for good with a pool of 10 is its own, and happens on PostgreSQL too.
 - **One very large row is in memory in up to three uncharged forms during a move.** Rows of 115 MiB take a node of 1 GiB to 907 MiB, and rows of 100 MiB one of 640 MiB past its memory.
+- **A bulk copy chases the end of a table that is appended to,** and slows no writer meanwhile. Copies of two seconds' rows took from 6 to 130 s.
 - **Vendure with 32 shoppers still has statements of over 10 s on a busy machine,** and can lose a few checkouts ([the figures](bug-serial-queue-without-bound.md)).
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
   On idle machines the longest waits of those seeds were 4.8 and 7.3 s.

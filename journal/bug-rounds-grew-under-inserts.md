@@ -8,6 +8,6 @@ as the last, and it took two of them to drop the pace, and one more for each dou
 **Fix.** While a round lasts, the mover counts the keys that have been noted for the next: about every second, and less often if the delay is long or counting is slow. If they come about as fast as it catches up, both in the round so far and since it last counted, that is a stall.
 The time for which a move waits for a drain or for an advisory lock no longer counts as that of its batches. By reading, it could have set the longest delay at once; that has no test.
 
-**Test.** `a_move_slows_writers_within_the_round_in_which_they_outrun_it`.
+**Test.** `a_move_slows_writers_within_the_round_in_which_they_outrun_it`. On real processes, a split under `COPY` of descending keys had not ended after 150 s and had slowed nobody. It now ended in 86 s.
 
 **Cost.** Counting takes at most an eighth of a round. A burst of some seconds at the start of a long round can now drop the pace and begin the delay, which lasts until the move ends. One new request is sent; nothing stored changes.

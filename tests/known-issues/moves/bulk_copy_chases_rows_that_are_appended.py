@@ -28,7 +28,7 @@ with Cluster("--node-memory", "1GiB", "--node-cores", 3) as c:
         with connect(url) as connection:
             while not stop.is_set():
                 with contextlib.suppress(psycopg.errors.SerializationFailure):
-                    connection.execute("INSERT INTO t (x) SELECT repeat('x', 50) FROM generate_series(1, 5000)")
+                    connection.execute("INSERT INTO t (x) SELECT repeat('x', 400) FROM generate_series(1, 5000)")
 
     def has_logged(*messages):
         return any(message in log.read_text() for log in c.dir.glob("node-*.log") for message in messages)

@@ -10,4 +10,4 @@ either list may have a better log (SALVAGE-2).
 
 **Test.** `the_last_replica_goes_on_though_only_a_node_without_a_log_knows_that_a_move_had_begun`.
 
-**Cost.** A list in an answer. The fix is shown only for a move that has begun. A story in which the survivor had also missed the move's end still did not go on, and the cause is not known.
+**Cost.** A list in an answer. A survivor that has also missed the move's end still counts on the node that left, and so never asks to go on. That is among the README's known issues.

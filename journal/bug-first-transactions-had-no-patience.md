@@ -11,3 +11,5 @@ as before, so only those who want the same rows wait longer. Update locks decide
 
 **Cost.** Of two open transactions that read the same row, each with a query that is new, the second waits 1.6 s and not 0.1 s. A longer pause than that still costs a 40001, and so does
 a blind write to the row during the pause, until the kind has been seen to write often enough. The advice that is sent to other partitions has one more field.
+
+**Attacked.** An independent review only read this fix and ran its test, and found nothing.

@@ -5,7 +5,7 @@ only read. On PostgreSQL they end and free a connection. Here they waited for ev
 
 **Cause.** Only a transaction that has not written can give way, and a query overtook only in a cycle that a lock table could see. This one runs through the client's pool.
 
-**Fix.** A query that has waited 15 s in a transaction that has written jumps the queue and overtakes. So do the reads that a transaction locks again after giving way. If it then waits for the writer
+**Fix.** A query that has waited 15 s ([60 s if no writer is idle](bug-bounded-waits-aborted-too-much.md)) in a transaction that has written jumps the queue and overtakes. So do the reads that a transaction locks again after giving way. If it then waits for the writer
 that it overtook, it is the victim of that deadlock. A write cannot go round a read, so it is refused after 20 s, as `idle_transaction`, if the holder's client has been silent for 15 s and PostgreSQL has no such lock.
 
 Strict serializability holds as for any overtaking, which never relied on the writer's waiting: the reader holds the writer's marker, and a commit or prepare that has not
@@ -16,3 +16,8 @@ outlasted it is refused (OVERTAKE-3). Clocks only choose when to overtake, and w
 
 **Cost.** Two waits that used to end well can now end in 40001: that of a write behind a transaction that comes back after a long silence, and that of a query behind a writer of over 15 s, if its transaction then writes
 what that one has locked. A split transaction that has lasted 7.5 s spends one more round before it commits. There is a new error, a new cause of aborts and a new notice between nodes; none is stored. Speed was not measured.
+
+**Attacked.** An independent review tried 16 write skews through a read that overtook by time, on real processes: whole and split, with a rollback to a savepoint, with `SKIP LOCKED`, and after giving way.
+One of the two failed each time, and no read changed. It also tried 19 pairs of a holder and a waiter, whole and split, and workers that go ahead of the query. That found [three needless aborts](bug-bounded-waits-aborted-too-much.md),
+which are fixed, and one that is a known issue.
+With the time before overtaking cut to 5 ms and 20 ms, 100 seeds of the simulator's `split` workload and 40 of `sql` passed.

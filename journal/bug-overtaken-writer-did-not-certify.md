@@ -11,3 +11,5 @@ for readers, and the check that refuses an uncertified commit is as it was.
 **Test.** `a_writer_commits_once_the_query_that_overtook_it_has_ended`.
 
 **Cost.** A commit that writes takes the leader's mutex once more, and on a split tenant one that has asked for an advisory lock spends one more round. Not measured.
+
+**Attacked.** An independent review read the fix, and found one more writer that did not certify: [one that went ahead of the query](bug-bounded-waits-aborted-too-much.md) with `SKIP LOCKED`.

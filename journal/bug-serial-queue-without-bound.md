@@ -19,3 +19,8 @@ The request for the serial lock and its reply have changed, and nothing stored h
 **Measured,** once each, with Vendure, 32 shoppers and a pool of 40, on a machine whose load was two to three times its cores. Before, a whole tenant lost 22 checkouts of 100, and its longest statement took 114 s.
 Now it lost 3 of 200, and that took 13 s; a split one lost none, and 17 s. Redmine with 8 writers lost none of 100 visits, whole or split, and its longest statement took 4.4 s.
 Waiting 30 s for a conflict that is only suspected, and not taking a holder for stalled while it waits for one that is busy, was tried. The first wave then lost none, but a later one lost more, so it was not kept.
+
+**Attacked.** An independent review ran the three stories on other seeds, and found two ways past the bound on a split tenant, where a transaction begins again at the anchor of its first row.
+A holder that left for that reason looked like a queue that moves, and so set every waiter's count back (8 seeds of 20). Now only a holder that has been heard from does. And a waiter that left queued a second time
+(14 seeds of 64). Now one that has queued for a second keeps its anchor, which costs it remote reads (`a_read_queues_only_once_wherever_its_transaction_began`).
+By reading, a holder that has only read copies still counts as one that has finished, so only the limit in all bounds a wait behind such holders.

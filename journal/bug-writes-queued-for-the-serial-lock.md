@@ -10,3 +10,5 @@ A statement with `NOWAIT` or `SKIP LOCKED` asks for no soft lock at all. Only so
 **Test.** `a_write_or_a_lock_does_not_wait_for_a_transaction_that_has_read_another_row`.
 
 **Cost.** The searches of a transaction's first writes take no update locks until they have been seen to need them. Not measured.
+
+**Attacked.** An independent review only read this fix and ran its test, and found nothing.

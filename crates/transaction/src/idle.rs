@@ -13,9 +13,11 @@ use rookery_runtime::Moment;
 use crate::leader::Shared;
 use crate::{Leader, Owner};
 
-/// A query that cannot give way waits this long for writers, and then overtakes them. It is long, since
-/// one that goes on to write what they have locked fails if it has not waited.
+/// A query that cannot give way waits at least this long for writers before it overtakes them. It is
+/// long, since one that goes on to write what they have locked fails if it has not waited.
 pub const OVERTAKE_AFTER: Duration = Duration::from_secs(15);
+/// The same if no writer here is idle. They may yet be waiting for one that is idle elsewhere.
+const OVERTAKE_BUSY_AFTER: Duration = Duration::from_secs(60);
 /// A wait for an idle transaction may be refused after this long.
 pub(crate) const REFUSE_AFTER: Duration = Duration::from_secs(20);
 /// A transaction is idle once its client has sent nothing for this long.
@@ -33,9 +35,19 @@ impl Leader {
 }
 
 impl Shared {
+    fn idle_writers(&self, now: Moment) -> impl Iterator<Item = Owner> {
+        self.idle.iter().filter(move |it| now - *it.1 < 2 * IDLE_NOTICE_INTERVAL).map(|it| *it.0)
+    }
+
+    /// For a query that `began` to wait then. Any idle writer will do, since the query may wait
+    /// for it through others.
+    pub(crate) fn is_time_to_overtake(&self, began: Moment, now: Moment) -> bool {
+        let is_any_idle = self.idle_writers(now).next().is_some();
+        now - began >= if is_any_idle { OVERTAKE_AFTER } else { OVERTAKE_BUSY_AFTER }
+    }
+
     /// Whether an idle transaction holds `waiter` up, where on PostgreSQL it would not.
     pub(crate) fn waits_in_vain(&self, waiter: Owner, now: Moment) -> bool {
-        let mut idle = self.idle.iter().filter(|it| now - *it.1 < 2 * IDLE_NOTICE_INTERVAL);
-        idle.any(|(&holder, _)| self.locks.conflicts_only_in_reads(waiter, holder))
+        self.idle_writers(now).any(|holder| self.locks.conflicts_only_in_reads(waiter, holder))
     }
 }

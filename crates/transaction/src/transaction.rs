@@ -31,7 +31,7 @@ use crate::ahead::Ahead;
 use crate::buffer::{Buffer, Pending};
 use crate::conditional::Conditional;
 use crate::handover::PresentLeaders;
-use crate::idle::{IDLE_NOTICE_INTERVAL, OVERTAKE_AFTER, REFUSE_AFTER};
+use crate::idle::{IDLE_NOTICE_INTERVAL, REFUSE_AFTER};
 use crate::leader::{Hold, Kept, Sequel, Shared};
 use crate::loan::{LENDER_BYTES_MAX, Loans};
 use crate::locks::{Claim, Owner, Role, Standing};
@@ -261,7 +261,7 @@ impl LocalTransaction {
         }
     }
 
-    /// Whether it has waited for a lock here.
+    /// Whether it has waited for a lock here, or has gone ahead of a query that does.
     pub fn has_waited(&self) -> bool {
         self.has_waited
     }
@@ -591,7 +591,10 @@ impl LocalTransaction {
             (granted || !passing || now >= *give_up.get_or_insert(now + PASSING_MAX))
                 .then_some(granted)
         };
-        leader.until(attempt).await
+        let is_granted = leader.until(attempt).await?;
+        // The query may have waited for long, and so overtake a transaction that is young.
+        self.has_waited |= is_granted && leader.lock()?.locks.holds_up_a_query(&claim);
+        Ok(is_granted)
     }
 
     async fn wait_for(&mut self, mut verdict: oneshot::Receiver<kv::Result<()>>) -> kv::Result<()> {
@@ -622,7 +625,7 @@ impl LocalTransaction {
                 if !self.tethered || shared.harbour.is_worth_a_pause(env.now() - began, env.now()) {
                     shared.locks.clear_readers_before(self.owner, env.now() - began);
                 }
-                if env.now() - began >= OVERTAKE_AFTER {
+                if shared.is_time_to_overtake(began, env.now()) {
                     shared.locks.overtake_all(self.owner);
                 }
             } else if shared.waiting.contains_key(&self.owner) {

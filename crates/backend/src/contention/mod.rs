@@ -44,6 +44,8 @@ use crate::work::Worker;
 
 /// Later kinds of statement no longer change a transaction's context.
 const OUTLINES_MAX: usize = 128;
+/// One that has queued this long for the serial lock keeps its anchor, since at another it would queue again.
+const MOOR_AFTER: Duration = Duration::from_secs(1);
 
 /// One transaction's dealings with its predictor. It is learned from when this is dropped.
 pub(crate) struct Scheduling {
@@ -59,6 +61,7 @@ pub(crate) struct Scheduling {
     is_unsure: bool,
     /// A wait for the serial lock has expired. It waits again only if it expects a conflict.
     has_given_up: bool,
+    has_queued_long: bool,
     /// It has made a plain query. Until then it takes its locks as it would in PostgreSQL.
     has_queried: bool,
     has_update_locks: bool,
@@ -81,6 +84,9 @@ impl Worker<'_, '_, '_> {
                 || Box::new(Scheduling::new(predictor.clone(), self.session.surroundings(), owner));
             let scheduling = self.open.kv.scheduling.get_or_insert_with(new);
             to_sort = scheduling.begin_statement(prepared, &mut advice).await;
+            if scheduling.has_queued_long {
+                self.open.kv.moor();
+            }
         }
         self.open.kv.advise(advice);
         if !to_sort.is_empty() {
@@ -104,6 +110,7 @@ impl Scheduling {
             serial_lock: None,
             is_unsure: false,
             has_given_up: false,
+            has_queued_long: false,
             has_queried: false,
             has_update_locks: false,
         }
@@ -215,9 +222,11 @@ impl Scheduling {
     }
 
     async fn take_serial_lock(&mut self, is_guess: bool) {
-        let Surroundings { coordinator, leader, .. } = &self.surroundings;
+        let Surroundings { coordinator, leader, env, .. } = &self.surroundings;
+        let began = env.now();
         let applicant = Applicant { owner: self.owner, patience: self.patience, is_guess };
         let (lock, wait) = coordinator.take_serial_lock(leader, applicant).await;
+        self.has_queued_long |= env.now() - began >= MOOR_AFTER;
         let has_expired = matches!(wait, Ok(SoftWait::Expired(_)));
         self.has_given_up |= has_expired;
         // One that expected a conflict goes on as if it had the lock, so as not to wait twice for that.

@@ -227,9 +227,11 @@ impl Claim {
         self.index >= IndexId::FIRST_USER && self.access.writes().is_empty()
     }
 
-    /// Whether PostgreSQL has no such lock. A read of one key may be a foreign key's or FOR SHARE's.
+    /// Whether PostgreSQL has no such lock. A read of one key may be a foreign key's, and one of a
+    /// mark is FOR SHARE's or LOCK's.
     fn only_guards_a_read(&self) -> bool {
-        let is_search = self.reads_rows() && matches!(self.span, Span::Range(_));
+        let reads_no_mark = ColumnSet::UNMARKED.covers(self.access.reads());
+        let is_search = self.reads_rows() && reads_no_mark && matches!(self.span, Span::Range(_));
         self.is_plain_read || is_search || self.is_marker()
     }
 

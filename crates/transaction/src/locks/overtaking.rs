@@ -89,6 +89,10 @@ impl LockTable {
         }
     }
 
+    pub fn holds_up_a_query(&self, claim: &Claim) -> bool {
+        self.waiters.iter().any(|it| it.claim.is_plain_read && it.claim.conflicts_with(claim))
+    }
+
     /// Whether it waits for a writer that it has overtaken, so that only one of the two can commit.
     pub(super) fn waits_for_overtaken(&self, Waiter { owner, blocker, .. }: &Waiter) -> bool {
         self.holdings.get(owner).is_some_and(|it| it.overtaken.contains(&blocker.owner))

@@ -414,16 +414,27 @@ fn a_rare_query_does_not_wait_for_transactions_that_are_waiting_for_it() {
 }
 
 /// Their kind is known to need the serial lock, and an update lock on what they read.
+async fn idle_in_a_crowd(shop: Shop) {
+    shop.rush(8).await;
+    let crowd = shop.shoppers(30).await;
+    let read = crowd.iter().map(async |it| {
+        it.run("BEGIN").await;
+        it.sold(0).await;
+    });
+    shop.within(15_000, join_all(read)).await;
+}
+
 #[test]
 fn a_read_waits_for_a_bounded_time_however_many_idle_transactions_are_ahead() {
-    whole_and_split(1, |shop| async move {
-        shop.rush(8).await;
-        let crowd = shop.shoppers(30).await;
-        let read = crowd.iter().map(async |it| {
-            it.run("BEGIN").await;
-            it.sold(0).await;
-        });
-        shop.within(15_000, join_all(read)).await;
+    whole_and_split(1, idle_in_a_crowd);
+}
+
+/// Under some seeds they begin away from their row, and would queue once more if they moved there.
+#[test]
+fn a_read_queues_only_once_wherever_its_transaction_began() {
+    in_a_shop(17..25, |shop| async move {
+        shop.split().await;
+        idle_in_a_crowd(shop).await;
     });
 }
 
@@ -552,6 +563,89 @@ fn a_writer_commits_once_the_query_that_overtook_it_has_ended() {
                 join(writer.run_now(&waits), overtake).await;
                 writer.run("COMMIT; SELECT pg_advisory_unlock_all()").await;
             }
+        }
+    });
+}
+
+#[test]
+fn a_read_waits_for_a_writer_that_is_busy_and_may_then_write_the_row() {
+    whole_and_split(1, |shop| async move {
+        let (batch, other) = (shop.shopper().await, shop.shopper().await);
+        let (read, sale) = (
+            "SELECT sold FROM stock WHERE id = 1",
+            "UPDATE stock SET sold = sold + 1 WHERE id = 1",
+        );
+        batch.run(&format!("BEGIN; {sale}")).await;
+        let work = async {
+            for _ in 0..40 {
+                shop.after(1000).await;
+                batch.run("INSERT INTO baskets DEFAULT VALUES").await;
+            }
+            batch.run("COMMIT").await;
+        };
+        let script = ["INSERT INTO orders VALUES (0, 0)", read, sale];
+        join(other.try_all(&script), work).await.0.unwrap();
+        assert_eq!(other.sold(1).await, 2);
+    });
+}
+
+/// It may be polling for a connection, or waiting for a transaction that is idle elsewhere.
+#[test]
+fn a_read_does_not_wait_for_ever_for_a_writer_that_is_busy() {
+    whole_and_split(1, |shop| async move {
+        let (batch, other) = (shop.shopper().await, shop.shopper().await);
+        batch.run("BEGIN; UPDATE stock SET sold = 7").await;
+        let work = async {
+            for _ in 0..14 {
+                shop.after(5000).await;
+                batch.run("INSERT INTO baskets DEFAULT VALUES").await;
+            }
+            batch.run("COMMIT").await;
+        };
+        other.run("BEGIN; INSERT INTO orders VALUES (0, 0)").await;
+        assert_eq!(join(other.run("SELECT sum(sold) FROM stock; COMMIT"), work).await.0, Some(0));
+    });
+}
+
+#[test]
+fn a_wait_that_postgresql_has_too_outlasts_an_idle_holder() {
+    whole_and_split(1, |shop| async move {
+        let (idle, other) = (shop.shopper().await, shop.shopper().await);
+        let (sale, lock) = ("UPDATE stock SET sold = 1 WHERE id = 1", "LOCK stock IN SHARE MODE");
+        let share = "SELECT * FROM stock WHERE id < 3 FOR SHARE";
+        for (holds, waits) in [(share, sale), (lock, sale), (sale, lock)] {
+            idle.run(&format!("BEGIN; INSERT INTO baskets DEFAULT VALUES; {holds}")).await;
+            let commit = async {
+                shop.after(25_000).await;
+                idle.run("COMMIT").await;
+            };
+            let script = ["INSERT INTO baskets DEFAULT VALUES", waits];
+            assert_eq!(join(other.try_all(&script), commit).await.0, Ok(()), "{holds}; {waits}");
+        }
+    });
+}
+
+/// The worker is young and has never waited. Of four rows, two are at one partition.
+#[test]
+fn a_worker_that_has_gone_ahead_of_a_query_commits_though_it_is_then_overtaken() {
+    whole_and_split(1, |shop| async move {
+        let [idle, counter, worker] = &shop.shoppers(3).await[..] else { unreachable!() };
+        for (held, job) in (0..4).flat_map(|job| (0..job).map(move |held| (held, job))) {
+            idle.run(&format!("BEGIN; UPDATE stock SET sold = 7 WHERE id = {held}")).await;
+            counter.run("BEGIN; INSERT INTO baskets DEFAULT VALUES").await;
+            let work = async {
+                shop.after(13_000).await;
+                let take =
+                    format!("SELECT id FROM stock WHERE id = {job} FOR NO KEY UPDATE SKIP LOCKED");
+                worker.run("BEGIN").await;
+                if worker.run(&take).await.is_some() {
+                    worker.run(&format!("UPDATE stock SET sold = 1 WHERE id = {job}")).await;
+                }
+                shop.after(4000).await;
+                worker.run("COMMIT").await;
+            };
+            join(counter.run("SELECT sum(sold) FROM stock; COMMIT"), work).await;
+            idle.run("COMMIT").await;
         }
     });
 }

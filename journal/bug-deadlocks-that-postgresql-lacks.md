@@ -13,3 +13,5 @@ PostgreSQL, since the client may use what it read under them. No lock is granted
 
 **Cost.** In doubt it is 40001, so some deadlocks that PostgreSQL has too are no longer 40P01: those through a range, through a row that the waiter has yet to test, or through a lock beyond a transaction's first 1,024.
 An insert visits the lock table twice more. On a split database the first statement after a rollback to a savepoint takes one more round trip. Not measured.
+
+**Attacked.** An independent review read the fix, and played the story of the savepoint's test on real processes. Without the fix the deadlock came back at every retry, and with it, it came once.

@@ -19,3 +19,6 @@ the search would now see it. One that was pinned before a search has not changed
 **Cost.** One more read for each row that a worker writes in a table that it has searched, which waits for writers of the row's other columns. Eight bytes for each such row. Many
 *different* searches in one transaction are each validated around every statement, which is quadratic. A first search after over 4,096 rows of its table were changed under a savepoint
 read-locks the table. Not measured.
+
+**Attacked.** An independent review ran 180 stories on real processes, whole (with 62 columns) and split, with and without an index. They crossed searches (repeated, by key, in a cursor, around undone and failed writes) with later
+cascades, upserts, changes of key and DDL, some under savepoints. No own write hid a phantom, but another lock did: see [bug-answered-commit-counted-as-a-claim.md](bug-answered-commit-counted-as-a-claim.md).

@@ -15,3 +15,7 @@ first looks without locks for how far that is. It then locks and reads that stre
 fails its test and a `LIMIT ... FOR UPDATE` each cost a round trip. One more request between nodes, `Op::Unclaim`. Not measured.
 
 Still open: a cursor claims rows that it has yet to fetch, as does a subquery with a `LIMIT` or `OFFSET` of its own that is not read to its end. And `ROLLBACK TO` keeps claims.
+
+**Attacked.** An independent review compared with PostgreSQL which rows stay locked after 25 statements that test a row twice, or lock or write it and then fail to match it, whole and split. No claim was lost. One waits where
+PostgreSQL gives rows, as documented: `LIMIT` over a sort of rows found by key. Eight kinds of queue with six workers, one of 69 columns, gave no job twice and had no new error. Loans and copied rows were only read.
+It found one cost: on a split database, a subquery `FOR UPDATE` under an outer filter and `LIMIT` now takes round trips for each row. Over 20,000 rows that took more than 6 s.

@@ -525,7 +525,7 @@ impl LocalTransaction {
         Ok(claimed.max(last.map(|(key, _)| key)).unwrap_or_default())
     }
 
-    /// The transactions whose locks stand in the way of this one.
+    /// The transactions whose locks stand in the way of this one, but for those that have prepared.
     pub fn holders(
         &self,
         index: IndexId,
@@ -533,7 +533,8 @@ impl LocalTransaction {
         access: Access,
     ) -> kv::Result<BTreeSet<Owner>> {
         let (shared, claim) = (self.leader.lock()?, Claim::range(index, range, access));
-        Ok(shared.locks.holders(self.owner, &claim).map(|(holder, _)| holder).collect())
+        let holders = shared.locks.holders(self.owner, &claim).map(|(holder, _)| holder);
+        Ok(holders.filter(|holder| !shared.prepared.contains_key(holder)).collect())
     }
 
     /// Takes a lock only if nobody, not even a reader, is in the way. If so, a read will not wait.
@@ -588,8 +589,11 @@ impl LocalTransaction {
             // With no holder in the way, it is someone who waits.
             let passing = holders.peek().is_some() && holders.all(leaving);
             let now = leader.env.now();
-            (granted || !passing || now >= *give_up.get_or_insert(now + PASSING_MAX))
-                .then_some(granted)
+            // Its client may have been told of its commit, however slow the disks are with the rest.
+            let is_deciding =
+                shared.locks.holders(owner, &claim).any(|it| shared.is_deciding(it.0, now));
+            let is_overdue = now >= *give_up.get_or_insert(now + PASSING_MAX) && !is_deciding;
+            (granted || !passing || is_overdue).then_some(granted)
         };
         let is_granted = leader.until(attempt).await?;
         // The query may have waited for long, and so overtake a transaction that is young.
@@ -948,7 +952,9 @@ impl Transaction for LocalTransaction {
         if !delay.is_zero() {
             shared.searched.add(self.owner, index, range.clone(), self.leader.env.now(), delay);
         }
-        Ok(shared.locks.written(index, range, self.owner))
+        // One that has prepared may have been answered already, and a search waits for its rows.
+        let counts = |holder| holder != self.owner && !shared.prepared.contains_key(&holder);
+        Ok(shared.locks.written(index, range, counts))
     }
 
     async fn complete_locks(&mut self) -> kv::Result<()> {

@@ -12,6 +12,7 @@ use super::unlocked::connect;
 use crate::fleet::Fleet;
 use crate::scenario::Workload;
 use crate::stack::{Cut, SqlSession};
+use crate::world::Process;
 
 const JOBS: &str = "CREATE TABLE jobs (id int PRIMARY KEY, state text, is_due bool, n int);
     INSERT INTO jobs SELECT generate_series(1, 20), 'held', false, 0";
@@ -19,6 +20,8 @@ const RESET: &str = "DELETE FROM jobs;
     INSERT INTO jobs SELECT generate_series(1, 20), 'held', false, 0";
 /// Longer than any answer takes.
 const MOMENT: Duration = Duration::from_millis(700);
+/// With disks this slow, a client's next statement comes before the decision of its last commit.
+const SLOW_JOB_MAX: Duration = Duration::from_millis(50);
 
 /// Tells a story to a whole tenant, and to one whose jobs are dealt out by their keys.
 fn whole_and_split<F>(story: impl Fn(Arc<Fleet>) -> F + Copy + Send + 'static)
@@ -246,5 +249,57 @@ fn a_deadlock_that_is_retried_from_a_savepoint_does_not_come_back_for_ever() {
         };
         let (one, two) = join(work(1, 2), work(2, 1)).await;
         assert_eq!(one + two, 1);
+    });
+}
+
+/// A commit across partitions is answered once it is prepared, and keeps its locks until its decision
+/// is on the disks. Here they stall in between.
+#[test]
+fn nowait_does_not_fail_for_a_commit_that_has_been_answered() {
+    const STALL: Duration = Duration::from_secs(2);
+    once((Workload::Sql, 0), async |fleet| {
+        let mut session = connect(&fleet, 3, JOBS).await;
+        split(&fleet, Cut::by_row(vec![0, 1, 2])).await;
+        let processes = Vec::from_iter(fleet.machines().map(|it| fleet.node(it).unwrap().process));
+        for query in [
+            "SELECT FROM jobs FOR KEY SHARE NOWAIT",
+            "SELECT FROM jobs WHERE id IN (1, 2, 3, 4, 5, 6) FOR UPDATE NOWAIT",
+            "BEGIN; LOCK jobs IN SHARE MODE NOWAIT; COMMIT",
+        ] {
+            processes.iter().for_each(|it| it.set_job_time_max(SLOW_JOB_MAX));
+            session.run_script(RESET).await.unwrap();
+            processes.iter().for_each(|it| it.set_jobs_held(true));
+            let resume = async {
+                fleet.outside.sleep(STALL).await;
+                processes.iter().for_each(|it| it.set_job_time_max(Process::JOB_TIME_USUAL));
+                processes.iter().for_each(|it| it.set_jobs_held(false));
+            };
+            assert_eq!(join(session.run_script(query), resume).await.0, Ok(()), "{query}");
+            fleet.outside.sleep(STALL).await;
+        }
+        session.run_script("DROP TABLE jobs").await.unwrap();
+    });
+}
+
+#[test]
+fn the_lock_of_a_commit_that_has_been_answered_excuses_no_phantom() {
+    once((Workload::Sql, 0), async |fleet| {
+        let mut producer = connect(&fleet, 3, JOBS).await;
+        let mut worker = connect(&fleet, 3, "SELECT").await;
+        split(&fleet, Cut::by_row(vec![0, 1, 2])).await;
+        let processes = Vec::from_iter(fleet.machines().map(|it| fleet.node(it).unwrap().process));
+        processes.iter().for_each(|it| it.set_job_time_max(SLOW_JOB_MAX));
+        for id in 1..=6 {
+            let defer = "UPDATE jobs SET is_due = false WHERE id IN (1, 2, 3, 4, 5, 6)";
+            worker.run_script(defer).await.unwrap();
+            worker.run_script(&format!("BEGIN; {}", search("held"))).await.unwrap();
+            let make_due = format!("UPDATE jobs SET is_due = true WHERE id = {id}");
+            producer.run_script(&make_due).await.unwrap();
+            let close = "UPDATE jobs SET n = 1 WHERE id = 20; COMMIT";
+            assert!(is_phantom(&worker.run_script(close).await), "{id}");
+            worker.run_script("ROLLBACK").await.unwrap();
+        }
+        processes.iter().for_each(|it| it.set_job_time_max(Process::JOB_TIME_USUAL));
+        worker.run_script("DROP TABLE jobs").await.unwrap();
     });
 }

@@ -115,6 +115,10 @@ async fn attainable(
     // L6.
     let row = KeyRange::only(key);
     let held = context.kv.claims(table.rows, &row, Duration::ZERO).await.sql()?;
-    let is_unclaimed = !held.is_empty() && !held.iter().any(|it| it.1.is_claim());
+    let is_unclaimed = match held.is_empty() {
+        // It is held for reading, or its holder has committed meanwhile.
+        true => context.kv.lock(table.rows, key, access, Wait::No).await.sql()?,
+        false => !held.iter().any(|it| it.1.is_claim()),
+    };
     Ok(is_unclaimed.then_some(access))
 }

@@ -375,18 +375,18 @@ impl LockTable {
         is_free
     }
 
-    /// Some of what is locked for writing in `range`, by anybody but `except`.
+    /// Some of what is locked for writing in `range`, by those for whom `counts` holds.
     pub fn written(
         &self,
         index: IndexId,
         range: &KeyRange,
-        except: Owner,
+        counts: impl Fn(Owner) -> bool,
     ) -> Vec<(KeyRange, Access)> {
         let Some(locks) = self.indexes.get(&index).filter(|_| !range.is_empty()) else {
             return Vec::new();
         };
         let writes = |&(holder, access): &(Owner, Access)| {
-            !access.writes().is_empty() && holder != except && !self.stale.is_released(holder)
+            !access.writes().is_empty() && counts(holder) && !self.stale.is_released(holder)
         };
         let keys = locks.keys.range::<[u8], _>(range.bounds()).take(CLAIMS_SEARCHED_MAX);
         let keys = keys.flat_map(|(key, holders)| {

@@ -660,12 +660,7 @@ again on the last third. `a_tenant_is_split_cut_again_and_merged_unasked_until_a
 Those that can be reproduced are in the README's [known issues](../README.md#known-issues), with their tests. Bugs that were fixed since 371472b have a file each, `bug-*.md`.
 
 - **Moving one family rewrites every index that it is in,** where the old mover read less than twice the family's own rows. The test of that was removed with it (2d7ea62), and nothing replaces it.
-- **Two tests are no longer shown to be able to fail:** `an_index_that_is_dropped_during_a_split_is_not_copied` and `skip_locked_skips_no_row_for_being_moved`. Their entries in `tests/mended-bugs` patched the old mover.
-- **A node that loses 40% of its processor to another task was not found slow** on separate machines ([benchmarks.md](../docs/benchmarks.md#the-main-job-on-separate-machines)).
-- **A writer that is overtaken at an anchor where it only locked gets a needless 40P01** (by reading). `Party::certify` passes over that anchor, whose prepare still asks for it.
-- **A node that loses 40% of its processor to another task was not found slow** on separate machines ([benchmarks.md](../docs/benchmarks.md#the-main-job-on-separate-machines)).
 - **Redmine still gets a few 40001 in the first visits to a new database,** and one run of 300 visits did not end within its time. Whether it was starved or stalled is not known.
-- **Vendure stalls with 32 shoppers,** for up to 142 s, in the queue for the serial lock. Its hang for good with a pool of 10 is its own, and happens on PostgreSQL too.
 - **One very large row is in memory in up to three uncharged forms during a move.** Rows of 115 MiB take a node of 1 GiB to 907 MiB, and rows of 100 MiB one of 640 MiB past its memory.
 - **A bulk copy chases the end of a table that is appended to,** and slows no writer meanwhile. Copies of two seconds' rows took from 6 to 130 s.
 - **Vendure with 32 shoppers still has statements of over 10 s on a busy machine,** and can lose a few checkouts ([the figures](bug-serial-queue-without-bound.md)).
@@ -676,9 +671,9 @@ Those that can be reproduced are in the README's [known issues](../README.md#kno
 
 These have no test yet. Most were found by reading:
 - **A forgotten replica of a partition that has since been dropped is erased without a file,** if all who held that last are silent and [another forgotten node answers](bug-dropped-replica-was-not-set-aside.md).
-- **A node that was paused during a `fleet forget` bars the forgotten node when it wakes,** though that has returned since. No loss was shown.
-- **One very large row is in memory in about four uncharged forms during a move.** Rows of 115 MiB took a node of 1 GiB to 1,054 MiB.
-- **A temporary enum in a primary key survives a backup,** under a made-up name.
-- **An index that 371472b let depend on the session's time zone is not noticed,** and one that it left invalid is not built again.
-- **A reader that needs over half a second to give way is aborted by a forced handover,** and one that needs over three seconds by a split's last fence.
-- **A power loss in chaos leaves the proofs in `/dev/shm`,** so only the simulator, the model and the end-to-end tests try a restart without them.
+- **A late call can get in if the directory's leader changes** and the two leaders' clocks differ by less than a second, but by more than the calls lay apart ([the limit](bug-wrong-clock-lets-a-late-call-in.md)). With `If-Match` it cannot reach a later database.
+- **A commit that waits at a closed gate heeds no timeout,** for up to 10 s. And the throttle of a move ignores `lock_timeout`.
+- **`NOWAIT` gets 55P03 behind a commit that has been answered,** if that stays undecided for over 10 s, or a new leader finds it prepared and is slow to settle it.
+- **`db sessions` and `db aborts` do not say when they leave out a silent node.**
+- **A customer's shrinking is not counted again** if its node crashes just then, or its order ends in 503.
+- **In a new database, a plain read waited for up to 22 s** among 30 clients that idled inside transactions. The cause is not known.

@@ -13,3 +13,6 @@ A row whose holder has gone between two looks is tried once more, and not skippe
 
 **Cost.** `NOWAIT` and `pg_try_advisory_lock` can wait for up to 10 s behind a commit whose other partition is down. They are still refused behind a commit that is stuck for longer, or that a new leader has found
 prepared and does not settle within a second. Skipping a row that is held only for reading takes one more request. Not measured.
+
+**Attacked.** An independent review tried three real nodes with syncs of 40 ms, and a database in three partitions. Straight after a commit across them, another node's client asked for the same rows with `NOWAIT` or `SKIP LOCKED`, in all four strengths between them (36 times),
+or tried `pg_try_advisory_xact_lock` or `LOCK ... NOWAIT` (9 times each). None was refused or missed a row. Four workers took 60 jobs once each. The phantom, and a stall of over half a second, were only read.

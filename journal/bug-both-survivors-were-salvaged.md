@@ -10,3 +10,6 @@ Their histories then met, and a node panicked on a change of members. Each could
 **Test.** `of_two_replicas_with_the_same_log_only_one_goes_on_however_long_that_takes`. The eviction has no test.
 
 **Cost.** A field in an answer. Such a replica stays in memory until it is salvaged.
+
+**Attacked.** An independent review only read the tie between two survivors, which takes more than three nodes: a claim that is made before, during and after the other's salvage, an eviction and a restart meanwhile. It found no way for both to go on.
+On three real nodes it lost two and sent four `fleet forget` at once. The third went on with every row, and the two took its history when they returned.

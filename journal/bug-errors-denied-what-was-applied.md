@@ -12,3 +12,6 @@ invalid index in PostgreSQL too. An evicted session ends with 40003 if that was 
 **Test.** `an_index_that_is_left_half_built_is_not_reported_as_rolled_back`, `a_session_that_is_evicted_while_its_outcome_is_unknown_says_that_it_is_unknown`.
 
 **Cost.** None.
+
+**Attacked.** An independent review killed two of three real nodes during `CREATE UNIQUE INDEX CONCURRENTLY IF NOT EXISTS`. In the midst of 300,000 rows it got 40003, and the index was there and invalid. While it still waited for a writer or for `LOCK`, whole or split, it got 40001,
+and there was no index. The eviction was only read.

@@ -9,3 +9,5 @@
 **Test.** `a_node_that_was_paused_during_a_forget_bars_nobody_when_it_wakes`.
 
 **Cost.** One round trip for each node. One that cannot reach the node which took the call is listed as not told.
+
+**Attacked.** An independent review froze one of three real nodes during the `fleet forget` of another, brought that one back, woke the first, and killed the third. The forget had named the frozen node as not told, and the two went on as a majority with every row. It did not try several cells.

@@ -10,3 +10,5 @@ A node of the cell that knows the machine still takes it back without the root.
 **Test.** `the_machines_of_a_lost_cell_that_return_empty_found_a_new_one`.
 
 **Cost.** One more round trip when the root places a machine in a later cell; not measured.
+
+**Attacked.** An independent review only read this fix, and found no fault. It did not run it, since that takes two cells.

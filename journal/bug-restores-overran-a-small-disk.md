@@ -16,3 +16,6 @@ Staged writes are never small, as docs/shares.md already said. And a flush is du
 `a_large_transaction_of_a_small_database_logs_nothing_in_the_reserve`, `the_log_takes_little_of_a_disk_that_is_short_of_room`, and `make siege-of-disks`.
 
 **Cost.** On a disk that is nearly full, a burst of writes gets 53100 somewhat sooner, until the log has been truncated, restores slow down, and the store is flushed more often. At the reserve, a busy node refuses a small database's transaction of over half a megabyte. Not measured. None in formats.
+
+**Attacked.** An independent review twice began sixteen restores of 5 MB at once, on real disks of 100, 140 and 200 MB. The least that the smallest had free was 17 MB, no node stopped, and none of a neighbour's 1,013 writes failed.
+Not one restore was served, though: they share the room until it is gone, so in the longer run they failed for want of it, where some would have fitted one after another. docs/shares.md allows that. Large transactions and the log's copies were only read.

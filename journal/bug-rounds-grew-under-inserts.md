@@ -11,3 +11,5 @@ The time for which a move waits for a drain or for an advisory lock no longer co
 **Test.** `a_move_slows_writers_within_the_round_in_which_they_outrun_it`. On real processes, a split under `COPY` of descending keys had not ended after 150 s and had slowed nobody. It now ended in 86 s.
 
 **Cost.** Counting takes at most an eighth of a round. A burst of some seconds at the start of a long round can now drop the pace and begin the delay, which lasts until the move ends. One new request is sent; nothing stored changes.
+
+**Attacked.** An independent review read the sampling, and found nothing. On real processes it split and merged 40,000 rows beside one client that inserted random keys into two unique indexes, and every row was kept. That load was too light to cause a stall, so the new rule itself was only read.

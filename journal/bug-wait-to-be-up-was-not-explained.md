@@ -9,3 +9,5 @@
 **Test.** `a_node_that_was_out_of_touch_has_not_caught_up_while_a_voter_has_a_longer_log`. The cause of that one wait is still not known.
 
 **Cost.** One more pass over the replicas for each status. Not measured.
+
+**Attacked.** An independent review only read the new text and its logging, and found no fault. It did not bring about a wait for a replica. A node that was restarted while a peer was dead named that peer in its status.

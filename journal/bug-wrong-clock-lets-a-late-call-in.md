@@ -11,3 +11,6 @@ A smaller error still counts. It matters only if the leader changes while the ca
 **Test.** `a_late_call_is_refused_by_a_new_leader_though_its_clock_or_the_last_ones_is_wrong`.
 
 **Cost.** One more reading of a clock for each order; not measured.
+
+**Attacked.** An independent review only read this fix, and found a gap. The cell's time is in memory, and is handed on every 30 s. A node that is restarted and elected within that time goes by its own clock until its first comparison ends.
+If only one other node answers that, it takes the earlier of the two clocks (`median`), so one that is far behind sets the cell's time, and a late call gets in. That is open, and was not reproduced.

@@ -350,3 +350,26 @@ It was asked for 177 s, where the full check has 840 s; a cluster goes on for up
 no kind of crash, cut or disk fault more than once on any. The clusters ran side by side on 32 cores, after CI had ended, at a load average of 5 to 37, with a median of 24.
 No busy tenant went more than 17 s without a commit (2.7 s with no crash), and every node was `up` within 8 s.
 That the two old failures stayed away is weak evidence: they came 2 and 11 times in a run about three times as long, on a busier machine. Chaos was not part of this run.
+
+## The check at 03bfeef
+The same black-box check, against [the same list](../docs/promises-at-371472b.md), was run once at full length on the release build that CI had just passed, with new seeds, by someone who wrote none of the code.
+**All four clusters passed: no broken promise was found.** Every kind of fault that a cluster allows worked on it at least once, and nearly all of them twice.
+
+| cluster | seed | load for | faults and orders | transactions (committed) | backups judged | outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 nodes | 510584 | 842 s | 203 | 405,005 (372,715) | 36 | passed |
+| 6 nodes in 3 zones, with the autopilot and slow disks | 510585 | 855 s | 231 | 299,949 (275,946) | 37 | passed |
+| 12 nodes in 2 cells | 510586 | 843 s | 247 | 399,523 (367,916) | 41 | passed |
+| 5 nodes, with moves and no crash | 510587 | 847 s | 414 | 428,061 (399,295) | 87 | passed |
+
+The clusters ran side by side on 32 cores, after CI had ended, while scripts of known bugs ran clusters of their own. The load average was 7 to 49, with a median of 37, and the machine was 37% idle.
+No busy tenant went more than 17 s without a commit, where a fault lasts up to 16 s (2.6 s with no crash), and every node was `up` within 8 s. Neither failure of 76e6c5e showed, this time in a run of the same length, though on a less busy machine.
+Another 94 orders ended in an error, which the check allows; 58 of them because the database had a move under way.
+
+**Within the limits, but not explained.** On the cluster with no crash, 15 requests outlasted a client's patience of 3 s, at six moments. On the others none did, but during a fault or in the 5 s after it.
+Ten, at three moments, were first reads of the bank's accounts. Each time the waits began just after that tenant's slow reader had, the longest took 5.5 s, and those that were not given up ended at about one instant. In two of the three no move of that tenant's rows had been ordered.
+That fits a reader that is not declared `READ ONLY` and holds the serial lock or update locks while it pauses ([contention.md](../docs/contention.md)), but the record does not say how it was declared, or what was waited for.
+The other five were appends and one visit to the shop, during a drain or the tenant's merge but for one.
+
+**Not checked:** whatever the list marks so, which includes rotten bytes, failing flushes, upgrades from formats 1 and 2, quotas, tokens and the short limits of P50. Chaos and the simulator were not part of this run.
+It does not aim at the README's known issues, so its passing says nothing of them. The nodes' logs were searched only for panics.

@@ -22,9 +22,9 @@ pub struct Format(pub u8);
 impl Format {
     pub const FIRST: Format = Format(1);
     /// The oldest that this build can run in (F4).
-    pub const BASE: Format = Format(3);
+    pub const BASE: Format = Format(4);
     /// The newest that this build reads.
-    pub const NEWEST: Format = Format(3);
+    pub const NEWEST: Format = Format(4);
 
     /// The one that encoded bytes are in, for a type that has had several shapes.
     #[inline]

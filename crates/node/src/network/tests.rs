@@ -316,7 +316,7 @@ fn a_build_of_the_first_format_is_refused_and_can_tell_why() {
     let heard = heard.unwrap();
     let (theirs, _): (Formats, NodeInfo) = format::decode(&heard).unwrap();
     assert!(Format::of(&heard) == Ok(Format::FIRST) && theirs.required > first.newest);
-    eventually(|| new.network.refusals() == ["node 1: its build cannot read format 3; upgrade it"]);
+    eventually(|| new.network.refusals() == ["node 1: its build cannot read format 4; upgrade it"]);
     new.await_links(&[2]);
 }
 

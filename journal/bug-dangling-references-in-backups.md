@@ -6,7 +6,7 @@
 tables permanent while their keys still pointed at another session's.
 
 **Fix.** `ddl/archive.rs` drops whatever refers to a missing entry, by the rules of `DROP ... CASCADE`, as the end of the session would. A backup does that, and so does a restore,
-for older backups. A primary key's column cannot go without moving the rows, so a temporary enum that it needs is kept, as `pg_temp_type_OID`; from an older backup it has no labels.
+for older backups. A primary key's column cannot go without moving the rows, so a temporary enum that it needs is kept, and [dropped by the restore](bug-temporary-enum-in-a-key.md).
 Decoding a catalog forgets a foreign key without a parent, for databases that were restored already. A temporary schema cannot be renamed (42501).
 
 **Test.** `temporary::a_backup_leaves_out_what_depends_on_temporary_objects`, and `a_restore_leaves_out_what_dangles_in_a_backup_of_format_1`, on a backup that 371472b took.

@@ -24,6 +24,7 @@ mod contention;
 mod cutting;
 mod declared;
 pub mod hint;
+mod leftovers;
 mod owners;
 pub mod pipeline;
 pub mod prelude;
@@ -53,6 +54,7 @@ use rookery_transaction::{LatencyCounter, Leader, Resolution};
 
 pub use cutting::{Cutter, cut_by_workload};
 pub use declared::resolve_layout;
+pub use leftovers::discard_leftovers;
 pub use owners::Owners;
 use protocol::{Action, Request, Step, Verdict};
 use shelf::Shelf;
@@ -158,6 +160,10 @@ impl LeaderService for Backend {
                 Action::Cut(goal) => {
                     let mut cut = Box::pin(self.cut(&leader, account, goal));
                     reply = format::encode(&self.examine(account, cut.as_mut()).await.flatten());
+                }
+                Action::DiscardLeftovers => {
+                    let discard = Box::pin(self.discard_leftovers(&leader, &caller, account));
+                    reply = format::encode(&discard.await);
                 }
                 Action::Resolve(ticket) => {
                     self.coordinator.attend(&leader);

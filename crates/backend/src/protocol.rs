@@ -47,6 +47,8 @@ pub enum Action<S> {
     ResolveLayout(Declaration, Vec<PartitionId>),
     /// From the control plane: see [`crate::cut_by_workload`].
     Cut(rookery_cutter::Goal),
+    /// From the control plane: see [`crate::discard_leftovers`].
+    DiscardLeftovers,
 }
 
 /// A transaction goes by the id of its first step.

@@ -18,7 +18,7 @@ const DEPENDENTS: &str = "CREATE TEMP TABLE staging (id serial, note text);
 fn assert_nothing_dangles(url: &str) {
     assert_eq!(sql(url, "INSERT INTO copied (note) VALUES ('x') RETURNING *"), "NULL|x");
     assert_eq!(sql(url, "INSERT INTO typed VALUES (-1); SELECT * FROM typed ORDER BY 1"), "-1\n1");
-    assert_eq!(sql(url, "SELECT to_regclass('feelings'), * FROM keyed"), "NULL|glad");
+    assert_eq!(sql(url, "SELECT to_regclass('feelings')"), "NULL");
 }
 
 #[test]
@@ -31,10 +31,24 @@ fn a_backup_leaves_out_what_depends_on_temporary_objects() {
     {
         let mut session = connect(&url).unwrap();
         session.batch_execute(DEPENDENTS).unwrap();
+        let pair = "CREATE TABLE pair (n int, feeling mood, PRIMARY KEY (n, feeling));
+            INSERT INTO pair SELECT generate_series(1, 2000), unnest FROM unnest(enum_range(NULL::mood))";
+        session.batch_execute(pair).unwrap();
         cluster.run(&format!("db backup {name}"));
         let copy = cluster.run(&format!("db restore {name}-again --from {name}"));
         assert_nothing_dangles(&copy);
-        sql(&copy, "INSERT INTO keyed VALUES ('sad')");
+        assert_eq!(
+            sql(&copy, "SELECT count(*), to_json(keyed)::text FROM keyed GROUP BY 2"),
+            "1|{}"
+        );
+        assert_eq!(
+            sql(&copy, "SELECT count(*), sum(n), min(t::text) FROM pair t"),
+            "4000|4002000|(1)"
+        );
+        let left = "SELECT typname FROM pg_type WHERE typtype = 'e'
+            UNION SELECT nspname FROM pg_namespace WHERE nspname LIKE 'pg\\_temp%'";
+        assert_eq!(sql(&copy, left), "");
+        assert_eq!(session.query("SELECT feeling::text FROM pair", &[]).unwrap().len(), 4000);
     }
 }
 
@@ -45,6 +59,7 @@ fn a_restore_leaves_out_what_dangles_in_a_backup_of_format_1() {
     let from = backups.canonicalize().unwrap();
     let url = cluster.run(&format!("db restore shop --from {}", from.display()));
     assert_nothing_dangles(&url);
+    assert_eq!(sql(&url, "TABLE keyed"), "glad");
     assert_eq!(sql(&url, "INSERT INTO kept.child VALUES (7) RETURNING id"), "7");
 }
 

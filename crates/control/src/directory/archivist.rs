@@ -15,6 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use rookery_backend::discard_leftovers;
 use rookery_backup::{
     self as backup, Hold, Need, Order, Outcome, Placed, Series, Site, Source, Writer,
 };
@@ -173,7 +174,7 @@ impl Office {
     async fn restore(&self, seen: &TenantRecord, source: &Source, partitions: usize) -> Result<()> {
         let Some(record) = self.provide(seen, partitions).await? else { return Ok(()) };
         let failure = match self.directory.backups.restore(source, &placed(&record)).await {
-            Ok(()) => None,
+            Ok(()) => self.discard_leftovers(&record).await?.err().map(Chore::FailedRestore),
             Err(backup::Error::Refused(reason)) => Some(Chore::FailedRestore(reason)),
             Err(error) => return Err(error.into()),
         };
@@ -187,6 +188,13 @@ impl Office {
         record.chore = None; // V2
         tracing::info!(tenant = %record.id, "a tenant has been restored");
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
+    }
+
+    /// The inner error fails the restore.
+    async fn discard_leftovers(&self, record: &TenantRecord) -> Result<Result<(), String>> {
+        let (home, hints) = (record.home().id, Vec::from_iter(record.home().holders()));
+        let outcome = discard_leftovers(self.cluster(), record.account(), home, &hints).await;
+        outcome.ok_or_else(|| Error::Unavailable("the restored database is not answering".into()))
     }
 
     /// Gives a tenant that is being restored as many partitions as its backup has.

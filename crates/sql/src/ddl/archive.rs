@@ -3,11 +3,16 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use rookery_kv::{IndexId, Pair};
+use rookery_kv::{IndexId, Pair, Transaction};
 use rookery_value::Result;
 
 use super::dependency::{Object, users_of_missing};
-use crate::catalog::{Catalog, Entry, Enumeration, Oid, Table, is_temporary};
+use crate::catalog::{Catalog, Entry, Enumeration, Oid, Schema, Table, is_temporary};
+use crate::kv_error;
+
+/// Of the temporary schemas that a backup keeps. No session's has such a name, so an order to drop
+/// them is harmless however late it comes.
+const LEFTOVER_PREFIX: &str = "pg_temp_restored_";
 
 /// Takes the temporary schemas out of a catalog's rows, with all that is in them and all that depends
 /// on that, or on anything else that is missing. Returns the indexes that are no longer needed.
@@ -44,8 +49,17 @@ pub fn remove_temporary(rows: &mut Vec<Pair>) -> Result<BTreeSet<IndexId>> {
     Ok(&stores(&whole) - &stores(&catalog))
 }
 
-/// Rows are copied under their keys, so a column of such a key cannot go. The enums that it needs
-/// join its table instead, without their labels if those are lost. Values carry their own.
+/// In a database that has just been restored, these are what [`spare_key`] left to be dropped.
+pub async fn leftover_schemas(kv: &mut dyn Transaction) -> Result<Vec<String>> {
+    let (_, rows) = kv.read_catalog().await.map_err(kv_error)?;
+    let catalog = Catalog::decode(&rows)?;
+    let names = catalog.schemas().map(|schema| schema.name.clone());
+    Ok(names.filter(|name| name.starts_with(LEFTOVER_PREFIX)).collect())
+}
+
+/// Rows are copied under their keys, so a column of such a key cannot go yet. The enums that it needs
+/// stay in their schemas until the restore drops them. One that a backup of format 1 has lost joins
+/// the table instead, without labels. Values carry their own.
 fn spare_key(table: &Table, whole: &Catalog, catalog: &mut Catalog, doomed: &mut BTreeSet<Object>) {
     let Some(key) = table.clustered() else { return };
     let mut columns: Vec<_> = key.inputs().chain(key.include.iter().copied()).collect();
@@ -59,13 +73,18 @@ fn spare_key(table: &Table, whole: &Catalog, catalog: &mut Catalog, doomed: &mut
     }
     let types = columns.iter().filter_map(|&id| table.column(id).ty.enumeration().map(Oid));
     for oid in types.chain(formulas.iter().flat_map(|formula| formula.enumerations())) {
-        let labels = match whole.entry(oid) {
+        let kept = match whole.entry(oid) {
             _ if catalog.entry(oid).is_some() => continue,
-            Some(Entry::Enumeration(own)) => own.labels.clone(),
-            _ => Vec::new(),
+            Some(Entry::Enumeration(own)) => {
+                let (oid, name) = (own.schema, format!("{LEFTOVER_PREFIX}{}", own.schema.0));
+                catalog.put(Entry::Schema(Arc::new(Schema { oid, name, comment: None })));
+                own.clone()
+            }
+            _ => {
+                let (schema, name) = (table.schema, format!("pg_temp_type_{}", oid.0));
+                Arc::new(Enumeration { oid, schema, name, labels: Vec::new(), comment: None })
+            }
         };
-        let (schema, name) = (table.schema, format!("pg_temp_type_{}", oid.0));
-        let kept = Enumeration { oid, schema, name, labels, comment: None };
-        catalog.put(Entry::Enumeration(Arc::new(kept)));
+        catalog.put(Entry::Enumeration(kept));
     }
 }

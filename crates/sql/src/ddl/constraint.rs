@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rookery_kv::ColumnId;
 use rookery_syntax::ast::{self, ConstrType, Node};
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{Error, Result, SqlState, Type};
 
 use super::editor::Editor;
 use super::job::{Job, Task};
@@ -275,6 +275,12 @@ pub fn admit_types(child: &Table, key: &ForeignKey, parent: &Table) -> Result<()
     for (&own, &theirs) in key.columns.iter().zip(&key.parent_columns) {
         let (own, theirs) = (child.column(own), parent.column(theirs));
         if !Link::can_join(own.ty, theirs.ty) {
+            // PostgreSQL compares these with each other, and needs no cast.
+            let is_dated = |ty| matches!(ty, Type::Date | Type::Timestamp | Type::Timestamptz);
+            if is_dated(own.ty) && is_dated(theirs.ty) {
+                let key = format!("a foreign key from {} to {}", own.ty, theirs.ty);
+                return Err(Error::unsupported(key));
+            }
             let message = format!("foreign key constraint \"{}\" cannot be implemented", key.name);
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_detail(format!(
                 "Key columns \"{}\" and \"{}\" are of incompatible types: {} and {}.",

@@ -17,6 +17,7 @@ pub const TENANT: Oid = Oid(16383);
 pub const DATABASE: Oid = Oid(16382);
 pub const HEAP: Oid = Oid(2);
 
+const DEFAULT_COLLATION: u32 = 100;
 /// Each with its oid. They all order text by its bytes.
 const COLLATIONS: [(u32, &str); 5] =
     [(950, "C"), (951, "POSIX"), (12340, "ucs_basic"), (12341, "C.utf8"), (12342, "C.UTF-8")];
@@ -92,7 +93,7 @@ pub fn tables() -> Vec<SystemTable> {
              collisdeterministic bool = t, collencoding int4 = -1, collcollate text, collctype text,
              colliculocale text = null, collversion text = null",
             |_, sheet| {
-                sheet.push(values![100, "default", "d", Value::Null, Value::Null]);
+                sheet.push(values![DEFAULT_COLLATION, "default", "d", Value::Null, Value::Null]);
                 for (oid, name) in COLLATIONS {
                     sheet.push(values![oid, name, "c", name, name]);
                 }
@@ -266,7 +267,11 @@ fn codec_name(ty: Type, codec: &str) -> String {
 }
 
 pub fn collation_named(name: &str) -> Option<u32> {
-    COLLATIONS.iter().find(|one| one.1 == name).map(|one| one.0)
+    COLLATIONS
+        .iter()
+        .chain(&[(DEFAULT_COLLATION, "default")])
+        .find(|one| one.1 == name)
+        .map(|one| one.0)
 }
 
 pub fn other_class_named(name: &str) -> Option<Oid> {

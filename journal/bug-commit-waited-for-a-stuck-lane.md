@@ -8,7 +8,7 @@ lane's lock belongs to a transaction of its own, so the limit on waiting for a p
 **Fix.** A commit of a split tenant that fails for want of a leader says that it lingers, and its lane is never used again. Whoever meets a
 stuck lane all the same, because its commit was acknowledged or resolved, gets 40001 after 10 s, and that gives the lane up too.
 
-**Test.** `a_commit_that_is_stuck_at_one_partition_holds_up_no_later_one_of_its_gateway`.
+**Test.** `a_commit_that_is_stuck_at_one_partition_holds_up_no_later_one_of_its_gateway`, `a_commit_does_not_wait_for_ever_for_a_lane_that_is_stuck`.
 
 **Cost.** One more lane for each such failure, and so one more row at each partition that uses it, until it expires.
 

@@ -11,6 +11,7 @@ A token gives no rows. The two reads that show statements or keys, `sessions` an
 since an operator needs those most when the directory is down.
 
 **Test.** `a_gateway_that_cannot_know_of_the_end_of_a_login_is_refused_by_the_leader`, `the_partitions_that_a_split_makes_know_which_logins_have_ended` and `a_suspension_that_only_a_partition_still_has_is_lifted`.
+For tokens, `a_node_that_cannot_know_whether_a_token_stands_shows_it_no_session`.
 
 **Cost.** Retiring, suspending and resuming wake the database, and fail with 503 while one of its partitions has no leader. The gateways then have the suspension all the same. A step has nine more bytes and two atomic loads; not measured.
 A partition has one more record. Passwords that an earlier build retired are known only to the mirrors.

@@ -12,7 +12,7 @@ Of the pieces of a `COPY FROM`, only the last has one.
 The index gives up, with 40001, when a partition has not answered for 10 s. If it was there by then it stays invalid, and the error is [40003](bug-errors-denied-what-was-applied.md).
 
 **Test.** `a_query_that_loses_its_leader_for_good_has_no_unknown_outcome`, `an_index_is_not_built_for_ever_while_a_partition_has_no_leader`.
-`a_query_that_writes_after_all_is_committed` guards the wrong guess.
+`a_query_that_writes_after_all_is_committed` guards the wrong guess. `a_copy_that_loses_its_leader_before_its_last_piece_has_no_unknown_outcome`.
 
 **Cost.** The gateway looks through the words of each query once more. Not measured. The ticket of `Then::Commit` is optional, which is a change of protocol.
 

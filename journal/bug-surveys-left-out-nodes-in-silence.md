@@ -16,4 +16,4 @@ would take these views away during every outage, which is when they are needed, 
 **Cost.** These statements warn for as long as any node is down and not forgotten. A survey's reply has one more flag, which is a change of protocol.
 
 **Attacked.** An independent review froze and then killed one of three real nodes. `pg_stat_activity`, also in a `WITH`, `pg_locks`, `pg_blocking_pids`, `pg_cancel_backend`, `pg_stat_statements` and its reset all warned, and none did while all were up. `db sessions` said so too.
-`db explain` did not, and denied an abort that there had been ([open](../tests/known-issues/control/explain_leaves_out_a_silent_node_without_saying_so.py)).
+`db explain` did not, and denied an abort that there had been ([since fixed](bug-explain-left-out-a-silent-node.md)).

@@ -11,4 +11,4 @@
 **Cost.** Such a pipeline now fails, as on PostgreSQL.
 
 **Attacked.** An independent review compared 135 pipelines with PostgreSQL 15: fifteen statements of upkeep, each before or after a write, a query, `SET`, `COMMIT`, `ROLLBACK` or another such statement. Apart from `CLUSTER` and `REINDEX SCHEMA`, which get 0A000, every write had the same fate.
-Two differences remain, in which PostgreSQL gives 25001 and Rookery runs the statement: after `SET`, and a `VACUUM` after most others of its kind.
+Two differences remain, in which PostgreSQL gives 25001 and Rookery runs the statement: after `SET`, and a `VACUUM` after most others of its kind. The first has [since been fixed](bug-vacuum-after-set-in-a-pipeline.md).

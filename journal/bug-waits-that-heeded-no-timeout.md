@@ -21,7 +21,7 @@ Besides, the leader listened for `Cancel` only during a step's work, and not in 
 | the outcome of a step that may have committed, and whose leader is lost | by ending the session, now after 2 s. Otherwise after 30 s |
 
 The last includes a lone UPDATE that was only waiting for a lock, since its gateway cannot know that. To heed the timeout there would
-turn an ordinary failover into 40003 for every client that has a short one.
+turn an ordinary failover into 40003 for every client that has a short one. It has [since been fixed](bug-lone-write-heeded-no-timeout.md) in another way.
 
 **Test.** `a_query_heeds_its_timeout_at_a_former_leader`, `a_statement_heeds_its_timeout_behind_a_fence`,
 `a_reader_that_is_giving_way_heeds_its_timeout`, `a_terminated_session_does_not_wait_for_its_outcome`.
@@ -31,4 +31,4 @@ turn an ordinary failover into 40003 for every client that has a short one.
 **Attacked.** An independent review stopped statements on real processes by a timeout, a cancel request, `pg_terminate_backend` and `db suspend`, in 22 kinds of wait at
 whole and split tenants: rows, unique and idempotency keys, deferred constraints, schemas, sequences, advisory locks, COPY, cursors and others. It timed out waits for a tenant's share, and in the simulator 14
 statements while one partition was dead or paused. None went on for a second more. Twice a write succeeded while `db suspend` was under way, since that had ended its blocker first.
-It did not aim at the serial lock. It found that [an eviction hid 40003](bug-errors-denied-what-was-applied.md), and that a turn on a link can take seconds, which is a known issue.
+It did not aim at the serial lock. It found that [an eviction hid 40003](bug-errors-denied-what-was-applied.md), and that a turn on a link can take seconds ([since fixed](bug-large-statement-waited-for-a-neighbours.md)).

@@ -370,6 +370,9 @@ Another 94 orders ended in an error, which the check allows; 58 of them because 
 Ten, at three moments, were first reads of the bank's accounts. Each time the waits began just after that tenant's slow reader had, the longest took 5.5 s, and those that were not given up ended at about one instant. In two of the three no move of that tenant's rows had been ordered.
 That fits a reader that is not declared `READ ONLY` and holds the serial lock or update locks while it pauses ([contention.md](../docs/contention.md)), but the record does not say how it was declared, or what was waited for.
 The other five were appends and one visit to the shop, during a drain or the tenant's merge but for one.
+A later look at the record and the clients found a slow reader of the same tenant at all six moments. The check leaves half of its readers undeclared, and some pause for up to 4 s between statements.
+On real processes, a reader of twelve accounts that paused for 1.5 s between its four queries kept transfers waiting for 6.1 and 6.2 s, the documented limit, where they otherwise took 0.1 s at most.
+Declared `READ ONLY`, it delayed nobody. That this was the cause in the check is still an inference.
 
 **Not checked:** whatever the list marks so, which includes rotten bytes, failing flushes, upgrades from formats 1 and 2, quotas, tokens and the short limits of P50. Chaos and the simulator were not part of this run.
 It does not aim at the README's known issues, so its passing says nothing of them. The nodes' logs were searched only for panics.

@@ -14,8 +14,8 @@ use rookery_value::SqlState;
 
 use crate::Backend;
 use crate::protocol::{
-    Action, Arguments, Fate, Output, PortalId, Query, Reply, Request, SessionView, Step, StepId,
-    Then, Work,
+    Action, Arguments, Fate, Need, Output, PortalId, Query, Reply, Request, SessionView, Step,
+    StepId, Then, Work,
 };
 use crate::wire::Preface;
 
@@ -93,6 +93,7 @@ impl Backend {
             witness: None,
             is_resent: false,
             is_sent_once: false,
+            needs_consent: Need::Never,
             prelude: Vec::new(),
             session: SessionView {
                 database: "",
@@ -101,6 +102,7 @@ impl Backend {
                 pid: 0,
                 settings: Default::default(),
                 in_block: false,
+                follows_command: false,
                 drawn: Default::default(),
                 holds_locks: false,
                 temporary_schema: Some(schema),

@@ -15,11 +15,13 @@
 //! B5. A step runs on its transaction's budget, and can be interrupted wherever it waits, until
 //!     it commits writes (R14).
 //! B6. A step neither begins, answers nor commits if the partition has recorded the end of its session's login.
+//! B7. A step whose gateway may take it to need its `consent` does not commit without that.
 //!
 //! This crate knows nothing of connections, and between transactions keeps nothing of a session but
 //! its `advisory` locks.
 
 mod advisory;
+mod consent;
 mod contention;
 mod cutting;
 mod declared;

@@ -85,6 +85,7 @@ pub struct Step<'a> {
     pub is_resent: bool,
     /// The gateway will not send it again if its reply is lost: see [`crate::resend`].
     pub is_sent_once: bool,
+    pub needs_consent: Need,
     /// For a transaction that began elsewhere and was adrift: see [`crate::prelude`].
     pub prelude: Vec<Earlier>,
     #[serde(borrow)]
@@ -97,6 +98,15 @@ pub struct Step<'a> {
     pub following: Vec<Work<'a>>,
     /// It applies only if the last of the work is reached.
     pub then: Then,
+}
+
+/// When a step must ask its gateway before it commits writes (B7).
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Need {
+    /// Its ticket is no gateway's.
+    Never,
+    IfLong,
+    Always,
 }
 
 impl<'a> Step<'a> {
@@ -119,6 +129,8 @@ pub struct SessionView<'a> {
     pub settings: Settings<&'a str>,
     /// Between BEGIN and COMMIT, or among other statements in one query.
     pub in_block: bool,
+    /// Since the last Sync, the transaction has had a statement that the gateway ran by itself.
+    pub follows_command: bool,
     pub drawn: Drawn,
     pub holds_locks: bool,
     /// The schema of its temporary relations, once it has set out to create one.

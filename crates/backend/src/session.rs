@@ -114,6 +114,10 @@ impl<'a, 'k> Session<'a, 'k> {
         surveyed.found
     }
 
+    pub fn follows_command(&self) -> bool {
+        self.view.follows_command
+    }
+
     pub fn into_effects(self) -> Effects {
         Effects { drawn: self.drew.then_some(self.view.drawn), ..self.effects }
     }

@@ -1,4 +1,4 @@
-//! One step of a transaction, from finding it to deciding its fate. Rules B1 to B6 are kept here.
+//! One step of a transaction, from finding it to deciding its fate. Rules B1 to B7 are kept here.
 
 use std::collections::BTreeMap;
 use std::pin::{Pin, pin};
@@ -22,10 +22,11 @@ use rookery_value::{Error, Result, SqlState};
 
 use crate::Backend;
 use crate::advisory::{Keeper, Prolonged};
+use crate::consent::Consent;
 use crate::contention::Predictor;
 use crate::owners::Listed;
 use crate::protocol::{
-    Effects, Fate, PortalId, Progress, Reply, Step, StepId, Then, Work, withdrawn,
+    Effects, Fate, Need, PortalId, Progress, Reply, Step, StepId, Then, Work, withdrawn,
 };
 use crate::resend::{self, Repetition, Resent};
 use crate::rows::{Portal, Stream};
@@ -250,7 +251,7 @@ impl Backend {
         let (open, withdrawal) = match withdrawal() {
             Some(withdrawal) => (step.transaction.and_then(|it| self.withdraw(it)), withdrawal),
             None => {
-                let (open, reply) = self.run(keeper, step, wire).await?;
+                let (open, reply) = self.run_with_consent(keeper, step, wire).await?;
                 let Some(withdrawal) = withdrawal() else { return Ok((open, reply)) };
                 (Some(open), withdrawal)
             }
@@ -259,6 +260,32 @@ impl Backend {
             Box::pin(self.roll_back(open)).await;
         }
         Err(withdrawn(withdrawal).into())
+    }
+
+    /// B7.
+    async fn run_with_consent(
+        &self,
+        keeper: &mut Keeper<'_>,
+        step: Step<'_>,
+        wire: &mut Vec<u8>,
+    ) -> Result<(Box<Open>, Reply), Reply> {
+        let (id, gateway) = (step.id, keeper.caller.node);
+        let ticket = if let Then::Commit(ticket) = step.then { ticket } else { None };
+        let mut consent = Consent { gateway, ticket, need: step.needs_consent };
+        let (open, reply) = tokio::select! {
+            biased;
+            ran = self.run(keeper, step, wire) => ran?,
+            never = consent.require_if_long(self) => match never {},
+        };
+        if consent.need == Need::Always && reply.result.is_ok() && open.kv.has_writes() {
+            let (asking, budget) = (Box::pin(consent.obtain(self)), open.budget.clone());
+            let given = self.unless_stopped(id, &budget, Duration::ZERO, asking).await;
+            if let Err(error) = given.flatten() {
+                Box::pin(self.roll_back(open)).await;
+                return Err(error.into());
+            }
+        }
+        Ok((open, reply))
     }
 
     /// Does the step's work. An error here, unlike one in the reply, takes the transaction with it,

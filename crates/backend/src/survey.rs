@@ -153,7 +153,7 @@ impl Survey<'_> {
     }
 
     /// The commonest first, each with the text of the statement on the other side, if that is known.
-    pub async fn aborts(self) -> Result<Vec<(AbortCount, Option<String>)>> {
+    pub async fn aborts(self) -> Result<Surveyed<Vec<(AbortCount, Option<String>)>>> {
         let mut sums = BTreeMap::<_, u64>::new();
         let answers = self.ask(SurveyQuestion::Aborts).await?;
         for count in answers.decode::<Vec<AbortCount>>().flat_map(|it| it.1) {
@@ -167,7 +167,7 @@ impl Survey<'_> {
             (AbortCount { abort, statement, count }, other)
         }));
         counts.sort_by_key(|(it, _)| Reverse(it.count));
-        Ok(counts)
+        Ok(Surveyed { found: counts, is_partial: answers.is_partial })
     }
 
     pub(crate) async fn reset_statements(self) -> Result<Surveyed<()>> {

@@ -193,7 +193,7 @@ impl Worker<'_, '_, '_> {
         let outcome = self.sql().0.execute(&prepared, arguments).await?;
         match self.open.state.stands_alone.take() {
             // A sequel would commit all that came before it, and its pipeline may yet fail.
-            Some(command) if self.open.has_run_statement => {
+            Some(command) if self.open.has_run_statement || self.session.follows_command() => {
                 let message = format!("{command} cannot be executed within a pipeline");
                 return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
             }

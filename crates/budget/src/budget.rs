@@ -60,6 +60,10 @@ impl Budget {
         poll_fn(move |context| self.charge(|| work.as_mut().poll(context)))
     }
 
+    pub fn tenant_id(&self) -> u64 {
+        self.0.tenant().id
+    }
+
     pub fn held_bytes(&self) -> u64 {
         self.0.bytes.load(Relaxed).max(0) as u64
     }
@@ -139,6 +143,12 @@ impl Clone for Budget {
     fn clone(&self) -> Budget {
         self.0.holders.fetch_add(1, Relaxed);
         Budget(self.0)
+    }
+}
+
+impl PartialEq for Budget {
+    fn eq(&self, other: &Budget) -> bool {
+        std::ptr::eq(self.0, other.0)
     }
 }
 

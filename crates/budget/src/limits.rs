@@ -38,7 +38,7 @@ pub struct NodeMemory {
 /// It lasts as long as anything counts against it, so connecting anew does not clear it.
 pub struct TenantMemory {
     pub(crate) node: Arc<NodeMemory>,
-    id: u64,
+    pub(crate) id: u64,
     held_bytes: AtomicI64,
     pub(crate) overruns: AtomicU32,
 }

@@ -3,7 +3,7 @@
 import { databasePath, useLive } from "./api.js";
 import { number } from "./format.js";
 import { html } from "./libraries.js";
-import { Card, Failure, Table } from "./parts.js";
+import { Card, Failure, Quiet, Table } from "./parts.js";
 
 /** Every node is asked each time. */
 const ABORTS_MILLISECONDS = 15_000;
@@ -26,10 +26,12 @@ export function Aborts({ name }) {
     every: ABORTS_MILLISECONDS,
   });
   if (aborts.length === 0 && !error) return null;
-  const rows = aborts.slice(0, SHOWN_MAX).map((row, at) => html`<${Row} key=${at} ...${row} />`);
+  const heard = aborts.filter(({ cause }) => cause !== "not_heard");
+  const rows = heard.slice(0, SHOWN_MAX).map((row, at) => html`<${Row} key=${at} ...${row} />`);
   return html`
     <${Card} title="Aborts" note="Transactions that were not applied, and had to be run again">
       <${Failure} error=${error} />
       <${Table} headings=${HEADINGS}>${rows}<//>
+      ${heard.length < aborts.length && html`<${Quiet}>Some nodes did not answer, and are left out.<//>`}
     <//>`;
 }

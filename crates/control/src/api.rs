@@ -104,7 +104,8 @@ pub struct Explained {
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Aborts {
     /// `upgrade_deadlock`, `order_deadlock`, `stale_read`, `schema_change`, `move`, `failover`,
-    /// `overload`, `cancellation` or `idle_transaction`.
+    /// `overload`, `cancellation` or `idle_transaction`. If some nodes did not answer, so that their
+    /// clients are left out, a list ends with `not_heard`, whose count is zero.
     pub cause: String,
     pub count: u64,
     /// The one that failed, without its constants. There is none for a commit at Sync, or once
@@ -112,6 +113,10 @@ pub struct Aborts {
     pub statement: Option<String>,
     /// The one that it conflicted with.
     pub other_statement: Option<String>,
+}
+
+impl Aborts {
+    pub const NOT_HEARD: &str = "not_heard";
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]

@@ -23,6 +23,8 @@ pub struct Block {
     pub has_queried: bool,
     /// As the leader last said.
     pub has_run_statement: bool,
+    /// The same, of the statements that the gateway runs by itself.
+    pub has_run_command: bool,
     /// The statement is one of several in a simple query.
     pub in_script: bool,
     savepoints: Vec<(String, Snapshot)>,

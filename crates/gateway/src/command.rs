@@ -162,7 +162,12 @@ impl Session {
             Class::Execute { name, arguments } => {
                 Box::pin(self.execute_prepared(name, arguments, wanted, last)).await
             }
-            _ => Box::pin(self.run_here(class, query, wanted, last)).await.map(|()| None),
+            _ => {
+                Box::pin(self.run_here(class, query, wanted, last)).await?;
+                // DISCARD ALL has ended its transaction.
+                self.block.has_run_command |= self.block.is_under_way() && *class != Class::Empty;
+                Ok(None)
+            }
         }
     }
 
@@ -226,7 +231,10 @@ impl Session {
                 let message = "DISCARD ALL cannot run inside a transaction block";
                 return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
             }
-            Discard::All if self.block.has_run_statement && self.remote.is_begun() => {
+            Discard::All
+                if self.block.has_run_command
+                    || self.block.has_run_statement && self.remote.is_begun() =>
+            {
                 let message = "DISCARD ALL cannot be executed within a pipeline";
                 return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
             }
@@ -441,6 +449,7 @@ impl Session {
             pid: self.seat.pid,
             settings: self.settings.current().borrowed(),
             in_block: self.block.is_shared(),
+            follows_command: self.block.has_run_command,
             drawn: self.drawn.clone(),
             holds_locks: self.remote.holds_locks(),
             temporary_schema: self.temporary_schema.as_deref(),

@@ -2,12 +2,16 @@
 //!
 //! A partition keeps one receipt for each lane, so the receipts of a gateway are as many as the
 //! commits that it ever had in flight at once, however many it has made.
+//!
+//! A leader may ask for consent before it commits under a ticket (`backend/src/consent.rs`).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use rookery_backend::protocol::{Fate, Reply, Work};
-use rookery_runtime::UnixMicros;
 use rookery_runtime::panic::Mutex;
+use rookery_runtime::{Caller, NodeId, Service, UnixMicros, format};
 use rookery_transaction::Ticket;
 
 /// A lane that its last commit may still have locked rests until this many more have joined it.
@@ -29,6 +33,26 @@ struct State {
     resting: VecDeque<u32>,
     opened: u32,
     sequence: u64,
+    /// By lane. At most one for each connection.
+    unsettled: BTreeMap<u32, (Ticket, Consent)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Consent {
+    /// As far as this node has heard.
+    Needless,
+    Needed,
+    Given,
+    Refused,
+}
+
+impl State {
+    /// Says whether the ticket is unsettled, and its consent was one of `from`.
+    fn change_consent(&mut self, ticket: Ticket, from: &[Consent], to: Consent) -> bool {
+        let entry = self.unsettled.get_mut(&ticket.lane);
+        let entry = entry.filter(|(issued, consent)| *issued == ticket && from.contains(consent));
+        entry.map(|(_, consent)| *consent = to).is_some()
+    }
 }
 
 impl Lanes {
@@ -36,20 +60,29 @@ impl Lanes {
         Lanes { gateway, state: Mutex::default() }
     }
 
-    pub fn issue(&self, now: UnixMicros) -> Ticket {
+    pub fn issue(&self, now: UnixMicros, needs_consent: bool) -> Ticket {
         let mut state = self.state.lock();
         let lane = state.free.pop().unwrap_or_else(|| {
             state.opened = state.opened.wrapping_add(1);
             state.opened
         });
         state.sequence += 1;
-        Ticket { gateway: self.gateway, lane, sequence: state.sequence, issued: now }
+        let ticket = Ticket { gateway: self.gateway, lane, sequence: state.sequence, issued: now };
+        let consent = if needs_consent { Consent::Needed } else { Consent::Needless };
+        rookery_budget::uncharged(|| state.unsettled.insert(lane, (ticket, consent)));
+        ticket
+    }
+
+    /// Says whether it was in time, so that nothing has committed under the ticket, or ever will.
+    pub fn refuse_consent(&self, ticket: Ticket) -> bool {
+        self.state.lock().change_consent(ticket, &[Consent::Needed], Consent::Refused)
     }
 
     /// Frees a ticket's lane. It is never used again if the outcome is not known, or if a commit that
     /// failed may keep it locked throughout an outage.
     pub fn settle(&self, ticket: Ticket, reply: &Reply) {
-        let State { free, resting, .. } = &mut *self.state.lock();
+        let State { free, resting, unsettled, .. } = &mut *self.state.lock();
+        unsettled.remove(&ticket.lane);
         match (reply.fate, reply.effects.lingers) {
             (Fate::Unknown, _) => {}
             (_, true) if reply.result.is_err() => {}
@@ -58,6 +91,22 @@ impl Lanes {
                 free.extend(resting.drain(..resting.len().saturating_sub(RESTING_MAX)));
             }
             (_, false) => free.push(ticket.lane),
+        }
+    }
+}
+
+#[async_trait]
+impl Service for Lanes {
+    /// The request may overtake the notice that it would come.
+    async fn answer(&self, _caller: Caller, request: Bytes) -> Bytes {
+        let open = [Consent::Needless, Consent::Needed];
+        let give = |ticket| self.state.lock().change_consent(ticket, &open, Consent::Given);
+        format::encode(&format::decode(&request).is_ok_and(give)).into()
+    }
+
+    fn receive(&self, _from: NodeId, notice: Bytes) {
+        if let Ok(ticket) = format::decode(&notice) {
+            self.state.lock().change_consent(ticket, &[Consent::Needless], Consent::Needed);
         }
     }
 }
@@ -95,7 +144,32 @@ fn without_preamble(mut text: &str) -> &str {
 
 #[cfg(test)]
 mod tests {
-    use super::seems_a_query;
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn consent_is_either_given_or_refused_whatever_the_order_of_messages() {
+        let lanes = Lanes::new(1);
+        let notify = |ticket| lanes.receive(NodeId(1), format::encode(&ticket).into());
+        let ask = |ticket: Ticket| {
+            let caller = Caller { node: NodeId(1), link: Default::default() };
+            let answer = lanes.answer(caller, format::encode(&ticket).into());
+            format::decode::<bool>(&answer.now_or_never().unwrap()).unwrap()
+        };
+        let [unheard, overtaken, late] = [(); 3].map(|()| lanes.issue(UnixMicros(0), false));
+        assert!(!lanes.refuse_consent(unheard));
+        assert!(ask(overtaken));
+        notify(overtaken);
+        assert!(!lanes.refuse_consent(overtaken));
+        notify(late);
+        assert!(lanes.refuse_consent(late) && !ask(late));
+
+        lanes.settle(late, &Reply::failure(rookery_value::Error::internal("")));
+        let next = lanes.issue(UnixMicros(0), false);
+        notify(late);
+        assert!(next.lane == late.lane && !ask(late) && !lanes.refuse_consent(next));
+    }
 
     #[test]
     fn queries_are_told_from_writes() {

@@ -91,14 +91,14 @@ pub struct Gateway {
     lobby: Arc<Lobby>,
     roster: Arc<Roster>,
     statistics: Arc<Statistics>,
-    lanes: Lanes,
+    lanes: Arc<Lanes>,
     atlas: Atlas,
     /// Tells this run of the node from the others.
     boot: u64,
 }
 
 impl Gateway {
-    /// Serves [`ServiceId::Gateway`] and [`ServiceId::Survey`].
+    /// Serves [`ServiceId::Gateway`], [`ServiceId::Survey`] and [`ServiceId::Consent`].
     /// Without `tls`, a client that asks for it is told no.
     pub fn start(
         cluster: Arc<Cluster>,
@@ -128,6 +128,8 @@ impl Gateway {
             queues: Default::default(),
         };
         cluster.network().serve(ServiceId::Survey, Arc::new(surveys));
+        let lanes = Arc::new(Lanes::new(boot));
+        cluster.network().serve(ServiceId::Consent, lanes.clone());
         Arc::new(Gateway {
             tls,
             lobby: Lobby::new(env.clone(), sessions_max / SESSIONS_PER_STRANGER, boot),
@@ -139,7 +141,7 @@ impl Gateway {
                 .map(|it| Pools::start(env.clone(), it, connections.clone())),
             connections,
             statistics,
-            lanes: Lanes::new(boot),
+            lanes,
             boot,
             atlas: Atlas::default(),
             env,

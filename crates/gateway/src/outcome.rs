@@ -4,8 +4,10 @@
 //!     that its outcome is never in doubt. If it writes after all, the leader leaves it open.
 //! O2. If such a step's reply is lost, the ticket is resolved at whoever leads next. That yields
 //!     the lost reply, or bars the commit for good, and only then is the client told to retry.
+//!     No leader is needed for that if the commit needs this gateway's consent, and has yet to ask.
 //! O3. If no leader can be asked for half a minute, the client is told that the outcome is unknown,
-//!     and the ticket's lane is never used again. A session that is terminated does not wait so long.
+//!     and the ticket's lane is never used again. A session that is terminated does not wait so long,
+//!     nor does a statement that is cancelled, if it may never have begun to commit.
 //! O4. A step without a ticket cannot have changed a row, so losing it is always a retryable error.
 //! O5. The gateway retries only a transaction's first step. The client has then seen nothing of
 //!     the transaction, so nothing that it has seen can change.
@@ -13,7 +15,7 @@
 //!     One that panicked is not sent again, nor is one that may have done what no rollback undoes.
 //!     Nor is one that was under way when a node said that a panic was ending it: it may be the cause.
 //! O6. A request is never abandoned. To stop a step, the node that has it is asked to, though that may
-//!     no longer lead, and its answer is awaited.
+//!     no longer lead, and its answer is awaited. One that has yet to leave this node is taken back.
 //! O7. A node that is cut off from the replicas still tries once, since it may be mistaken, but then
 //!     keeps nobody waiting: neither O3's half minute nor O5's retries apply.
 
@@ -25,7 +27,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rookery_backend::prelude::Earlier;
 use rookery_backend::protocol::{
-    Action, Backlog, Fate, Reply, Request, SessionView, Step, StepId, Then, Verdict, Work,
+    Action, Backlog, Fate, Need, Reply, Request, SessionView, Step, StepId, Then, Verdict, Work,
 };
 use rookery_backend::resend::{asks_to_send_once, seems_lasting};
 use rookery_cluster::RouteError;
@@ -47,6 +49,8 @@ pub const RETRY_LIMIT: Duration = Duration::from_secs(10);
 const RESOLVE_LIMIT: Duration = Duration::from_secs(30);
 /// A session that is terminated still gets this long to hear the truth.
 const TERMINATED_RESOLVE_LIMIT: Duration = Duration::from_secs(2);
+/// And a statement that is cancelled this long, which is enough for a failover.
+const CANCELLED_RESOLVE_LIMIT: Duration = Duration::from_secs(5);
 /// One search for a leader.
 const SEARCH_LIMIT: Duration = Duration::from_secs(1);
 /// The longest wait before anything is tried again.
@@ -203,6 +207,7 @@ impl Remote {
             witness: None,
             is_resent: false,
             is_sent_once,
+            needs_consent: Need::IfLong,
             prelude: Vec::new(),
             session,
             backlog,
@@ -233,8 +238,7 @@ impl Remote {
                 return Ok(reply);
             }
             // After any other failure the home is the one partition that is sure to exist.
-            let better =
-                if let Fate::Elsewhere(partition) = reply.fate { Some(partition) } else { None };
+            let better = if let Fate::Elsewhere(it) = reply.fate { Some(it) } else { None };
             let next = better.or(self.locks_at);
             step.is_sent_once |= reply.result.as_ref().is_err_and(asks_to_send_once);
             self.anchor = next.unwrap_or(self.tenant.home);
@@ -251,10 +255,9 @@ impl Remote {
         }
     }
 
-    /// O1. A step that does nothing is the last chance to commit, and so must not rest on a guess.
+    /// O1.
     fn guess_at_writes(&mut self, work: &Work<'_>, following: &[Work<'_>]) {
         self.may_write = self.is_begun() && self.may_write
-            || matches!(work, Work::Nothing)
             || [work].into_iter().chain(following).any(seems_to_write);
     }
 
@@ -336,9 +339,14 @@ impl Remote {
         self.last_step.number += 1;
         step.id = self.last_step;
         step.witness = self.gateway.cluster.witness(self.anchor);
-        let mut ticket = None;
+        let (mut ticket, is_bare) = (None, matches!(step.work, Work::Nothing));
         if ending == Ending::Commit {
-            ticket = self.may_write.then(|| self.gateway.lanes.issue(watch.env.wall_clock()));
+            // O1. A step that does nothing is the last chance to commit, and so must not rest on a guess.
+            let has_ticket = self.may_write || is_bare;
+            let must_ask =
+                if is_bare { !self.may_write } else { has_ticket && watch.deadline.is_some() };
+            step.needs_consent = if must_ask { Need::Always } else { Need::IfLong };
+            ticket = has_ticket.then(|| self.gateway.lanes.issue(watch.env.wall_clock(), must_ask));
             step.then = Then::Commit(ticket);
         }
 
@@ -348,14 +356,22 @@ impl Remote {
 
         let request = self.encode(Action::Step(step));
         let (mut alarm, is_too_large) = (None, request.len() > REQUEST_BYTES_MAX);
+        let mut was_withdrawn = false;
         let answer = tokio::select! {
             biased;
             answer = self.send_step(request, watch) => answer,
             never = async {
                 alarm = Some(watch.alarm_or_hang_up(client).await);
-                Box::pin(self.keep_cancelling()).await
+                Box::pin(self.keep_cancelling(&mut was_withdrawn)).await
             } => match never {},
         };
+        if let Some(alarm) = alarm.take_if(|_| was_withdrawn && self.is_begun()) {
+            // The leader has seen nothing of the step, so a savepoint can still be returned to.
+            let reply = Reply { fate: Fate::Open, ..Reply::failure(alarm) };
+            ticket.inspect(|&ticket| self.gateway.lanes.settle(ticket, &reply));
+            self.in_flight = None;
+            return reply;
+        }
         let was_lost = matches!(answer, Err(RouteError::Lost));
         let (node, mut reply) = self.read_answer(answer, transaction, is_too_large);
         if reply.fate == Fate::Unknown {
@@ -365,8 +381,12 @@ impl Remote {
                 }
                 _ => failed_over(),
             };
-            reply = match ticket {
-                Some(ticket) => Box::pin(self.resolve(ticket, if_aborted, watch)).await,
+            // Unless it is a COMMIT, or has asked, it may never have begun to commit.
+            let heeds_cancel = !is_bare && step.needs_consent == Need::IfLong;
+            reply = match ticket.filter(|&it| !self.gateway.lanes.refuse_consent(it)) {
+                Some(ticket) => {
+                    Box::pin(self.resolve(ticket, if_aborted, watch, heeds_cancel)).await
+                }
                 None => if_aborted,
             };
             reply.effects.refused |= step.is_sent_once;
@@ -463,15 +483,23 @@ impl Remote {
         Error::internal("the session met a bug in Rookery")
     }
 
-    async fn keep_cancelling(&self) -> Infallible {
+    async fn keep_cancelling(&self, was_withdrawn: &mut bool) -> Infallible {
         loop {
             let node = *self.asked.lock();
+            *was_withdrawn |=
+                node.is_some_and(|it| self.gateway.cluster.network().withdraw_calls(it));
             self.tell(node, Action::Cancel(self.last_step)).await;
             self.gateway.env.sleep(PAUSE_MAX).await;
         }
     }
 
-    async fn resolve(&mut self, ticket: Ticket, if_aborted: Reply, watch: Watch<'_>) -> Reply {
+    async fn resolve(
+        &mut self,
+        ticket: Ticket,
+        if_aborted: Reply,
+        watch: Watch<'_>,
+        heeds_cancel: bool,
+    ) -> Reply {
         let env = self.gateway.env.clone();
         let ask = async {
             loop {
@@ -497,10 +525,15 @@ impl Remote {
             watch.signal.terminated().await;
             env.sleep(TERMINATED_RESOLVE_LIMIT).await;
         };
+        let cancelled = async {
+            watch.alarm().await;
+            env.sleep(CANCELLED_RESOLVE_LIMIT).await;
+        };
         tokio::select! {
             biased;
             reply = env.timeout(RESOLVE_LIMIT, ask) => reply.ok().flatten().unwrap_or_else(unknown),
             () = terminated => unknown(),
+            () = cancelled, if heeds_cancel => unknown(),
         }
     }
 

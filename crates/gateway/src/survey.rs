@@ -171,7 +171,9 @@ impl Surveys {
         nodes.retain(|node| is_concerned(node.cell, node.id));
         let ask = |node: NodeInfo| async move {
             let reply = env.timeout(NODE_PATIENCE, self.call(node.id, Extent::Node, request)).await;
-            let heard = Vec::from_iter(reply.ok().flatten().map(|reply| (node, reply)));
+            // An empty one is from a node that could not read the question, or that panicked.
+            let reply = reply.ok().flatten().filter(|reply| !reply.is_empty());
+            let heard = Vec::from_iter(reply.map(|reply| (node, reply)));
             Answers { is_partial: heard.is_empty(), heard }
         };
         let mut answers = gather(nodes.into_iter().map(ask).collect()).await;

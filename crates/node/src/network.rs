@@ -237,6 +237,10 @@ impl Network for TcpNetwork {
         reply.await.unwrap_or(Err(CallError::Lost))
     }
 
+    fn withdraw_calls(&self, to: NodeId) -> bool {
+        self.peer(to).is_some_and(|peer| peer.withdraw_calls())
+    }
+
     fn sever(&self, node: NodeId) {
         tracing::warn!(%node, "a message could not be read");
         self.peer(node).inspect(|peer| peer.link.sever());

@@ -116,6 +116,8 @@ pub enum ServiceId {
     Survey,
     /// One-way reports of the room on a node's disk.
     Room,
+    /// A gateway's consent to a commit.
+    Consent,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -179,6 +181,12 @@ pub trait Network: Send + Sync + 'static {
         service: ServiceId,
         request: Bytes,
     ) -> Result<Bytes, CallError>;
+
+    /// Takes back the large requests that were made on this thread's budget, and have yet to leave
+    /// in full for `to`. Their calls end as `NotSent`, on a sound link. Says whether there were any.
+    fn withdraw_calls(&self, _to: NodeId) -> bool {
+        false
+    }
 
     /// Breaks the link to a node that has sent what cannot be read. That is how both ends know to
     /// let go of whatever the lost request or reply was about. They soon link again.

@@ -21,9 +21,18 @@ pub fn show(client: &Client, name: &str) -> Result<Output> {
 }
 
 fn describe_aborts(aborts: &[Aborts]) -> String {
-    if aborts.is_empty() {
-        return "No client has lately been told to retry a transaction.".into();
+    const LEFT_OUT: &str = "Some nodes did not answer, and their clients' retries are left out.";
+    match aborts {
+        [] => "No client has lately been told to retry a transaction.".into(),
+        [last] if last.cause == Aborts::NOT_HEARD => LEFT_OUT.into(),
+        [heard @ .., last] if last.cause == Aborts::NOT_HEARD => {
+            format!("{}\n\n{LEFT_OUT}", tabulate_aborts(heard))
+        }
+        all => tabulate_aborts(all),
     }
+}
+
+fn tabulate_aborts(aborts: &[Aborts]) -> String {
     let text = |statement: &Option<String>| or_dash(statement.as_deref().map(one_line));
     let row = |it: &Aborts| {
         [

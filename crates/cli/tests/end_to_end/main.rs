@@ -45,5 +45,6 @@ mod spread;
 mod stale_indexes;
 mod surrogates;
 mod temporary;
+mod waits;
 mod wire;
 mod writing;

@@ -5,6 +5,7 @@ use std::thread::{self, JoinHandle};
 use postgres::Client;
 use rustix::process::Signal;
 
+use crate::cells::through;
 use crate::harness::{Cluster, connect, eventually, sql};
 use crate::wire::Wire;
 
@@ -100,6 +101,62 @@ fn sessions_are_seen_and_ended_across_cells() {
     cluster.run("local add --nodes 3");
     cluster.run("db move shop --cell 1 --wait");
     find_and_end_a_blocker(&cluster, &url, 4);
+}
+
+#[test]
+fn aborts_say_that_a_silent_node_is_left_out() {
+    let cluster = Cluster::start();
+    cluster.run("fleet autopilot off");
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)");
+    let (asked, token) = (cluster.leader("shop"), Some(&*cluster.token));
+    let silent = (asked + 1) % 3;
+    let mut reader = Wire::open(&cluster.url_at(&url, silent));
+    reader.query("BEGIN; SELECT v FROM t WHERE id = 1");
+    sql(&url, "UPDATE t SET v = 2 WHERE id = 1");
+    assert!(reader.query("UPDATE t SET v = 3 WHERE id = 1; COMMIT").contains("ERROR 40001"));
+    let mut explain = through(&cluster, asked, "db explain shop");
+    let mut explanation = || {
+        eventually("an explanation", || {
+            let output = explain.output().unwrap();
+            output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+        })
+    };
+    eventually("the abort", || {
+        let said = explanation();
+        (said.contains("ABORTS") && !said.contains("did not answer")).then_some(())
+    });
+    cluster.signal(silent, Signal::STOP);
+    let said = explanation();
+    assert!(said.contains("did not answer") && !said.contains("No client"), "{said}");
+    let (_, listed) = cluster.get(asked, "/v1/databases/shop/aborts", token);
+    assert!(listed.contains("not_heard"), "{listed}");
+}
+
+#[test]
+fn sessions_are_not_complete_without_a_node_of_another_cell() {
+    let cluster = Cluster::start_with("--nodes 3 --zones 3 --cell-nodes 3");
+    cluster.create("shop");
+    cluster.run("local add --nodes 3");
+    let is_complete = || {
+        let (_, shown) = cluster.get(0, "/v1/databases/shop/sessions", Some(&cluster.token));
+        serde_json::from_str::<serde_json::Value>(&shown).unwrap()["complete"] == true
+    };
+    eventually("every node's answer", || is_complete().then_some(()));
+    cluster.kill(5);
+    // At first its cell may still take it for linked.
+    assert!((0..10).all(|_| !is_complete()));
+}
+
+#[test]
+fn a_node_that_cannot_know_whether_a_token_stands_shows_it_no_session() {
+    let cluster = Cluster::start();
+    cluster.run("db create shop --size 1GB --tps 10 --customer ann");
+    let issued = cluster.run("token create --customer ann");
+    let status = |token| cluster.get(0, "/v1/databases/shop/sessions", Some(token)).0;
+    eventually("its sessions", || (status(&issued) == 200).then_some(()));
+    [1, 2].into_iter().for_each(|node| cluster.kill(node));
+    assert_eq!((status(&issued), status(&cluster.token)), (503, 200));
 }
 
 #[test]

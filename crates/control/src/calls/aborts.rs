@@ -25,6 +25,12 @@ impl Control {
             statement: Some(statement).filter(|it: &String| !it.is_empty()),
             other_statement,
         };
-        Ok(counts.into_iter().map(describe).collect())
+        let gap = counts.is_partial.then(|| Aborts {
+            cause: Aborts::NOT_HEARD.to_owned(),
+            count: 0,
+            statement: None,
+            other_statement: None,
+        });
+        Ok(counts.found.into_iter().map(describe).chain(gap).collect())
     }
 }

@@ -28,8 +28,6 @@ impl Control {
                 let account = record.account();
                 let resolved =
                     resolve_layout(&self.cluster, account, home, &hints, &declaration, partitions);
-                let silent =
-                    || Error::Unavailable("the database is not answering; try again".into());
                 (resolved.await.ok_or_else(silent)?.map_err(Error::Invalid)?, None)
             }
             Cut::Workload if count > 1 => {
@@ -64,8 +62,9 @@ impl Control {
             directory::ask(&self.cluster, &Request::Provenance(record.id), CHANGE_PATIENCE).await?;
         let review = consult_cutter(&self.cluster, &record, Goal::Review).await?;
         let tally = self.report(&record).await.and_then(|report| report.tally());
+        let now = tally.ok_or_else(silent)?;
         let baseline = provenance.as_ref().and_then(|it| it.baseline);
-        let (committed, crossed) = tally.zip(baseline).map_or((0, 0), |(now, then)| {
+        let (committed, crossed) = baseline.map_or((0, 0), |then| {
             let crossed = now.cross_partition.saturating_sub(then.cross_partition);
             (now.committed.saturating_sub(then.committed), crossed)
         });
@@ -98,6 +97,10 @@ impl Control {
             graph: review.sketch.unwrap_or_default(),
         })
     }
+}
+
+fn silent() -> Error {
+    Error::Unavailable("the database is not answering; try again".into())
 }
 
 pub async fn consult_cutter(

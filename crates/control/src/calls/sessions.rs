@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::iter::repeat_n;
 
-use rookery_backend::survey::{SessionStatus, Survey, Surveyor};
+use rookery_backend::survey::{SessionStatus, Survey, Surveyed, Surveyor};
 use rookery_runtime::{CellId, NodeInfo, UnixMicros};
 
 use crate::api::{DatabaseSession, DatabaseSessions};
@@ -19,8 +19,8 @@ impl Control {
         let network = &**self.cluster.network();
         let survey = Survey { network, tenant: record.id, surveyor: Surveyor::Api };
         let found = survey.activity(record.partitions.iter().map(|it| it.id).collect()).await;
-        let (activity, nodes) =
-            found.map_err(|it| Error::Unavailable(it.message.to_string()))?.found;
+        let Surveyed { found: (activity, nodes), is_partial } =
+            found.map_err(|it| Error::Unavailable(it.message.to_string()))?;
 
         let (now, is_operator) = (self.cluster.env().wall_clock(), *scope == Scope::Operator);
         let age = |time: UnixMicros| (now.0 - time.0).max(0) as f64 / 1e6;
@@ -45,7 +45,7 @@ impl Control {
         let longest = |it: &DatabaseSession| it.transaction_seconds.unwrap_or(-1.0);
         sessions.sort_by(|one, other| longest(other).total_cmp(&longest(one)));
 
-        let complete = self.are_all_among(nodes.iter().map(|(node, _)| node));
+        let complete = !is_partial && self.are_all_among(nodes.iter().map(|(node, _)| node));
         let suspended = self.mirror.read().suspended.contains(&record.id);
         Ok(DatabaseSessions { suspended, sessions, complete })
     }

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::future::OptionFuture;
+use rookery_budget::Budget;
 use rookery_runtime::panic::Mutex;
 use rookery_runtime::{
     CallError, Caller, CellId, FAR_IDLE_MAX, Link, MESSAGE_BYTES_MAX, Network, NodeId, NodeInfo,
@@ -26,7 +27,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, oneshot};
 
 use super::TcpNetwork;
-use super::frame::{CallId, Inbox, Kind, Outbox, TURN_BYTES_MAX};
+use super::frame::{CallId, Flow, Inbox, Kind, Outbox, TURN_BYTES_MAX};
 use super::secure::Stream;
 use super::vigil::{Outlook, TICK, Traffic, Verdict, Vigil};
 
@@ -143,9 +144,11 @@ impl Peer {
         request: Bytes,
     ) -> Result<oneshot::Receiver<Outcome>, CallError> {
         let (sender, receiver) = oneshot::channel();
+        let budget = Budget::current();
+        let flow = Flow(budget.as_ref().map(Budget::tenant_id));
         let mut state = self.state.lock();
         let id = CallId(state.calls_made);
-        let kind = Kind::Request(service, id);
+        let kind = Kind::Request(service, id, flow);
         // To wait instead could be a deadlock, with every open call waiting for those locks.
         if state.open_calls.len() == OPEN_CALLS_MAX {
             self.link.sever();
@@ -155,8 +158,16 @@ impl Peer {
         }
         state.calls_made += 1;
         state.open_calls.insert(id, sender);
-        self.push(&mut state, kind, request);
+        self.push_for(&mut state, kind, request, flow, budget);
         Ok(receiver)
+    }
+
+    /// See [`Network::withdraw_calls`].
+    pub fn withdraw_calls(&self) -> bool {
+        let Some(budget) = Budget::current() else { return false };
+        let withdrawn = self.state.lock().outbox.withdraw(&budget);
+        withdrawn.iter().for_each(|&id| self.finish(id, Err(CallError::NotSent)));
+        !withdrawn.is_empty()
     }
 
     /// Queues a frame that must not be refused.
@@ -165,8 +176,19 @@ impl Peer {
     }
 
     fn push(&self, state: &mut State, kind: Kind, body: Bytes) {
+        self.push_for(state, kind, body, Flow(None), None);
+    }
+
+    fn push_for(
+        &self,
+        state: &mut State,
+        kind: Kind,
+        body: Bytes,
+        flow: Flow,
+        budget: Option<Budget>,
+    ) {
         let was_idle = state.outbox.is_empty();
-        state.outbox.push(kind, body);
+        state.outbox.push(kind, body, flow, budget);
         if !matches!(kind, Kind::Ping | Kind::Pong | Kind::Stance) {
             state.idle = Duration::ZERO;
         }
@@ -290,14 +312,14 @@ impl Peer {
                     service.receive(self.id, body);
                 }
             }
-            Kind::Request(service, id) => self.answer(network, service, id, body),
+            Kind::Request(service, id, flow) => self.answer(network, service, id, flow, body),
             Kind::Reply(id) => self.finish(id, Ok(body)),
             Kind::Unserved(id) => self.finish(id, Err(CallError::NotSent)),
             Kind::Unanswerable(id) => self.finish(id, Err(CallError::Lost)),
             Kind::Addresses => network.hear_of(format::decode(&body).unwrap_or_default()),
             Kind::Cluster => unreachable!("the reader waits for it"),
             Kind::Ping => self.tell(Kind::Pong, Bytes::new()),
-            Kind::Pong => {}
+            Kind::Pong | Kind::Withdrawn => {}
             Kind::Alert => network.is_alerted.store(true, Ordering::Relaxed),
             Kind::Stance => {
                 let Ok(theirs) = format::decode(&body) else { return self.link.sever() };
@@ -312,6 +334,7 @@ impl Peer {
         network: &TcpNetwork,
         service: ServiceId,
         id: CallId,
+        flow: Flow,
         request: Bytes,
     ) {
         let Some(service) = network.service(service) else {
@@ -321,7 +344,9 @@ impl Peer {
         network.env.spawn(async move {
             let caller = Caller { node: peer.id, link: peer.link.clone() };
             match service.answer(caller, request).await {
-                reply if reply.len() <= MESSAGE_BYTES_MAX => peer.tell(Kind::Reply(id), reply),
+                reply if reply.len() <= MESSAGE_BYTES_MAX => {
+                    peer.push_for(&mut peer.state.lock(), Kind::Reply(id), reply, flow, None)
+                }
                 _ => peer.tell(Kind::Unanswerable(id), Bytes::new()),
             }
         });

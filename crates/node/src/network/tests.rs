@@ -207,6 +207,19 @@ fn a_link_that_is_full_still_takes_calls() {
     assert!(replies.iter().all(Result::is_ok) || link.is_none_or(|link| link.is_broken()));
 }
 
+/// To refuse a call on a sound link would leave its caller's locks behind.
+#[test]
+fn a_link_with_too_many_open_calls_is_severed() {
+    let (name, zone, address, cell) = Default::default();
+    let peer = super::Peer::new(NodeInfo { id: NodeId(1), name, zone, address, cell });
+    let open = Vec::from_iter((0..1 << 16).map(|_| peer.call(Backend, Bytes::new()).unwrap()));
+    assert!(!peer.link.is_broken());
+    assert!(matches!(peer.call(Backend, Bytes::new()), Err(CallError::NotSent)));
+    assert!(peer.link.is_broken());
+    peer.close();
+    assert!(open.into_iter().all(|call| matches!(call.now_or_never(), Some(Err(_)))));
+}
+
 #[test]
 fn a_call_that_nobody_could_have_received_is_not_sent() {
     let (one, _two) = pair();

@@ -10,7 +10,8 @@ use rookery_history::{Counter, Step};
 use rookery_kv::{Access, IndexId, KeyRange, PackedRows, Transaction, TransactionStatus, cells};
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
 use rookery_transaction::{
-    CopyBatch, CopyStream, Counters, Insistence, Leader, ShadowStep, Shadowing, Tally,
+    CopyBatch, CopyStream, Counters, Insistence, Leader, Receipt, ShadowStep, Shadowing, Tally,
+    Ticket,
 };
 
 use super::{HOME, Schedule, Stage, perform, reshape, schedules, split, spread, with_crowd};
@@ -79,6 +80,27 @@ fn mute(fleet: &Fleet, machine: usize) {
 
 fn mend(fleet: &Fleet, machine: usize) {
     fleet.machines().for_each(|other| fleet.wires.mend(machine, other));
+}
+
+/// A prepared commit holds its ticket's lane by a transaction of its own.
+#[test]
+fn a_commit_does_not_wait_for_ever_for_a_lane_that_is_stuck() {
+    on_stage(async |fleet| {
+        let leader = leader(&fleet).await;
+        let receipt = |sequence| {
+            let issued = fleet.outside.wall_clock();
+            Some(Receipt { ticket: Ticket { gateway: 1, lane: 1, sequence, issued }, note: vec![] })
+        };
+        let (mut stuck, _anchorage) = leader.anchor(None).await.unwrap();
+        let mut next = leader.begin(None).unwrap();
+        next.insert(IndexId(99), b"next", cells::single(b"row")).await.unwrap();
+        stuck.insert(IndexId(99), b"stuck", cells::single(b"row")).await.unwrap();
+        let owner = stuck.owner();
+        stuck.prepare(vec![HOME, PartitionId(99)], Tally::default(), receipt(1)).await.unwrap();
+        let commit = fleet.outside.timeout(Duration::from_secs(12), next.commit(receipt(2)));
+        assert!(matches!(commit.await, Ok(Err(rookery_kv::Error::LeaderLost))));
+        leader.decide(owner, false).await.unwrap();
+    });
 }
 
 /// H4. The commit's other writer cannot be reached, so it stays in doubt for as long as we like.

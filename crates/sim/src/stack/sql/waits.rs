@@ -1,13 +1,14 @@
 //! Every wait of a statement ends, for a true reason, and heeds its timeout until the commit begins.
 
 use std::io;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::poll_fn;
-use futures::join;
+use futures::{SinkExt, join};
 use parking_lot::Mutex;
 use rookery_backend::survey::{Extent, Interruption, SurveyQuestion, SurveyRequest};
 use rookery_budget::Budget;
@@ -129,6 +130,26 @@ impl Story {
         let holders = self.holders(self.home()).await;
         self.lead(self.home(), holders[0]).await;
         (self.fleet.machines().find(|it| !holders.contains(it)).unwrap(), [holders[0], holders[1]])
+    }
+
+    /// Its gateway will send the next step to a leader that never answers, and then find no other.
+    async fn lose_unnoticed(&self, client: &Client, [leader, follower]: [usize; 2]) {
+        client.batch_execute("TABLE t").await.unwrap();
+        self.fleet.node(leader).unwrap().process.set_paused(true);
+        self.fleet.crash(follower);
+    }
+
+    /// As `pg_cancel_backend` or `pg_terminate_backend` would ask, if it had a leader to run at.
+    async fn interrupt(&self, machine: usize, pid: i32, how: Interruption) {
+        let control = self.stack.listing.nodes.lock()[&machine].control.clone();
+        let tenant = control.tenants().get(&name(0)).unwrap().account.tenant;
+        let question = SurveyQuestion::Interrupt(pid, how);
+        let request = format::encode(&SurveyRequest { tenant, question, extent: Extent::Node });
+        let interrupt = self.fleet.on(machine, |node| async move {
+            let network = node.cluster.network();
+            network.call(network.me(), ServiceId::Survey, request.into()).await
+        });
+        interrupt.await.unwrap().unwrap();
     }
 
     /// At the home, as a commit does that takes so long.
@@ -339,6 +360,110 @@ fn a_query_that_loses_its_leader_for_good_has_no_unknown_outcome() {
 }
 
 #[test]
+fn a_lone_write_that_has_waited_long_for_a_lock_has_no_unknown_outcome() {
+    play(async |it| {
+        let (outsider, doomed) = it.outsider_and_majority().await;
+        let (holder, waiter) = (it.log_in(outsider).await, it.log_in(outsider).await);
+        holder.batch_execute("BEGIN; UPDATE t SET v = 2").await.unwrap();
+        let crashing = async {
+            it.rest(500).await;
+            doomed.into_iter().for_each(|machine| it.fleet.crash(machine));
+        };
+        assert_eq!(join!(it.within(15, &waiter, "UPDATE t SET v = 3"), crashing).0, "40001");
+    });
+}
+
+#[test]
+fn a_lone_write_heeds_its_timeout_though_its_leader_never_answers() {
+    play(async |it| {
+        let (outsider, doomed) = it.outsider_and_majority().await;
+        let client = it.log_in(outsider).await;
+        client.batch_execute("SET statement_timeout = '3s'").await.unwrap();
+        it.lose_unnoticed(&client, doomed).await;
+        assert_eq!(it.within(5, &client, "UPDATE t SET v = 3").await, "57014");
+    });
+}
+
+#[test]
+fn a_cancelled_write_that_may_have_committed_says_so_and_only_a_commit_waits_on() {
+    play(async |it| {
+        let (outsider, doomed) = it.outsider_and_majority().await;
+        let (lone, block) = (it.log_in(outsider).await, it.log_in(outsider).await);
+        block.batch_execute("BEGIN; INSERT INTO t VALUES (0, 0)").await.unwrap();
+        let mut pids = Vec::new();
+        for client in [&lone, &block] {
+            pids.push(text(client, "SELECT pg_backend_pid()").await.parse().unwrap());
+        }
+        it.lose_unnoticed(&lone, doomed).await;
+        let cancelling = async {
+            it.rest(2000).await;
+            for pid in pids {
+                it.interrupt(outsider, pid, Interruption::Cancel).await;
+            }
+        };
+        let update = it.within(8, &lone, "UPDATE t SET v = 3");
+        let answers = join!(update, it.within(25, &block, "COMMIT"), cancelling);
+        assert_eq!((&*answers.0, &*answers.1), ("40003", "no answer"));
+    });
+}
+
+#[test]
+fn the_commit_of_a_transaction_that_only_read_has_no_unknown_outcome() {
+    play(async |it| {
+        let (outsider, doomed) = it.outsider_and_majority().await;
+        let client = it.log_in(outsider).await;
+        client.batch_execute("BEGIN").await.unwrap();
+        it.lose_unnoticed(&client, doomed).await;
+        assert_eq!(it.within(5, &client, "COMMIT").await, "40001");
+    });
+}
+
+/// The link breaks at every stage of the notice, the asking and the commit.
+#[test]
+fn a_write_that_needs_consent_is_applied_just_as_often_as_it_succeeds() {
+    play(async |it| {
+        let (outsider, [leader, _]) = it.outsider_and_majority().await;
+        it.fleet.wires.set_round_trip(Some(Duration::from_millis(20)));
+        let (client, mut successes) = (it.log_in(outsider).await, 0);
+        for timeout in ["0", "1min"] {
+            client.batch_execute(&format!("SET statement_timeout = '{timeout}'")).await.unwrap();
+            for millis in (240..400).step_by(4) {
+                let breaking = async {
+                    it.rest(millis).await;
+                    it.fleet.wires.reset(outsider, leader);
+                    it.rest(2000).await;
+                };
+                let update = "UPDATE t SET v = v + 1 FROM pg_sleep(0.3) WHERE id = 1";
+                let answer = join!(it.within(20, &client, update), breaking).0;
+                assert!(["ok", "40001"].contains(&&*answer), "{answer}");
+                successes += usize::from(answer == "ok");
+            }
+        }
+        assert!(successes > 40);
+        assert_eq!(text(&client, "SELECT v FROM t WHERE id = 1").await, successes.to_string());
+    });
+}
+
+#[test]
+fn a_copy_that_loses_its_leader_before_its_last_piece_has_no_unknown_outcome() {
+    play(async |it| {
+        let (outsider, [leader, follower]) = it.outsider_and_majority().await;
+        let client = it.log_in(outsider).await;
+        let mut copy = pin!(client.copy_in("COPY t FROM STDIN").await.unwrap());
+        it.fleet.node(leader).unwrap().process.set_paused(true);
+        it.fleet.crash(follower);
+        let rows = String::from_iter((100..100_000).map(|id| format!("{id}\t0\n")));
+        let copying = async {
+            copy.send(Bytes::from(rows)).await?;
+            it.rest(3000).await;
+            copy.finish().await
+        };
+        let error = it.fleet.outside.timeout(Duration::from_secs(15), copying).await.unwrap();
+        assert_eq!(error.unwrap_err().code().unwrap().code(), "40001");
+    });
+}
+
+#[test]
 fn a_query_that_writes_after_all_is_committed() {
     play(async |it| {
         let client = it.log_in(0).await;
@@ -362,22 +487,12 @@ fn a_terminated_session_does_not_wait_for_its_outcome() {
         let (outsider, doomed) = it.outsider_and_majority().await;
         let client = it.log_in(outsider).await;
         let pid = text(&client, "SELECT pg_backend_pid()").await.parse().unwrap();
-        let control = it.stack.listing.nodes.lock()[&outsider].control.clone();
-        let tenant = control.tenants().get(&name(0)).unwrap().account.tenant;
+        it.lose_unnoticed(&client, doomed).await;
         let terminating = async {
-            it.rest(500).await;
-            doomed.into_iter().for_each(|machine| it.fleet.crash(machine));
-            it.rest(3000).await;
-            // As `pg_terminate_backend` would ask, if it had a leader to run at.
-            let question = SurveyQuestion::Interrupt(pid, Interruption::Terminate);
-            let request = format::encode(&SurveyRequest { tenant, question, extent: Extent::Node });
-            let terminate = it.fleet.on(outsider, |node| async move {
-                let network = node.cluster.network();
-                network.call(network.me(), ServiceId::Survey, request.into()).await
-            });
-            terminate.await.unwrap().unwrap();
+            it.rest(3500).await;
+            it.interrupt(outsider, pid, Interruption::Terminate).await;
         };
-        let insert = it.within(15, &client, "INSERT INTO t SELECT 0, 0 FROM pg_sleep(2)");
+        let insert = it.within(7, &client, "INSERT INTO t SELECT 0, 0 FROM pg_sleep(2)");
         assert_eq!(join!(insert, terminating).0, "57P01");
     });
 }
@@ -434,10 +549,9 @@ fn a_session_that_is_evicted_while_its_outcome_is_unknown_says_that_it_is_unknow
     play(async |it| {
         let (outsider, doomed) = it.outsider_and_majority().await;
         let (client, budget) = it.log_in_and_find_budget(outsider).await;
+        it.lose_unnoticed(&client, doomed).await;
         let evicting = async {
-            it.rest(500).await;
-            doomed.into_iter().for_each(|machine| it.fleet.crash(machine));
-            it.rest(3000).await;
+            it.rest(3500).await;
             budget.evict();
         };
         let insert = it.within(40, &client, "INSERT INTO t SELECT 0, 0 FROM pg_sleep(2)");

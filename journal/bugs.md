@@ -673,6 +673,5 @@ These have no test yet. Most were found by reading:
 - **A forgotten replica of a partition that has since been dropped is erased without a file,** if all who held that last are silent and [another forgotten node answers](bug-dropped-replica-was-not-set-aside.md).
 - **A late call can get in if the directory's leader changes** and the two leaders' clocks differ by less than a second, but by more than the calls lay apart ([the limit](bug-wrong-clock-lets-a-late-call-in.md)). A larger error counts too if the new leader has only just been restarted, and so lacks the cell's time. With `If-Match` it cannot reach a later database.
 - **A commit that waits at a closed gate heeds no timeout,** for up to 10 s. And the throttle of a move ignores `lock_timeout`.
-- **`NOWAIT` gets 55P03 behind a commit that has been answered,** if that stays undecided for over 10 s, or a new leader finds it prepared and is slow to settle it.
 - **A customer's shrinking is not counted again** if its node crashes just then, or its order ends in 503.
 - **In a new database, a plain read waited for up to 22 s** among 30 clients that idled inside transactions. The cause is not known.

@@ -53,8 +53,9 @@ struct Holding {
 /// Keeps a lock for as long as it lives.
 pub(crate) type Holder = Arc<Listed<tokio::sync::Mutex<TenantTransaction>>>;
 
-/// By key, the session's locks that its transaction has asked for too, and whether each is shared.
-pub(crate) type Prolonged = BTreeMap<(bool, i64), (Holder, bool)>;
+/// By key, the session's locks that its transaction has asked for too, whether each is shared, and
+/// how many it had asked for before.
+pub(crate) type Prolonged = BTreeMap<(bool, i64), (Holder, bool, usize)>;
 
 /// The sessions on this node that wait for a lock: which, and what they hold meanwhile.
 pub(crate) type Waiters = Mutex<BTreeMap<(TenantId, u64), (AdvisoryLock, Vec<AdvisoryLock>)>>;
@@ -128,7 +129,7 @@ impl Keeper<'_> {
             let held = self.require()?.keys.values().map(|holding| reconfirm(&holding.transaction));
             try_join_all(held).await.map_err(|_| lost())?;
         }
-        let prolonged = self.prolonged.values().map(|(holder, _)| reconfirm(holder));
+        let prolonged = self.prolonged.values().map(|(holder, ..)| reconfirm(holder));
         try_join_all(prolonged).await.map(drop).map_err(kv_error)
     }
 
@@ -147,7 +148,7 @@ impl Keeper<'_> {
             }
             Some(holding) => holding.transaction.clone(),
             None => match prolonged {
-                Some((holder, _)) => holder,
+                Some((holder, ..)) => holder,
                 None => self.begin().await?,
             },
         };
@@ -187,7 +188,9 @@ impl Keeper<'_> {
 
     pub fn prolong(&mut self, lock: AdvisoryLock) -> Result<bool> {
         let held = self.holding(lock).map(|it| (it.transaction.clone(), it.is_shared));
-        let Some((holder, is_shared)) = held.or_else(|| self.prolonged.get(&lock.key).cloned())
+        let known = self.prolonged.get(&lock.key);
+        let earlier = known.map_or(self.prolonged.len(), |it| it.2);
+        let Some((holder, is_shared)) = held.or_else(|| known.map(|it| (it.0.clone(), it.1)))
         else {
             return Ok(false);
         };
@@ -196,7 +199,7 @@ impl Keeper<'_> {
                 "locking for the transaction a key that its session shares",
             ));
         }
-        self.prolonged.insert(lock.key, (holder, is_shared));
+        self.prolonged.insert(lock.key, (holder, is_shared, earlier));
         Ok(true)
     }
 

@@ -154,6 +154,10 @@ impl LeaderService for Backend {
                         _ = self.env.contain(Box::pin(self.roll_back(open)).as_mut()).await;
                     }
                 }
+                Action::Undo { transaction, last_step, depth } => {
+                    let mut undo = Box::pin(self.undo(transaction, last_step, depth));
+                    _ = self.env.contain(undo.as_mut()).await;
+                }
                 Action::ResolveLayout(declaration, partitions) => {
                     let scheme = declared::answer(&leader, account, &declaration, partitions);
                     let scheme = self.examine(account, Box::pin(scheme).as_mut()).await;

@@ -37,6 +37,13 @@ pub enum Action<S> {
     Cancel(StepId),
     /// The reply is empty.
     Rollback(StepId),
+    /// Gives up a transaction's locks since the savepoint at `depth`. Its next step's [`Backlog`] still
+    /// rolls back that far or further, so this may be lost, and is ignored if it comes later. The reply is empty.
+    Undo {
+        transaction: StepId,
+        last_step: StepId,
+        depth: usize,
+    },
     /// Answered with a `kv::Result<Verdict>`.
     Resolve(Ticket),
     /// Frees a session's advisory locks. The reply is empty.

@@ -23,7 +23,7 @@ pub(crate) enum Stream {
 }
 
 pub(crate) struct Portal {
-    rows: sql::Portal,
+    rows: Box<sql::Portal>,
     /// All that remains of `rows`, if it was finished early.
     finished: Option<sql::SpillQueue>,
     /// What the row after those came to.
@@ -33,7 +33,7 @@ pub(crate) struct Portal {
 }
 
 impl Portal {
-    pub fn new(rows: sql::Portal, reads_relations: bool) -> Box<Portal> {
+    pub fn new(rows: Box<sql::Portal>, reads_relations: bool) -> Box<Portal> {
         Box::new(Portal { rows, finished: None, failure: None, reads_relations })
     }
 
@@ -82,6 +82,7 @@ impl Worker<'_, '_, '_> {
             if self.wire.len() >= BATCH_BYTES {
                 return Ok(Progress::BatchFull);
             }
+            portal.rows.expect(output.limit.map_or(usize::MAX, |limit| (limit - *sent) as usize));
             let Some(row) = portal.next(&mut self.sql().0).await? else {
                 return Ok(Progress::Done {
                     tag: portal.rows.tag(*sent).to_smolstr(),
@@ -117,17 +118,18 @@ impl Worker<'_, '_, '_> {
     }
 
     /// A portal shows the database as it was when it opened, so it must have read all that it will
-    /// read before its own transaction writes again. The effects of its select list wait for their
+    /// read before its own transaction writes again, unless it has before-images to read past that. The effects of its select list wait for their
     /// rows to be fetched. A row that fails, or that cannot be found without a side effect, ends it,
     /// and only a client that fetches so far hears of that.
-    pub async fn finish_portals(&mut self) -> Result<()> {
+    pub async fn finish_portals(&mut self, write: &sql::Prepared) -> Result<()> {
         let ids: Vec<_> = self.open.portals.keys().copied().collect();
         for id in ids {
             let Some(mut portal) = self.open.portals.remove(&id) else { continue };
-            if portal.finished.is_none() && portal.reads_relations {
+            if portal.finished.is_none() && portal.reads_relations && !portal.rows.outlasts(write) {
                 let mut finished = sql::SpillQueue::default();
                 self.session.is_reading_ahead = true;
                 portal.failure = loop {
+                    portal.rows.expect(usize::MAX);
                     match portal.rows.next_partial(&mut self.sql().0).await {
                         Ok(Some(row)) => finished.push(&row, &mut self.sql().0).await?,
                         Ok(None) => break None,
@@ -136,6 +138,7 @@ impl Worker<'_, '_, '_> {
                     }
                 };
                 self.session.is_reading_ahead = false;
+                portal.rows.forget_snapshot();
                 portal.finished = Some(finished);
             }
             self.open.portals.insert(id, portal);

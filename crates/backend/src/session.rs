@@ -11,7 +11,7 @@ use rookery_sql::activity::{Activity, Interruption, Sessions, StatementStatistic
 use rookery_sql::{AdvisoryLock, Drawn};
 use rookery_value::{self as value, Error, Notice, Result, SqlState, Timestamp};
 
-use crate::advisory::Keeper;
+use crate::advisory::{Keeper, Prolonged};
 use crate::contention::Surroundings;
 use crate::protocol::{Change, Effects, SessionView};
 use crate::settings::{self, IDEMPOTENCY_KEY, Settings};
@@ -83,6 +83,10 @@ impl<'a, 'k> Session<'a, 'k> {
     /// Whether the session has held advisory locks during this step.
     pub fn has_held_locks(&self) -> bool {
         self.keeper.holds_any().is_some()
+    }
+
+    pub fn prolonged(&mut self) -> &mut Prolonged {
+        &mut self.keeper.prolonged
     }
 
     fn refuse_if_reading_ahead(&self) -> Result<()> {

@@ -41,6 +41,8 @@ const UNCHARGED_REQUEST_BYTES_MAX: usize = 32 << 10;
 const MEMORY_PAUSE: Duration = Duration::from_secs(1);
 /// A step that is stopped waits this long to be confirmed, without which its transaction is lost.
 const STOP_GRACE: Duration = Duration::from_secs(2);
+/// A partition that is slower than this to hear of a rollback to a savepoint hears with the next step.
+const UNDO_MAX: Duration = Duration::from_secs(1);
 
 /// What a leader keeps for its tenant while it is busy.
 #[derive(Default)]
@@ -55,6 +57,7 @@ pub(crate) struct Open {
     /// Its session is at this node.
     is_local: bool,
     began: Moment,
+    last_step: StepId,
     /// Unless it leaves the shelf before.
     pub report_idle_at: Moment,
     pub kv: Traced,
@@ -65,7 +68,7 @@ pub(crate) struct Open {
     resent: Option<Resent>,
     pub attachment: Arc<Attachment>,
     pub state: sql::TransactionState,
-    pub savepoints: Vec<sql::Savepoint>,
+    pub savepoints: Vec<Savepoint>,
     /// Not counting those that PostgreSQL would have committed at once.
     pub has_run_statement: bool,
     /// The gateway bounds their number.
@@ -73,6 +76,19 @@ pub(crate) struct Open {
     /// The statement that is midway, if one is.
     pub stream: Option<Stream>,
     pub prolonged: Prolonged,
+}
+
+pub(crate) struct Savepoint {
+    pub sql: sql::Savepoint,
+    pub prolonged_locks: usize,
+}
+
+impl Savepoint {
+    pub fn free_prolonged(&self, prolonged: &mut Prolonged) {
+        if prolonged.len() > self.prolonged_locks {
+            prolonged.retain(|_, (.., earlier)| *earlier < self.prolonged_locks);
+        }
+    }
 }
 
 impl Open {
@@ -110,6 +126,21 @@ impl Backend {
 
     pub(crate) async fn roll_back(&self, open: Box<Open>) {
         self.shares.free(&open.budget.clone(), || drop(open)).await;
+    }
+
+    /// [`crate::protocol::Action::Undo`].
+    pub(crate) async fn undo(&self, transaction: StepId, last_step: StepId, depth: usize) {
+        let Some(mut open) = self.shelf.take(transaction) else { return };
+        let budget = open.budget.clone();
+        let is_timely = open.last_step.number <= last_step.number;
+        if let Some(savepoint) = open.savepoints.get(depth).filter(|_| is_timely) {
+            savepoint.free_prolonged(&mut open.prolonged);
+            budget.charge(|| savepoint.sql.undo_locks_and_writes(open.kv.kv()));
+            open.savepoints.truncate(depth + 1);
+            // A transaction that this finds to be lost says so at its next step.
+            self.env.timeout(UNDO_MAX, open.kv.send_marks()).await.ok();
+        }
+        self.shelf.put(transaction, open);
     }
 
     /// The error is the reply to a step for which there is no room, and which ends its transaction.
@@ -304,7 +335,7 @@ impl Backend {
         let lost = || kv_error(kv::Error::LeaderLost);
         let begins = step.transaction.is_none();
         let mut open = match step.transaction {
-            Some(transaction) => self.take(transaction, &step.work)?,
+            Some(transaction) => self.take(transaction, &step)?,
             None => self.begin(keeper, &step).await?,
         };
         open.kv.set_size(keeper.account.quota.size_bytes);
@@ -376,13 +407,14 @@ impl Backend {
         self.unless_stopped(step, &budget, Duration::ZERO, self.env.sleep(MEMORY_PAUSE)).await
     }
 
-    fn take(&self, transaction: StepId, work: &Work<'_>) -> Result<Box<Open>> {
+    fn take(&self, transaction: StepId, step: &Step<'_>) -> Result<Box<Open>> {
         let mut open = self.shelf.take(transaction).ok_or_else(|| {
             let was_evicted = self.shelf.was_evicted(transaction);
             if was_evicted { Stop::Evicted.into() } else { kv_error(kv::Error::LeaderLost) }
         })?;
         open.budget.resume();
-        open.resent.take_if(|_| !matches!(work, Work::Continue));
+        open.last_step = step.id;
+        open.resent.take_if(|_| !matches!(step.work, Work::Continue));
         Ok(open)
     }
 
@@ -480,6 +512,7 @@ impl Backend {
             link: caller.link.clone(),
             is_local: caller.node == self.network.me(),
             began,
+            last_step: step.id,
             state: sql::TransactionState::counted_against(tab.allowance().clone()),
             budget: tab.budget().clone(),
             resent: step.is_resent.then(Resent::new),

@@ -13,7 +13,7 @@ use crate::protocol::{
 };
 use crate::rows::{Portal, Stream};
 use crate::session::Session;
-use crate::step::Open;
+use crate::step::{Open, Savepoint};
 use crate::wire::{self, Column, Formats, Preface};
 
 pub(crate) struct Worker<'a, 's, 'k> {
@@ -41,7 +41,11 @@ impl Worker<'_, '_, '_> {
         self.open.kv.set_lock_timeout(self.session.settings().timeout("lock_timeout"));
         self.open.kv.open_statement().await.map_err(kv_error)?;
         // Under a savepoint, READ ONLY could still be undone.
-        if self.begins && self.open.savepoints.is_empty() && self.session.settings().is_read_only()
+        // And an idempotency key is a row, which a transaction on a snapshot could not write.
+        if self.begins
+            && self.open.savepoints.is_empty()
+            && self.session.settings().is_read_only()
+            && !matches!(work, Work::ClaimIdempotencyKey(_))
         {
             self.open.kv.declare_read_only();
         }
@@ -138,18 +142,23 @@ impl Worker<'_, '_, '_> {
             self.open.portals.remove(&portal);
         }
         let mut savepoints = std::mem::take(&mut self.open.savepoints);
+        if let Some(depth) = backlog.rollback_to {
+            savepoints[depth].free_prolonged(self.session.prolonged());
+        }
+        let prolonged_locks = self.session.prolonged().len();
         let (mut sql, _) = self.sql();
         let restored = backlog.rollback_to.map(|depth| {
-            sql.rollback_to(&savepoints[depth]);
+            sql.rollback_to(&savepoints[depth].sql);
             savepoints.truncate(depth + 1);
-            savepoints[depth].clone()
+            savepoints[depth].sql.clone()
         });
         if let Some(released) = savepoints.get(backlog.savepoints_kept) {
-            sql.release(released);
+            sql.release(&released.sql);
             savepoints.truncate(backlog.savepoints_kept);
         }
         let count = backlog.savepoints.saturating_sub(savepoints.len());
-        savepoints.extend(sql.savepoints(count, restored));
+        let made = sql.savepoints(count, restored).into_iter();
+        savepoints.extend(made.map(|sql| Savepoint { sql, prolonged_locks }));
         self.open.savepoints = savepoints;
         Ok(())
     }
@@ -185,7 +194,7 @@ impl Worker<'_, '_, '_> {
             self.open.kv.declare_read_only();
         }
         if !prepared.is_pure_read() && !self.open.portals.is_empty() {
-            Box::pin(self.finish_portals()).await?;
+            Box::pin(self.finish_portals(&prepared)).await?;
         }
         self.session.effects.is_adrift = prepared.is_pure_read();
         self.open.kv.name_statement(query.text);
@@ -205,7 +214,10 @@ impl Worker<'_, '_, '_> {
         preface(self.wire, columns, query.shape, &output)?;
         let stream = match outcome {
             Outcome::Done(tag) => return Ok(done(tag)),
-            Outcome::Rows(rows) => {
+            Outcome::Rows(mut rows) => {
+                if output.limit.is_some() {
+                    rows.make_cursor(&prepared, &mut self.sql().0);
+                }
                 Stream::Rows(Portal::new(rows, prepared.reads_relations()), output, 0)
             }
             Outcome::CopyIn(copy) => {

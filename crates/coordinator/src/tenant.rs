@@ -171,6 +171,7 @@ impl TenantTransaction {
     pub async fn claim_idempotency_key(&mut self, key: &str) -> kv::Result<()> {
         match &mut self.0 {
             Kind::Whole(whole) => whole.claim_idempotency_key(key).await.map(drop),
+            Kind::Split(split) if split.read_only => Err(kv::Error::ReadOnly),
             Kind::Split(split) => {
                 split.intend_to_write().await?;
                 let claim = Op::ClaimIdempotencyKey(key.to_owned());
@@ -227,6 +228,14 @@ impl TenantTransaction {
         match &self.0 {
             Kind::Whole(whole) => whole.leader().note_idle(whole.owner()),
             Kind::Split(split) => split.report_idle(),
+        }
+    }
+
+    /// Has every partition hear now of a rollback to a savepoint.
+    pub async fn send_marks(&mut self) -> kv::Result<()> {
+        match &mut self.0 {
+            Kind::Whole(_) => Ok(()),
+            Kind::Split(split) => Box::pin(split.party()).await.map(drop),
         }
     }
 

@@ -1,6 +1,6 @@
 //! Transaction blocks and savepoints, as the client sees them.
 //!
-//! BEGIN and savepoints cost no round trip: the leader hears of them with the next statement.
+//! BEGIN, SAVEPOINT and RELEASE cost no round trip: the leader hears of them with the next statement.
 
 use pgwire::messages::response::TransactionStatus;
 use rookery_backend::protocol::Work;
@@ -128,7 +128,9 @@ impl Session {
             }
             TransactionControl::Savepoint(name) => self.savepoint(name).map(|()| "SAVEPOINT"),
             TransactionControl::Release(name) => self.release(name).map(|()| "RELEASE"),
-            TransactionControl::RollbackTo(name) => self.rollback_to(name).map(|()| "ROLLBACK"),
+            TransactionControl::RollbackTo(name) => {
+                self.rollback_to(name).await.map(|()| "ROLLBACK")
+            }
         }
     }
 
@@ -169,14 +171,15 @@ impl Session {
         Ok(())
     }
 
-    /// After an error. Locks are freed at once, unless a savepoint may yet be returned to.
+    /// After an error. Locks are freed at once, as far back as the last savepoint.
     pub async fn abort(&mut self) {
         if !self.block.is_explicit() {
             return self.forget_transaction(false).await;
         }
         self.block.state = State::Failed;
-        if self.block.savepoints.is_empty() {
-            self.remote.reset().await;
+        match self.block.depth().checked_sub(1) {
+            None => self.remote.reset().await,
+            Some(innermost) => self.remote.roll_back_to(innermost).await,
         }
     }
 
@@ -207,15 +210,12 @@ impl Session {
         Ok(())
     }
 
-    fn rollback_to(&mut self, name: &str) -> Result<()> {
+    async fn rollback_to(&mut self, name: &str) -> Result<()> {
         self.block.require("ROLLBACK TO SAVEPOINT")?;
         let depth = self.block.find(name)?;
         // This succeeds even if the transaction was lost, whose next statement or commit then fails.
         // An ORM that cannot return to its savepoint may never roll back, and so lose its connection.
-        // If the leader has not heard of the savepoint, nothing was done under it.
-        if depth < self.remote.backlog.savepoints_kept {
-            self.remote.backlog.rollback_to = Some(depth);
-        }
+        self.remote.roll_back_to(depth).await;
         self.keep_savepoints(depth + 1);
         self.settings.restore(&self.block.savepoints[depth].1);
         self.close_portals(|portal| portal.depth.is_some_and(|opened| opened > depth));

@@ -537,6 +537,18 @@ impl Remote {
         }
     }
 
+    /// Undoes what was done since the savepoint at `depth`. Others may be waiting for its locks, so
+    /// the leader is told at once. If it has not heard of the savepoint, nothing was done under that.
+    pub async fn roll_back_to(&mut self, depth: usize) {
+        if depth < self.backlog.savepoints_kept
+            && self.backlog.rollback_to.replace(depth) != Some(depth)
+            && let State::Open { node, transaction } = self.state
+        {
+            let undo = Action::Undo { transaction, last_step: self.last_step, depth };
+            Box::pin(self.tell(Some(node), undo)).await;
+        }
+    }
+
     /// Rolls back whatever is open, and makes ready for the next transaction.
     pub async fn reset(&mut self) {
         if let State::Open { node, transaction } = self.state {

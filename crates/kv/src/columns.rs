@@ -24,11 +24,12 @@ impl ColumnSet {
     pub const EXISTENCE: ColumnSet = ColumnSet(1);
     /// The row's existence and every column.
     pub const UNMARKED: ColumnSet = ColumnSet((2 << ColumnSet::COLUMNS) - 1);
-    /// ON CONFLICT writes it to keep out others that look for the same key. That claims no row.
+    /// ON CONFLICT writes it to keep out others that look for the same key, and so does a cursor that
+    /// reads ahead of its claims. That claims no row.
     pub const PROBE_MARK: ColumnSet = ColumnSet(1 << 60);
     /// FOR UPDATE and FOR NO KEY UPDATE write it. A lock that is taken in passing reads it.
     pub const UPDATE_MARK: ColumnSet = ColumnSet(1 << 61);
-    /// FOR UPDATE writes it. FOR KEY SHARE reads it, and so does the claim of a row that was picked in passing.
+    /// FOR UPDATE writes it. FOR KEY SHARE and foreign keys read it, and so does the claim of a row that was picked in passing.
     pub const KEY_MARK: ColumnSet = ColumnSet(1 << 62);
     /// Nobody writes it. See [`Access::conditional`].
     const CONDITION_MARK: ColumnSet = ColumnSet(1 << 63);
@@ -93,8 +94,9 @@ pub struct Access {
 }
 
 impl Access {
-    /// What a foreign key needs of its parent.
     pub const EXISTS: Access = Access::read(ColumnSet::NONE);
+    /// What a foreign key needs of its parent. Like FOR KEY SHARE, it is in the way of FOR UPDATE.
+    pub const REFERENCE: Access = Access::read(ColumnSet::KEY_MARK);
     /// What an insert or a delete needs.
     pub const EXCLUSIVE: Access = Access::new(ColumnSet::ALL, ColumnSet::ALL);
     /// A look that takes no lock and never waits, to find rows that are worth trying to lock.
@@ -113,6 +115,23 @@ impl Access {
     pub fn in_passing(read: ColumnSet, write: ColumnSet) -> Access {
         let mark = if write.is_empty() { ColumnSet::NONE } else { ColumnSet::UPDATE_MARK };
         Access::new(read & ColumnSet::UNMARKED | mark, write.without(ColumnSet::KEY_MARK))
+    }
+
+    /// What `LOCK TABLE` takes on all rows to keep writers out. It claims no row, so SKIP LOCKED goes
+    /// past it, or waits if it `is_exclusive`.
+    pub fn of_table(is_exclusive: bool) -> Access {
+        let mark = if is_exclusive { ColumnSet::UPDATE_MARK } else { ColumnSet::NONE };
+        Access::new(ColumnSet::UNMARKED | ColumnSet::PROBE_MARK, mark)
+    }
+
+    pub fn is_table_lock(self) -> bool {
+        self == Access::of_table(false) || self == Access::of_table(true)
+    }
+
+    /// A lock that keeps out the same writers and claims, but none of those who only read.
+    pub fn beside_readers(self) -> Access {
+        let marks = self.write & (ColumnSet::UPDATE_MARK | ColumnSet::KEY_MARK);
+        Access::new(self.read.without(ColumnSet::PROBE_MARK), marks)
     }
 
     /// The same lock, on a row that has yet to be tested: see [`crate::Transaction::unclaim`].

@@ -123,8 +123,8 @@ pub trait Transaction: Send {
 
     fn savepoint(&mut self) -> Savepoint;
 
-    /// Undoes the writes since `savepoint`, which stays, and forgets later savepoints. Locks are
-    /// kept, because the client may still use what it read.
+    /// Undoes the writes since `savepoint`, which stays, and forgets later savepoints. The locks since
+    /// then claim nothing any more, but still guard what was read, since the client may use that.
     fn rollback_to(&mut self, savepoint: Savepoint);
 
     /// Forgets `savepoint` and those after it, and keeps their writes.

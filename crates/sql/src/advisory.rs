@@ -85,7 +85,7 @@ fn overloads<const SHARED: bool>(ending: &str) -> Vec<Effect> {
 
 impl Context<'_> {
     async fn lock_for_session(&mut self, lock: AdvisoryLock, wait: Wait) -> Result<Value> {
-        if self.state.advisory.iter().any(|held| held.conflicts_with(lock)) {
+        if self.state.advisory.keys().any(|held| held.conflicts_with(lock)) {
             return Err(Error::unsupported(
                 "locking for the session a key that its transaction holds",
             ));
@@ -105,7 +105,10 @@ impl Context<'_> {
             taken => taken?,
         };
         self.state.asked_for_lock = true;
-        self.state.advisory.extend(is_taken.then_some(lock));
+        if is_taken {
+            let earlier = self.state.advisory.len();
+            self.state.advisory.entry(lock).or_insert(earlier);
+        }
         Ok(answer(is_taken, wait))
     }
 

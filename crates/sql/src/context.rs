@@ -11,7 +11,7 @@
 //!     it, be that an error: the entry if it found one, and otherwise the name. Whoever has locked
 //!     the head needs neither.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rookery_function::Effort;
@@ -25,7 +25,7 @@ use crate::catalog::{
     Catalog, Lookups, MISSED_NAMES_MAX, Name, Oid, Reads, Relation, is_temporary,
 };
 use crate::error::KvResult;
-use crate::execute::Searches;
+use crate::execute::{Searches, Snapshots};
 use crate::system::Names;
 use crate::write::Duties;
 use crate::{AdvisoryLock, Cache, Session};
@@ -48,16 +48,18 @@ pub struct Context<'a> {
 pub struct TransactionState {
     committed: Option<Arc<Generation>>,
     private: Option<Private>,
-    /// The entries that are locked, in order. Locks outlive a rollback to a savepoint.
+    /// The entries that are locked, in order. Locks for reading outlive a rollback to a savepoint.
     locked: SmallVec<[Oid; 16]>,
     locked_names: BTreeSet<Name>,
     /// Those that have yet to be locked.
     pub(crate) lookups: Lookups,
     pub(crate) duties: Duties,
     pub(crate) searches: Searches,
+    pub(crate) snapshots: Snapshots,
     /// Whether any statement has set out to write rows.
     pub(crate) has_written: bool,
-    pub(crate) advisory: BTreeSet<AdvisoryLock>,
+    /// Each with how many it had taken before.
+    pub(crate) advisory: BTreeMap<AdvisoryLock, usize>,
     /// Set when it asks for an advisory lock, for the caller to take and then confirm the leader.
     pub asked_for_lock: bool,
     /// It may have waited for an advisory lock of its session's.
@@ -86,6 +88,14 @@ pub struct Savepoint {
     kv: kv::Savepoint,
     private: Option<Private>,
     duties: Arc<Duties>,
+    advisory_locks: usize,
+}
+
+impl Savepoint {
+    /// The part of [`Context::rollback_to`] that others wait for, and that can be done ahead of it.
+    pub fn undo_locks_and_writes(&self, kv: &mut dyn Transaction) {
+        kv.rollback_to(self.kv);
+    }
 }
 
 impl TransactionState {
@@ -111,13 +121,17 @@ impl Context<'_> {
             kv: self.kv.savepoint(),
             private: private.clone(),
             duties: duties.clone(),
+            advisory_locks: self.state.advisory.len(),
         };
         (0..count).map(savepoint).collect()
     }
 
     /// Undoes what was done since `savepoint`, which stays. Later ones must not be used again.
     pub fn rollback_to(&mut self, savepoint: &Savepoint) {
-        self.kv.rollback_to(savepoint.kv);
+        savepoint.undo_locks_and_writes(self.kv);
+        if self.state.advisory.len() > savepoint.advisory_locks {
+            self.state.advisory.retain(|_, earlier| *earlier < savepoint.advisory_locks);
+        }
         self.state.private.clone_from(&savepoint.private);
         self.state.duties.clone_from(&savepoint.duties);
         // Any that are left are those of a statement that was cancelled.

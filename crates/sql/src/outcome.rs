@@ -7,11 +7,11 @@ use rookery_value::{Result, Value};
 
 use crate::execute::{Cursor, Frame};
 use crate::plan::Query;
-use crate::{Context, CopyIn, CopyOut, OutputColumn};
+use crate::{Context, CopyIn, CopyOut, OutputColumn, Prepared};
 
 pub enum Outcome {
     Done(Tag),
-    Rows(Portal),
+    Rows(Box<Portal>),
     CopyIn(Box<CopyIn>),
     CopyOut(Box<CopyOut>),
 }
@@ -44,6 +44,7 @@ pub struct Portal {
     command: &'static str,
     columns: Arc<[OutputColumn]>,
     rows: Rows,
+    reads_catalog: bool,
 }
 
 enum Rows {
@@ -52,17 +53,27 @@ enum Rows {
 }
 
 impl Portal {
-    pub(crate) fn running(columns: Arc<[OutputColumn]>, query: Arc<Query>, frame: Frame) -> Portal {
+    pub(crate) fn running(
+        columns: Arc<[OutputColumn]>,
+        query: Arc<Query>,
+        frame: Frame,
+    ) -> Box<Portal> {
         let cursor = query.plan.open();
-        Portal { command: "SELECT", columns, rows: Rows::Running { query, cursor, frame } }
+        let rows = Rows::Running { query, cursor, frame };
+        Box::new(Portal { command: "SELECT", columns, rows, reads_catalog: false })
     }
 
     pub(crate) fn ready(
         command: &'static str,
         columns: Arc<[OutputColumn]>,
         rows: Vec<Vec<Value>>,
-    ) -> Portal {
-        Portal { command, columns, rows: Rows::Ready(rows.into_iter()) }
+    ) -> Box<Portal> {
+        Box::new(Portal {
+            command,
+            columns,
+            rows: Rows::Ready(rows.into_iter()),
+            reads_catalog: false,
+        })
     }
 
     /// These differ from the plan's if the schema changed while the statement waited for it.
@@ -70,11 +81,48 @@ impl Portal {
         &self.columns
     }
 
+    /// Call it before the first row, if other statements may come between its rows.
+    pub fn make_cursor(&mut self, prepared: &Prepared, context: &mut Context<'_>) {
+        let Rows::Running { query, cursor, frame } = &mut self.rows else { return };
+        if prepared.minds_reading_ahead() {
+            self.reads_catalog = prepared.reads_catalog();
+            frame.snapshot = Some(context.state.snapshots.take(prepared.indexes()));
+            if prepared.locks_rows() {
+                (*cursor, frame.rows_to_fetch) = (query.plan.open_for_fetches(), Some(1));
+            }
+        }
+    }
+
+    /// Says how many more rows the client has asked for.
+    pub fn expect(&mut self, count: usize) {
+        if let Rows::Running { frame, .. } = &mut self.rows {
+            frame.rows_to_fetch.iter_mut().for_each(|rows| *rows = count);
+        }
+    }
+
+    /// Whether it can be read on after `statement`, which may write, and still show what it would now.
+    pub fn outlasts(&self, statement: &Prepared) -> bool {
+        let Rows::Running { frame: Frame { snapshot: Some(snapshot), .. }, .. } = &self.rows else {
+            return false;
+        };
+        !(snapshot.is_large()
+            || statement.bulk_target().is_some_and(|rows| snapshot.covers(rows))
+            || self.reads_catalog && statement.is_utility())
+    }
+
+    /// For one that has been read to its end, and so needs no more before-images.
+    pub fn forget_snapshot(&mut self) {
+        if let Rows::Running { frame, .. } = &mut self.rows {
+            frame.snapshot.take().inspect(|snapshot| snapshot.close());
+        }
+    }
+
     pub async fn next(&mut self, context: &mut Context<'_>) -> Result<Option<Vec<Value>>> {
         let (query, cursor, frame) = match &mut self.rows {
             Rows::Ready(rows) => return Ok(rows.next()),
             Rows::Running { query, cursor, frame } => (query, cursor, frame),
         };
+        frame.snapshot.as_ref().map_or(Ok(()), |snapshot| snapshot.check())?;
         let found = cursor.next(context, frame).await?;
         // The query's WITH may have written.
         context.settle().await?;
@@ -92,6 +140,7 @@ impl Portal {
     pub async fn next_partial(&mut self, context: &mut Context<'_>) -> Result<Option<Vec<Value>>> {
         match &mut self.rows {
             Rows::Running { query, cursor, frame } if query.postpones() => {
+                frame.snapshot.as_ref().map_or(Ok(()), |snapshot| snapshot.check())?;
                 let found = cursor.next(context, frame).await?;
                 context.settle().await?;
                 if found { query.partial_row(context, frame).await.map(Some) } else { Ok(None) }

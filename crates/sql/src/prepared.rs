@@ -26,6 +26,7 @@ use crate::{Context, Outcome, Portal, Tag, copy, ddl, tree};
 const DRIFT_FACTOR: i64 = 4;
 /// among sizes above this, below which any plan will do.
 const DRIFT_ROWS_MIN: i64 = 16;
+const BULK_ROWS_MIN: f64 = 100_000.0;
 const USES_BETWEEN_DRIFT_CHECKS: u32 = 32;
 
 /// A statement bound and planned against one catalog. Any transaction of the tenant may run it.
@@ -114,6 +115,33 @@ impl Prepared {
 
     pub fn reads_relations(&self) -> bool {
         !self.bound.relations.is_empty()
+    }
+
+    /// Whether reading its rows before they are fetched could do what a client would notice.
+    pub(crate) fn minds_reading_ahead(&self) -> bool {
+        self.is_lazy() && self.bound.is_volatile
+    }
+
+    pub(crate) fn locks_rows(&self) -> bool {
+        self.bound.writes
+    }
+
+    pub(crate) fn reads_catalog(&self) -> bool {
+        self.bound.relations.contains(&Oid::HEAD)
+    }
+
+    pub(crate) fn is_utility(&self) -> bool {
+        matches!(self.action, Action::Utility)
+    }
+
+    /// The rows of a table of which it may be about to write very many.
+    pub(crate) fn bulk_target(&self) -> Option<IndexId> {
+        let (table, plan) = match &self.action {
+            Action::Write(write) => write.source(),
+            Action::CopyIn(load) => return Some(load.table().rows),
+            _ => return None,
+        };
+        plan.is_some_and(|plan| plan.rows >= BULK_ROWS_MIN).then_some(table.rows)
     }
 
     pub(crate) fn text(&self) -> &Arc<str> {

@@ -338,11 +338,6 @@ impl Shared {
         self.harbour.is_watched() || self.locks.waits().any(|wait| wait.blocker == owner)
     }
 
-    /// Whether `owner` has prepared, and so lately that its decision is still expected.
-    pub fn is_deciding(&self, owner: Owner, now: Moment) -> bool {
-        self.prepared.get(&owner).and_then(|it| it.since).is_some_and(|it| now - it < STUCK_AFTER)
-    }
-
     /// Whether it waits for a commit that has long been prepared, or for the lane of that one's ticket.
     pub fn waits_for_stuck(&self, owner: Owner, now: Moment) -> bool {
         let Some(wait) = self.locks.wait_of(owner) else { return false };

@@ -34,7 +34,7 @@ use crate::handover::PresentLeaders;
 use crate::idle::{IDLE_NOTICE_INTERVAL, REFUSE_AFTER};
 use crate::leader::{Hold, Kept, Sequel, Shared};
 use crate::loan::{LENDER_BYTES_MAX, Loans};
-use crate::locks::{Claim, Owner, Role, Standing};
+use crate::locks::{Claim, Owner, Role, Serial, Standing};
 use crate::overflow::{INLINE_ROW_BYTES_MAX, may_overflow};
 use crate::prepared::STUCK_AFTER;
 use crate::read::{BATCH_ROWS_MAX, Glimpse, Reader};
@@ -84,8 +84,8 @@ pub struct LocalTransaction {
     /// The last lock that it took to write. A row is mostly written right after it was read so.
     pub(crate) last_claim: Option<Claim>,
     pub(crate) conditional: Conditional,
-    /// How many locks it had at each savepoint.
-    locks_at_savepoints: Vec<usize>,
+    /// For each savepoint, the last lock that the leader had granted then.
+    locks_at_savepoints: Vec<Serial>,
     glimpse: Option<Glimpse>,
     pub(crate) ahead: Option<Box<Ahead>>,
     lock_timeout: Option<Duration>,
@@ -420,6 +420,24 @@ impl LocalTransaction {
         self.leader.end(&mut shared, hold);
     }
 
+    /// The node's consensus waits for the leader's mutex, so that is let go between batches.
+    fn undo_locks(&mut self, Savepoint(number): Savepoint) {
+        let serial = number.checked_sub(1).and_then(|at| self.locks_at_savepoints.get_mut(at));
+        let (Some(serial), mut left) = (serial, Some(usize::MAX)) else { return };
+        self.last_claim = None;
+        self.conditional.keep();
+        while let Some(count) = left {
+            let Ok(mut shared) = self.leader.lock() else { return };
+            left = shared.locks.undo_some(self.owner, *serial, count);
+            if left.is_none() {
+                // The next rollback need not look at these again.
+                *serial = shared.locks.serial();
+                shared.locks.cancel_wait(self.owner);
+                self.leader.announce(&mut shared);
+            }
+        }
+    }
+
     /// Only at its anchor, where whoever coordinates it can see to its loans.
     fn may_borrow(&self) -> bool {
         self.anchorage.is_some()
@@ -566,7 +584,7 @@ impl LocalTransaction {
     /// that has only read nor one that has committed, so across partitions those are waited for.
     async fn lock_unless_taken(&mut self, claim: Claim) -> kv::Result<bool> {
         self.intend_to_write().await?;
-        let (leader, owner, mut give_up) = (&self.leader, self.owner, None);
+        let (leader, owner, began) = (&self.leader, self.owner, self.leader.env.now());
         self.conditional.note(&leader.lock()?.locks, owner, &claim, false);
         // Whoever waits for a range has claimed none of its rows. But a claim that keeps out even
         // those who only count them could starve them, and has a weaker one to fall back on.
@@ -578,7 +596,7 @@ impl LocalTransaction {
         };
         let attempt = |shared: &mut Shared| {
             if take(shared) {
-                return Some(true);
+                return Some(Ok(true));
             }
             shared.locks.clear_readers(owner, &claim, Duration::MAX);
             let granted = take(shared);
@@ -588,14 +606,18 @@ impl LocalTransaction {
             let mut holders = shared.locks.holders(owner, &claim).peekable();
             // With no holder in the way, it is someone who waits.
             let passing = holders.peek().is_some() && holders.all(leaving);
-            let now = leader.env.now();
-            // Its client may have been told of its commit, however slow the disks are with the rest.
-            let is_deciding =
-                shared.locks.holders(owner, &claim).any(|it| shared.is_deciding(it.0, now));
-            let is_overdue = now >= *give_up.get_or_insert(now + PASSING_MAX) && !is_deciding;
-            (granted || !passing || is_overdue).then_some(granted)
+            if granted || !passing {
+                return Some(Ok(granted));
+            }
+            let waited = leader.env.now() - began;
+            // Its client may have been told of its commit, so it must not be taken to hold the lock.
+            match shared.locks.holders(owner, &claim).any(|it| shared.prepared.contains_key(&it.0))
+            {
+                true => (waited >= STUCK_AFTER).then_some(Err(kv::Error::LeaderLost)),
+                false => (waited >= PASSING_MAX).then_some(Ok(false)),
+            }
         };
-        let is_granted = leader.until(attempt).await?;
+        let is_granted = leader.until(attempt).await??;
         // The query may have waited for long, and so overtake a transaction that is young.
         self.has_waited |= is_granted && leader.lock()?.locks.holds_up_a_query(&claim);
         Ok(is_granted)
@@ -1031,16 +1053,16 @@ impl Transaction for LocalTransaction {
 
     fn savepoint(&mut self) -> Savepoint {
         let savepoint = self.buffer.savepoint();
-        self.locks_at_savepoints.resize(savepoint.0 - 1, 0);
-        self.locks_at_savepoints.push(self.leader.shared().locks.count(self.owner));
+        self.locks_at_savepoints.truncate(savepoint.0 - 1);
+        assert_eq!(self.locks_at_savepoints.len(), savepoint.0 - 1, "each savepoint is made here");
+        self.locks_at_savepoints.push(self.leader.shared().locks.serial());
         savepoint
     }
 
     fn rollback_to(&mut self, savepoint: Savepoint) {
-        let count = savepoint.0.checked_sub(1).and_then(|at| self.locks_at_savepoints.get(at));
-        self.leader.shared().locks.undo(self.owner, count.copied().unwrap_or(0));
         let runs = self.buffer.rollback_to(savepoint);
         self.unstage(runs);
+        self.undo_locks(savepoint);
     }
 
     fn release(&mut self, savepoint: Savepoint) {

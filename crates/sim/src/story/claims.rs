@@ -149,6 +149,204 @@ fn skip_locked_gives_a_row_that_another_has_locked_and_not_picked() {
     });
 }
 
+/// The counts are PostgreSQL's.
+async fn assert_given(fleet: &Arc<Fleet>, stories: &[(&str, usize)]) {
+    for &(holding, expected) in stories {
+        let mut worker = connect(fleet, 3, RESET).await;
+        let mut holder = connect(fleet, 3, "BEGIN").await;
+        let state = if holding.ends_with("/ 0") { "22012" } else { "ok" };
+        assert_eq!(holder.state_after(holding).await, state, "{holding}");
+        assert_eq!(given(fleet, &mut worker, "jobs").await, Some(expected), "{holding}");
+        holder.run_script("ROLLBACK").await.unwrap();
+    }
+}
+
+#[test]
+fn skip_locked_gives_a_row_whose_claim_was_undone() {
+    whole_and_split(async |fleet| {
+        let stories = [
+            ("SAVEPOINT s; SELECT FROM jobs WHERE id = 1 FOR UPDATE; ROLLBACK TO s", 20),
+            ("SAVEPOINT s; SELECT FROM jobs FOR SHARE; ROLLBACK TO s", 20),
+            ("SAVEPOINT s; SELECT FROM jobs FOR UPDATE SKIP LOCKED; ROLLBACK TO s", 20),
+            ("SAVEPOINT s; DELETE FROM jobs WHERE n = 0; ROLLBACK TO s", 20),
+            ("SAVEPOINT s; LOCK jobs; ROLLBACK TO s", 20),
+            ("SAVEPOINT s; LOCK jobs IN EXCLUSIVE MODE; SELECT FROM jobs; ROLLBACK TO s", 20),
+            ("SAVEPOINT s; ALTER TABLE jobs ADD more int; ROLLBACK TO s", 20),
+            ("SAVEPOINT s; UPDATE jobs SET n = 1; SELECT 1 / 0", 20),
+            ("DELETE FROM jobs WHERE id = 1; SAVEPOINT s; DELETE FROM jobs; ROLLBACK TO s", 19),
+            ("SAVEPOINT s; DELETE FROM jobs WHERE id = 1; SAVEPOINT t; SELECT 1 / 0", 19),
+            ("SAVEPOINT s; DELETE FROM jobs; ROLLBACK TO s; DELETE FROM jobs WHERE id < 3", 18),
+            (
+                "SAVEPOINT s; DELETE FROM jobs WHERE id = 1; RELEASE s;
+                 SAVEPOINT t; DELETE FROM jobs WHERE id = 2; SAVEPOINT u;
+                 DELETE FROM jobs WHERE id = 3; RELEASE u; ROLLBACK TO t",
+                19,
+            ),
+        ];
+        assert_given(&fleet, &stories).await;
+    });
+}
+
+/// Whether `script` runs at once, in a transaction of its own.
+async fn is_free(fleet: &Arc<Fleet>, script: &str) -> bool {
+    let mut other = connect(fleet, 3, "BEGIN; SET LOCAL lock_timeout = '100ms'").await;
+    let state = other.state_after(script).await;
+    other.run_script("ROLLBACK").await.unwrap();
+    assert!(state == "ok" || state == "55P03", "{script}: {state}");
+    state == "ok"
+}
+
+#[test]
+fn a_rollback_to_a_savepoint_frees_all_but_what_was_read() {
+    const WRITE: &str = "UPDATE jobs SET n = 1 WHERE id = 1";
+    const SHARE: &str = "LOCK jobs IN SHARE MODE";
+    const ADVISORY: &str = "SELECT pg_advisory_xact_lock(1)";
+    whole_and_split(async |fleet| {
+        let stories = [
+            ("", WRITE, "SELECT FROM jobs WHERE id = 1 FOR UPDATE NOWAIT", true),
+            ("", "DELETE FROM jobs", "SELECT FROM jobs FOR UPDATE NOWAIT", true),
+            ("", "DELETE FROM jobs", "SELECT FROM jobs WHERE n = 0 FOR NO KEY UPDATE NOWAIT", true),
+            ("", "DELETE FROM jobs", SHARE, true),
+            ("", SHARE, WRITE, true),
+            ("", "LOCK jobs IN EXCLUSIVE MODE", "LOCK jobs IN EXCLUSIVE MODE NOWAIT", true),
+            ("", "LOCK jobs", WRITE, true),
+            ("", ADVISORY, ADVISORY, true),
+            ("SET TRANSACTION READ ONLY; SELECT FROM jobs", ADVISORY, ADVISORY, true),
+            (ADVISORY, ADVISORY, ADVISORY, false),
+            (SHARE, "LOCK jobs IN EXCLUSIVE MODE", WRITE, false),
+            ("", "SELECT n FROM jobs WHERE id = 1 FOR UPDATE", WRITE, false),
+            ("", "UPDATE jobs SET n = n + 1 RETURNING n", WRITE, false),
+            ("", "DELETE FROM jobs WHERE id = 21", "INSERT INTO jobs VALUES (21)", false),
+            ("", "LOCK jobs IN SHARE MODE; SELECT sum(n) FROM jobs", WRITE, false),
+            ("", "LOCK jobs; SELECT FROM jobs LIMIT 0", "ALTER TABLE jobs ADD more int", false),
+        ];
+        for (kept, undone, other, expected) in stories {
+            let script = format!("BEGIN; {kept}; SAVEPOINT s; {undone}; ROLLBACK TO s");
+            let mut holder = connect(&fleet, 3, &script).await;
+            assert_eq!(is_free(&fleet, other).await, expected, "{script}, and then {other}");
+            holder.run_script("ROLLBACK").await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn nowait_goes_past_a_read_but_not_past_a_foreign_key() {
+    const TAKE: &str = "SELECT FROM jobs WHERE id = 1 FOR UPDATE NOWAIT";
+    whole_and_split(async |fleet| {
+        let mut holder = connect(&fleet, 3, "CREATE TABLE steps (job int REFERENCES jobs)").await;
+        holder.run_script("BEGIN; INSERT INTO steps VALUES (2); TABLE jobs").await.unwrap();
+        assert!(is_free(&fleet, TAKE).await);
+        holder.run_script("INSERT INTO steps VALUES (1)").await.unwrap();
+        assert!(!is_free(&fleet, TAKE).await);
+        assert!(is_free(&fleet, &TAKE.replace("FOR", "FOR NO KEY")).await);
+        holder.run_script("ROLLBACK; DROP TABLE steps").await.unwrap();
+    });
+}
+
+#[test]
+fn a_cursor_claims_only_the_rows_that_it_has_fetched() {
+    whole_and_split(async |fleet| {
+        let stories = [
+            ("FOR UPDATE", "FETCH c", 19),
+            ("FOR SHARE", "FETCH 3 c; MOVE 2 c", 15),
+            ("ORDER BY id DESC LIMIT 10 OFFSET 1 FOR UPDATE", "FETCH 2 c", 17),
+            ("ORDER BY id LIMIT 3 FOR UPDATE", "FETCH ALL c", 17),
+            ("WHERE n = 0 FOR UPDATE", "FETCH 2 c", 18),
+            ("ORDER BY n, -id FOR UPDATE", "FETCH 2 c", 18),
+            ("ORDER BY id FOR UPDATE", "FETCH c; DELETE FROM jobs WHERE id = 1; FETCH c", 18),
+            ("FOR UPDATE SKIP LOCKED", "FETCH c; INSERT INTO jobs VALUES (21); FETCH c", 18),
+            ("FOR UPDATE", "FETCH c; SAVEPOINT s; FETCH 5 c; ROLLBACK TO s; FETCH c", 18),
+        ];
+        for (clauses, fetches, expected) in stories {
+            let holding = format!("DECLARE c CURSOR FOR SELECT FROM jobs {clauses}; {fetches}");
+            assert_given(&fleet, &[(&holding, expected)]).await;
+        }
+        let unfinished = "SELECT EXISTS (SELECT FROM (SELECT FROM jobs LIMIT 9 FOR UPDATE) it)";
+        assert_given(&fleet, &[(unfinished, 19)]).await;
+    });
+}
+
+/// With `random()`, it is not read to its end before the writes.
+#[test]
+fn a_cursor_that_reads_on_after_a_write_shows_the_rows_as_they_were() {
+    const WRITES: &str = "UPDATE jobs SET n = n + 1, state = NULL WHERE id % 2 = 0;
+        UPDATE jobs SET n = -n, is_due = true WHERE id % 3 = 0; DELETE FROM jobs WHERE id % 4 = 0;
+        SAVEPOINT s; DELETE FROM jobs WHERE id > 10; ROLLBACK TO s;
+        INSERT INTO jobs VALUES (8, 'new', true, 3), (0, 'new', true, 0), (30, 'new', true, 30);
+        UPDATE jobs SET id = id + 100 WHERE id % 5 = 0";
+    whole_and_split(async |fleet| {
+        let setup = "UPDATE jobs SET n = id; CREATE INDEX ON jobs (n)";
+        let mut session = connect(&fleet, 3, setup).await;
+        let queries = [
+            "SELECT id, n FROM jobs WHERE random() < 1 AND state = 'held' ORDER BY id",
+            "SELECT id, n FROM jobs WHERE NOT is_due ORDER BY id DESC FOR UPDATE",
+            "SELECT id, n FROM jobs WHERE n BETWEEN 2 AND 16 ORDER BY n FOR UPDATE SKIP LOCKED",
+            "SELECT id, n FROM jobs WHERE id IN (0, 1, 4, 5, 6, 8, 105) ORDER BY id FOR SHARE",
+            "SELECT id, (SELECT sum(n) FROM jobs other WHERE other.id <= jobs.id)
+             FROM jobs WHERE random() < 1 ORDER BY id",
+        ];
+        for (query, first) in queries.into_iter().flat_map(|it| [(it, 0), (it, 2)]) {
+            let expected = session.query(query, false).await.unwrap();
+            session.run_script(&format!("BEGIN; DECLARE c CURSOR FOR {query}")).await.unwrap();
+            let mut rows = Vec::new();
+            for _ in 0..first {
+                rows.extend(session.query("FETCH c", false).await.unwrap());
+            }
+            session.run_script(WRITES).await.unwrap();
+            for fetch in ["FETCH c", "FETCH 3 c", "TRUNCATE jobs", "FETCH ALL c"] {
+                rows.extend(session.query(fetch, false).await.unwrap());
+            }
+            assert_eq!(rows, expected, "{query}");
+            session.run_script("COMMIT; DELETE FROM jobs").await.unwrap();
+            session.run_script(&format!("{RESET}; UPDATE jobs SET n = id")).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_cursor_has_its_effects_as_it_is_fetched_after_a_write() {
+    whole_and_split(async |fleet| {
+        let mut session = connect(&fleet, 3, "CREATE SEQUENCE turn").await;
+        let stories = [
+            (
+                "id FROM jobs WHERE pg_try_advisory_lock(id)",
+                "count(*) FROM pg_locks WHERE locktype = 'advisory'",
+            ),
+            (
+                "setval('turn', (SELECT max(id) FROM jobs other WHERE other.id <= jobs.id)) FROM jobs",
+                "last_value FROM turn",
+            ),
+            ("set_config('app.job', id::text, true) FROM jobs", "current_setting('app.job')::int8"),
+        ];
+        let three = session.query("SELECT 3::int8", false).await;
+        for (query, effect) in stories {
+            let script = format!(
+                "BEGIN; DECLARE c CURSOR FOR SELECT {query} ORDER BY id; DELETE FROM jobs; MOVE 3 c"
+            );
+            session.run_script(&script).await.unwrap();
+            assert_eq!(session.query(&format!("SELECT {effect}"), false).await, three, "{query}");
+            session
+                .run_script("MOVE ALL c; ROLLBACK; SELECT pg_advisory_unlock_all()")
+                .await
+                .unwrap();
+        }
+        session.run_script("DROP SEQUENCE turn").await.unwrap();
+    });
+}
+
+#[test]
+fn a_read_only_transaction_takes_an_idempotency_key_only_before_its_first_query() {
+    whole_and_split(async |fleet| {
+        const KEY: &str = "SET LOCAL rookery.idempotency_key = 'report'";
+        let mut session = connect(&fleet, 3, "BEGIN READ ONLY; TABLE jobs").await;
+        assert_eq!(session.state_after(KEY).await, "25006");
+        let script = format!("ROLLBACK; BEGIN READ ONLY; {KEY}; TABLE jobs; COMMIT");
+        assert_eq!(session.run_script(&script).await, Ok(()));
+        assert_eq!(session.state_after(&script).await, "RK001");
+        session.run_script("ROLLBACK").await.unwrap();
+    });
+}
+
 #[test]
 fn skip_locked_tells_a_read_from_a_claim_in_a_table_of_any_width() {
     once((Workload::Sql, 0), async |fleet| {

@@ -128,6 +128,8 @@ pub struct Bound {
     pub declines_to_wait: bool,
     /// Whether it calls a function that needs the transaction.
     pub effects: bool,
+    /// Whether it locks rows, or calls a volatile function.
+    pub is_volatile: bool,
     /// Whether it calls `nextval` or `setval`.
     pub moves_sequences: bool,
     /// The tables of which a sample might lead to a better plan.
@@ -297,6 +299,7 @@ impl<'a> Binder<'a> {
             writes: self.writes,
             declines_to_wait: self.declines_to_wait,
             effects: self.effects,
+            is_volatile: self.volatiles > 0,
             moves_sequences: self.moves_sequences,
             unsampled: self.planner.unsampled.into_inner(),
             searched: self.planner.searched,

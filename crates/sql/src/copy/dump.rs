@@ -27,7 +27,7 @@ enum Source {
 
 /// A COPY TO that has data to give.
 pub struct CopyOut {
-    portal: Portal,
+    portal: Box<Portal>,
     format: Format,
     stage: Stage,
     rows: u64,

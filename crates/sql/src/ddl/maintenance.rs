@@ -72,11 +72,7 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
         if let Some(Entry::Table(table)) = context.catalog().entry(oid)
             && (SHARE..ACCESS_EXCLUSIVE).contains(&lock.mode)
         {
-            // It claims no row, so SKIP LOCKED goes past it, or waits if it is exclusive.
-            let mark =
-                if lock.mode == EXCLUSIVE { ColumnSet::UPDATE_MARK } else { ColumnSet::NONE };
-            let (rows, access) =
-                (table.rows, Access::new(ColumnSet::UNMARKED | ColumnSet::PROBE_MARK, mark));
+            let (rows, access) = (table.rows, Access::of_table(lock.mode == EXCLUSIVE));
             if wait == Wait::Yes {
                 context.kv.lock_range(rows, &KeyRange::ALL, access).await.sql()?;
             } else if !context.kv.try_lock_range(rows, &KeyRange::ALL, access).await.sql()? {

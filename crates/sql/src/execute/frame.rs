@@ -9,6 +9,7 @@ use rookery_memory::{Allowance, Holding, Shortage};
 use rookery_value::{Result, Value};
 use rustc_hash::FxHashMap;
 
+use super::Snapshot;
 use super::source::Kept;
 use crate::catalog::Oid;
 use crate::context::Context;
@@ -55,6 +56,10 @@ pub struct Frame {
     /// Whether a subquery that begins now is a plain read, and the statement around it is not.
     pub(super) next_subquery_is_plain: bool,
     pub(crate) changed: ChangedRows,
+    /// Only a cursor that goes on reading after its transaction has written has one.
+    pub(crate) snapshot: Option<Arc<Snapshot>>,
+    /// Only a cursor that locks rows has it.
+    pub(crate) rows_to_fetch: Option<usize>,
 }
 
 struct Cached {
@@ -102,6 +107,8 @@ impl Frame {
             counts: None,
             next_subquery_is_plain: shape.has_plain_subqueries,
             changed: ChangedRows::new(&shape.targets),
+            snapshot: None,
+            rows_to_fetch: None,
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use rookery_kv::{Access, ColumnSet, KeyRange, Sees, Wait};
+use rookery_kv::{Access, KeyRange, Wait};
 use rookery_value::{Result, Value};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
@@ -76,7 +76,7 @@ impl Operator for Locking {
 async fn claim(lock: &RowLock, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
     let (table, key) = (&lock.row.table, frame.key(&lock.row));
     let Some(access) = attainable(lock, key, context).await? else { return Ok(false) };
-    let found = context.kv.get(table.rows, key, access, Sees::EarlierStatements).await.sql()?;
+    let found = context.get_in(frame.snapshot.as_deref(), (table.rows, key), access).await?;
     let Some(stored) = found else { return Ok(false) };
     let picked = frame.save(&lock.watched);
     row::decode(table, &stored, lock.decoded, frame.row_mut(&lock.row))?;
@@ -103,14 +103,13 @@ async fn attainable(
     {
         return Ok(Some(access));
     }
+    // L5.
+    let weaker = access.beside_readers();
+    if weaker != access && context.kv.lock(table.rows, key, weaker, Wait::No).await.sql()? {
+        return Ok(Some(weaker));
+    }
     if lock.contention == Contention::Fail {
         return Err(row_is_locked(table));
-    }
-    // L5.
-    let marks = access.writes() & (ColumnSet::UPDATE_MARK | ColumnSet::KEY_MARK);
-    let weaker = Access::new(access.reads().without(ColumnSet::PROBE_MARK), marks);
-    if !marks.is_empty() && context.kv.lock(table.rows, key, weaker, Wait::No).await.sql()? {
-        return Ok(Some(weaker));
     }
     // L6.
     let row = KeyRange::only(key);

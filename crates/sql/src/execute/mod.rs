@@ -21,6 +21,7 @@ mod range;
 mod scan;
 mod search;
 mod set;
+mod snapshot;
 mod sort;
 mod source;
 mod spill;
@@ -35,6 +36,7 @@ pub use explain::describe;
 pub use fragment::evaluate_fragment;
 pub use frame::{Frame, Shape};
 pub use search::Searches;
+pub(crate) use snapshot::{Snapshot, Snapshots};
 pub use spill::SpillQueue;
 
 use crate::context::Context;
@@ -61,6 +63,8 @@ enum Appetite {
     AtMost(usize),
     /// It may come back for more, since some will be thrown away.
     About(usize),
+    /// As many as a cursor's client has yet to get from its present fetch: [`Frame::rows_to_fetch`].
+    Fetched,
 }
 
 impl Appetite {
@@ -73,6 +77,20 @@ impl Plan {
     /// Does no work until the first row is asked for.
     pub fn open(&self) -> Cursor {
         self.open_for(Appetite::All)
+    }
+
+    /// For a cursor that must lock no row before it is fetched.
+    pub fn open_for_fetches(&self) -> Cursor {
+        self.open_for(Appetite::Fetched)
+    }
+
+    /// Whether it claims rows as it reads ahead, and not as it gives them.
+    fn claims_ahead(&self) -> bool {
+        match &self.step {
+            Step::Scan(scan) => scan.claims_rows(),
+            Step::Compute(over) => over.input.claims_ahead(),
+            _ => false,
+        }
     }
 
     fn open_for(&self, appetite: Appetite) -> Cursor {
@@ -91,7 +109,7 @@ impl Plan {
             Step::Compute(plan) => Box::new(stream::Projecting::new(plan, appetite)),
             Step::Expand(plan) => Box::new(stream::Expanding::new(plan, appetite)),
             Step::Distinct(plan) => Box::new(stream::Deduplicating::new(plan, appetite)),
-            Step::Limit(plan) => Box::new(stream::Limiting::new(plan)),
+            Step::Limit(plan) => Box::new(stream::Limiting::new(plan, appetite)),
             Step::Group(plan) => Box::new(group::Grouper::new(plan)),
             Step::Window(plan) => Box::new(window::Windowing::new(plan)),
             Step::Sort(plan) => Box::new(sort::Sorting::new(plan, appetite)),

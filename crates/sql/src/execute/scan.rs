@@ -9,7 +9,7 @@ use rookery_value::{Error, Result, SqlState, Value};
 use super::pushdown::Packer;
 use super::range::{self, Stretches};
 use super::search::{Look, Search};
-use super::{Appetite, Frame, Operator, all_hold};
+use super::{Appetite, Frame, Operator, Snapshot, all_hold};
 use crate::catalog::{Table, row};
 use crate::context::Context;
 use crate::error::KvResult;
@@ -28,6 +28,8 @@ pub(super) struct Scanning {
     open: Option<kv::Scan>,
     batch: std::vec::IntoIter<Pair>,
     batch_rows: Option<usize>,
+    is_fetched: bool,
+    snapshot: Option<Arc<Snapshot>>,
     /// The stretches at this many places from the end, and fewer, have not been announced.
     unannounced: usize,
     /// The sort that its rows go straight to, and how many of them will be read from there.
@@ -42,6 +44,7 @@ impl Scanning {
     pub fn new(plan: &Arc<Scan>, appetite: Appetite) -> Scanning {
         let batch_rows = match appetite {
             Appetite::All => None,
+            Appetite::Fetched => Some(1),
             Appetite::About(_) if plan.claims_rows() => Some(1),
             Appetite::AtMost(rows) | Appetite::About(rows) => Some(rows.max(1)),
         };
@@ -53,6 +56,8 @@ impl Scanning {
             open,
             batch,
             batch_rows,
+            is_fetched: matches!(appetite, Appetite::Fetched),
+            snapshot: None,
             unannounced: usize::MAX,
             best,
             fragment,
@@ -77,8 +82,13 @@ impl Scanning {
         kv::Scan { index, range, direction, access, sees: Sees::EarlierStatements, limit: None }
     }
 
-    /// Works out what to read, and says whether a range of it may be at another partition.
+    /// Works out what to read, and says whether a range of it may be sifted at another partition.
     pub async fn start(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
+        self.snapshot.clone_from(&frame.snapshot);
+        let is_ahead_of_fetches = frame.rows_to_fetch.is_some() && !self.is_fetched;
+        if let Some(access) = self.plan.cursor_access.filter(|_| is_ahead_of_fetches) {
+            Arc::make_mut(&mut self.plan).access = access;
+        }
         let stretches = self.stretches.insert(range::stretches(&self.plan, context, frame).await?);
         if let Some(cache) = self.plan.search {
             let search = tree::given(Search::begun(cache, frame))?;
@@ -86,7 +96,9 @@ impl Scanning {
             // It must see every row that it could come to.
             self.best = None;
         }
-        let Some(spread) = context.kv.spread() else { return Ok(false) };
+        // The before-images are here.
+        let spread = context.kv.spread().filter(|_| self.snapshot.is_none());
+        let Some(spread) = spread else { return Ok(false) };
         let index = self.plan.index();
         Ok(stretches
             .iter()
@@ -155,7 +167,10 @@ impl Scanning {
                 scan.limit = self.batch_rows;
                 let batch = match self.fragment.as_ref().zip(context.kv.spread()) {
                     Some((fragment, spread)) => spread.sift(scan, fragment).await,
-                    None => context.kv.scan(scan).await,
+                    None => match &self.snapshot {
+                        Some(snapshot) => Box::pin(snapshot.scan(context.kv, scan)).await,
+                        None => context.kv.scan(scan).await,
+                    },
                 };
                 self.batch = batch.sql()?.into_iter();
                 if self.batch.len() > 1
@@ -178,7 +193,10 @@ impl Scanning {
             match self.stretches.as_mut().and_then(Stretches::pop) {
                 None => return Ok(None),
                 Some(Stretch::Point(key)) => {
-                    if let Some(entry) = get(&self.plan, index, &key, access, context).await? {
+                    if let Some(entry) =
+                        get(&self.plan, self.snapshot.as_deref(), (index, &key), access, context)
+                            .await?
+                    {
                         return Ok(Some((key, entry)));
                     }
                 }
@@ -206,7 +224,7 @@ impl Scanning {
     fn may_overreach(&self, range: &KeyRange, context: &mut Context<'_>) -> bool {
         let index = self.plan.index();
         self.batch_rows.is_some()
-            && self.plan.claims_rows()
+            && (self.plan.claims_rows() || self.is_fetched && self.plan.search.is_none())
             && context.kv.spread().is_some_and(|spread| {
                 spread.partitions_for(index, &Stretch::Range(range.clone())).len() > 1
             })
@@ -228,7 +246,11 @@ impl Scanning {
         if self.plan.impatient
             && !context.kv.try_lock_range(scan.index, &scan.range, scan.access).await.sql()?
         {
-            return Err(row_is_locked(&self.plan.row.table));
+            // L5.
+            scan.access = scan.access.beside_readers();
+            if !context.kv.try_lock_range(scan.index, &scan.range, scan.access).await.sql()? {
+                return Err(row_is_locked(&self.plan.row.table));
+            }
         }
         Ok(())
     }
@@ -240,6 +262,9 @@ impl Operator for Scanning {
         if self.stretches.is_none() && self.start(context, frame).await? {
             self.push_down(context, frame);
         }
+        if let Some(rows) = frame.rows_to_fetch.filter(|_| self.is_fetched) {
+            self.batch_rows = Some(rows.clamp(1, LIMITED_BATCH_ROWS_MAX));
+        }
         while let Some((entry_key, entry)) = self.next_entry(context).await? {
             let plan = &*self.plan;
             let (table, mut key, mut stored) = (&plan.row.table, &entry_key[..], &entry[..]);
@@ -249,7 +274,8 @@ impl Operator for Scanning {
                 // The entry's lock is enough to vouch that its row exists.
                 if plan.access != Access::EXISTS {
                     // Only a look without locks can find an entry whose row has gone.
-                    let Some(row) = get(plan, table.rows, key, plan.access, context).await? else {
+                    let (snapshot, row) = (self.snapshot.as_deref(), (table.rows, key));
+                    let Some(row) = get(plan, snapshot, row, plan.access, context).await? else {
                         continue;
                     };
                     fetched = row;
@@ -279,9 +305,9 @@ impl Operator for Scanning {
 
 async fn get(
     plan: &Scan,
-    index: IndexId,
-    key: &[u8],
-    access: Access,
+    snapshot: Option<&Snapshot>,
+    (index, key): (IndexId, &[u8]),
+    mut access: Access,
     context: &mut Context<'_>,
 ) -> Result<Option<Vec<u8>>> {
     // A longer key cannot have been stored, so there is nothing to find or to lock.
@@ -289,9 +315,13 @@ async fn get(
         return Ok(None);
     }
     if plan.impatient && !context.kv.lock(index, key, access, Wait::No).await.sql()? {
-        return Err(row_is_locked(&plan.row.table));
+        // L5.
+        access = access.beside_readers();
+        if !context.kv.lock(index, key, access, Wait::No).await.sql()? {
+            return Err(row_is_locked(&plan.row.table));
+        }
     }
-    context.kv.get(index, key, access, Sees::EarlierStatements).await.sql()
+    context.get_in(snapshot, (index, key), access).await
 }
 
 pub(super) fn row_is_locked(table: &Table) -> Error {

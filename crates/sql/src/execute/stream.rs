@@ -183,6 +183,7 @@ impl Operator for Deduplicating {
 
 pub(super) struct Limiting {
     plan: Arc<Over<Limit>>,
+    appetite: Appetite,
     /// Opened once the limit is known, so that it can be told.
     input: Option<Cursor>,
     to_skip: usize,
@@ -191,8 +192,15 @@ pub(super) struct Limiting {
 }
 
 impl Limiting {
-    pub fn new(plan: &Arc<Over<Limit>>) -> Limiting {
-        Limiting { plan: plan.clone(), input: None, to_skip: 0, to_give: 0, last_ties: None }
+    pub fn new(plan: &Arc<Over<Limit>>, appetite: Appetite) -> Limiting {
+        Limiting {
+            plan: plan.clone(),
+            appetite,
+            input: None,
+            to_skip: 0,
+            to_give: 0,
+            last_ties: None,
+        }
     }
 
     async fn start(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Cursor> {
@@ -202,7 +210,14 @@ impl Limiting {
         let negative = SqlState::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE;
         let count = row_count(count, "LIMIT", negative, context, frame).await?;
         self.to_give = count.unwrap_or(usize::MAX);
-        let appetite = count.map_or(Appetite::All, |count| Appetite::AtMost(count + self.to_skip));
+        let appetite = match self.appetite {
+            Appetite::Fetched => Appetite::Fetched,
+            // Its own reader may stop short of the limit.
+            Appetite::AtMost(_) | Appetite::About(_) if self.plan.input.claims_ahead() => {
+                Appetite::About(1)
+            }
+            _ => count.map_or(Appetite::All, |count| Appetite::AtMost(count + self.to_skip)),
+        };
         Ok(self.plan.input.open_for(if ties.is_empty() { appetite } else { appetite.loosened() }))
     }
 }
@@ -217,6 +232,9 @@ impl Operator for Limiting {
                 self.input.insert(input)
             }
         };
+        if let (Appetite::Fetched, Some(rows)) = (self.appetite, &mut frame.rows_to_fetch) {
+            *rows = self.to_give.min(*rows);
+        }
         let ties = &self.plan.task.ties;
         if self.to_give == 0 {
             let Some(last) = &self.last_ties else { return Ok(false) };

@@ -14,9 +14,11 @@
 //! L4. SKIP LOCKED looks without any lock, since it must never wait. The lock step skips a row that
 //!     another has claimed: one that is locked, or that is no longer what it was picked for. What the
 //!     look may have missed is checked before the commit (`execute::search`).
-//! L5. A row that others have only read is not claimed. If their locks are in the way, SKIP LOCKED
+//! L5. A row that others have only read is not claimed. If their locks are in the way, SKIP LOCKED or NOWAIT
 //!     takes one that keeps out only writers and other claims, and a later write waits for them.
 //! L6. Nor is a row claimed that a scan under L3 has only passed over. SKIP LOCKED waits for that lock.
+//! L7. A cursor claims a row when that is fetched. Its scans read no further ahead than the fetch.
+//!     Those that must, as for a sort, take a lock that SKIP LOCKED goes past (L5) and other cursors do not.
 
 use std::sync::Arc;
 
@@ -67,6 +69,7 @@ impl Planner<'_> {
             path: candidate.path,
             entry_access: Access::read(POINTER),
             access: Access::read(decoded),
+            cursor_access: None,
             impatient: false,
             decoded,
             filter,
@@ -85,6 +88,11 @@ impl Planner<'_> {
                 (false, false) => Aim::Wide,
             };
             claim.met = apply_claim(&mut scan, &claim.lock, aim) && gives_at_once;
+            if !claim.met && claim.lock.contention != Contention::Skip {
+                let is_shared = claim.lock.access.writes().is_empty();
+                let mark = if is_shared { ColumnSet::NONE } else { ColumnSet::PROBE_MARK };
+                scan.cursor_access = Some(Access::new(decoded, mark));
+            }
             if claim.met {
                 scan.decoded |= claim.lock.decoded;
                 scan.keeps_stored = claim.lock.once;

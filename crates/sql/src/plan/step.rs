@@ -71,12 +71,15 @@ pub struct Over<T> {
 }
 
 /// The only step that reads a table.
+#[derive(Clone)]
 pub struct Scan {
     pub row: TableRow,
     pub path: Path,
     /// The lock on the entries of a secondary index.
     pub entry_access: Access,
     pub access: Access,
+    /// What a cursor takes instead of `access` if it must read ahead, and a lock step follows (L7).
+    pub cursor_access: Option<Access>,
     /// NOWAIT: fail rather than wait for those locks.
     pub impatient: bool,
     pub decoded: ColumnSet,

@@ -62,6 +62,7 @@ impl Bulk {
         let together = together.sql().map_err(|error| (error, first_line))?;
         for (row_key, _) in self.rows.iter().take_while(|_| together) {
             context.state.searches.own.note_insert(table.rows, row_key);
+            context.state.snapshots.note_insert(table.rows, row_key);
         }
         if !together || !writer.secondary.is_empty() || !writer.parents.is_empty() {
             let inputs = (writer.indexes().map(|index| index.inputs))

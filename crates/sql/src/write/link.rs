@@ -141,7 +141,7 @@ impl Link {
     pub fn check_for(&self, context: &Context<'_>, values: &[Value]) -> Option<Read> {
         let (parent, mut key) = (self.needed_parent(context, values).ok()??, Vec::new());
         self.to_parent.encode(&parent, &mut key);
-        let (index, access, sees) = (self.to_parent.entries, Access::EXISTS, Sees::Everything);
+        let (index, access, sees) = (self.to_parent.entries, Access::REFERENCE, Sees::Everything);
         Some(Read { index, key, access, sees, expects_row: true })
     }
 
@@ -337,7 +337,7 @@ impl Link {
     ) -> Result<bool> {
         self.to_parent.encode(key, buffer);
         let found =
-            context.kv.get(self.to_parent.entries, buffer, Access::EXISTS, Sees::Everything);
+            context.kv.get(self.to_parent.entries, buffer, Access::REFERENCE, Sees::Everything);
         Ok(found.await.sql()?.is_some())
     }
 

@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use rookery_kv::{Access, ColumnSet, Direction, KeyRange, Scan, Sees, cells};
+use rookery_kv::{Access, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees, cells};
 use rookery_value::{Result, Value};
 
 use super::duty::Duty;
@@ -194,7 +194,7 @@ impl TableWriter {
             self.claim(context, clustered, row_key, values).await?;
         }
         context.state.searches.own.note_insert(self.table.rows, row_key);
-        context.kv.insert(self.table.rows, row_key, row).await.sql()
+        context.insert(self.table.rows, row_key, row).await
     }
 
     /// Gives a row that was just inserted its index entries, and looks for its parents.
@@ -247,11 +247,12 @@ impl TableWriter {
         if let Some(clustered) = self.clustered.as_ref().filter(|_| moved) {
             self.claim(context, clustered, row_key, new).await?;
             context.state.searches.own.note_insert(rows, row_key);
-            context.kv.delete(rows, old.key, old.stored).await.sql()?;
-            context.kv.insert(rows, row_key, encoder.row(&self.table, new).to_vec()).await.sql()?;
+            context.delete(rows, old.key, old.stored).await?;
+            context.insert(rows, row_key, encoder.row(&self.table, new).to_vec()).await?;
         } else {
             let patch = encoder.cells(positions.map(|at| (&self.table.columns[at], &new[at])));
             context.kv.update(rows, old.key, old.stored, patch.to_vec()).await.sql()?;
+            context.state.snapshots.note_update(rows, old.key, old.stored, patch);
         }
         for index in &self.secondary {
             if !moved && !index.inputs.overlaps(change.written) {
@@ -288,7 +289,7 @@ impl TableWriter {
     ) -> Result<()> {
         context.take_turns(WRITE_STEPS).await;
         context.before_change(self, old.key).await?;
-        context.kv.delete(self.table.rows, old.key, old.stored).await.sql()?;
+        context.delete(self.table.rows, old.key, old.stored).await?;
         for index in &self.secondary {
             if index.entry(context, old.values, old.key, &mut buffers.key)?.is_some() {
                 index.remove(context, &buffers.key, old.key).await?;
@@ -395,7 +396,22 @@ impl TableWriter {
                 }
             }
         }
-        context.kv.insert(index.index.entries, key, cells::single(row_key)).await.sql()
+        context.insert(index.index.entries, key, cells::single(row_key)).await
+    }
+}
+
+/// Writes of a row or an entry, which open cursors must not see.
+impl Context<'_> {
+    async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> Result<()> {
+        self.kv.insert(index, key, row).await.sql()?;
+        self.state.snapshots.note_insert(index, key);
+        Ok(())
+    }
+
+    async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> Result<()> {
+        self.kv.delete(index, key, old).await.sql()?;
+        self.state.snapshots.note_delete(index, key, old);
+        Ok(())
     }
 }
 
@@ -409,7 +425,7 @@ impl IndexWriter {
                 return Ok(());
             }
         }
-        context.kv.delete(entries, key, &pointer).await.sql()
+        context.delete(entries, key, &pointer).await
     }
 
     /// Locks the entries that have these parts as W1 does, and counts them until there are `enough`.

@@ -10,6 +10,7 @@
 mod holders;
 mod listing;
 mod overtaking;
+mod savepoints;
 mod stale;
 mod standing;
 
@@ -25,6 +26,7 @@ use smallvec::SmallVec;
 use holders::Holders;
 pub use listing::ListedLock;
 use overtaking::Overtaking;
+pub(crate) use savepoints::Serial;
 use stale::{REMOVED_AT_ONCE_MAX, Stale};
 pub(crate) use standing::Standing;
 
@@ -100,6 +102,8 @@ pub(crate) struct Claim {
     /// It is for finding a row, and not for seeing that a key is free.
     is_query: bool,
     standing: Standing,
+    /// Set when it is granted.
+    serial: Serial,
 }
 
 #[derive(Clone, Debug)]
@@ -126,6 +130,9 @@ pub(crate) struct LockTable {
     /// In order of arrival.
     waiters: Vec<Waiter>,
     stale: Stale,
+    serial: Serial,
+    /// UNDO-2.
+    unused_table_locks: Vec<(Owner, IndexId, Serial)>,
     pub verdicts: Vec<(Owner, Verdict)>,
 }
 
@@ -139,7 +146,7 @@ struct IndexLocks {
 struct Holdings {
     claims: Vec<Claim>,
     weights: SmallVec<[(Class, usize); 8]>,
-    /// The classes whose locks have been replaced by a span.
+    /// The classes whose locks have been replaced by a span. Their spans are the first of `claims`.
     spanned: Vec<Class>,
     role: Role,
     /// How long a writer waits before it has this one give way, beyond what it waits for any reader.
@@ -147,6 +154,8 @@ struct Holdings {
     overtaking: Overtaking,
     /// The writers that it has overtaken.
     overtaken: Vec<Owner>,
+    /// It has rolled back to a savepoint, past some of its locks.
+    has_undone: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -200,6 +209,7 @@ impl Claim {
             is_plain_read: false,
             is_query: false,
             standing: Standing::Firm,
+            serial: Serial::default(),
         }
     }
 
@@ -213,6 +223,7 @@ impl Claim {
             is_plain_read: false,
             is_query: false,
             standing: Standing::Firm,
+            serial: Serial::default(),
         }
     }
 
@@ -323,6 +334,7 @@ impl LockTable {
     /// Grants `claim` if that needs no waiting, and otherwise hands it back.
     pub fn try_acquire(&mut self, owner: Owner, claim: Claim) -> Result<(), Claim> {
         self.sweep_if_released(owner);
+        self.note_use(owner, &claim);
         if self.holds(owner, &claim) {
             return Ok(());
         }
@@ -657,10 +669,13 @@ impl LockTable {
                 return self.replace_with_span(owner, span);
             }
         }
+        let table_lock = claim.is_table_lock().then_some(claim.index);
         self.record(owner, claim);
+        self.unused_table_locks.extend(table_lock.map(|index| (owner, index, self.serial)));
     }
 
-    fn record(&mut self, owner: Owner, claim: Claim) {
+    fn record(&mut self, owner: Owner, mut claim: Claim) {
+        claim.serial = self.serial.advance();
         let locks = self.indexes.entry(claim.index).or_default();
         match &claim.span {
             Span::Key(key) => locks.keys.entry(key.clone()).or_default().add(owner, claim.access),
@@ -703,10 +718,13 @@ impl LockTable {
         if !holdings.spanned.contains(&span.class()) {
             holdings.spanned.push(span.class());
         }
+        let oldest = claims.iter().map(|it| it.serial).min();
         self.remove(owner, claims, [span.class()]);
         self.record(owner, span);
         // To the front, where `stretch` finds it at once however much else the owner holds.
-        self.holdings.entry(owner).or_default().claims.rotate_right(1);
+        let claims = &mut self.holdings.entry(owner).or_default().claims;
+        claims.rotate_right(1);
+        claims[0].serial = oldest.unwrap_or(claims[0].serial); // UNDO-3
     }
 
     /// A bulk load mostly goes up through the keys, so its span grows to the next if that is free.
@@ -749,6 +767,7 @@ impl LockTable {
         let Some(Holdings { claims, weights, .. }) = self.holdings.remove(&owner) else { return };
         self.remove(owner, claims, weights.iter().map(|(class, _)| *class));
         self.stale.release(owner);
+        self.unused_table_locks.retain(|it| it.0 != owner);
     }
 
     /// `claims` are all that `owner` holds of `classes`, so one pass finds a class's ranges.

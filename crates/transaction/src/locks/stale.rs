@@ -37,6 +37,10 @@ impl Stale {
         self.by_owner.entry(owner).and_modify(|remains| remains.is_released = true);
     }
 
+    pub fn has_keys_of(&self, owner: Owner) -> bool {
+        self.by_owner.contains_key(&owner)
+    }
+
     #[inline]
     pub fn is_released(&self, owner: Owner) -> bool {
         self.by_owner.get(&owner).is_some_and(|remains| remains.is_released)
@@ -66,7 +70,7 @@ impl LockTable {
         }
     }
 
-    fn sweep_some_of(&mut self, owner: Owner) {
+    pub(super) fn sweep_some_of(&mut self, owner: Owner) {
         let batches = &mut self.stale.by_owner.get_mut(&owner).expect("it has some").batches;
         let claims = batches.last_mut().expect("it has some");
         for claim in claims.drain(claims.len().saturating_sub(REMOVED_AT_ONCE_MAX)..) {

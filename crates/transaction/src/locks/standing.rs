@@ -39,18 +39,6 @@ impl LockTable {
         latest.filter(|it| it.is_key(index, key)).for_each(|it| it.standing = standing);
     }
 
-    pub fn count(&self, owner: Owner) -> usize {
-        self.holdings.get(&owner).map_or(0, |it| it.claims.len())
-    }
-
-    /// For a rollback to when `owner` had `count` locks. Spans leave no telling which those were.
-    pub fn undo(&mut self, owner: Owner, count: usize) {
-        let Some(holdings) = self.holdings.get_mut(&owner) else { return };
-        let kept = if holdings.spanned.is_empty() { count } else { 0 };
-        let searched = holdings.claims.iter_mut().take(CLAIMS_SEARCHED_MAX);
-        searched.skip(kept).for_each(|it| it.standing = Standing::Undone);
-    }
-
     /// Why it waits. That is [`Reason::BothWrite`] only if it would in PostgreSQL.
     pub(super) fn reason(&self, Waiter { claim: wanted, blocker, .. }: &Waiter) -> Reason {
         if blocker.reason != Reason::BothWrite {
@@ -64,9 +52,14 @@ impl LockTable {
                 && held.access.writes().overlaps(wanted.access.writes())
                 && held.conflicts_with(wanted)
         };
-        let held = self.holdings.get(&blocker.owner).into_iter().flat_map(|it| &it.claims);
+        let Some(holdings) = self.holdings.get(&blocker.owner) else { return Reason::OneWrites };
+        // What is left of an undone lock would outlast the next rollback too, though the row is claimed again.
+        let remains = |held: &Claim| {
+            holdings.has_undone && held.access.writes().is_empty() && held.conflicts_with(wanted)
+        };
+        let held = || holdings.claims.iter().take(CLAIMS_SEARCHED_MAX);
         let is_wanted = wanted.access.is_claim() && !wanted.access.is_conditional();
-        match is_wanted && held.take(CLAIMS_SEARCHED_MAX).any(is_in_the_way) {
+        match is_wanted && held().any(is_in_the_way) && !held().any(remains) {
             true => Reason::BothWrite,
             false => Reason::OneWrites,
         }

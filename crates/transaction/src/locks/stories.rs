@@ -32,10 +32,13 @@ enum Command {
     Expect(char),
     /// It is about to commit.
     Certify(char),
+    Savepoint,
+    /// The transaction rolls back to the last savepoint.
+    Undo(char),
 }
 
 #[derive(Default)]
-struct Runner(LockTable);
+struct Runner(LockTable, Serial);
 
 fn owner(name: char) -> Owner {
     Owner { id: name.into(), anchor: PartitionId(1) }
@@ -105,6 +108,14 @@ impl goldenscript::Runner for Runner {
                 }
             }
             Command::Tether(name) => self.0.set_role(owner(*name), Role::Tethered),
+            Command::Savepoint => self.1 = self.0.serial(),
+            Command::Undo(name) => {
+                let mut left = Some(usize::MAX);
+                while let Some(count) = left {
+                    left = self.0.undo_some(owner(*name), self.1, count);
+                }
+                self.0.cancel_wait(owner(*name));
+            }
             Command::Sweep => while self.0.sweep() {},
             Command::Keys => {
                 writeln!(told, "{} keys", self.0.indexes[&IndexId::FIRST_USER].keys.len())?
@@ -131,9 +142,17 @@ impl goldenscript::Runner for Runner {
 
 #[test]
 fn stories_read_as_written() {
-    for name in
-        ["columns", "ranges", "queues", "deadlocks", "giving_way", "bulk", "stale", "overtaking"]
-    {
+    for name in [
+        "columns",
+        "ranges",
+        "queues",
+        "deadlocks",
+        "giving_way",
+        "bulk",
+        "stale",
+        "overtaking",
+        "savepoints",
+    ] {
         goldenscript::run(&mut Runner::default(), format!("stories/{name}")).unwrap();
     }
 }

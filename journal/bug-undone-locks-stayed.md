@@ -1,0 +1,18 @@
+# Locks that `ROLLBACK TO` had undone still counted as claims
+
+**How it showed.** `SKIP LOCKED` skipped a row whose `FOR UPDATE`, `UPDATE` or `DELETE` had been rolled back to a savepoint, until that transaction ended. `NOWAIT` got 55P03 for it, and `pg_try_advisory_xact_lock`
+said false of a key that had been given up so. A `LOCK TABLE` or `ALTER TABLE` that was undone kept everybody out. `NOWAIT` also failed for a row that a writer had only read.
+
+**Cause.** A rollback to a savepoint changed no lock, since the client may use what it has read. And the leader heard of it only with the next statement.
+
+**Fix.** Each lock since the savepoint becomes one that reads the same columns and claims nothing (`transaction/src/locks/savepoints.rs`). An advisory lock is freed, and so is that of `LOCK TABLE` on the rows if nothing
+was read under it. The gateway tells the leader at once, and the leader the other partitions. As in PostgreSQL, an error does the same for the innermost savepoint. That message names the last step, so one that comes late undoes no later write.
+`NOWAIT` falls back on the lock that goes past readers, as `SKIP LOCKED` did. A foreign key's lock now has the mark of `FOR KEY SHARE`, so that neither takes it for a mere read.
+
+A write to such a row, or a plain `FOR UPDATE`, still waits for the transaction, and a deadlock that comes back through it is still a 40001. That cannot be otherwise: the row has been read, and if it changed, a transaction that
+went on to read it again would have seen two states.
+
+**Test.** `skip_locked_gives_a_row_whose_claim_was_undone`, `a_rollback_to_a_savepoint_frees_all_but_what_was_read`, `nowait_goes_past_a_read_but_not_past_a_foreign_key`, and the lock table's story `savepoints`.
+
+**Cost.** `ROLLBACK TO`, or an error under a savepoint, takes a round trip to the leader, and on a split database one more, for up to a second. One more request between nodes, `Action::Undo`. `SKIP LOCKED` now skips a row that an open
+transaction's foreign key refers to, as PostgreSQL does. Speed was not measured.

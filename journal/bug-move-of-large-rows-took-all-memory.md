@@ -11,6 +11,7 @@ bring a row larger than an answer, and a row's existence and size are read from 
 **Test.** `a_node_has_one_batch_of_large_rows_on_its_way_at_a_time`. The changes to catch-up have no test of their own.
 
 **Cost.** Large rows are copied one at a time at each node; not measured. One row is still in memory in about four forms on its way, and is charged to no budget. A target can be sent one by each node that is a source.
+Rows have since been [moved in pieces](bug-move-held-whole-rows.md).
 
 **Attacked.** An independent review merged six partitions of large rows into one, copied them to three and spread them again, on nodes of 1 GiB. With rows of 50 MiB a node had at most 819 MiB resident. With rows
 of 115 MiB one had 1,054 MiB, so the largest rows can still take so small a node just past its memory. Catch-up of large rows was only read.

@@ -17,7 +17,8 @@ Besides, the leader listened for `Cancel` only during a step's work, and not in 
 | the confirmation of its leader or advisory locks; its own giving way; a commit that writes nothing | now after 2 s, and then it loses its transaction, savepoints and all |
 | news of its database, or its turn on a link | not, but both are bounded: by `NEWS_PATIENCE`, and by the bytes ahead of it |
 | a client that does not read | only by ending the session, as in PostgreSQL |
-| a commit of writes: the gate, its lane, the log | not, since it has begun to commit |
+| a closed gate; the throttle of a move | [at once](bug-closed-gate-heeded-no-timeout.md) |
+| a commit of writes: its lane, the log | not, since it has begun to commit |
 | the outcome of a step that may have committed, and whose leader is lost | by ending the session, now after 2 s. Otherwise after 30 s |
 
 The last includes a lone UPDATE that was only waiting for a lock, since its gateway cannot know that. To heed the timeout there would

@@ -69,11 +69,13 @@ than the machine's own noise (7.5 to 12 MB/s in all): tolerating 5 ms over calm 
 - *Emptying shadows before deciding to hand over.* A handover that was given up had then emptied those of indexes that the next round need not copy again. Found by reading.
 - ***It lost acknowledged rows.*** A commit applies its discards last, and with nothing to copy, one transaction both emptied the shadow of a drained table and handed over.
   Rows that were inserted under its fence went with the discard. A review found it, and so did one `split` seed in about 3,700. Discards are now committed first (MOVE-7).
-- *A partition that was salvaged* could have lost part of a shadow without the move noticing. It now starts again. Found by the same review; no test covers it.
+- *A partition that was salvaged* could have lost part of a shadow without the move noticing. It now starts again. Found by the same review.
+  `a_split_starts_again_if_a_new_partition_is_salvaged_in_its_midst`.
 - *The first crash test could not see a missing last catch-up,* since its three writes were over by then. It now writes until the move ends.
 
 ## What it costs
-- **A re-cut rewrites every index whose placement changes, however few families move.** The old mover read little more than what moved. And there must be room for those indexes twice.
+- **A re-cut rewrites every index whose placement changes, however few families move.** The old mover read less than twice the rows of a family that it moved, and the test of that
+  went with it (2d7ea62). This is the price of the third option, and no promise depends on it. And there must be room for those indexes twice.
 - Every write is noted while a move lasts, which is one more insertion into the memtable.
 - An entry that goes beside a floating row costs a lookup at every target, so a move to eight partitions is slower than one to four (22 MB/s against 36, idle). Where such lookups are random
   and the table is far larger than memory, they will be bound by the disk. That was not measured.

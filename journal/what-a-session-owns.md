@@ -40,3 +40,12 @@ and so by a timeout. Instead the holder *pleads*. The packer counts the partitio
 under way stops short of its handover or fence, since a copy can take minutes and the lock may be newer than the plan.
 The same holds when a full cell sends a tenant to another.
 Operators' orders and repairs do not wait. Nor does the autopilot after an hour, or any tenant could pin itself to a node.
+
+## Why a planned move still ends the holder's session
+Once the lock is gone, a right answer needs the session to end. Its client believes that it alone holds the lock, PostgreSQL has no message that says otherwise, and
+a retryable error would have it retry under that belief. Nor can the gateway quietly take the lock again at the heir: another session may have held it in between.
+
+That the lock goes is not necessary, and is a known issue. Waiting for it is no cure, since a lock may be held for days, and an operator's drain must end. To carry it, the handover's
+own log entry would have to reserve each key for its session, at whichever partition owns the key afterwards. Every later leader would have to honour that until the gateway had
+claimed it or a lease had run out, and gateways would have to notice a move while their sessions are idle. That is a new stored record and a new protocol, whose mistakes let two
+holders commit, where today's costs a connection. It was not built.

@@ -236,6 +236,10 @@ impl Backend {
                 false => fits || !ends_block,
             };
             if commits {
+                if writes && let Err(error) = self.pass_gate(id, &mut open).await {
+                    Box::pin(self.roll_back(open)).await;
+                    return encoded(&Reply::failure(error));
+                }
                 *is_committing = true;
                 // Boxed, since it would otherwise be most of the future of every step.
                 let mut commit = Box::pin(self.commit(open, ticket.filter(|_| writes), wire));
@@ -267,6 +271,14 @@ impl Backend {
         }
         reply.append_to(&mut wire);
         wire
+    }
+
+    /// B5. A snapshot may keep the gate closed for seconds, and until then nothing is committed.
+    async fn pass_gate(&self, step: StepId, open: &mut Open) -> Result<()> {
+        let Open { kv, budget, .. } = open;
+        let passing = pin!(kv.pass_gate());
+        let passing = budget.charge_polls(passing);
+        self.unless_stopped(step, budget, Duration::ZERO, passing).await?.map_err(kv_error)
     }
 
     /// B6.

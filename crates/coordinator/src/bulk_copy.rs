@@ -7,8 +7,11 @@
 //! BULK-1. A row that has not changed gets the same destination at every attempt, or it could be
 //!         sent to two targets or to none. So an index is begun only when all of a lower rank are
 //!         complete, and a parent that several targets have counts as being at the first.
-//! BULK-2. A batch has at least one row, and a row may have 120 MiB. A node therefore has one *large*
-//!         batch at a time, from before it is read until it is delivered, to one target after another.
+//! BULK-2. A batch has at least one row, and a row may have 120 MiB. Each target fetches its pieces
+//!         (OVERFLOW-5), but holds some megabytes of them. A node therefore has one *large* batch at
+//!         a time, from before it is read until it is delivered, to one target after another.
+//! BULK-3. A stream ends at the key that was its source's last when it began, or it would follow rows
+//!         that are appended for ever. Those are noted in the open round (MOVE-1).
 //!
 //! A row that has changed may end up anywhere, or twice. The next round's catch-up mends that.
 
@@ -24,9 +27,10 @@ use rookery_kv::{self as kv, IndexId, KeyRange, PackedRows, Pair};
 use rookery_layout::{Destination, PartitionId, Transition};
 use rookery_runtime::panic::Mutex;
 use rookery_runtime::{MESSAGE_BYTES_MAX, ServiceId, format};
-use rookery_transaction::{CopyBatch, CopyStream, IndexKey, Shadowing};
+use rookery_transaction::{CopyBatch, CopyStream, IndexKey, Shadowing, whole_bytes};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 use tokio::sync::{SemaphorePermit, mpsc};
 
 use crate::participant::Request;
@@ -122,9 +126,17 @@ impl Coordinator {
         transition: &Arc<Transition>,
         stream: CopyStream,
     ) -> kv::Result<()> {
-        let request = Request::Copy(stream, transition.clone());
+        let mut known_end = None::<ByteBuf>;
         while site.pursuit.lock().order == order && !site.leader.is_deposed() {
-            match self.ask(stream.source, &request).await {
+            let copied = async {
+                let end = match known_end.clone() {
+                    Some(end) => end,
+                    None => self.ask(stream.source, &Request::CopyEnd(stream)).await?,
+                };
+                known_end = Some(end.clone()); // BULK-3
+                self.ask(stream.source, &Request::Copy(stream, transition.clone(), end)).await
+            };
+            match copied.await {
                 Ok(Copied { rows, is_complete }) => {
                     let progress = &mut site.pursuit.lock().progress;
                     progress.rows_seen = progress.rows.min(progress.rows_seen + rows);
@@ -146,6 +158,7 @@ impl Coordinator {
         site: &Site,
         stream: CopyStream,
         transition: Arc<Transition>,
+        end: Vec<u8>,
     ) -> kv::Result<Copied> {
         let _turn = self.streams.acquire().await;
         let (targets, request) = (transition.targets(stream.index), Request::CopyCursor(stream));
@@ -154,10 +167,9 @@ impl Coordinator {
             return Ok(Copied { rows: 0, is_complete: true });
         };
         let report_at = self.env.now() + REPORT_INTERVAL;
-        let read = async |mut rest: KeyRange| {
-            if rest.is_empty() {
-                return Ok(None);
-            }
+        // Even if nothing is left, one batch must tell the targets so.
+        let read = async |rest: Option<KeyRange>| {
+            let Some(mut rest) = rest else { return Ok(None) };
             let limits =
                 (self.batch_rows_max.load(Ordering::Relaxed), self.cluster.pace().burst_bytes());
             let start = rest.start.clone();
@@ -167,13 +179,13 @@ impl Coordinator {
             };
             let rows = site.leader.read_for_copy(stream, &mut rest, limits).await?;
             rows.iter().try_for_each(|(_, row)| check_sendable(row))?;
-            turn.take_if(|_| rows.iter().all(|(_, row)| row.len() < LARGE_BYTES));
+            turn.take_if(|_| rows.iter().all(|(_, row)| whole_bytes(row) < LARGE_BYTES));
             let range = KeyRange { start, end: (!rest.is_empty()).then(|| rest.start.clone()) };
-            let is_due = self.env.now() >= report_at;
-            Ok(Some(((range, rows, turn), if is_due { KeyRange::EMPTY } else { rest })))
+            let goes_on = !rest.is_empty() && self.env.now() < report_at;
+            Ok(Some(((range, rows, turn), goes_on.then_some(rest))))
         };
         let ((ready, batches), known) = (mpsc::channel(1), Arc::default());
-        let prepare = stream::try_unfold(KeyRange { start, end: None }, read)
+        let prepare = stream::try_unfold(Some(KeyRange { start, end: Some(end) }), read)
             .map_ok(|(range, rows, turn)| {
                 let dealt = self.deal(stream, transition.clone(), &known, range, rows);
                 dealt.map_ok(|shares| (shares, turn))
@@ -242,7 +254,7 @@ impl Coordinator {
         Ok(copied)
     }
 
-    /// A batch may be one very large row, so it is kept only as encoded, in a buffer that need not grow.
+    /// A batch may be one very wide row, so it is kept only as encoded, in a buffer that need not grow.
     async fn send(&self, target: PartitionId, batch: CopyBatch) -> kv::Result<()> {
         let mut request = Vec::with_capacity(batch.rows.size().bytes as usize + FRAMING_BYTES);
         format::append(&mut request, &Request::AcceptCopy(batch));
@@ -261,7 +273,10 @@ impl Coordinator {
     ) -> kv::Result<()> {
         let costs = batch.rows.iter().map(|(key, row)| CopyBatch::cost_bytes(key, row));
         let (began, cost_bytes) = (self.env.now(), costs.sum());
-        site.leader.accept_copy(batch).await?;
+        let CopyStream { shadowing, source, .. } = batch.stream;
+        let fetch_pieces =
+            |keys| async move { self.ask(source, &Request::CopyPieces(shadowing, keys)).await };
+        site.leader.accept_copy(batch, fetch_pieces).await?;
         if !is_from_here {
             self.cluster.rest_after_copying(began, cost_bytes).await;
         }
@@ -269,7 +284,7 @@ impl Coordinator {
     }
 }
 
-/// An earlier build let a row grow to any size, and a move sends rows whole.
+/// An earlier build let a row grow to any size, and its cells that are in line are sent together.
 pub(crate) fn check_sendable(row: &[u8]) -> kv::Result<()> {
     if row.len() <= SENDABLE_BYTES_MAX {
         return Ok(());

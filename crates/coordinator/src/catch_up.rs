@@ -19,8 +19,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, IndexId};
-use rookery_layout::{Destination, Owners, PartitionId, Transition};
-use rookery_transaction::{Changes, IndexKey, LocalTransaction, ShadowStep, Shadowing};
+use rookery_layout::{Destination, Owners, PartitionId, Placement, Scheme, Transition};
+use rookery_transaction::{
+    Changes, IndexKey, LocalTransaction, PIECES_AT_ONCE, ShadowStep, Shadowing, piece_keys,
+    whole_bytes,
+};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -80,6 +83,7 @@ pub(crate) enum Ask {
         keys_max: usize,
     },
     CountChangedKeys(u32, Vec<IndexId>),
+    CountShadowRows(Vec<IndexId>),
     /// With whether the first of them may have a large row. Only the first of a batch may, or the
     /// home would be sent one by each source.
     Rows(Vec<IndexKey>, bool),
@@ -89,6 +93,8 @@ pub(crate) enum Ask {
     Assign(Vec<IndexKey>, Vec<SharedRow>),
     /// With the last key that was taken there.
     TakePrefixed(Vec<IndexKey>, Option<IndexKey>),
+    Pieces(Vec<IndexKey>),
+    AssignPieces(Vec<IndexKey>, Vec<Option<ByteBuf>>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -105,13 +111,32 @@ pub(crate) enum Reply {
     Taken(Vec<(IndexKey, ByteBuf)>),
 }
 
-/// A key that was written, and its row now.
-type Change = (IndexKey, Option<ByteBuf>);
+/// A key that was written, and its row now, with the source that has that.
+type Change = (IndexKey, Option<(ByteBuf, PartitionId)>);
 /// The partitions whose shadows have a floating key.
 type Holders = BTreeMap<IndexKey, Owners>;
 /// A copied row is in memory once, however many partitions it is for.
 type SharedRow = Option<Arc<ByteBuf>>;
 type Assignments = BTreeMap<PartitionId, (Vec<IndexKey>, Vec<SharedRow>)>;
+
+/// A row with cells out of line, whose pieces have yet to follow it.
+struct LargeRow {
+    pieces: Vec<IndexKey>,
+    source: PartitionId,
+    targets: Owners,
+}
+
+impl LargeRow {
+    fn new(
+        (index, key): (IndexId, &[u8]),
+        row: &[u8],
+        source: PartitionId,
+        targets: &[PartitionId],
+    ) -> Option<LargeRow> {
+        let pieces = piece_keys(index, key, row);
+        (!pieces.is_empty()).then(|| LargeRow { pieces, source, targets: targets.into() })
+    }
+}
 
 impl Backlog {
     pub fn has_keys(&self) -> bool {
@@ -171,16 +196,43 @@ impl Party {
         round: u32,
     ) -> kv::Result<usize> {
         let indexes = self.survey_round(transition, round).await?.backlog.written;
-        let ask = Ask::CountChangedKeys(round, indexes.clone());
-        let mut totals = vec![0; indexes.len()];
-        for reply in self.ask_all(&transition.partitions(), ask).await? {
+        Ok(self.count_changed_keys(transition, round, &indexes).await?.into_iter().sum())
+    }
+
+    pub async fn count_changed_keys(
+        &mut self,
+        transition: &Transition,
+        round: u32,
+        indexes: &[IndexId],
+    ) -> kv::Result<Vec<usize>> {
+        self.count(&transition.from, indexes, Ask::CountChangedKeys(round, indexes.to_vec())).await
+    }
+
+    pub async fn count_shadow_rows(
+        &mut self,
+        transition: &Transition,
+        indexes: &[IndexId],
+    ) -> kv::Result<Vec<usize>> {
+        self.count(&transition.to, indexes, Ask::CountShadowRows(indexes.to_vec())).await
+    }
+
+    /// For each index, over a scheme's partitions. Copies count once.
+    async fn count(
+        &mut self,
+        scheme: &Scheme,
+        indexes: &[IndexId],
+        ask: Ask,
+    ) -> kv::Result<Vec<usize>> {
+        let (mut partitions, mut totals) = (scheme.partitions.clone(), vec![0; indexes.len()]);
+        partitions.sort_unstable();
+        for reply in self.ask_all(&partitions, ask).await? {
             let Reply::Counts(counts) = reply else { unreachable!("they were asked for") };
-            for ((total, count), &index) in totals.iter_mut().zip(counts).zip(&indexes) {
-                *total =
-                    if self.layout.is_copied(index) { count.max(*total) } else { count + *total };
+            for ((total, count), &index) in totals.iter_mut().zip(counts).zip(indexes) {
+                let is_copied = *scheme.placement(index) == Placement::Copied;
+                *total = if is_copied { count.max(*total) } else { count + *total };
             }
         }
-        Ok(totals.into_iter().sum())
+        Ok(totals)
     }
 
     /// Has the commit empty the shadows of the indexes that a round has replaced.
@@ -263,12 +315,12 @@ impl Party {
         let replies = self.ask_each(asked.iter().map(|it| (*it.0, ask(it.1))).collect()).await?;
         let mut changes = Vec::from_iter(keys.into_iter().map(|key| (key, None)));
         let mut repeated = Vec::new();
-        for (places, reply) in asked.into_values().zip(replies) {
+        for ((source, places), reply) in asked.into_iter().zip(replies) {
             let Reply::Rows(rows) = reply else { unreachable!("they were asked for") };
             changes.truncate(places.get(rows.len()).copied().unwrap_or(usize::MAX));
             for (at, row) in places.into_iter().zip(rows).filter(|it| it.1.is_some()) {
                 if let Some((key, found)) = changes.get_mut(at)
-                    && std::mem::replace(found, row).is_some()
+                    && std::mem::replace(found, row.map(|row| (row, source))).is_some()
                 {
                     repeated.push(key.clone());
                 }
@@ -316,7 +368,7 @@ impl Party {
         effort: Effort,
     ) -> kv::Result<Option<usize>> {
         let destination = |((index, key), row): &Change| {
-            row.as_ref().map(|row| transition.destination(*index, key, row))
+            row.as_ref().map(|(row, _)| transition.destination(*index, key, row))
         };
         let destinations = Vec::from_iter(changes.iter().map(destination));
         let own = changes
@@ -329,8 +381,10 @@ impl Party {
         });
         let mut holders = self.holders(transition, own.chain(parents).collect()).await?;
         let (mut assignments, mut arrivals) = (Assignments::new(), Vec::new());
-        for ((change, row), destination) in changes.into_iter().zip(destinations) {
-            let (index, key, row) = (change.0, &change.1, row.map(Arc::new));
+        let mut large_rows = Vec::new();
+        for ((change, found), destination) in changes.into_iter().zip(destinations) {
+            let (index, key) = (change.0, &change.1);
+            let (row, source) = found.map(|(row, source)| (Arc::new(row), source)).unzip();
             let wanted = match destination {
                 None => Owners::new(),
                 Some(Destination::Everywhere) => transition.targets(index),
@@ -353,6 +407,9 @@ impl Party {
             for &partition in &wanted {
                 assign(&mut assignments, partition, (index.shadow(), key.clone()), row.clone());
             }
+            if let Some((row, source)) = row.zip(source) {
+                large_rows.extend(LargeRow::new((index, key), &row, source, &wanted));
+            }
             if let (&[partition], true) = (&wanted[..], former != wanted) {
                 arrivals.extend(
                     transition.to.under(index).map(|it| ((it.shadow(), key.clone()), partition)),
@@ -360,6 +417,9 @@ impl Party {
             }
         }
         self.assign(assignments).await?;
+        for row in &large_rows {
+            self.copy_pieces(row).await?;
+        }
         self.gather_in_shadows(transition, arrivals.into_iter().collect(), effort).await
     }
 
@@ -399,16 +459,23 @@ impl Party {
                 (partition, Ask::TakePrefixed(prefixes, last_taken.get(&partition).cloned()))
             };
             let (mut assignments, mut unfinished) = (Assignments::new(), Owners::new());
+            let mut large_rows = Vec::new();
             let replies = self.ask_each(partitions.iter().map(ask).collect()).await?;
             for (partition, reply) in partitions.into_iter().zip(replies) {
                 let Reply::Taken(rows) = reply else { unreachable!("they were asked for") };
                 unfinished.extend((!rows.is_empty()).then_some(partition));
                 last_taken.extend(rows.last().map(|(key, _)| (partition, key.clone())));
                 for (key, row) in rows {
-                    bytes += key.1.len() + row.len() + GATHERED_OVERHEAD_BYTES;
+                    bytes += key.1.len() + whole_bytes(&row) + GATHERED_OVERHEAD_BYTES;
                     // No key of a parent starts with another's.
                     let parent =
                         arrivals.range(..=key.clone()).next_back().expect("it has a prefix");
+                    large_rows.extend(LargeRow::new(
+                        (key.0, &key.1),
+                        &row,
+                        partition,
+                        &[*parent.1],
+                    ));
                     assign(&mut assignments, *parent.1, key, Some(row.into()));
                 }
             }
@@ -416,6 +483,11 @@ impl Party {
                 return Ok(None);
             }
             self.assign(assignments).await?;
+            for row in large_rows {
+                self.copy_pieces(&row).await?;
+                let none = vec![None; row.pieces.len()];
+                self.ask_all(&[row.source], Ask::AssignPieces(row.pieces, none)).await?;
+            }
             partitions = unfinished;
         }
         Ok(Some(bytes))
@@ -429,6 +501,18 @@ impl Party {
             (Vec::from_iter(asks).into_iter(), if has_large { 1 } else { usize::MAX });
         while asks.len() > 0 {
             self.ask_each(asks.by_ref().take(at_once).collect()).await?;
+        }
+        Ok(())
+    }
+
+    /// OVERFLOW-5. The row itself must have been assigned.
+    async fn copy_pieces(&mut self, row: &LargeRow) -> kv::Result<()> {
+        for keys in row.pieces.chunks(PIECES_AT_ONCE) {
+            let reply = self.ask_all(&[row.source], Ask::Pieces(keys.to_vec())).await?.pop();
+            let Some(Reply::Rows(pieces)) = reply else { unreachable!("they were asked for") };
+            for &target in &row.targets {
+                self.ask_all(&[target], Ask::AssignPieces(keys.to_vec(), pieces.clone())).await?;
+            }
         }
         Ok(())
     }
@@ -471,6 +555,12 @@ impl Ask {
             Ask::CountChangedKeys(round, indexes) => {
                 Reply::Counts(at.count_changed_keys(round, indexes).await?)
             }
+            Ask::CountShadowRows(indexes) => {
+                let state = at.leader().state();
+                let rows =
+                    |index: IndexId| state.sizes.get(&index.shadow()).map_or(0, |it| it.rows);
+                Reply::Counts(indexes.into_iter().map(|it| rows(it).max(0) as usize).collect())
+            }
             Ask::Rows(keys, may_be_large) => {
                 let rows = at.read_rows(&keys, may_be_large).await?;
                 rows.iter().flatten().try_for_each(|row| check_sendable(row))?;
@@ -488,6 +578,10 @@ impl Ask {
             Ask::TakePrefixed(prefixes, after) => {
                 Reply::Taken(at.take_prefixed(&prefixes, after, BATCH_KEYS_MAX).await?)
             }
+            Ask::Pieces(keys) => Reply::Rows(at.read_pieces(&keys).await?),
+            Ask::AssignPieces(keys, pieces) => {
+                at.assign_pieces(keys.into_iter().zip(pieces)).await.map(|()| Reply::Done)?
+            }
         })
     }
 }
@@ -503,5 +597,5 @@ fn only(partition: PartitionId) -> Owners {
 }
 
 fn size_bytes(((_, key), row): &Change) -> usize {
-    key.len() + row.as_ref().map_or(0, |row| row.len())
+    key.len() + row.as_ref().map_or(0, |(row, _)| whole_bytes(row))
 }

@@ -46,6 +46,15 @@ struct Round {
 }
 
 impl Party {
+    /// Steps 1 and 2, for a caller that may give up until they are done.
+    pub async fn pass_gate(&mut self) -> kv::Result<()> {
+        if self.mode != Mode::Writing || self.members.values().all(|member| !member.wrote) {
+            return Ok(());
+        }
+        self.flush().await?;
+        self.anchorage.as_ref().expect("it is not doomed").pass_gate().await
+    }
+
     /// Any error but [`kv::Error::OutcomeUnknown`] means that nothing was applied.
     pub async fn commit(&mut self, receipt: Option<Receipt>) -> kv::Result<()> {
         let (anchor, tally) = (self.anchor(), self.final_tally());

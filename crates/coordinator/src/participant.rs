@@ -60,8 +60,11 @@ pub(crate) enum Request {
     Resized(u64),
     Contention(contention::Ask),
     Abandon(u64),
-    /// To a source of a move, and the next three from there to its targets.
-    Copy(CopyStream, Arc<Transition>),
+    /// To a source of a move: from the home, and from a target.
+    CopyEnd(CopyStream),
+    CopyPieces(Shadowing, Vec<IndexKey>),
+    /// To a source, with its answer to `CopyEnd`. The next three go from there to its targets.
+    Copy(CopyStream, Arc<Transition>, ByteBuf),
     CopyCursor(CopyStream),
     ShadowsHave(Shadowing, Vec<IndexKey>),
     AcceptCopy(CopyBatch),
@@ -217,13 +220,13 @@ impl Services {
             Request::AcceptCopy(_) | Request::ShadowsHave(..) if leader.is_draining() => {
                 reply(Err::<(), _>(kv::Error::LeaderLost))
             }
-            Request::Copy(stream, transition) => {
-                reply(Box::pin(coordinator.copy(&site, stream, transition)).await)
+            Request::CopyEnd(stream) => reply(leader.copy_end(stream).await.map(ByteBuf::from)),
+            Request::CopyPieces(at, keys) => reply(leader.read_pieces_for_copy(at, keys).await),
+            Request::Copy(stream, transition, end) => {
+                reply(Box::pin(coordinator.copy(&site, stream, transition, end.into_vec())).await)
             }
             Request::CopyCursor(stream) => reply(leader.copy_cursor(stream).await),
-            Request::ShadowsHave(shadowing, keys) => {
-                reply(leader.shadows_have(shadowing, &keys).await)
-            }
+            Request::ShadowsHave(at, keys) => reply(leader.shadows_have(at, &keys).await),
             Request::AcceptCopy(batch) => {
                 let is_from_here = caller.node == coordinator.me();
                 reply(Box::pin(coordinator.accept_copy(&site, batch, is_from_here)).await)

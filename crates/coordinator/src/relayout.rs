@@ -25,6 +25,7 @@
 //! MOVE-8. Every way of getting no nearer the end is a *stall*. Each doubles the delay of the tenant's
 //!         writers (THROTTLE-1), so that the move ends. If the longest delay is not enough, it is called off.
 //!         A long round is also judged while it lasts, or each could be several times as long as the last.
+//!         So is a bulk copy, which rows that are inserted just ahead of it could keep from ending.
 //! MOVE-9. The home has decided an abandonment before it answers. The partitions that it leaves unused
 //!         may then be destroyed, and a commit that was only prepared there would be rolled back.
 //!
@@ -33,6 +34,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -157,6 +159,26 @@ struct Sample {
     /// Those of the open round.
     keys_written: usize,
     next_after: Duration,
+}
+
+/// How the bulk copy of one index stood when it was last looked at.
+#[derive(Clone, Copy)]
+struct CopySample {
+    rows_copied: usize,
+    /// Those of the open round.
+    keys_written: usize,
+}
+
+impl CopySample {
+    /// MOVE-8. More of the index's keys have been written than the `rows` that it had, and lately as
+    /// fast as it is copied. A copy that stands still is complete, or waits for something else.
+    fn is_outrun(self, last: CopySample, rows: u64) -> bool {
+        let copied_since = self.rows_copied.saturating_sub(last.rows_copied);
+        let written_since = self.keys_written.saturating_sub(last.keys_written);
+        self.keys_written as u64 > rows
+            && copied_since > 0
+            && !is_well_below(written_since, copied_since)
+    }
 }
 
 /// What a mover does once its transaction has committed.
@@ -288,6 +310,19 @@ impl Coordinator {
         Ok(try_join_all(pleas).await?.contains(&true))
     }
 
+    async fn while_throttling<F: Future>(
+        &self,
+        site: &Site,
+        delay: Duration,
+        work: F,
+    ) -> F::Output {
+        tokio::select! {
+            biased;
+            never = self.keep_throttling(site, delay) => match never {},
+            output = work => output,
+        }
+    }
+
     /// THROTTLE-3.
     async fn keep_throttling(&self, site: &Site, delay: Duration) -> Infallible {
         if delay.is_zero() {
@@ -345,7 +380,10 @@ impl Mover {
 
     async fn run(&mut self) -> kv::Result<()> {
         let (coordinator, site) = (self.coordinator.clone(), self.site.clone());
-        while site.pursuit.lock().order == self.order && !site.leader.is_deposed() {
+        while self.obstacle.is_none()
+            && site.pursuit.lock().order == self.order
+            && !site.leader.is_deposed()
+        {
             // A leader that is draining would wait for one transaction after another.
             if site.leader.is_draining() || coordinator.must_spare(&site).await? {
                 coordinator.env.sleep(FENCE_RETRY).await;
@@ -353,40 +391,84 @@ impl Mover {
                 self.round_began = self.round_began + FENCE_RETRY;
                 continue;
             }
-            let goes_on = tokio::select! {
-                biased;
-                never = coordinator.keep_throttling(&site, self.delay) => match never {},
-                goes_on = self.take_turn() => goes_on?,
-            };
-            if !goes_on || self.obstacle.is_some() {
-                break;
+            let (began, delay) = (coordinator.env.now(), self.delay);
+            match coordinator.while_throttling(&site, delay, Box::pin(self.take_turn())).await? {
+                Then::Stop => break,
+                Then::GoOn => {}
+                Then::Pause(pause) => {
+                    let pause = coordinator.env.sleep(pause);
+                    coordinator.while_throttling(&site, self.delay, pause).await;
+                }
+                Then::KeepPace(bytes) => coordinator.cluster.rest_after_copying(began, bytes).await,
+                Then::Copy(transition, shadowing, rows) => {
+                    self.copy(&transition, shadowing, &rows).await?;
+                }
             }
         }
         Ok(())
     }
 
-    /// One transaction, and what follows from it. Says whether there is more to do.
-    async fn take_turn(&mut self) -> kv::Result<bool> {
+    async fn take_turn(&mut self) -> kv::Result<Then> {
+        let cell = self.coordinator.own_party(&self.site).await?.enrol();
+        let mut party = cell.party.lock().await;
+        let then = self.step(&mut party).await?;
+        party.commit(None).await.map(|()| then)
+    }
+
+    /// A round's bulk copy, unless it meets an obstacle.
+    async fn copy(
+        &mut self,
+        transition: &Arc<Transition>,
+        shadowing: Shadowing,
+        rows: &BTreeMap<IndexId, u64>,
+    ) -> kv::Result<()> {
         let (coordinator, site) = (self.coordinator.clone(), self.site.clone());
-        let began = coordinator.env.now();
-        let then = {
-            let cell = coordinator.own_party(&site).await?.enrol();
-            let mut party = cell.party.lock().await;
-            let then = self.step(&mut party).await?;
-            party.commit(None).await.map(|()| then)?
-        };
-        match then {
-            Then::Stop => return Ok(false),
-            Then::GoOn => {}
-            Then::Pause(pause) => coordinator.env.sleep(pause).await,
-            Then::KeepPace(bytes) => coordinator.cluster.rest_after_copying(began, bytes).await,
-            Then::Copy(transition, shadowing, rows) => {
-                tracing::info!(home = %site.leader.partition(), "a move copies in bulk");
-                coordinator.copy_all(&site, self.order, &transition, shadowing, &rows).await?;
-                self.copied = Some(shadowing);
+        tracing::info!(home = %site.leader.partition(), "a move copies in bulk");
+        let mut copying =
+            pin!(coordinator.copy_all(&site, self.order, transition, shadowing, rows));
+        let (env, indexes) = (&coordinator.env, Vec::from_iter(rows.keys().copied()));
+        let (mut last, mut counting) = (Vec::new(), Duration::ZERO);
+        while self.obstacle.is_none() {
+            let sampling = async {
+                env.sleep(self.sample_interval(counting)).await;
+                let began = env.now();
+                let samples = self.sample_copy(transition, shadowing, &indexes).await;
+                (samples, env.now() - began)
+            };
+            let samples;
+            (samples, counting) = tokio::select! {
+                biased;
+                never = coordinator.keep_throttling(&site, self.delay) => match never {},
+                copied = &mut copying => return copied.map(|()| self.copied = Some(shadowing)),
+                sampled = sampling => sampled,
+            };
+            // The copy outlasts a partition's failover by itself, and is judged afresh after it.
+            let samples = samples.unwrap_or_default();
+            let mut pairs = samples.iter().zip(last).zip(rows.values());
+            if pairs.any(|((sample, last), &rows)| sample.is_outrun(last, rows)) {
+                self.stall(Duration::ZERO, OUTRUN);
             }
+            last = samples;
         }
-        Ok(true)
+        Ok(())
+    }
+
+    async fn sample_copy(
+        &self,
+        transition: &Transition,
+        shadowing: Shadowing,
+        indexes: &[IndexId],
+    ) -> kv::Result<Vec<CopySample>> {
+        // A leader that is handing over needs a lull.
+        if self.site.leader.is_draining() {
+            return Err(kv::Error::LeaderLost);
+        }
+        let cell = self.coordinator.own_party(&self.site).await?.enrol();
+        let mut party = cell.party.lock().await;
+        let copied = party.count_shadow_rows(transition, indexes).await?;
+        let written = party.count_changed_keys(transition, shadowing.open_round, indexes).await?;
+        let sample = |(rows_copied, keys_written)| CopySample { rows_copied, keys_written };
+        Ok(copied.into_iter().zip(written).map(sample).collect())
     }
 
     /// One transaction of the move (MOVE-2), all but its commit.
@@ -512,10 +594,14 @@ impl Mover {
             let longest = if self.has_stalled { SLOW_BATCH } else { Duration::ZERO };
             self.stall(longest.min(lasted / self.batches), OUTRUN);
         }
-        let interval = (self.delay * SAMPLE_INTERVAL_DELAYS).max(counting * SAMPLE_INTERVAL_COUNTS);
-        let next_after = lasted + interval.max(SAMPLE_INTERVAL_MIN);
+        let next_after = lasted + self.sample_interval(counting);
         self.sample = Some(Sample { keys_done: self.keys, keys_written, next_after });
         Ok(())
+    }
+
+    fn sample_interval(&self, counting: Duration) -> Duration {
+        let interval = (self.delay * SAMPLE_INTERVAL_DELAYS).max(counting * SAMPLE_INTERVAL_COUNTS);
+        interval.max(SAMPLE_INTERVAL_MIN)
     }
 
     /// MOVE-8.

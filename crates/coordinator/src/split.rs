@@ -50,6 +50,8 @@ pub(crate) struct SplitTransaction {
     id: Option<TransactionId>,
     /// When it began, until the throttle of a move has let it write.
     unadmitted_since: Option<Moment>,
+    lock_timeout: Option<Duration>,
+    has_passed_gate: bool,
     pub owner: Owner,
     pub wrote: bool,
     pub read_only: bool,
@@ -102,6 +104,8 @@ impl SplitTransaction {
             growth,
             owner: party.terms.owner,
             unadmitted_since: Some(party.terms.began),
+            lock_timeout: None,
+            has_passed_gate: false,
             cell: party.enrol(),
             coordinator,
             site,
@@ -207,6 +211,11 @@ impl SplitTransaction {
         self.unsent.push_back(Unsent::Mark(mark));
     }
 
+    pub fn set_lock_timeout(&mut self, limit: Option<Duration>) {
+        self.lock_timeout = limit;
+        self.mark(Mark::LockTimeout(limit));
+    }
+
     pub async fn party(&mut self) -> kv::Result<MutexGuard<'_, Party>> {
         Ok(self.enter().await?.0)
     }
@@ -237,8 +246,17 @@ impl SplitTransaction {
         Ok((party, &mut self.router))
     }
 
+    pub async fn pass_gate(&mut self) -> kv::Result<()> {
+        if !self.has_passed_gate {
+            self.growth.check(&self.coordinator, &self.site).await?;
+            self.party().await?.pass_gate().await?;
+            self.has_passed_gate = true;
+        }
+        Ok(())
+    }
+
     pub async fn commit(&mut self, receipt: Option<Receipt>) -> kv::Result<()> {
-        self.growth.check(&self.coordinator, &self.site).await?;
+        self.pass_gate().await?;
         self.party().await?.commit(receipt).await
     }
 
@@ -409,7 +427,7 @@ impl Transaction for SplitTransaction {
     async fn intend_to_write(&mut self) -> kv::Result<()> {
         // THROTTLE-2. The party is left free, so that it can give way.
         if let Some(began) = self.unadmitted_since.filter(|_| self.site.leader.is_throttled()) {
-            Box::pin(self.site.leader.await_throttle(began)).await?;
+            Box::pin(self.site.leader.await_throttle(began, self.lock_timeout)).await?;
         }
         self.unadmitted_since = None;
         self.party().await?.intend_to_write().await?;

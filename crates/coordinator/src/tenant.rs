@@ -157,7 +157,7 @@ impl TenantTransaction {
     pub fn set_lock_timeout(&mut self, limit: Option<Duration>) {
         match &mut self.0 {
             Kind::Whole(whole) => whole.set_lock_timeout(limit),
-            Kind::Split(split) => split.mark(Mark::LockTimeout(limit)),
+            Kind::Split(split) => split.set_lock_timeout(limit),
         }
     }
 
@@ -291,6 +291,15 @@ impl TenantTransaction {
         match &self.0 {
             Kind::Whole(whole) => whole.has_writes(),
             Kind::Split(split) => split.wrote,
+        }
+    }
+
+    /// The part of a commit of writes that can still be given up, which ends the transaction.
+    /// Nothing but [`TenantTransaction::commit`] may follow it.
+    pub async fn pass_gate(&mut self) -> kv::Result<()> {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.pass_gate().await,
+            Kind::Split(split) => Box::pin(split.pass_gate()).await,
         }
     }
 

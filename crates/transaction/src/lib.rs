@@ -69,6 +69,7 @@ pub use leader::{Leader, Nudge};
 pub use locks::{ListedLock, Owner, Reason, Wait};
 pub use meter::{Meter, Usage};
 pub use outcome::{NOTE_BYTES_MAX, Receipt, Resolution, Ticket};
+pub use overflow::{PIECES_AT_ONCE, piece_keys, whole_bytes};
 pub use prepared::{Standing, is_half_moved};
 pub use rookery_partition::{ShadowStep, Shadowing, State, Tally};
 pub use sequence::{Drawn, Streak};

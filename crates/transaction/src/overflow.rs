@@ -9,10 +9,12 @@
 //!             same column that holds the length. A patch of that column replaces both.
 //! OVERFLOW-2. Pieces are written with their row, under its lock, and read in the same view. They
 //!             have no locks of their own.
-//! OVERFLOW-3. Nothing above this crate sees a pointer or a piece. So a move reads whole rows, and
-//!             must leave the overflow indexes alone. A backup alone copies both as they are stored.
+//! OVERFLOW-3. No statement sees a pointer or a piece. A backup and a move copy both as they are stored.
 //! OVERFLOW-4. Writers of different columns do not wait for each other, but those that make a large row
 //!             larger do, or together they could take it far past its limit.
+//! OVERFLOW-5. A move reads a row and then, a few at a time, the pieces that its pointers name. If the
+//!             row changes meanwhile, its shadow gets pieces that are wrong or missing. But that change
+//!             is noted (SHADOW-1), and no row of a shadow is assembled, so the next round replaces it.
 
 use rookery_kv::{self as kv, Access, ColumnId, IndexId, IndexSize, Sees, cells};
 use rookery_partition::State;
@@ -20,7 +22,7 @@ use rookery_partition::State;
 use crate::buffer::{Layer, Pending};
 use crate::locks::Claim;
 use crate::read::{Batch, Reader};
-use crate::{Leader, LocalTransaction};
+use crate::{IndexKey, Leader, LocalTransaction};
 
 /// A write that leaves a larger row has its cells put out of line, all but the small ones.
 pub(crate) const INLINE_ROW_BYTES_MAX: usize = 256 << 10;
@@ -28,6 +30,8 @@ const SMALL_CELL_BYTES_MAX: usize = 4 << 10;
 /// This is a disk format.
 const PIECE_BYTES: usize = 128 << 10;
 const PIECES_BETWEEN_YIELDS: usize = 4;
+/// OVERFLOW-5.
+pub const PIECES_AT_ONCE: usize = 8;
 
 fn piece_key(key: &[u8], column: ColumnId, number: usize) -> Vec<u8> {
     [key, &column.0.to_be_bytes(), &(number as u32).to_be_bytes()].concat()
@@ -46,12 +50,32 @@ impl Leader {
     }
 }
 
+/// The columns of a stored row that are out of line, with their lengths.
+fn pointers(row: &[u8]) -> impl Iterator<Item = (ColumnId, usize)> {
+    let mut last_column = None;
+    cells::iter(row).filter_map(move |(column, bytes)| {
+        let pointer = bytes.filter(|_| last_column == Some(column));
+        last_column = Some(column);
+        Some((column, u64::from_le_bytes(*pointer?.first_chunk()?) as usize))
+    })
+}
+
+pub(crate) fn has_pointers(row: &[u8]) -> bool {
+    pointers(row).next().is_some()
+}
+
 /// About how large a stored row is once it has been assembled.
-pub(crate) fn whole_bytes(row: &[u8]) -> usize {
-    let pairs = cells::iter(row).zip(cells::iter(row).skip(1));
-    let pointers = pairs.filter(|(one, next)| one.0 == next.0).filter_map(|(_, next)| next.1);
-    let lengths = pointers.filter_map(|it| it.try_into().ok()).map(u64::from_le_bytes);
-    row.len() + lengths.sum::<u64>() as usize
+pub fn whole_bytes(row: &[u8]) -> usize {
+    row.len() + pointers(row).map(|(_, length)| length).sum::<usize>()
+}
+
+/// Where the pieces of a stored row are.
+pub fn piece_keys(index: IndexId, key: &[u8], row: &[u8]) -> Vec<IndexKey> {
+    let of_cell = |(column, length): (ColumnId, usize)| {
+        let numbers = 0..length.div_ceil(PIECE_BYTES);
+        numbers.map(move |number| (index.overflow(), piece_key(key, column, number).into()))
+    };
+    pointers(row).flat_map(of_cell).collect()
 }
 
 /// The bytes in the cells of a row, stored or assembled, that `patch` leaves alone.
@@ -140,7 +164,7 @@ impl LocalTransaction {
         Ok(inline)
     }
 
-    async fn write_piece(
+    pub(crate) async fn write_piece(
         &mut self,
         index: IndexId,
         key: Vec<u8>,

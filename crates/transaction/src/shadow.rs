@@ -2,7 +2,7 @@
 //!
 //! Each such transaction first *enters* the move, which locks one record here. That lock stands for
 //! all the shadows, so their rows need none. The tenant's own rows are read without locks too: one
-//! that changes afterwards is noted again (SHADOW-1).
+//! that changes afterwards is noted again (SHADOW-1). All rows here are as they are stored (OVERFLOW-5).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use serde_bytes::ByteBuf;
 use crate::LocalTransaction;
 use crate::buffer::Pending;
 use crate::locks::Claim;
-use crate::overflow::whole_bytes;
+use crate::overflow::{assembled_bytes, has_pointers, piece_keys, whole_bytes};
 use crate::read::{BATCH_ROWS_MAX, disk_error};
 
 pub(crate) const STEP: &[u8] = b"";
@@ -143,19 +143,27 @@ impl LocalTransaction {
         for ((index, key), row) in keys.iter().zip(stored) {
             let row = match row {
                 Some(row) => row,
-                None if is_needed && rows.is_empty() => self.get_unlocked(*index, key).await?,
-                None => match self.row_bytes(*index, key).await? {
-                    Some(ANSWER_BYTES_MAX..) => break,
-                    _ => self.get_unlocked(*index, key).await?,
-                },
+                None => self.get_unlocked(*index, key).await?,
             };
-            bytes += row.as_ref().map_or(0, Vec::len);
+            let row_bytes = row.as_deref().map_or(0, whole_bytes);
+            if row_bytes >= ANSWER_BYTES_MAX && !(is_needed && rows.is_empty()) {
+                break;
+            }
+            bytes += row_bytes;
             rows.push(row);
             if bytes >= ANSWER_BYTES_MAX {
                 break;
             }
         }
         Ok(rows)
+    }
+
+    pub async fn read_pieces(&mut self, keys: &[IndexKey]) -> kv::Result<Vec<Option<ByteBuf>>> {
+        let mut pieces = Vec::with_capacity(keys.len());
+        for (index, key) in keys {
+            pieces.push(self.get_unlocked(*index, key).await?.map(ByteBuf::from));
+        }
+        Ok(pieces)
     }
 
     /// Which of `keys` have rows.
@@ -165,14 +173,14 @@ impl LocalTransaction {
         for ((index, key), found) in keys.iter().zip(stored) {
             has.push(match found {
                 Some(found) => found,
-                None => self.row_bytes(*index, key).await?.is_some(),
+                None => self.get_unlocked(*index, key).await?.is_some(),
             });
         }
         Ok(has)
     }
 
     /// Reads the store on other threads, until what is kept of the rows fills an answer. It gives
-    /// `None` for a key that the store cannot answer alone, for this transaction's writes or pieces.
+    /// `None` for a key that the store cannot answer alone, for this transaction's writes.
     async fn look_up<T: Default + Send + 'static>(
         &mut self,
         keys: &[IndexKey],
@@ -181,9 +189,7 @@ impl LocalTransaction {
     ) -> kv::Result<Vec<Option<T>>> {
         let view = self.peek()?;
         let reader = self.reader(&view, Sees::Everything);
-        let is_plain = |index: IndexId| {
-            !reader.has_overflow(index) && !reader.layers.iter().any(|it| it.writes_to(index))
-        };
+        let is_plain = |index: IndexId| !reader.layers.iter().any(|it| it.writes_to(index));
         let look = |keys: &[IndexKey]| {
             let plain = keys.iter().map(|it| is_plain(it.0).then(|| it.clone()));
             let (view, keys) = (view.clone(), Vec::from_iter(plain));
@@ -217,19 +223,14 @@ impl LocalTransaction {
         Ok(all)
     }
 
-    /// It reads none of the row's pieces.
-    async fn row_bytes(&mut self, index: IndexId, key: &[u8]) -> kv::Result<Option<usize>> {
+    async fn get_unlocked(&mut self, index: IndexId, key: &[u8]) -> kv::Result<Option<Vec<u8>>> {
         self.staging.await_index(index).await?;
         let view = self.acquire(Claim::key(index, key, Access::UNLOCKED)).await?;
-        let row = self.reader(&view, Sees::Everything).get_inline(index, key).await?;
-        Ok(row.map(|row| whole_bytes(&row)))
+        self.reader(&view, Sees::Everything).get_inline(index, key).await
     }
 
-    async fn get_unlocked(&mut self, index: IndexId, key: &[u8]) -> kv::Result<Option<Vec<u8>>> {
-        kv::Transaction::get(self, index, key, Access::UNLOCKED, Sees::Everything).await
-    }
-
-    /// Gives each of some different keys of shadows this row, or none.
+    /// Gives each of some different keys of shadows this row, or none. It deletes the pieces of the
+    /// former rows, and those of the new ones must follow.
     pub async fn assign(
         &mut self,
         keys: &[IndexKey],
@@ -240,33 +241,54 @@ impl LocalTransaction {
             for old in self.read_rows(rest, true).await? {
                 let (index, key) = rest.split_off_first().expect("it was asked for");
                 let new = rows.next().expect("each key has one").map(ByteBuf::into_vec);
-                self.replace(*index, key, old, new).await?;
+                for (_, piece) in piece_keys(*index, key, old.as_deref().unwrap_or_default()) {
+                    self.write_piece(*index, piece.into_vec(), Pending::Delete).await?;
+                }
+                if old != new {
+                    self.replace(*index, key, old.as_deref(), new).await?;
+                }
             }
         }
         Ok(())
     }
 
-    async fn replace(
+    /// Gives shadows these pieces, or deletes them.
+    pub async fn assign_pieces(
+        &mut self,
+        pieces: impl Iterator<Item = (IndexKey, Option<ByteBuf>)>,
+    ) -> kv::Result<()> {
+        for ((index, key), piece) in pieces {
+            let write = piece.map_or(Pending::Delete, |it| Pending::Put(it.into_vec()));
+            self.write_piece(index.shadow(), key.into_vec(), write).await?;
+        }
+        Ok(())
+    }
+
+    /// It leaves alone the pieces that either row points to.
+    pub(crate) async fn replace(
         &mut self,
         index: IndexId,
         key: &[u8],
-        old: Option<Vec<u8>>,
+        old: Option<&[u8]>,
         new: Option<Vec<u8>>,
     ) -> kv::Result<()> {
-        if old == new {
-            return Ok(());
+        if new.as_deref().is_some_and(has_pointers) {
+            // Their bytes count with the row's. This only makes the overflow index known.
+            self.buffer.statement().grow(index.overflow(), IndexSize { rows: 1, bytes: 0 });
         }
-        let bytes =
-            |row: &Option<Vec<u8>>| row.as_ref().map_or(0, |it| key.len() + it.len()) as i64;
+        let bytes = |row: Option<&[u8]>| {
+            row.map_or(0, |it| key.len() + assembled_bytes(it).unwrap_or(it.len())) as i64
+        };
         let rows = i64::from(new.is_some()) - i64::from(old.is_some());
-        let growth = IndexSize { rows, bytes: bytes(&new) - bytes(&old) };
+        let growth = IndexSize { rows, bytes: bytes(new.as_deref()) - bytes(old) };
         let (claim, old) = (Claim::key(index, key, Access::UNLOCKED), old.unwrap_or_default());
-        self.write(claim, (key, &old), new.map_or(Pending::Delete, Pending::Put), growth).await
+        self.write(claim, (key, old), new.map_or(Pending::Delete, Pending::Put), growth).await
     }
 
     /// Deletes and returns rows of shadows whose keys start with one of `prefixes`, as many as fit
     /// in an answer, and about `rows_max` at most. The prefixes are in order, and it goes on `after` the
     /// last key that was taken, or each call would read through the deletes of all before it.
+    /// Their pieces stay, for the caller to read and then delete.
     pub async fn take_prefixed(
         &mut self,
         prefixes: &[IndexKey],
@@ -287,11 +309,12 @@ impl LocalTransaction {
                 self.staging.await_index(index).await?;
                 let view = self.acquire(Claim::key(index, prefix, Access::UNLOCKED)).await?;
                 let reader = self.reader(&view, Sees::Everything);
-                let batch = reader.scan(index, &rest, Direction::Forward, BATCH_ROWS_MAX).await?;
+                let batch =
+                    reader.scan_inline(index, &rest, Direction::Forward, BATCH_ROWS_MAX).await?;
                 batch.take_from(&mut rest, Direction::Forward);
                 for (key, row) in batch.rows {
-                    bytes += key.len() + row.len();
-                    self.replace(index, &key, Some(row.clone()), None).await?;
+                    bytes += key.len() + whole_bytes(&row);
+                    self.replace(index, &key, Some(&row), None).await?;
                     taken.push(((index, key.into()), row.into()));
                 }
             }

@@ -14,14 +14,17 @@ use rookery_kv::{
     Transaction, cells,
 };
 use rookery_layout::PartitionId;
-use rookery_partition::{Change, Command, Commit, Shadowing, Space, Write};
+use rookery_partition::{Change, Command, Commit, Shadowing, Space, View, Write};
 use rookery_runtime::format;
-use rookery_storage::Reach;
+use rookery_storage::{self as storage, Reach};
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 use crate::leader::Sequel;
 use crate::locks::Claim;
-use crate::overflow::INLINE_ROW_BYTES_MAX;
+use crate::overflow::{
+    INLINE_ROW_BYTES_MAX, PIECES_AT_ONCE, has_pointers, piece_keys, whole_bytes,
+};
 use crate::read::{Batch, Reader, disk_error};
 use crate::shadow::{IndexKey, STEP};
 use crate::{Leader, LocalTransaction};
@@ -42,7 +45,7 @@ pub struct CopyStream {
 #[derive(Serialize, Deserialize)]
 pub struct CopyBatch {
     pub stream: CopyStream,
-    /// The rows are the target's whole share of this.
+    /// The rows are the target's whole share of this, but for those that are noted in the open round.
     pub range: KeyRange,
     pub rows: PackedRows,
     /// Another source may have sent the same keys. The row that came first then stays, and the key is
@@ -66,42 +69,54 @@ impl CopyStream {
 impl CopyBatch {
     /// What copying a row counts for, against a node's pace and the size of a batch.
     pub fn cost_bytes(key: &[u8], row: &[u8]) -> usize {
-        key.len() + row.len() + ROW_OVERHEAD_BYTES
+        key.len() + whole_bytes(row) + ROW_OVERHEAD_BYTES
     }
 }
 
 impl Leader {
-    /// Takes the first rows off `range`, as they are now or were at some time in the stream's round.
+    /// A view from some time in the open round, so that whatever differs from it is noted there.
+    async fn view_for_copy(&self, shadowing: Shadowing) -> kv::Result<Arc<View>> {
+        if self.state().shadowing != Some(shadowing) {
+            self.await_rows().await?;
+        }
+        let view = self.view(&mut *self.lock()?);
+        if view.state.shadowing == Some(shadowing) { Ok(view) } else { Err(kv::Error::StaleLayout) }
+    }
+
+    /// Any row that is ever here from this key on has been written in the open round.
+    pub async fn copy_end(&self, stream: CopyStream) -> kv::Result<Vec<u8>> {
+        let view = self.view_for_copy(stream.shadowing).await?;
+        let reader = Reader::committed(self, &view);
+        let last = reader.scan_inline(stream.index, &KeyRange::ALL, Direction::Backward, 1).await?;
+        Ok(last.rows.first().map_or_else(Vec::new, |(key, _)| KeyRange::successor(key)))
+    }
+
+    /// Takes the first rows off `range`, as they are stored at some time in the stream's round.
     pub async fn read_for_copy(
         &self,
         CopyStream { shadowing, index, .. }: CopyStream,
         range: &mut KeyRange,
         (rows_max, cost_bytes_max): (usize, usize),
     ) -> kv::Result<Vec<Pair>> {
-        if self.state().shadowing != Some(shadowing) {
-            self.await_rows().await?;
-        }
-        let view = self.view(&mut *self.lock()?);
-        if view.state.shadowing != Some(shadowing) {
-            return Err(kv::Error::StaleLayout);
-        }
+        let (view, mut rest) = (self.view_for_copy(shadowing).await?, range.clone());
         let rows_max = rows_max.min(cost_bytes_max / ROW_OVERHEAD_BYTES);
-        let reader = Reader::committed(self, &view);
-        if reader.has_overflow(index) {
-            let batch = reader.scan(index, range, Direction::Forward, rows_max).await?;
-            batch.take_from(range, Direction::Forward);
-            return Ok(batch.rows);
-        }
-        let (view, mut rest) = (view.clone(), range.clone());
         let read = move || {
             let (mut rows, mut cost_bytes) = (Vec::new(), 0);
             while !rest.is_empty() && rows.len() < rows_max && cost_bytes < cost_bytes_max {
                 let (space, wanted) = (Space::Committed(index), rows_max - rows.len());
-                let page = view.scan(space, &rest, Direction::Forward, wanted, Reach::Disk)?;
-                let page = Batch::new(page.0, page.1);
+                let (mut page, mut is_complete) =
+                    view.scan(space, &rest, Direction::Forward, wanted, Reach::Disk)?;
+                // The scan's own limit knows nothing of pieces.
+                let fills_batch = |(key, row): &Pair| {
+                    cost_bytes += CopyBatch::cost_bytes(key, row);
+                    cost_bytes >= cost_bytes_max && has_pointers(row)
+                };
+                if let Some(last) = page.iter().position(fills_batch) {
+                    is_complete &= last + 1 == page.len();
+                    page.truncate(last + 1);
+                }
+                let page = Batch::new(page, is_complete);
                 page.take_from(&mut rest, Direction::Forward);
-                let costs = page.rows.iter().map(|(key, row)| CopyBatch::cost_bytes(key, row));
-                cost_bytes += costs.sum::<usize>();
                 rows.extend(page.rows);
             }
             Ok((rows, rest))
@@ -109,6 +124,20 @@ impl Leader {
         let rows;
         (rows, *range) = self.env.offload(read).await.map_err(disk_error)?;
         Ok(rows)
+    }
+
+    /// OVERFLOW-5.
+    pub async fn read_pieces_for_copy(
+        &self,
+        shadowing: Shadowing,
+        keys: Vec<IndexKey>,
+    ) -> kv::Result<Vec<Option<ByteBuf>>> {
+        let view = self.view_for_copy(shadowing).await?;
+        let get = move |(index, key): IndexKey| {
+            Ok(view.get(Space::Committed(index), &key, Reach::DiskInPassing)?.map(ByteBuf::from))
+        };
+        let read = move || keys.into_iter().map(get).collect::<storage::Result<_>>();
+        self.env.offload(read).await.map_err(disk_error)
     }
 
     /// Where a stream must go on for this target, unless it has had all.
@@ -127,7 +156,12 @@ impl Leader {
         transaction.confirm().await.map(|()| has)
     }
 
-    pub async fn accept_copy(self: &Arc<Self>, batch: CopyBatch) -> kv::Result<()> {
+    /// `fetch_pieces` asks the source for [`Leader::read_pieces_for_copy`].
+    pub async fn accept_copy<F: Future<Output = kv::Result<Vec<Option<ByteBuf>>>>>(
+        self: &Arc<Self>,
+        batch: CopyBatch,
+        fetch_pieces: impl Fn(Vec<IndexKey>) -> F,
+    ) -> kv::Result<()> {
         let CopyBatch { stream, range, rows: packed, may_repeat_keys } = batch;
         self.await_store().await;
         let mut transaction = self.join_copy(stream.shadowing).await?;
@@ -149,13 +183,17 @@ impl Leader {
             }
         }
         if !transaction.has_writes()
-            && rows.iter().all(|(_, row)| row.len() <= INLINE_ROW_BYTES_MAX)
+            && rows.iter().all(|(_, row)| row.len() <= INLINE_ROW_BYTES_MAX && !has_pointers(row))
         {
             return transaction.commit_copy(stream, &rows, range.end).await;
         }
-        let rows = rows.iter().map(|(key, row)| (key.to_vec(), row.to_vec())).collect();
-        drop(packed);
-        transaction.insert_unlocked(shadow, rows).await?;
+        for (key, row) in rows {
+            transaction.replace(shadow, key, None, Some(row.to_vec())).await?;
+            for keys in piece_keys(stream.index, key, row).chunks(PIECES_AT_ONCE) {
+                let pieces = fetch_pieces(keys.to_vec()).await?;
+                transaction.assign_pieces(keys.iter().cloned().zip(pieces)).await?;
+            }
+        }
         transaction.put_record(Shadowing::CURSORS, &stream.cursor_key(), &range.end);
         transaction.commit(None).await
     }

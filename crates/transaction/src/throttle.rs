@@ -3,7 +3,7 @@
 //! THROTTLE-1. A transaction begins to write no sooner than the *delay* after it began. A tenant has
 //!             only so many at once, so the delay bounds the rate of its writes, whatever their size.
 //! THROTTLE-2. It waits at its anchor, and as one that has only read. So it keeps no reader waiting,
-//!             and gives way to a writer or a fence.
+//!             and gives way to a writer or a fence. To its client it is a wait for a lock.
 //! THROTTLE-3. The delay ends with the move, or soon after its mover stops renewing it. No answer
 //!             depends on it.
 
@@ -34,8 +34,20 @@ impl Leader {
     }
 
     /// THROTTLE-1.
-    pub async fn await_throttle(&self, began: Moment) -> kv::Result<()> {
-        self.until(|shared| (self.env.now() >= began + self.delay(shared)).then_some(())).await
+    pub async fn await_throttle(
+        &self,
+        began: Moment,
+        lock_timeout: Option<Duration>,
+    ) -> kv::Result<()> {
+        let give_up = lock_timeout.map(|limit| self.env.now() + limit);
+        let admit = |shared: &mut Shared| {
+            let now = self.env.now();
+            if now >= began + self.delay(shared) {
+                return Some(Ok(()));
+            }
+            give_up.is_some_and(|it| now >= it).then_some(Err(kv::Error::LockTimeout))
+        };
+        self.until(admit).await?
     }
 
     fn delay(&self, Shared { state, throttle, .. }: &Shared) -> Duration {

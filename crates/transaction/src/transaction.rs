@@ -345,6 +345,14 @@ impl LocalTransaction {
         self.id_if_assigned().is_some() || self.buffer.layers.iter().any(|layer| !layer.is_empty())
     }
 
+    /// The part of a commit that can still be given up. Snapshots then wait for the rest.
+    pub async fn pass_gate(&mut self) -> kv::Result<()> {
+        match &self.anchorage {
+            Some(anchorage) if matches!(self.mode, Mode::Writing) => anchorage.pass_gate().await,
+            _ => Ok(()),
+        }
+    }
+
     /// Any error but [`kv::Error::OutcomeUnknown`] means that nothing was applied.
     pub async fn commit(self, receipt: Option<Receipt>) -> kv::Result<()> {
         let tally = Tally { committed: u64::from(self.account.is_some()), ..Tally::default() };
@@ -363,10 +371,8 @@ impl LocalTransaction {
         }
         let mut lane = self.record_outcome(receipt).await?;
         self.check_disks()?;
+        self.pass_gate().await?;
         let anchorage = self.anchorage.take().filter(|_| matches!(self.mode, Mode::Writing));
-        if let Some(anchorage) = &anchorage {
-            anchorage.pass_gate().await?;
-        }
         {
             let leader = self.leader.clone();
             let mut shared = leader.lock()?;
@@ -868,7 +874,7 @@ impl Transaction for LocalTransaction {
         }
         // A part of a larger transaction has waited at its anchor.
         if let Some(began) = self.began_in_move.filter(|_| self.anchorage.is_some()) {
-            Box::pin(self.leader.await_throttle(began)).await?;
+            Box::pin(self.leader.await_throttle(began, self.lock_timeout)).await?;
         }
         {
             let leader = self.leader.clone();

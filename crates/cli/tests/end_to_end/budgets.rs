@@ -52,7 +52,7 @@ fn a_row_that_there_is_no_room_to_send_is_not_sent_in_part() {
 }
 
 /// The most memory that a node's process has had.
-fn peak_mib(cluster: &Cluster, index: usize) -> usize {
+pub fn peak_mib(cluster: &Cluster, index: usize) -> usize {
     let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.node(index)["pid"]));
     let kib =
         status.unwrap().split_once("VmHWM:").unwrap().1.split_whitespace().next().map(str::parse);

@@ -1,13 +1,14 @@
-//! Moves of rows that are killed at each step, cancelled, or left without room.
+//! Moves of rows that are killed at each step, cancelled, left without room, or outrun, and those of large rows.
 
 use std::fs::{self, File};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
+use crate::budgets::peak_mib;
 use crate::harness::{Cluster, connect, eventually, sql, text, try_sql};
 use crate::splits::Stop;
 
@@ -158,4 +159,100 @@ fn a_table_that_is_copied_to_every_partition_counts_once_against_the_size() {
     assert_eq!(cluster.show("shop")["used_bytes"], before);
     add(4000).unwrap();
     assert_eq!(add(8000).unwrap_err().code().unwrap().code(), "53100");
+}
+
+#[test]
+fn a_bulk_copy_ends_or_slows_its_writers_though_rows_are_appended_at_full_speed() {
+    const APPEND: &str = "INSERT INTO t (x) SELECT repeat('x', 400) FROM generate_series(1, 5000)";
+    let cluster = Cluster::start_with("--node-memory 1GiB");
+    cluster.run("fleet autopilot off");
+    let (url, stop) = (cluster.run("db create app --size 2GB --tps 5000"), AtomicBool::new(false));
+    sql(&url, "CREATE TABLE t (id bigserial PRIMARY KEY, x text)");
+    let logs = [0, 1, 2].map(|node| text(&cluster.node(node)["log"]));
+    let appends = AtomicUsize::new(0);
+    let has_logged = |it| logs.iter().any(|log| fs::read_to_string(log).unwrap().contains(it));
+    thread::scope(|scope| {
+        let _stop = Stop(&stop);
+        for _ in 0..5 {
+            scope.spawn(|| {
+                let mut client = connect(&url).unwrap();
+                while !stop.load(Ordering::Relaxed) {
+                    match client.batch_execute(APPEND) {
+                        Ok(()) => _ = appends.fetch_add(1, Ordering::Relaxed),
+                        Err(error) => assert_eq!(error.code().map(|it| it.code()), Some("40001")),
+                    }
+                }
+            });
+        }
+        thread::sleep(Duration::from_secs(2));
+        cluster.run("db split app --partitions 3");
+        let (began, before) = (Instant::now(), appends.load(Ordering::Relaxed));
+        eventually("the copy's end", || {
+            // A machine that stands still for a while makes the copy late, but appends nothing.
+            let has_grown = appends.load(Ordering::Relaxed) > 4 * before.max(10);
+            let is_late = began.elapsed() > Duration::from_secs(20) && has_grown;
+            assert!(!is_late, "the copy goes on, and nobody is slowed");
+            (has_logged("a move ends a round") || has_logged("a move slows")).then_some(())
+        });
+    });
+}
+
+#[test]
+fn a_split_holds_no_large_row_in_memory() {
+    const MEMORY_MIB: usize = 640;
+    const ROW_MIB: usize = 100;
+    let cluster = Cluster::start_with(&format!("--node-memory {MEMORY_MIB}MiB"));
+    cluster.run("fleet autopilot off");
+    let url = cluster.run("db create app --size 5GB --tps 2000");
+    for table in 0..4 {
+        sql(&url, &format!("CREATE TABLE t{table} (id int PRIMARY KEY, doc text)"));
+        for row in 0..2 {
+            let doc = format!("repeat('abcdefgh', {})", ROW_MIB << 17);
+            sql(&url, &format!("INSERT INTO t{table} VALUES ({row}, {doc})"));
+        }
+    }
+    let peak = || (0..3).map(|node| peak_mib(&cluster, node)).max().unwrap();
+    let loaded = peak();
+    cluster.run("db split app --partitions 2 --wait");
+    assert!(peak() <= MEMORY_MIB.min(loaded + ROW_MIB), "from {loaded} MiB to {}", peak());
+}
+
+/// OVERFLOW-5, CATCH-UP-1.
+#[test]
+fn large_rows_that_change_or_follow_their_parents_during_moves_arrive_whole() {
+    const SHELVES: &str = "
+        CREATE TABLE shelf (id int PRIMARY KEY, room int);
+        CREATE TABLE book (shelf int REFERENCES shelf, id int, doc text, sum text, PRIMARY KEY (shelf, id));
+        INSERT INTO shelf SELECT id, id FROM generate_series(0, 3) id;
+        INSERT INTO book SELECT id % 4, id, doc, md5(doc)
+            FROM generate_series(0, 7) id, repeat(id::text, 1500000) doc";
+    const WHOLE: &str = "SELECT (SELECT count(*) FROM book),
+        sum((SELECT count(*) FROM book WHERE book.shelf = shelf.id AND md5(doc) = sum)) FROM shelf";
+    let cluster = Cluster::start();
+    cluster.run("fleet autopilot off");
+    let (url, stop) = (cluster.create("library"), AtomicBool::new(false));
+    sql(&url, SHELVES);
+    let layout = json!({"tables": {"shelf": {"by": {"columns": ["room"]}}, "book": {"with_parent": "shelf"}}});
+    let split = cluster.split_command("library", &layout);
+    for partitions in [3, 2, 4] {
+        stop.store(false, Ordering::Relaxed);
+        thread::scope(|scope| {
+            let _stop = Stop(&stop);
+            scope.spawn(|| {
+                for turn in (0..200).take_while(|_| !stop.load(Ordering::Relaxed)) {
+                    let (shelf, length) = (turn % 4, 10_000 + turn * 7919 % 50_000);
+                    let change = format!(
+                        "UPDATE shelf SET room = room + 1 WHERE id = {shelf};
+                        UPDATE book SET doc = new, sum = md5(new) FROM repeat(md5('{turn}'), {length}) new
+                            WHERE shelf = {shelf} AND id = 0"
+                    );
+                    if let Err(error) = try_sql(&url, &change) {
+                        assert_eq!(error.code().map(|it| it.code()), Some("40001"), "{error}");
+                    }
+                }
+            });
+            cluster.run(&split.replace("--partitions 3", &format!("--partitions {partitions}")));
+        });
+        assert_eq!(sql(&url, WHOLE), "8|8");
+    }
 }

@@ -9,7 +9,7 @@ use futures::future::{join, join_all};
 use rookery_history::Failure;
 use rookery_kv::{self as kv, ColumnId, IndexId, Transaction, cells};
 use rookery_layout::PartitionId;
-use rookery_transaction::Owner;
+use rookery_transaction::{Leader, Owner};
 
 use super::handovers::leader;
 use super::inside::{create, once};
@@ -96,6 +96,148 @@ fn a_move_slows_writers_within_the_round_in_which_they_outrun_it() {
         };
         join(split(&fleet, Cut::by_row(vec![0, 1])), appending).await;
         session.run_script("DROP TABLE events").await.unwrap();
+    });
+}
+
+/// Splits a table of 200 rows and any `outliers`. From early in its bulk copy until `is_enough`, a client
+/// inserts the next keys much faster than they are copied.
+async fn split_while_appending(
+    fleet: &Arc<Fleet>,
+    outliers: u64,
+    is_enough: impl Fn(&Leader) -> bool,
+) {
+    let append = |first: u64, rows: u64| {
+        format!("INSERT INTO events SELECT generate_series({first}, {})", first + rows - 1)
+    };
+    let create = "CREATE TABLE events (id int PRIMARY KEY)";
+    let fill = format!("{create}; {}; {}", append(0, 200), append(1 << 30, outliers));
+    let (mut session, home) = (connect(fleet, 3, &fill).await, leader(fleet, 0).await);
+    let appending = async {
+        let is_copying = || home.state().sizes.iter().any(|it| it.0.is_shadow() && it.1.rows > 10);
+        await_that(fleet, is_copying).await;
+        let mut rows = 200;
+        while !is_enough(&home) {
+            assert!(rows < 20_000, "the copy keeps following them");
+            session.run_script(&append(rows, 20)).await.unwrap();
+            rows += 20;
+        }
+        rows
+    };
+    let ((), rows) = join(split(fleet, Cut::by_row(vec![0, 1])), appending).await;
+    let found = session.query("SELECT count(*), max(id) FROM events WHERE id < 1 << 30", false);
+    assert_eq!(found.await.unwrap()[0], [rows, rows - 1].map(|it| Some(it.to_string())));
+    assert_eq!(session.count("events").await, Some(rows + outliers));
+    session.run_script("DROP TABLE events").await.unwrap();
+}
+
+fn is_in_first_round(home: &Leader) -> bool {
+    home.state().shadowing.is_some_and(|it| it.closed_round() == 0)
+}
+
+/// BULK-3.
+#[test]
+fn a_bulk_copy_leaves_rows_that_are_appended_to_the_next_round() {
+    once((Workload::Sql, 0), async |fleet| {
+        let has_ended = |home: &Leader| {
+            assert!(!home.is_throttled(), "it follows them until their writer is slowed");
+            !is_in_first_round(home)
+        };
+        split_while_appending(&fleet, 0, has_ended).await;
+    });
+}
+
+/// MOVE-8. The new keys are not the last, as in an index that starts with a customer or a status.
+#[test]
+fn a_bulk_copy_slows_writers_that_insert_just_ahead_of_it() {
+    once((Workload::Sql, 0), async |fleet| {
+        let is_slowed = |home: &Leader| {
+            assert!(is_in_first_round(home), "they did not keep ahead");
+            home.is_throttled()
+        };
+        split_while_appending(&fleet, 1, is_slowed).await;
+    });
+}
+
+/// MOVE-8. An index is reloaded in every round, so that no handover is even tried.
+#[test]
+fn a_bulk_copy_that_is_no_smaller_than_the_last_is_a_stall() {
+    const INDEX: IndexId = IndexId(99);
+    once((Workload::Kv, 0), async |fleet| {
+        let home = leader(&fleet, 0).await;
+        let reload = async |keys: u8| {
+            let [mut emptying, mut filling] = [(); 2].map(|()| home.begin(None).unwrap());
+            emptying.discard(INDEX);
+            emptying.commit(None).await.unwrap();
+            for key in 0..keys {
+                filling.insert(INDEX, &[key], cells::single(b"row")).await.unwrap();
+            }
+            filling.commit(None).await.unwrap();
+        };
+        let reloading = async {
+            await_that(&fleet, || home.state().shadowing.is_some()).await;
+            let mut reloaded_in = 0;
+            while !home.is_throttled() {
+                // This lock comes between any two transactions of the move.
+                let mut pause = home.begin(None).unwrap();
+                let round = pause.enter_move().await.unwrap().unwrap().open_round;
+                assert!(round < 10, "round follows round, and nobody is slowed");
+                if std::mem::replace(&mut reloaded_in, round) != round {
+                    reload(3).await;
+                }
+                drop(pause);
+                fleet.outside.sleep(INSTANT).await;
+            }
+            reload(0).await;
+        };
+        join(split(&fleet, Cut::by_row(vec![0, 1])), reloading).await;
+    });
+}
+
+/// OVERFLOW-5.
+#[test]
+fn a_move_leaves_large_rows_with_just_their_pieces_though_they_keep_changing() {
+    const DOCS: &str = "CREATE TABLE docs (id int PRIMARY KEY, doc text, sum text);
+        INSERT INTO docs SELECT generate_series(0, 5), doc, md5(doc) FROM repeat('x', 2500000) doc";
+    const CHECK: &str =
+        "SELECT count(*), sum((length(doc) + 131071) / 131072) FROM docs WHERE md5(doc) = sum";
+    once((Workload::Sql, 0), async |fleet| {
+        let mut session = connect(&fleet, 3, DOCS).await;
+        let rewrite = |id: usize| {
+            let new = "repeat(md5(random()::text), 10000 + (random() * 60000)::int)";
+            format!(
+                "UPDATE docs SET doc = new, sum = md5(new) FROM (SELECT {new} new) it WHERE id = {id}"
+            )
+        };
+        split_and_merge_under(&fleet, &[0, 3, 5].map(rewrite)).await;
+        let found = session.query(CHECK, false).await.unwrap();
+        let home = leader(&fleet, 0).await;
+        let stored = fleet.moved_keys(fleet.leader_of(home.partition()).unwrap().0, &home);
+        let pieces = stored.iter().filter(|it| it.0.is_overflow()).map(|it| it.1).sum::<usize>();
+        assert_eq!(found[0], [6, pieces].map(|it| Some(it.to_string())));
+        session.run_script("DROP TABLE docs").await.unwrap();
+    });
+}
+
+/// THROTTLE-2.
+#[test]
+fn a_writer_that_a_move_slows_heeds_its_lock_timeout() {
+    const WRITE: &str = "SET lock_timeout = '200ms'; UPDATE items SET twin = twin WHERE id = 0";
+    once((Workload::Sql, 0), async |fleet| {
+        for slots in [vec![0, 1], vec![0]] {
+            let (mut session, home) = (connect(&fleet, 3, "SELECT").await, leader(&fleet, 0).await);
+            // It keeps the move from ending.
+            let (mut writer, anchorage) = home.anchor(None).await.unwrap();
+            writer.intend_to_write().await.unwrap();
+            let writing = async {
+                await_that(&fleet, || home.state().shadowing.is_some()).await;
+                for partition in home.layout().partitions() {
+                    fleet.leader_of(partition).unwrap().1.throttle(Duration::from_secs(2));
+                }
+                assert_eq!(session.state_after(WRITE).await, "55P03");
+                drop((writer, anchorage));
+            };
+            join(split(&fleet, Cut::by_row(slots)), writing).await;
+        }
     });
 }
 

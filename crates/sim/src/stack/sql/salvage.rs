@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_cluster::{DiskOrigin, Shape};
-use rookery_control::api::CreateDatabase;
+use rookery_control::api::{CreateDatabase, Cut, SplitDatabase};
 use rookery_control::{Error, Scope};
 use rookery_layout::PartitionId;
 use rookery_transaction::Insistence;
@@ -130,6 +130,53 @@ fn the_last_replica_goes_on_once_both_others_are_forgotten_and_they_are_rebuilt_
         fleet.outside.sleep(REST).await;
         fleet.crash(0);
         scene.run("SELECT * FROM kept; SELECT b FROM lost").await;
+    });
+}
+
+/// The last replica is in the same round as the others, but has missed some of its batches.
+#[test]
+fn a_split_starts_again_if_a_new_partition_is_salvaged_in_its_midst() {
+    const ROWS: u64 = 1000;
+    play(9, async |scene: Scene| {
+        let (fleet, stack, home) = (&scene.fleet, &scene.stack, scene.stack.partitions(0)[0]);
+        stack.control(fleet, |it| async move { it.autopilot(Some(false)).await.unwrap() }).await;
+        stack.listing.nodes.lock().values().for_each(|node| node.coordinator.limit_move_batches(2));
+        scene.run("CREATE TABLE t (id int PRIMARY KEY)").await;
+        let (mut session, at_home) = (stack.connect(fleet, 0), scene.holders(home).await);
+        let load = format!("BEGIN; INSERT INTO t SELECT generate_series(1, {ROWS})");
+        session.run_script(&load).await.unwrap();
+        let before = scene.hosted().await;
+        let order = stack.control(fleet, |it| async move {
+            it.split_database(&name(0), SplitDatabase { partitions: 2, by: Cut::Hash }).await
+        });
+        order.await.unwrap().unwrap();
+        fleet.insist("begin", async || fleet.leader_of(home)?.1.state().shadowing).await;
+        let new = *scene.hosted().await.difference(&before).next().unwrap();
+        let (mut holders, directory) =
+            (scene.holders(new).await, scene.holders(PartitionId::ROOT).await);
+        holders.sort_by_key(|it| (!at_home.contains(it), !directory.contains(it)));
+        session.run_script("COMMIT").await.unwrap();
+
+        let await_rows = async |rows| {
+            let has_them =
+                || Some(fleet.leader_of(new)?.1.state().sizes.values().any(|it| it.rows > rows));
+            while has_them() != Some(true) {
+                fleet.outside.sleep(Duration::from_millis(1)).await;
+            }
+        };
+        await_rows(20).await;
+        fleet.crash(holders[0]);
+        await_rows(100).await;
+        holders[1..].iter().for_each(|&machine| fleet.crash(machine));
+        fleet.start(holders[0]);
+        fleet.outside.sleep(REST).await;
+        for &machine in &holders[1..] {
+            scene.forget(machine).await;
+        }
+
+        assert_eq!(fleet.insist("split", || stack.settled(fleet, 0)).await.len(), 2);
+        assert!(fleet.leader_of(new).unwrap().1.state().applied.salvages() > 0);
+        assert_eq!(stack.connect(fleet, holders[0]).count("t").await, Some(ROWS));
     });
 }
 

@@ -286,6 +286,44 @@ fn a_statement_heeds_its_timeout_behind_a_fence() {
 }
 
 #[test]
+fn a_commit_that_waits_at_a_closed_gate_can_be_stopped_and_leaves_nothing() {
+    for is_split in [false, true] {
+        play(|it| async move {
+            if is_split {
+                it.split().await;
+            }
+            let (client, other) = (it.log_in(0).await, it.log_in(1).await);
+            let pid = text(&client, "SELECT pg_backend_pid()").await;
+            for partition in it.stack.partitions(0) {
+                it.holders(partition).await;
+                let (machine, leader) = it.fleet.leader_of(partition).unwrap();
+                let node = it.fleet.node(machine).unwrap();
+                node.process.clone().run(async move {
+                    let (mut reader, closure) =
+                        (leader.begin(None).unwrap(), Duration::from_secs(10));
+                    assert!(reader.close_gate(closure).await.unwrap());
+                    node.process.sleep(closure).await;
+                });
+            }
+            it.rest(100).await;
+            client.batch_execute("SET statement_timeout = '1s'").await.unwrap();
+            assert_eq!(it.within(2, &client, "UPDATE t SET v = 1").await, "57014");
+            client.batch_execute("RESET statement_timeout").await.unwrap();
+            for (function, state) in [("cancel", "57014"), ("terminate", "57P01")] {
+                client.batch_execute("BEGIN; UPDATE t SET v = 1").await.unwrap();
+                let stopping = async {
+                    it.rest(500).await;
+                    text(&other, &format!("SELECT pg_{function}_backend({pid})")).await
+                };
+                assert_eq!(join!(it.within(2, &client, "COMMIT"), stopping).0, state);
+            }
+            it.rest(10_000).await;
+            assert_eq!(text(&other, "SELECT sum(v) FROM t").await, "0");
+        });
+    }
+}
+
+#[test]
 fn advisory_locks_go_with_their_session_while_the_leader_drains() {
     play(async |it| {
         let (holder, heir) = (it.log_in(0).await, it.log_in(1).await);

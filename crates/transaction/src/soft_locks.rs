@@ -403,3 +403,40 @@ impl Leader {
         Ok(SoftWait::None)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rookery_layout::PartitionId;
+
+    use super::*;
+
+    #[test]
+    fn only_a_holder_that_has_been_heard_from_moves_the_queue_when_it_leaves() {
+        let [holder, next, last] = [1, 2, 3].map(|id| Owner { id, anchor: PartitionId(1) });
+        let (since, patience) = (Moment(Duration::ZERO), Duration::ZERO);
+        let claim = || Claim::key(IndexId::CONTENTION, &[], Access::EXCLUSIVE);
+        for is_heard_from in [false, true] {
+            let mut locks = SoftLocks::default();
+            assert!(locks.try_acquire(holder, claim(), patience, since).is_ok());
+            for owner in [next, last] {
+                assert!(locks.try_acquire(owner, claim(), patience, since).is_err());
+                let waiter = Waiter {
+                    claim: claim(),
+                    since,
+                    patience,
+                    endurance: Kind::Serial.endurance(true),
+                    stalled: STALLED_AFTER,
+                    checked_at: since,
+                    granted: oneshot::channel().0,
+                };
+                locks.waiters.insert(owner, waiter);
+                locks.table.wait(owner, claim());
+            }
+            if is_heard_from {
+                locks.renew(holder, since + STALLED_AFTER);
+            }
+            locks.release(holder, since + STALLED_AFTER);
+            assert_eq!(locks.waiters[&last].stalled.is_zero(), is_heard_from);
+        }
+    }
+}

@@ -120,9 +120,10 @@ fn isolate(fleet: &Fleet, machine: usize, change: fn(&Wires, usize, usize)) {
 }
 
 /// The statement is sent after the change was acknowledged, and is there first when the node wakes.
+/// The leader would refuse the write in any case, but the gateway alone answers SHOW.
 #[test]
 fn a_node_that_wakes_serves_no_session_whose_right_has_ended_meanwhile() {
-    for seed in 0..6 {
+    for (seed, statement) in (0..6).flat_map(|seed| [(seed, BEAT), (seed, "SHOW TimeZone")]) {
         play(seed, async move |fleet: Arc<Fleet>, stack: SqlStack, away, leader| {
             let (listing, process) = (&stack.listing, fleet.node(away).unwrap().process);
             let session = listing.log_in(&fleet, &listing.credentials(0), away).await.unwrap();
@@ -142,7 +143,7 @@ fn a_node_that_wakes_serves_no_session_whose_right_has_ended_meanwhile() {
                 fleet.outside.sleep(Duration::from_secs(1)).await;
                 process.set_paused(false);
             };
-            assert!(futures::join!(session.batch_execute(BEAT), wake).0.is_err());
+            assert!(futures::join!(session.batch_execute(statement), wake).0.is_err());
         });
     }
 }

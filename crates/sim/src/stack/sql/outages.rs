@@ -172,8 +172,11 @@ fn a_suspension_stops_a_statement_in_a_cell_whose_directory_is_down() {
             it.at(fleet.machines_in(CELLS[0])[0], order).await.unwrap();
         };
         let late = client.batch_execute("INSERT INTO beat SELECT 1 FROM pg_sleep(60)");
+        let began = fleet.outside.now();
         let (outcome, ()) = futures::join!(late, suspend);
         assert_eq!(outcome.unwrap_err().code(), Some(&SqlState::ADMIN_SHUTDOWN));
+        let took = fleet.outside.now() - began;
+        assert!(took < Duration::from_secs(20), "it ran for {took:?}, until its leader refused it");
         run::start(&it.fleet).await;
     });
 }

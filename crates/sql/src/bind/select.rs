@@ -360,6 +360,9 @@ pub(super) fn sort_key(expr: Expr, sort: &ast::SortBy) -> Result<SortKey> {
     let descending = match (sort.sortby_dir(), tree::names(&sort.use_op).pop()) {
         (SortByDir::SortbyDesc, _) | (_, Some(">")) => true,
         (_, None | Some("<")) => false,
+        (_, Some(operator @ ("*<" | "*>" | "~<~" | "~>~"))) => {
+            return Err(Error::unsupported(format!("ordering by the operator {operator}")));
+        }
         (_, Some(operator)) => {
             let message = format!("operator {operator} is not a valid ordering operator");
             return fault(SqlState::WRONG_OBJECT_TYPE, sort.location, message);

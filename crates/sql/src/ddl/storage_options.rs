@@ -44,6 +44,14 @@ pub fn admit_storage_options(options: &[Node]) -> Result<Vec<String>> {
 pub fn admit_column_options(options: &[Node]) -> Result<()> {
     for option in each!(DefElem in options) {
         let (name, value) = (&option.defname, tree::option_text(option).unwrap_or_default());
+        if !option.defnamespace.is_empty() {
+            let namespace = &option.defnamespace;
+            return Err(invalid(format!("unrecognized parameter namespace \"{namespace}\"")));
+        }
+        // PostgreSQL 15.20 keeps this one for itself, and ignores it in an older `pg_dump`'s output.
+        if name == "pg_attver" {
+            continue;
+        }
         if name != "n_distinct" && name != "n_distinct_inherited" {
             return Err(invalid(format!("unrecognized parameter \"{name}\"")));
         }

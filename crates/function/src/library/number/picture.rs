@@ -2,8 +2,9 @@
 //!
 //! Roman numerals (`RN`) and exponents (`EEEE`) are left out.
 
-use rookery_value::{Error, Numeric, Result, SqlState};
+use rookery_value::{Error, Numeric, Result, SqlState, Type};
 
+use super::fit;
 use crate::argument::pure;
 use crate::registry::Registry;
 
@@ -61,13 +62,10 @@ pub fn register(r: &mut Registry) {
         .stable();
     r.function("to_char(float4, text) -> text", pure!(|n: f64, t: &str| float(n, f32::DIGITS, t)?))
         .stable();
-    for t in ["int4", "int8"] {
-        r.function(
-            format!("to_char({t}, text) -> text"),
-            pure!(|n: i64, t: &str| exact(&n.into(), t)?),
-        )
+    r.function("to_char(int4, text) -> text", pure!(|n: i64, t: &str| whole(n, Type::Int4, t)?))
         .stable();
-    }
+    r.function("to_char(int8, text) -> text", pure!(|n: i64, t: &str| whole(n, Type::Int8, t)?))
+        .stable();
 }
 
 /// What follows these digits in English: 1st, 12th.
@@ -79,6 +77,14 @@ pub fn ordinal_suffix(digits: &str) -> &'static str {
         [.., b'3'] => "rd",
         _ => "th",
     }
+}
+
+/// An integer is shifted within its own type, which both the factor and the product must fit.
+fn whole(int: i64, ty: Type, template: &str) -> Result<String> {
+    let factor = 10i64.checked_pow(Picture::parse(template)?.shift as u32);
+    fit(factor, ty)?;
+    fit(factor.and_then(|factor| int.checked_mul(factor)), ty)?;
+    exact(&int.into(), template)
 }
 
 fn exact(number: &Numeric, template: &str) -> Result<String> {

@@ -75,7 +75,7 @@ crash-points: build
 
 # Every order of restarts, lost disks, forgetting and moves within larger bounds than `make test` tries.
 model: build
-	LARGE_MODEL=1 cargo test --release --workspace --lib model_of -- --nocapture --test-threads 1
+	LARGE_MODEL=1 cargo test --release --workspace --lib model_of -- --show-output
 
 # Plants bugs, one at a time, and shows that the simulator finds each.
 mutants: prerequisites

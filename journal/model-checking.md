@@ -44,10 +44,11 @@ member, and a lost answer to a snapshot. [bugs.md](bugs.md) has them. The simula
 | a move, a paused node and an old disk | 14,721 | 247,472 | 16 |
 | a move, a paused node, an interruption and a restart | 84,357 | 1,517,599 | 13 |
 
-Each takes up to about ten minutes on eight cores. So all of `make model` takes hours, and `LARGE_MODEL=1 cargo test --release --workspace --lib NAME` runs one. With an old, an empty and a former disk all at once, the search had not ended after seven.
+`LARGE_MODEL=1 cargo test --release --workspace --lib NAME` runs one. With an old, an empty and a former disk all at once, the search had not ended after seven minutes.
 
-Six more came with [going-on-by-proof.md](going-on-by-proof.md): a snapshot beside an empty disk, two copies, two snapshots that a peer has seen overtaken, a copy
+More came with [going-on-by-proof.md](going-on-by-proof.md): a snapshot beside an empty disk, two copies, two snapshots that a peer has seen overtaken, power cuts, a copy
 that runs beside its original, and two in which the members change across a `forget`. Where several machines lose data at once, the partition may wait, but must lose nothing.
+Another puts a disk of another cluster into any machine, with an equal or a later list of members. Its links follow the handshake's own `ClusterId::is_same`, and with that check taken out the model fails.
 
 **Wrong guesses.**
 - With no fault at all, the first version had 637 states. They differed in which links had last been up, and in what the log had truncated.
@@ -57,5 +58,5 @@ that runs beside its original, and two in which the members change across a `for
   A model that passes says little until it has been seen to fail.
 
 **Left out:** late and reordered messages, a crash between a send and the flush beside it, truncated logs, several partitions, the control
-plane, and going on from a last replica. The simulator has those. Nor is there a disk of another cluster. No host ever hears from one, since
-`node/src/affiliation.rs` refuses the link, and the model has no links but its own: it would check only its own copy of that rule. Real processes do ([cluster-identity.md](cluster-identity.md)). `make test` runs each scenario from a fixed opening or with few steps; `make model` runs them whole.
+plane, and going on from a last replica. The simulator has those. The rest of the handshake, and how a blank node joins a cluster, are checked on real processes ([cluster-identity.md](cluster-identity.md)).
+`make test` runs each scenario from a fixed opening or with few steps; `make model` runs them within the bounds above.

@@ -11,32 +11,13 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Result, bail};
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
-use rookery_runtime::NodeId;
 use rookery_runtime::format::{self, Format};
-use serde::{Deserialize, Serialize};
+use rookery_runtime::{ClusterId, NodeId};
 
 use crate::data_dir::{CLUSTER, DataDir};
 
 /// It must fit in a hello. A cell has about a hundred nodes, and knows a few of each other cell.
 const KIN_MAX: usize = 2048;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ClusterId {
-    /// At random, by `rookery init`.
-    Drawn(u128),
-    /// A cluster that was founded in format 1 drew none. But the ids of its disks are as random, so it
-    /// goes by those that the disk knew of when it left that format. Nodes that join later inherit them.
-    Kin(BTreeSet<NodeId>),
-}
-
-impl ClusterId {
-    pub fn is_same(&self, other: &ClusterId) -> bool {
-        match (self, other) {
-            (ClusterId::Kin(ours), ClusterId::Kin(theirs)) => !ours.is_disjoint(theirs),
-            _ => self == other,
-        }
-    }
-}
 
 #[derive(Default)]
 pub struct Affiliation {

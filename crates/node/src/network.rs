@@ -28,7 +28,8 @@ use parking_lot::{Mutex, RwLock};
 use rookery_guard::Keyring;
 use rookery_runtime::format::Formats;
 use rookery_runtime::{
-    CallError, Caller, CellId, Link, Network, NodeId, NodeInfo, Service, ServiceId, SharedEnv,
+    CallError, Caller, CellId, ClusterId, Link, Network, NodeId, NodeInfo, Service, ServiceId,
+    SharedEnv,
 };
 use tokio::net::TcpListener;
 
@@ -37,7 +38,7 @@ use self::discovery::AddressBook;
 pub use self::discovery::Addresses;
 use self::far::Far;
 use self::peer::Peer;
-use crate::affiliation::{Affiliation, ClusterId};
+use crate::affiliation::Affiliation;
 use crate::env::poll_vital;
 use crate::latency::Latency;
 

@@ -8,11 +8,13 @@
 //! `Notify`, `Semaphore`, `mpsc`, `oneshot`, and `select!` with `biased`), and never iterates over
 //! a randomly seeded hash map.
 
+mod cluster_id;
 mod env;
 pub mod format;
 mod network;
 pub mod panic;
 
+pub use cluster_id::ClusterId;
 pub use env::{Elapsed, Env, Moment, SharedEnv, UnixMicros};
 pub use network::{
     CallError, Caller, CellId, FAR_IDLE_MAX, Link, MESSAGE_BYTES_MAX, Network, NodeId, NodeInfo,

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rookery_runtime::ClusterId;
 use rookery_runtime::format::{self, FormatError, Formats};
 
 use super::TcpNetwork;
 use super::frame::Kind;
 use super::peer::Peer;
-use crate::affiliation::ClusterId;
 
 const REFUSALS_MAX: usize = 8;
 /// A node that was refused dials again several times in this time.

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use rookery_guard::{Lobby, Secret, Visit};
 use rookery_runtime::format::Formats;
-use rookery_runtime::{Network, NodeId, NodeInfo, format};
+use rookery_runtime::{ClusterId, Network, NodeId, NodeInfo, format};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -26,7 +26,6 @@ use super::TcpNetwork;
 use super::admission::check_formats;
 use super::peer::Peer;
 use super::secure::{self, Secured, Stream};
-use crate::affiliation::ClusterId;
 use crate::port;
 
 /// Short, so that the kernel's own backing off does not delay a link once a cut has healed.

@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use rookery_layout::PartitionId;
-use rookery_runtime::{Moment, NodeId};
+use rookery_runtime::{ClusterId, Moment, NodeId};
 use rookery_storage::{GroupId, Log, MemoryLog, MemoryStore, Store};
 
 use super::MachineId;
@@ -16,6 +16,7 @@ pub const PARTITION: PartitionId = PartitionId(7);
 
 pub struct Disk {
     pub node: NodeId,
+    pub cluster: ClusterId,
     /// What its files show.
     pub origin: DiskOrigin,
     /// Whether its machine has kept the stamp of its last write.
@@ -25,9 +26,9 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub fn empty(node: NodeId) -> Disk {
+    pub fn empty(node: NodeId, cluster: ClusterId) -> Disk {
         let (log, store) = (MemoryLog::default(), MemoryStore::new(rookery_kv::cells::merge));
-        Disk { node, origin: DiskOrigin::New, has_proof: false, log, store }
+        Disk { node, cluster, origin: DiskOrigin::New, has_proof: false, log, store }
     }
 
     pub fn after_kill(&self) -> Disk {
@@ -47,6 +48,7 @@ impl Disk {
             if self.origin == DiskOrigin::New { DiskOrigin::LastUsed } else { self.origin };
         Disk {
             node: self.node,
+            cluster: self.cluster.clone(),
             origin,
             has_proof: false,
             log: self.log.copy(),
@@ -96,6 +98,11 @@ impl Machine {
 
     pub fn node(&self) -> NodeId {
         self.disk.node
+    }
+
+    /// What the handshake decides.
+    pub fn links_to(&self, other: &Machine) -> bool {
+        self.disk.cluster.is_same(&other.disk.cluster)
     }
 
     pub fn term(&self) -> u64 {

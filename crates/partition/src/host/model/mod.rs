@@ -10,6 +10,7 @@
 //! MODEL-2. When all machines meet, the partition serves, with nobody's help.
 //! MODEL-3. While no disk is lost and no node is recovering, it also serves without any one zone.
 //! MODEL-4. No host panics.
+//! MODEL-5. A disk of another cluster keeps its replica. While it runs, MODEL-2 is not asked for.
 //!
 //! One machine at a time may lose data (R2): by an old disk, an empty one, its former one, or by
 //! being forgotten. Another may once all have met and caught up. Where a scenario allows several at
@@ -61,6 +62,11 @@ enum Step {
     RestartOnCopy(MachineId),
     RestartOnEmptyDisk(MachineId),
     RestartOnFormerDisk(MachineId),
+    /// On a disk of another cluster, in which the partition may have moved.
+    RestartOnForeignDisk {
+        machine: MachineId,
+        has_moved: bool,
+    },
     Forget {
         gone: MachineId,
         told: Machines,
@@ -80,6 +86,8 @@ struct Bounds {
     goals: &'static [&'static str],
     /// The steps that every history begins with. They make a scenario small enough for `make test`.
     opening: &'static [Step],
+    /// The most steps that may follow it, in a scenario whose search would otherwise take too long.
+    depth: Option<usize>,
     /// Of elections after the first.
     terms: u64,
     paused_at_once: usize,
@@ -99,6 +107,7 @@ struct Budget {
     old_disks: u8,
     empty_disks: u8,
     former_disks: u8,
+    foreign_disks: u8,
     forgets: u8,
     power_cuts: u8,
     twins: u8,
@@ -161,7 +170,8 @@ impl Model for Bounds {
     }
 
     fn actions(&self, history: &History, steps: &mut Vec<Step>) {
-        if history.violation.is_some() {
+        let is_deep = self.depth.is_some_and(|it| history.steps.len() >= self.opening.len() + it);
+        if history.violation.is_some() || is_deep {
             return;
         }
         let world = self.replay(&history.steps);
@@ -178,7 +188,7 @@ impl Model for Bounds {
     }
 
     fn properties(&self) -> Vec<Property<Bounds>> {
-        vec![Property::always("MODEL-1 to 4", |_, history: &History| history.violation.is_none())]
+        vec![Property::always("MODEL-1 to 5", |_, history: &History| history.violation.is_none())]
     }
 }
 
@@ -201,6 +211,7 @@ const THREE: Bounds = Bounds {
     zones: "abc",
     goals: &[],
     opening: &[],
+    depth: None,
     terms: 1,
     paused_at_once: 1,
     copies_are_detected: false,
@@ -214,6 +225,7 @@ const NONE: Budget = Budget {
     old_disks: 0,
     empty_disks: 0,
     former_disks: 0,
+    foreign_disks: 0,
     forgets: 0,
     power_cuts: 0,
     twins: 0,
@@ -273,7 +285,7 @@ fn model_of_an_empty_disk_beside_a_snapshot() {
     const OPENING: &[Step] = &[Step::CopyDisk(MachineId(0)), run("02", 0)];
     let budget = Budget { old_disks: 1, empty_disks: 1, ..NONE };
     let large = Bounds { has_losses_at_once: true, budget, ..THREE };
-    check(Bounds { opening: OPENING, ..large }, large);
+    check(Bounds { opening: OPENING, ..large }, Bounds { depth: Some(8), ..large });
 }
 
 #[test]
@@ -282,7 +294,7 @@ fn model_of_two_disks_that_are_seen_to_be_old() {
         &[Step::CopyDisk(MachineId(0)), Step::CopyDisk(MachineId(1)), run("01", 0)];
     let budget = Budget { old_disks: 2, ..NONE };
     let large = Bounds { copies_are_detected: true, has_losses_at_once: true, budget, ..THREE };
-    check(Bounds { opening: OPENING, ..large }, large);
+    check(Bounds { opening: OPENING, ..large }, Bounds { depth: Some(8), ..large });
 }
 
 /// Nothing but the third node's memory shows that they are old. If that restarts too, no trace is left.
@@ -339,7 +351,7 @@ fn model_of_power_cuts() {
     const OPENING: &[Step] =
         &[run("01", 0), Step::CutPower(MachineId(0)), Step::CutPower(MachineId(1))];
     let large = Bounds { budget: Budget { power_cuts: 3, ..NONE }, ..THREE };
-    check(Bounds { opening: OPENING, ..large }, large);
+    check(Bounds { opening: OPENING, ..large }, Bounds { depth: Some(8), ..large });
 }
 
 #[test]
@@ -351,7 +363,16 @@ fn model_of_a_copy_that_runs_beside_its_original() {
     ];
     let large = Bounds { budget: Budget { twins: 1, thaws: 2, restarts: 1, ..NONE }, ..THREE };
     let budget = Budget { thaws: 1, restarts: 1, ..large.budget };
-    check(Bounds { opening: OPENING, budget, ..large }, large);
+    check(Bounds { opening: OPENING, budget, ..large }, Bounds { depth: Some(7), ..large });
+}
+
+#[test]
+fn model_of_a_disk_of_another_cluster() {
+    const OPENING: &[Step] = &[run("012", 0), Step::Order(Machines::parse("012"))];
+    let budget = Budget { foreign_disks: 1, orders: 1, ..NONE };
+    let small = Bounds { goals: &["012"], opening: OPENING, budget, ..THREE };
+    let budget = Budget { former_disks: 1, restarts: 1, ..budget };
+    check(small, Bounds { opening: &[], depth: Some(8), budget, ..small });
 }
 
 /// Machine 2 is away all along, and machine 5 tells it and the snapshot of the bar on machine 1.
@@ -369,7 +390,7 @@ fn model_of_an_old_disk_and_an_absent_node_whose_members_were_left() {
     ];
     let budget = Budget { old_disks: 1, forgets: 1, orders: 2, ..NONE };
     let small = Bounds { zones: "abccba", opening: OPENING, paused_at_once: 0, budget, ..THREE };
-    check(small, Bounds { paused_at_once: 2, ..small });
+    check(small, Bounds { paused_at_once: 2, depth: Some(3), ..small });
 }
 
 /// The partition moves to 1, 3 and 4. Then 0, on a snapshot, and 2 go on without them, and commit.

@@ -6,7 +6,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use rookery_kv::IndexId;
-use rookery_runtime::{Moment, NodeId, format};
+use rookery_runtime::{ClusterId, Moment, NodeId, format};
 use rookery_storage::Reach;
 
 use super::machine::{Disk, Machine, Output, PARTITION};
@@ -24,10 +24,13 @@ const QUIET_TICKS: u32 = 8;
 const TICKS_MAX: u32 = 200;
 /// Nor will an exchange of this many envelopes within one tick.
 const DELIVERIES_MAX: u32 = 10_000;
+/// The ids of the disks of the n-th cluster begin at n times this.
+const DISKS_PER_CLUSTER: u64 = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Violation {
     LostWrite,
+    ErasedForeignReplica,
     UnavailableWithAllMachines,
     UnavailableWithoutZone,
     Livelock,
@@ -77,6 +80,7 @@ impl fmt::Debug for Machines {
 
 pub struct World {
     bounds: Bounds,
+    cluster: ClusterId,
     machines: Vec<Machine>,
     copies: Vec<(MachineId, Disk)>,
     /// A process that stands still, while another runs as its node.
@@ -109,8 +113,13 @@ struct Run {
 impl World {
     /// The first three machines hold the partition, and the first leads it.
     pub fn new(bounds: Bounds) -> World {
+        World::of_cluster(bounds, 0)
+    }
+
+    fn of_cluster(bounds: Bounds, number: u8) -> World {
         let mut world = World {
             bounds,
+            cluster: ClusterId::Drawn(number.into()),
             machines: Vec::new(),
             copies: Vec::new(),
             frozen: None,
@@ -127,7 +136,8 @@ impl World {
             log_writes: 0,
         };
         for machine in world.all().iter() {
-            let started = world.start(Disk::empty(NodeId(u64::from(machine.0) + 10)));
+            let node = NodeId(u64::from(number) * DISKS_PER_CLUSTER + u64::from(machine.0) + 10);
+            let started = world.start(Disk::empty(node, world.cluster.clone()));
             world.machines.push(started);
         }
         let mut run = Run::among(world.all(), None);
@@ -159,6 +169,16 @@ impl World {
         machines.iter().map(|machine| self.machine(machine).node()).collect()
     }
 
+    fn linked(&self, machine: MachineId, among: Machines) -> Vec<NodeId> {
+        let is_linked = |&it: &MachineId| self.machine(machine).links_to(self.machine(it));
+        self.nodes(among.iter().filter(is_linked).collect())
+    }
+
+    /// The machines that run on disks of another cluster.
+    fn strangers(&self) -> impl Iterator<Item = &Machine> {
+        self.machines.iter().filter(|it| it.disk.cluster != self.cluster)
+    }
+
     fn is_caught_up(&self) -> bool {
         self.machines.iter().all(|machine| machine.host.status().caught_up)
     }
@@ -166,7 +186,8 @@ impl World {
     pub fn is_within_bounds(&self) -> bool {
         let term_max = Position::BIRTH.term + 1 + self.bounds.terms;
         let elections = |machine: &Machine| machine.term() % crate::recall::TERM_LEAP;
-        !self.zone_is_lost && self.machines.iter().all(|machine| elections(machine) <= term_max)
+        let mut own = self.machines.iter().filter(|it| it.disk.cluster == self.cluster);
+        !self.zone_is_lost && own.all(|machine| elections(machine) <= term_max)
     }
 
     pub fn fingerprint(&self) -> u64 {
@@ -209,6 +230,7 @@ impl World {
         } = self.budget;
         let has_copy = self.copies.iter().any(|it| it.0 == machine);
         let may_lose = self.bounds.has_losses_at_once || self.faulty.iter().all(|it| it == machine);
+        let may_be_foreign = may_lose && self.budget.foreign_disks > 0;
         let is_own =
             |disk: &Option<(MachineId, Disk)>| disk.as_ref().is_some_and(|it| it.0 == machine);
         let faults = [
@@ -222,6 +244,8 @@ impl World {
                 Step::Thaw,
             ),
             (may_lose && empty_disks > 0, Step::RestartOnEmptyDisk(machine)),
+            (may_be_foreign, Step::RestartOnForeignDisk { machine, has_moved: false }),
+            (may_be_foreign, Step::RestartOnForeignDisk { machine, has_moved: true }),
             (
                 may_lose && former_disks > 0 && is_own(&self.former_disk),
                 Step::RestartOnFormerDisk(machine),
@@ -280,8 +304,15 @@ impl World {
             }
             Step::RestartOnEmptyDisk(machine) => {
                 self.budget.empty_disks -= 1;
-                let empty = Disk::empty(NodeId(self.machine(machine).node().0 + 10));
+                let node = NodeId(self.machine(machine).node().0 + 10);
+                let empty = Disk::empty(node, self.cluster.clone());
                 self.former_disk = Some((machine, self.change_disk(machine, empty)));
+            }
+            Step::RestartOnForeignDisk { machine, has_moved } => {
+                self.budget.foreign_disks -= 1;
+                let foreign = World::foreign_disk(machine, has_moved);
+                self.roster.push(foreign.node);
+                self.former_disk = Some((machine, self.change_disk(machine, foreign)));
             }
             Step::RestartOnFormerDisk(machine) => {
                 self.budget.former_disks -= 1;
@@ -295,6 +326,21 @@ impl World {
             }
             Step::LoseZone(zone) => self.lose_zone(zone),
         }
+        if self.strangers().any(|it| it.host.members(PARTITION).is_none()) {
+            self.violation.get_or_insert(Violation::ErasedForeignReplica);
+        }
+    }
+
+    /// That of `machine` in another cluster, whose partition has the same id. After a move its list is the later.
+    fn foreign_disk(machine: MachineId, has_moved: bool) -> Disk {
+        let mut other = World::of_cluster(Bounds { zones: "abcabc", ..super::THREE }, 1);
+        if has_moved {
+            let next = (machine.0 + 1) % 3;
+            let moved = |it| MachineId(if it == next { it + 3 } else { it });
+            other.goal = Some((0..3).map(moved).collect());
+            other.run(Run::among(other.all(), None), other.all());
+        }
+        other.machine(machine).disk.after_power_loss()
     }
 
     fn start(&mut self, disk: Disk) -> Machine {
@@ -353,7 +399,8 @@ impl World {
     fn all_have_met(&mut self, client_is_waiting: bool) {
         let all = self.all();
         // It asked one machine, and now tries them all, as a gateway would.
-        if client_is_waiting && self.faulty.len() <= 1 && !self.run(Run::among(all, None), all) {
+        let must_serve = self.faulty.len() <= 1 && self.strangers().next().is_none();
+        if client_is_waiting && must_serve && !self.run(Run::among(all, None), all) {
             self.violation.get_or_insert(Violation::UnavailableWithAllMachines);
         }
         let nodes = self.nodes(all);
@@ -388,8 +435,8 @@ impl World {
     }
 
     fn reconnect(&mut self, run: &mut Run) {
-        let nodes = self.nodes(run.among);
         for machine in run.among.iter() {
+            let nodes = self.linked(machine, run.among);
             self.machines[usize::from(machine.0)].reconnect(self.now, &nodes);
             self.tell(machine, Event::Alarm, run);
         }
@@ -398,8 +445,8 @@ impl World {
 
     fn tick(&mut self, run: &mut Run) {
         self.now = self.now + TICK;
-        let linked = self.nodes(run.among);
         for machine in run.among.iter() {
+            let linked = self.linked(machine, run.among);
             self.tell(machine, Event::Tick { linked: linked.clone() }, run);
             for event in self.machines[usize::from(machine.0)].news_of_disks(&linked, &self.roster)
             {
@@ -445,6 +492,10 @@ impl World {
         let (Some(goal), Some((leader, term))) = (self.goal, self.leader(run.among)) else {
             return;
         };
+        // A directory knows only of nodes that can be linked to it.
+        if self.linked(leader, goal).len() < goal.len() {
+            return;
+        }
         let (partition, goal, me) = (PARTITION, self.nodes(goal), self.machine(leader).node());
         let members = &self.machine(leader).leader.as_ref().unwrap().view.state.members;
         let is_last_to_go = !goal.contains(&me)
@@ -469,7 +520,9 @@ impl World {
     fn deliver(&mut self, run: &mut Run) {
         for _ in 0..DELIVERIES_MAX {
             let Some((from, to, envelope)) = run.in_flight.pop_front() else { return };
-            if let Some(machine) = run.among.iter().find(|&it| self.machine(it).node() == to) {
+            let sender = self.machine(MachineId::of(from));
+            let is_meant = |it: &Machine| it.node() == to && sender.links_to(it);
+            if let Some(machine) = run.among.iter().find(|&it| is_meant(self.machine(it))) {
                 self.tell(machine, Event::Received { from, envelope }, run);
             }
         }

@@ -19,7 +19,8 @@ anything is written to the place for backups (`control/src/directory/branches.rs
 are adopted. Until then another cluster must name the backup that it restores, and a later cell waits for the root before it backs up. One question to each node whenever a node comes or goes; not measured.
 Formats: `Change::Branches`, `Single::Sites`, a branch in backups' names, and the files `.adopted`.
 
-**Not covered.** A clone of the running machines, memory and all, has the same sites. And disks of formats 1 and 2 have no record of sites, so on them only a new address or copied files show a copy.
+**Not covered.** A clone of the running machines, memory and all, has the same sites, and every other bit too. Whichever of the two next writes to the place finds it as the original left it. The original must then remove what `--keep` no longer
+allows, so the clone does as well. Only the one that writes second could notice the other, which is not built. That is among the README's known issues. Disks of formats 1 and 2 have no record of sites, and [always begin a branch](bug-copy-of-early-disks-shared-backups.md).
 
 **Attacked.** An independent review checked `--keep`, and restores by name and by folder, on real processes: after all nodes were killed, each disk was copied or wiped in turn, each zone of two cells was wiped,
 splits and merges, moves between cells, and upgrades from 371472b and a753656. None began a branch, and a later cell still backed up while the root was down. But a restore straight after a recovery [gave an older backup](bug-restore-outran-the-branch.md).

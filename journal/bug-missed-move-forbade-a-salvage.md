@@ -10,7 +10,7 @@ either list may have a better log (SALVAGE-2).
 
 **Test.** `the_last_replica_goes_on_though_only_a_node_without_a_log_knows_that_a_move_had_begun`.
 
-**Cost.** A list in an answer. A survivor that has also missed the move's end still counts on the node that left, and so never asks to go on. That is among the README's known issues.
+**Cost.** A list in an answer. A survivor that had also missed the move's end [still never asked to go on](bug-missed-whole-move-forbade-a-salvage.md).
 
 **Attacked.** An independent review only read this fix: a later list that lacks the survivor, a dropped partition, a list from after a leap, and a joining member with the better log. It found nothing beyond the known issue. It ran no move, but only
 [a salvage without one](bug-both-survivors-were-salvaged.md).

@@ -15,4 +15,4 @@ not start, and says why. If the disk has no file `inodes`, its files are taken f
 marked all the same: splits should still end before the upgrade. A copy of a disk that never had the file is not known for one.
 
 **Attacked.** An independent review reran the script. It also killed one node of e1f23b6 in mid-merge, let the others finish, and upgraded all three. That node refuses to start, and its advice comes too late, as the others
-have been marked. With its disk emptied and a `fleet forget`, every row was there. So all nodes should be `up` before an upgrade.
+have been marked. With its disk emptied and a `fleet forget`, every row was there. So all nodes should be `up` before an upgrade. The refusal now gives that way out too.

@@ -665,7 +665,6 @@ Those that can be reproduced are in the README's [known issues](../README.md#kno
 - **The wait for every node to be `up` reached 68 s once more,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known. A node [now says](bug-wait-to-be-up-was-not-explained.md) which replica it waits for.
 
 These have no test yet. Most were found by reading:
-- **A forgotten replica of a partition that has since been dropped is erased without a file,** if all who held that last are silent and [another forgotten node answers](bug-dropped-replica-was-not-set-aside.md).
 - **A late call can get in if the directory's leader changes** and the two leaders' clocks differ by less than a second, but by more than the calls lay apart ([the limit](bug-wrong-clock-lets-a-late-call-in.md)). A larger error counts too if the new leader has only just been restarted, and so lacks the cell's time. With `If-Match` it cannot reach a later database.
 - **A commit that waits at a closed gate heeds no timeout,** for up to 10 s. And the throttle of a move ignores `lock_timeout`.
 - **`NOWAIT` gets 55P03 behind a commit that has been answered,** if that stays undecided for over 10 s, or a new leader finds it prepared and is slow to settle it.

@@ -46,13 +46,14 @@ the same terms as their successors, and the replicas then differ unnoticed. Empt
 ## Not built
 - Nothing reads a replica that was set aside back into a database. The file holds its record, entries and rows (`Remnant`, in `partition/src/job.rs`).
 - If `fleet forget` is wrong, and a majority of *later* members returns where it cannot reach the survivors, it serves until they meet. What it commits
-  meanwhile is set aside.
+  meanwhile is set aside. To them that is the loss of one node, which they must outlast, so no fix is possible. It is a known issue.
 - A proof can be stale: if the node ran on another machine meanwhile, and comes back to the first on a snapshot from the moment that it left. Only its
-  peers' memory shows that. A snapshot of a machine's memory is a run that was frozen, and is refused as one.
-- The stamps that a node hears reach its disk only with its own writes, twice a second at most, so its restart forgets the latest. The model found that.
-- A node that holds no replica of a partition may remember more of a member's disk, and says so when they meet. The recall does not wait for that.
-- A copy that is started on the same machine as its original takes over the file, so the original has no proof at its next start, and may be taken for old. It may then wait, but loses nothing
-  ([bug-succeeded-copy-kept-its-proof.md](bug-succeeded-copy-kept-its-proof.md)).
+  peers' memory shows that: each has the later run's number on its disk (RUN-2), and so takes the proof away. If all of them have gone back too, no trace is left, which is a known issue. A snapshot of a machine's memory is a run that was frozen, and is refused as one.
+- The stamps that a node hears reach its disk only with its own writes, twice a second at most, so its restart forgets the latest. The model found that. It can take the only trace of two snapshots.
+- A node that holds no replica of a partition may remember more of a member's disk, and says so when they meet. The recall does not wait for that, or after a power cut any node that is down would stop
+  every partition. It is a known issue.
+- A copy that is started on the same machine as its original takes over the file, so the original has no proof at its next start. If it was not running then, it is taken for old, and may wait, but loses nothing
+  ([bug-test-bed-made-its-original-look-old.md](bug-test-bed-made-its-original-look-old.md)).
 - Two processes of one node that both stay linked take turns, and neither is `up` for long. Their logs say so, and no alert does.
 
 ## What it costs

@@ -9,6 +9,8 @@
 //! BRANCH-2. It reads its earlier branches too, so a cluster that was recovered finds all its backups.
 //! BRANCH-3. A backup of a branch that is not its own is restored only if it is named.
 
+use std::collections::BTreeSet;
+
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -25,12 +27,24 @@ pub struct Site {
     pub fingerprint: u64,
     /// Whether the disk itself shows that it was last used elsewhere. Not every copy's does.
     pub is_known_to_be_new: bool,
+    /// Whether the disk was made by a build that wrote backups without recording any sites.
+    pub predates_records: bool,
 }
 
 impl Site {
     pub fn described_by(description: &str, is_known_to_be_new: bool) -> Site {
         let digest = *checksum(description.as_bytes()).first_chunk().expect("it has 32 bytes");
-        Site { fingerprint: u64::from_be_bytes(digest), is_known_to_be_new }
+        let fingerprint = u64::from_be_bytes(digest);
+        Site { fingerprint, is_known_to_be_new, predates_records: false }
+    }
+
+    /// Whether nodes at these `sites` are sure to be the cell that has written its backups so far.
+    pub fn have_stayed(sites: &[Site], recorded: Option<&BTreeSet<u64>>) -> bool {
+        match recorded {
+            Some(recorded) => sites.iter().any(|it| recorded.contains(&it.fingerprint)),
+            None if sites.iter().any(|it| it.predates_records) => false,
+            None => sites.iter().any(|it| !it.is_known_to_be_new),
+        }
     }
 }
 
@@ -82,5 +96,19 @@ impl Backups {
         others.retain(|node| node.id != me);
         let answers = join_all(others.iter().map(|it| self.ask(it.id, &Question::Site))).await;
         answers.into_iter().flatten().chain([self.site]).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn disks_from_before_sites_were_recorded_may_be_copies_though_nothing_shows_it() {
+        let later = Site::described_by("later", false);
+        let earlier = Site { predates_records: true, ..Site::described_by("earlier", false) };
+        assert!(Site::have_stayed(&[later], None));
+        assert!(!Site::have_stayed(&[later, earlier], None));
+        assert!(Site::have_stayed(&[earlier], Some(&[earlier.fingerprint].into())));
     }
 }

@@ -177,6 +177,16 @@ impl Cluster {
         .await
     }
 
+    /// The list to drop one of those with, given those that `other` nodes know. `None` if it must wait.
+    pub async fn judge_drop(
+        &self,
+        partition: PartitionId,
+        others: Vec<(NodeId, Members)>,
+        is_any_silent: bool,
+    ) -> Option<Members> {
+        self.ask(move |host| host.judge_drop(partition, &others, is_any_silent)).await
+    }
+
     /// The latest lists that this node knows, also of partitions that it holds no longer.
     pub async fn last_members(&self, partitions: Vec<PartitionId>) -> Vec<(PartitionId, Members)> {
         let list = |host: &Host, partition| Some((partition, host.last_members(partition)?));

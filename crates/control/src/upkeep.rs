@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use rookery_cluster::Members;
 use rookery_layout::PartitionId;
 
 use crate::Result;
@@ -12,7 +13,7 @@ use crate::agent::{self, Agent};
 use crate::cells::directory_of;
 use crate::directory::{self, Request};
 use crate::record::TenantRecord;
-use crate::strays::{Lists, latest};
+use crate::strays::Lists;
 
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
 /// A creation that failed changes nothing in the directory, so only this finds what it left.
@@ -82,28 +83,32 @@ impl Agent {
     }
 
     /// A replica that the others went on without is set aside first. A directory does not know of that,
-    /// but the nodes that held the partition last do (ASIDE-4).
+    /// but the nodes that held the partition last do (ASIDE-4). One that has to wait for them is looked at again later.
     pub async fn destroy(&self, partitions: Vec<PartitionId>) {
         if partitions.is_empty() {
             return;
         }
         let doubtful = self.cluster.maybe_given_up(partitions.clone()).await;
-        let (mut lists, mut silent) = (Lists::new(), Vec::new());
+        let (mut lists, mut silent) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         if !doubtful.is_empty() {
             let (me, request) = (self.me(), agent::Request::LastMembers(doubtful.clone()));
             silent = self.unforgotten();
             for (node, answer) in self.ask_all::<Lists>(&request, PATIENCE).await {
                 let Ok(answer) = answer else { continue };
                 silent.retain(|member| member.name != node.name);
-                lists.extend(answer.into_iter().filter(|_| node.id != me.id));
+                for (partition, list) in answer.into_iter().filter(|_| node.id != me.id) {
+                    lists.entry(partition).or_default().push((node.id, list));
+                }
             }
         }
-        let mut lists = BTreeMap::from_iter(latest(lists.into_iter()));
         for partition in partitions {
-            match lists.remove(&partition) {
-                // Those that held it last may be the silent ones. It is looked at again later.
-                None if !silent.is_empty() && doubtful.contains(&partition) => {}
-                last => self.cluster.destroy(partition, last.unwrap_or_default()),
+            let others = lists.remove(&partition).unwrap_or_default();
+            let last = match doubtful.contains(&partition) {
+                true => self.cluster.judge_drop(partition, others, !silent.is_empty()).await,
+                false => Some(Members::default()),
+            };
+            if let Some(last) = last {
+                self.cluster.destroy(partition, last);
             }
         }
     }

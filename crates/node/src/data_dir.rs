@@ -204,7 +204,12 @@ impl DataDir {
         for partition in groups.map(|group| PartitionId(group.0)) {
             // What cannot be read is damage, and is dealt with once the node runs.
             if is_half_moved(partition, &**log, &**store).unwrap_or(false) {
-                bail!("in {partition}, {}, on all nodes", Layout::HALF_MOVED);
+                bail!(
+                    "in {partition}, {}, on all nodes. If all the others have started on this \
+                     build, the move has ended without this one: move its directory away, start it \
+                     on an empty one, and run what `rookery fleet status` says",
+                    Layout::HALF_MOVED
+                );
             }
         }
         // The first builds kept no such file, so its lack is no sign of a copy.

@@ -9,6 +9,9 @@
 //!   copy, since it may go on promising things, nor write to its successor's file.
 //! - A process that becomes a new run (RUN-3) does so too. It may have lost the file to a copy, whose disk
 //!   would otherwise still be proved, whatever this one goes on to promise.
+//! - A test bed is no successor. So a run that takes the file of one that still runs leaves it under a second
+//!   name, until it is in its original's company (`network/discovery.rs`). That *displaced* file proves
+//!   nothing, but a disk that agrees with it is not taken for old because of what the test bed wrote.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -33,7 +36,10 @@ pub fn check(
     log: Arc<dyn Log>,
     files: DiskOrigin,
 ) -> io::Result<(Arc<dyn Log>, DiskOrigin)> {
-    let checked = directory().and_then(|it| check_in(&it, node, log.clone(), files));
+    // A node that shuns addresses already would not notice that it is in its original's company.
+    let may_be_test_bed = !data_dir.peers().shuns_any();
+    let checked =
+        directory().and_then(|it| check_in(&it, node, log.clone(), files, may_be_test_bed));
     let (log, origin) = checked.unwrap_or_else(|error| {
         tracing::warn!(%error, "cannot use {SHARED_MEMORY}, so after a restart nothing proves this disk current");
         (log, files)
@@ -42,6 +48,17 @@ pub fn check(
         data_dir.adopt_files()?;
     }
     Ok((log, origin))
+}
+
+/// This run is among the peers of the one that it may have displaced, and so has succeeded it.
+pub fn note_company(node: NodeId) {
+    if let Ok(directory) = directory() {
+        _ = fs::remove_file(displaced(&directory.join(node.to_string())));
+    }
+}
+
+fn displaced(path: &Path) -> PathBuf {
+    path.with_added_extension("displaced")
 }
 
 fn directory() -> io::Result<PathBuf> {
@@ -63,22 +80,38 @@ fn check_in(
     node: NodeId,
     log: Arc<dyn Log>,
     files: DiskOrigin,
+    may_be_test_bed: bool,
 ) -> io::Result<(Arc<dyn Log>, DiskOrigin)> {
-    let path = directory.join(node.to_string());
-    let (found, kept) = (Stamp::read(&*log), take_over(&path)?);
+    let (path, found) = (directory.join(node.to_string()), Stamp::read(&*log));
+    let own = read(&displaced(&path))?
+        .filter(|&(kept, has_ended)| has_ended && found.judge(kept) == Some(DiskOrigin::Proved));
+    if own.is_some() {
+        take_over(&displaced(&path))?;
+    }
+    if may_be_test_bed && matches!(read(&path)?, Some((_, false))) {
+        // If this fails, as when another test bed came first, the worst that follows is a wait.
+        _ = fs::hard_link(&path, displaced(&path));
+    }
+    let latest = take_over(&path)?;
+    let kept = own.map_or(latest, |(kept, _)| kept.voided());
     let origin = found.judge(kept).unwrap_or(files);
     let kept = if origin == DiskOrigin::Proved { found } else { kept.voided() };
     let proof = Mutex::new(Proof::create(&path, kept)?);
     Ok((Arc::new(ProvedLog { log, path, proof }), origin))
 }
 
+/// The stamp in a file, and whether the run that kept it has ended.
+fn read(path: &Path) -> io::Result<Option<(Stamp, bool)>> {
+    let Ok(mut file) = File::open(path) else { return Ok(None) };
+    let (has_ended, mut bytes) = (file.try_lock().is_ok(), Vec::new());
+    file.read_to_end(&mut bytes)?;
+    Ok(Some((format::decode(&bytes).unwrap_or_default(), has_ended)))
+}
+
 /// Removes the file, and returns the stamp that it had. Whatever fails afterwards, no proof is left
 /// that this run does not keep up.
 fn take_over(path: &Path) -> io::Result<Stamp> {
-    let Ok(mut earlier) = File::open(path) else { return Ok(Stamp::default()) };
-    let (has_ended, mut bytes) = (earlier.try_lock().is_ok(), Vec::new());
-    earlier.read_to_end(&mut bytes)?;
-    let kept: Stamp = format::decode(&bytes).unwrap_or_default();
+    let Some((kept, has_ended)) = read(path)? else { return Ok(Stamp::default()) };
     match fs::remove_file(path) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
         _ => Ok(if has_ended { kept } else { kept.voided() }),
@@ -98,8 +131,14 @@ impl Proof {
         Ok(Proof { file, kept })
     }
 
+    fn is_at(&self, path: &Path) -> io::Result<bool> {
+        let own = self.file.metadata()?.ino();
+        Ok(fs::metadata(path).is_ok_and(|it| it.ino() == own))
+    }
+
     fn keep(&mut self, stamp: Stamp, path: &Path) -> io::Result<()> {
-        if !stamp.is_of_same_run(self.kept) && self.file.metadata()?.nlink() == 0 {
+        if !stamp.is_of_same_run(self.kept) && !self.is_at(path)? {
+            take_over(&displaced(path))?;
             let kept = take_over(path)?.voided().keep_after(self.kept);
             match Proof::create(path, kept) {
                 Ok(proof) => *self = proof,
@@ -168,7 +207,7 @@ mod tests {
     fn a_copy_is_not_proved_once_the_original_whose_file_it_took_has_succeeded_it() {
         let memory = tempfile::tempdir().unwrap();
         let start = |disk: &Arc<MemoryLog>| {
-            check_in(memory.path(), NodeId(1), disk.clone(), DiskOrigin::LastUsed).unwrap()
+            check_in(memory.path(), NodeId(1), disk.clone(), DiskOrigin::LastUsed, true).unwrap()
         };
         let original = Arc::new(MemoryLog::default());
         let (frozen, _) = start(&original);
@@ -184,9 +223,37 @@ mod tests {
     #[test]
     fn a_new_run_goes_on_without_proof_if_the_folder_of_stamps_has_been_removed() {
         let (memory, disk) = (tempfile::tempdir().unwrap(), Arc::new(MemoryLog::default()));
-        let (log, _) = check_in(memory.path(), NodeId(1), disk, DiskOrigin::LastUsed).unwrap();
+        let (log, _) =
+            check_in(memory.path(), NodeId(1), disk, DiskOrigin::LastUsed, true).unwrap();
         write(&*log, 1, 1);
         drop(memory);
         write(&*log, 2, 1);
+    }
+
+    #[test]
+    fn a_test_bed_leaves_its_original_unproved_and_a_successor_leaves_it_old() {
+        // The original has stopped before the copy starts; the copy has met its peers; it is put back itself.
+        for (has_stopped, is_in_company, is_put_back, origin) in [
+            (false, false, false, DiskOrigin::LastUsed),
+            (true, false, false, DiskOrigin::Copy),
+            (false, true, false, DiskOrigin::Copy),
+            (false, false, true, DiskOrigin::Copy),
+        ] {
+            let (memory, node) = (tempfile::tempdir().unwrap(), NodeId(1));
+            let start = |disk: &Arc<MemoryLog>| {
+                check_in(memory.path(), node, disk.clone(), DiskOrigin::LastUsed, true).unwrap()
+            };
+            let original = Arc::new(MemoryLog::default());
+            let (running, _) = start(&original);
+            write(&*running, 1, 1);
+            let snapshot = Arc::new(original.copy());
+            let running = Some(running).filter(|_| !has_stopped);
+            write(&*start(&Arc::new(original.copy())).0, 2, 1);
+            if is_in_company {
+                fs::remove_file(displaced(&memory.path().join(node.to_string()))).unwrap();
+            }
+            running.into_iter().for_each(|running| write(&*running, 1, 2));
+            assert_eq!(start(if is_put_back { &snapshot } else { &original }).1, origin);
+        }
     }
 }

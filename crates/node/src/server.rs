@@ -13,6 +13,7 @@ use rookery_backup::Site;
 use rookery_cluster::{DiskOrigin, RecordSummary, is_partition};
 use rookery_control::{Machine, NameSettings, Settings};
 use rookery_guard::{Circle, Keyring};
+use rookery_runtime::format::Format;
 use rookery_runtime::panic::FATAL_PANIC;
 use rookery_runtime::{Network, NodeId, NodeInfo, ServiceId, SharedEnv};
 use rookery_share::Resources;
@@ -298,11 +299,15 @@ fn settings(
     }
 }
 
+const FIRST_FORMAT_WITH_SITES: Format = Format(3);
+
 /// Only the id of its boot is sure to differ between a machine and its clone.
 fn site(directory: &DataDir, files: DiskOrigin, address: &str) -> Result<Site> {
     let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
     let is_new = files == DiskOrigin::Copy || directory.peers().were_not_at(address);
-    Ok(Site::described_by(&format!("{boot} {address} {}", directory.whereabouts()?), is_new))
+    let site =
+        Site::described_by(&format!("{boot} {address} {}", directory.whereabouts()?), is_new);
+    Ok(Site { predates_records: directory.born_in()? < FIRST_FORMAT_WITH_SITES, ..site })
 }
 
 fn name_settings(config: &Config, sql: SocketAddr) -> Result<Option<NameSettings>> {
@@ -402,8 +407,12 @@ async fn sweep_caches(env: SharedEnv) {
 }
 
 async fn remember_peers(network: Arc<TcpNetwork>, directory: Arc<DataDir>) {
+    let mut is_in_company = false;
     loop {
         let (addresses, directory) = (network.changed_addresses().await, directory.clone());
+        if !addresses.shuns_any() && !std::mem::replace(&mut is_in_company, true) {
+            crate::proof::note_company(network.me());
+        }
         let writing = spawn_blocking(move || directory.remember_peers(&addresses));
         if let Ok(Err(error)) = writing.await {
             tracing::warn!(%error, "cannot remember the addresses of peers");

@@ -8,7 +8,8 @@ use std::time::Duration;
 use rustix::process::Signal;
 
 use crate::faults::{rows, shop};
-use crate::harness::{Cluster, connect, copy_dir, eventually, sql, text, try_sql};
+use crate::harness::{Cluster, connect, copy_dir, eventually, sql, success, text, try_sql};
+use crate::machines::Machines;
 
 fn copy_disk(cluster: &Cluster, node: usize) -> PathBuf {
     let (disk, copy) = (cluster.data_dir(node), cluster.dir.path().join(format!("copy-{node}")));
@@ -385,4 +386,59 @@ fn a_database_that_no_mirror_remembers_is_told_whom_it_waits_for_and_goes_on_wit
     cluster.run("fleet forget 1");
     cluster.run("fleet forget 2");
     assert_eq!(eventually("the last replica", || try_sql(&url, "SELECT id FROM t").ok()), "1");
+}
+
+/// The simulator's story of this bounds the time.
+#[test]
+fn the_last_replica_goes_on_after_a_move_that_it_missed() {
+    let cluster = Cluster::start_with("--nodes 6 --zones 3 --node-memory 1GiB");
+    cluster.run("fleet autopilot off");
+    let url = shop(&cluster, "shop");
+    let (leader, mut others) = (cluster.leader("shop"), cluster.replicas("shop"));
+    others.retain(|&node| node != leader);
+    let (second, last, joiner) = (others[0], others[1], (leader + 3) % 6);
+    let partition = cluster.show("shop")["partitions"][0]["id"].take();
+    let api = |node| format!("--api {}", text(&cluster.node(node)["api"]));
+    sleep(Duration::from_secs(3));
+    cluster.kill(last);
+    let at_leader = api(leader);
+    cluster.run(&format!("db move shop --partition {partition} --to {joiner} --wait {at_leader}"));
+
+    [second, joiner].into_iter().for_each(|node| cluster.kill(node));
+    cluster.restart(last);
+    let at_last = api(last);
+    for node in [second, joiner] {
+        let forget = || cluster.command(&format!("fleet forget {node} {at_last}")).output();
+        eventually("the forget", || forget().unwrap().status.success().then_some(()));
+    }
+    let url = cluster.url_at(&url, last);
+    assert_eq!(eventually("the last replica", || try_sql(&url, "SELECT id FROM t").ok()), "1");
+}
+
+#[test]
+fn a_cluster_needs_no_command_after_a_test_bed_has_run_beside_it() {
+    let (cluster, bed) = (Cluster::start(), Machines::new());
+    cluster.run("fleet autopilot off");
+    let url = shop(&cluster, "shop");
+    fs::copy(cluster.dir.path().join("secret"), bed.path("secret")).unwrap();
+    let seeds = [0, 1, 2].map(|it| bed.address(it, 0)).join(",");
+    let copies = [0, 1, 2].map(|node: u16| (node, copy_disk(&cluster, node.into())));
+    let copies = copies.map(|(node, copy)| {
+        let (own, disk) = (bed.address(node, 0), copy.display());
+        let place = format!("--data-dir {disk} --advertise {own} --join {seeds}");
+        bed.start_with(node, &format!("--name {node} {place} --secret-file secret"))
+    });
+    eventually("the test bed", || {
+        for node in [0, 1] {
+            bed.operator(0, &format!("fleet forget {node}")).output().unwrap();
+        }
+        let status = success(&mut bed.operator(0, "fleet status"));
+        (status.lines().filter(|it| it.ends_with(" up")).count() == 3).then_some(())
+    });
+    drop(copies);
+
+    (0..3).for_each(|node| cluster.kill(node));
+    (0..3).for_each(|node| cluster.restart(node));
+    let read = || try_sql(&url, "SELECT id FROM t").ok();
+    assert_eq!(eventually("an answer", read), "1");
 }

@@ -31,11 +31,7 @@ impl Office {
         let mut rows = Rows::snapshot(&self.leader)?;
         let recorded: Option<BTreeSet<u64>> = rows.single(Single::Sites).await?;
         drop(rows);
-        let has_stayed = |site: &Site| match &recorded {
-            Some(recorded) => recorded.contains(&site.fingerprint),
-            None => !site.is_known_to_be_new,
-        };
-        if !sites.iter().any(has_stayed) {
+        if !Site::have_stayed(&sites, recorded.as_ref()) {
             let begin =
                 Request::Archive(ArchiveRequest::BeginBranch(self.directory.backups.site()));
             self.agent().ask_directory::<()>(CellId::FIRST, &begin, PATIENCE).await?;

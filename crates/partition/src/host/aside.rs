@@ -8,15 +8,19 @@
 //! ASIDE-3. Only a person deletes the file.
 //! ASIDE-4. That holds too if the partition has since been dropped, as by a merge. So the news of a drop
 //!     comes with the last list of members, which shows a leap (P14).
+//! ASIDE-5. A list that shows none proves nothing if it comes from a node that was given up as well. So a
+//!     replica that may have been waits while any node is silent, and assumes a leap if no witness is left.
 
 use std::time::Duration;
 
 use rookery_layout::PartitionId;
-use rookery_runtime::Moment;
+use rookery_runtime::{Moment, NodeId};
 
 use super::Host;
 use super::slots::Input;
+use crate::bars::Bar;
 use crate::job::Work;
+use crate::recall::TERM_LEAP;
 use crate::record::Standing;
 use crate::replica::Replica;
 use crate::{Members, Position};
@@ -92,14 +96,62 @@ impl Host {
         let slot = self.slots.get(&partition);
         let own = slot.map(|it| &it.record().members);
         let owed = slot.and_then(|it| it.debt()).map(|debt| &debt.members);
-        let lists = [own, owed, self.recall.list(partition)].into_iter().flatten();
+        let heard = [self.recall.list(partition), self.later_lists.get(&partition)];
+        let lists = [own, owed].into_iter().chain(heard).flatten();
         lists.filter(|it| it.since > 0).max_by_key(|it| it.made_at()).cloned()
     }
 
-    /// Whether the others may have gone on without the replica here, unknown to it (ASIDE-4).
+    /// Whether the others may have gone on without the list that is known here (ASIDE-4).
     pub fn may_have_been_given_up(&self, partition: PartitionId) -> bool {
-        self.members(partition).is_some()
-            && (self.out.bars.has_ever_been_on(self.out.me) || self.recall.is_open(partition))
+        let is_held = self.members(partition).is_some();
+        is_held && self.recall.is_open(partition) || self.may_have_been_forgotten(partition)
+    }
+
+    fn may_have_been_forgotten(&self, partition: PartitionId) -> bool {
+        let list = self.members(partition).or(self.recall.list(partition));
+        list.is_some_and(|it| it.all().any(|member| self.was_ever_forgotten(member)))
+    }
+
+    /// A bar that has been lifted no longer says what it was for.
+    fn was_ever_forgotten(&self, node: NodeId) -> bool {
+        self.out.bars.has_ever_been_on(node) && self.out.bars.on(node) != Some(Bar::Replaced)
+    }
+
+    /// ASIDE-5. The list to drop a partition with, given those that `other` nodes know. `None` if it must wait.
+    pub fn judge_drop(
+        &self,
+        partition: PartitionId,
+        others: &[(NodeId, Members)],
+        is_any_silent: bool,
+    ) -> Option<Members> {
+        let own = self.last_members(partition).unwrap_or_default();
+        let lists = others.iter().map(|(_, list)| list).chain([&own]);
+        let last = lists.max_by_key(|it| it.made_at()).unwrap_or(&own).clone();
+        if self.must_be_set_aside(partition, last.made_at()) {
+            return Some(last);
+        }
+        // No voter goes on from a list without the others, unless they were barred.
+        let is_witness =
+            |node| last.voters.contains(&node) && !self.out.bars.has_ever_been_on(node);
+        let has_witness = others.iter().any(|&(node, _)| is_witness(node));
+        if is_any_silent && (!has_witness || self.may_have_been_forgotten(partition)) {
+            return None;
+        }
+        let has_answered = |node| node == self.out.me || others.iter().any(|it| it.0 == node);
+        let is_known = has_witness || last.voters.iter().copied().all(has_answered);
+        if is_known || self.members(partition).is_none() || !self.was_ever_forgotten(self.out.me) {
+            return Some(last);
+        }
+        let term = self.slots[&partition].record().term.max(last.since_term);
+        Some(Members { since_term: term + TERM_LEAP, ..last })
+    }
+
+    /// ASIDE-5. A node whose list is the earlier cannot tell how the partition ended. The layer above finds out.
+    pub(super) fn hear_of_drop(&mut self, partition: PartitionId, last: Members) {
+        let is_behind = self.members(partition).is_some_and(|own| last.made_at() < own.made_at());
+        if !(is_behind && self.may_have_been_forgotten(partition)) {
+            self.deliver(partition, Input::Drop(last));
+        }
     }
 
     pub(super) fn was_set_aside(&mut self, partition: PartitionId, term: u64) {
@@ -136,11 +188,10 @@ impl Host {
 
 #[cfg(test)]
 mod tests {
-    use rookery_runtime::NodeId;
     use rookery_storage::{MemoryLog, MemoryStore, Room};
 
     use super::*;
-    use crate::recall::TERM_LEAP;
+    use crate::bars::Bars;
     use crate::record::Record;
     use crate::{DiskOrigin, Effect, Event, Survey};
 
@@ -155,8 +206,15 @@ mod tests {
 
     impl Returner {
         fn new() -> Returner {
+            Returner::among_forgotten(&[])
+        }
+
+        /// Those nodes have all come back.
+        fn among_forgotten(nodes: &[NodeId]) -> Returner {
             let record = Record::at(Position { term: 2, index: 9 }, list(1, 1));
-            let survey = Survey { records: vec![(PARTITION, record)], ..Survey::default() };
+            let mut bars = Bars::default();
+            nodes.iter().for_each(|&it| _ = bars.merge(&bars.against(it, Bar::Forgotten), it));
+            let survey = Survey { records: vec![(PARTITION, record)], bars, ..Survey::default() };
             let host = Host::new(VOTERS[0], DiskOrigin::LastUsed, survey, 0, Moment::default());
             Returner { host, store: MemoryStore::new(rookery_kv::cells::merge) }
         }
@@ -218,5 +276,38 @@ mod tests {
         returner.tell(RETRY_PAUSE, tick());
         assert_eq!(returner.state(), (1, false));
         assert!(returner.host.status().caught_up);
+    }
+
+    #[test]
+    fn a_replica_of_a_dropped_partition_is_erased_without_a_file_only_on_the_word_of_a_witness() {
+        let [me, second, third] = VOTERS;
+        let (old, leapt) = (list(1, 1), list(2 + TERM_LEAP, 8));
+        let (waits, erased, set_aside) = ((0, true), (0, false), (1, false));
+        for (forgotten, answer, is_any_silent, outcome) in [
+            (&[me, second][..], (second, &old), true, waits),
+            (&[me, second], (second, &old), false, set_aside),
+            (&[me, second], (third, &leapt), true, set_aside),
+            (&[me, second], (third, &old), false, erased),
+            (&[second], (third, &old), true, waits),
+            (&[second], (third, &old), false, erased),
+            (&[], (third, &old), true, erased),
+            (&[], (NodeId(9), &old), true, waits),
+        ] {
+            let mut returner = Returner::among_forgotten(forgotten);
+            let answers = [(answer.0, answer.1.clone())];
+            if let Some(last) = returner.host.judge_drop(PARTITION, &answers, is_any_silent) {
+                returner.destroy(last);
+            }
+            assert_eq!(returner.state(), outcome, "{forgotten:?} {answer:?} {is_any_silent}");
+        }
+    }
+
+    #[test]
+    fn a_forgotten_replica_is_not_erased_on_the_word_of_a_node_that_knows_less() {
+        let mut returner = Returner::among_forgotten(&VOTERS[..1]);
+        for (last, is_kept) in [(Members::default(), true), (list(1, 1), false)] {
+            returner.host.hear_of_drop(PARTITION, last);
+            assert_eq!(returner.state(), (0, is_kept));
+        }
     }
 }

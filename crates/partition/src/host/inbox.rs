@@ -146,9 +146,7 @@ impl Host {
             Message::Members { partition, members } => {
                 self.deliver(partition, Input::Members(members))
             }
-            Message::Dropped { partition, members } => {
-                self.deliver(partition, Input::Drop(members))
-            }
+            Message::Dropped { partition, members } => self.hear_of_drop(partition, members),
             Message::Replica(partition, _) if !self.is_readmitted(from, partition) => {}
             Message::Replica(partition, message) => {
                 self.deliver(partition, Input::Message(from, message))
@@ -284,7 +282,7 @@ impl Host {
             return false;
         }
         if promise.dropped {
-            self.deliver(partition, Input::Drop(promise.members));
+            self.hear_of_drop(partition, promise.members);
             return false;
         }
         let held = record.is_some_and(|record| record.standing == Standing::Member);

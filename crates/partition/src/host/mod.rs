@@ -227,6 +227,8 @@ pub struct Host {
     /// Voters here that were found to be behind, though they have lost nothing, and behind whom.
     lags: BTreeMap<PartitionId, (NodeId, Position)>,
     asides: BTreeMap<PartitionId, Aside>,
+    /// For replicas here that are behind, the latest list that has them. No log may be left to take it from.
+    later_lists: BTreeMap<PartitionId, Members>,
     /// The replicas that a job is making the only members of their partitions.
     salvaging: BTreeSet<PartitionId>,
     returns: Returns,
@@ -276,6 +278,7 @@ impl Host {
             questions: BTreeMap::new(),
             lags: BTreeMap::new(),
             asides: BTreeMap::new(),
+            later_lists: BTreeMap::new(),
             salvaging: BTreeSet::new(),
             returns: Returns::default(),
             retiring: false,
@@ -451,7 +454,9 @@ impl Host {
     /// The partitions here that may lose commits, if an operator gives up the disks of these nodes.
     pub fn at_risk_without(&self, nodes: &[NodeId]) -> Vec<PartitionId> {
         let is_lost = |voter| nodes.contains(&voter) || self.is_barred(voter);
-        let lists = self.known_members().filter(|(partition, members)| {
+        let latest =
+            |(partition, known)| (partition, self.last_members(partition).unwrap_or(known));
+        let lists = self.known_members().map(latest).filter(|(partition, members)| {
             members.voters.iter().any(|voter| nodes.contains(voter))
                 && (self.recall.is_unsure_of(*partition) || members.may_have_sufficed(is_lost))
         });

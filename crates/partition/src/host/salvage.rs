@@ -112,7 +112,13 @@ impl Host {
             }
             Some(slot) => {
                 let owed = slot.debt().map(|debt| debt.members.made_at()).unwrap_or_default();
-                slot.record().members.made_at().max(recalled).max(owed)
+                let heard = self.later_lists.get(&partition).map(Members::made_at);
+                slot.record()
+                    .members
+                    .made_at()
+                    .max(recalled)
+                    .max(owed)
+                    .max(heard.unwrap_or_default())
             }
             None => recalled,
         }

@@ -262,6 +262,8 @@ impl Host {
             && record.position(members.since) == Some(made_at)
         {
             self.deliver_to_member(partition, Input::Members(members));
+        } else if made_at > self.members_since(partition) && !is_given_up {
+            self.later_lists.insert(partition, members);
         }
     }
 
@@ -285,6 +287,7 @@ impl Host {
         members: Option<Members>,
     ) {
         let was_recalling = self.recall.cancel(partition);
+        self.later_lists.remove(&partition);
         let held = self.slots.get(&partition).map(Slot::record);
         if was_recalling && held.is_none_or(|it| it.standing != Standing::Member) {
             tracing::debug!(%partition, "a node without a replica stops recalling");
@@ -341,6 +344,8 @@ impl Host {
     }
 
     pub(super) fn evict(&mut self) {
+        self.later_lists
+            .retain(|it, list| list.made_at() > self.slots[it].record().members.made_at());
         let remains = |node| !self.recall.forgotten.contains(&node);
         for (partition, slot) in &mut self.slots {
             if let Slot::Loaded(replica) = slot

@@ -466,3 +466,90 @@ fn a_forgotten_replica_that_returns_once_its_partition_has_been_dropped_is_set_a
         });
     }
 }
+
+#[test]
+fn a_forgotten_replica_of_a_dropped_partition_outlasts_the_silence_of_its_last_holder() {
+    play(6, async |scene: Scene| {
+        let (fleet, stack) = (&*scene.fleet, &scene.stack);
+        let (home, directory) = (stack.partitions(0)[0], scene.holders(PartitionId::ROOT).await);
+        let holders = scene.holders(home).await;
+        assert!(holders.iter().all(|it| !directory.contains(it)));
+        let (last, forgotten) = (holders[0], [holders[1], holders[2]]);
+        fleet.outside.sleep(REST).await;
+        fleet.crash(last);
+        scene.run("CREATE TABLE lost (a int)").await;
+        forgotten.into_iter().for_each(|machine| fleet.crash(machine));
+        fleet.start(last);
+        fleet.outside.sleep(REST).await;
+        for machine in forgotten {
+            scene.forget(machine).await;
+        }
+        // So that most of the directory's nodes never hear of the leap, and can stay.
+        let leader = fleet.leader_of(PartitionId::ROOT).unwrap().0;
+        let links = directory.iter().filter(|&&it| it != leader);
+        let links = Vec::from_iter(links.flat_map(|&it| [(it, last), (last, it)]));
+        links.iter().for_each(|&(from, to)| fleet.wires.cut(from, to));
+        let control = stack.listing.nodes.lock()[&leader].control.clone();
+        let drop = async || {
+            let control = control.clone();
+            let drop = async move { control.drop_database(&Scope::Operator, &name(0)).await };
+            fleet.on(leader, |_| drop).await?.ok()
+        };
+        fleet.insist("drop a tenant", drop).await;
+        fleet.outside.sleep(REST).await;
+
+        [last, leader].into_iter().for_each(|machine| fleet.crash(machine));
+        links.iter().for_each(|&(from, to)| fleet.wires.mend(from, to));
+        for machine in forgotten {
+            fleet.redundancy.set_forgotten(fleet.id(machine), false);
+            fleet.start(machine);
+        }
+        fleet.outside.sleep(REST * 10).await;
+        [last, leader].into_iter().for_each(|machine| fleet.start(machine));
+        for machine in forgotten {
+            let is_erased = async || fleet.hosted(machine).await.filter(|it| !it.contains(&home));
+            fleet.insist("erase the replica", is_erased).await;
+            let has_table = |file: &Vec<u8>| file.windows(4).any(|it| it == b"lost");
+            assert!(fleet.node(machine).unwrap().store.files_set_aside().iter().any(has_table));
+        }
+    });
+}
+
+#[test]
+fn the_last_replica_goes_on_though_it_missed_the_whole_of_a_move() {
+    for restarts in [true, false] {
+        play(6, move |scene: Scene| async move {
+            let (fleet, home) = (&*scene.fleet, scene.stack.partitions(0)[0]);
+            scene.run("CREATE TABLE kept (a int)").await;
+            fleet.outside.sleep(REST).await;
+            scene.run("SELECT * FROM kept").await;
+            let holders = scene.holders(home).await;
+            let leader = fleet.leader_of(home).unwrap().0;
+            let last = *holders.iter().find(|&&it| it != leader).unwrap();
+            let links = fleet.machines().filter(|&it| it != last);
+            let links = Vec::from_iter(links.flat_map(|it| [(it, last), (last, it)]));
+            links.iter().for_each(|&(from, to)| fleet.wires.cut(from, to));
+            fleet.outside.sleep(REST).await;
+            scene.run("SELECT * FROM kept").await;
+            let machines = begin_swap(&scene, Some(last)).await;
+            let has_left =
+                async || fleet.hosted(machines[0]).await.filter(|it| !it.contains(&home));
+            fleet.insist("end the move", has_left).await;
+
+            let lost = [machines[1], machines[3]];
+            lost.into_iter().for_each(|machine| fleet.crash(machine));
+            if restarts {
+                fleet.crash(last);
+                fleet.start(last);
+            }
+            links.iter().for_each(|&(from, to)| fleet.wires.mend(from, to));
+            fleet.outside.sleep(REST).await;
+            for machine in lost {
+                scene.forget(machine).await;
+            }
+            let forgotten_at = fleet.outside.now();
+            scene.run("SELECT * FROM kept; CREATE TABLE later (a int)").await;
+            assert!(fleet.outside.now() - forgotten_at < Duration::from_secs(10));
+        });
+    }
+}

@@ -1,0 +1,11 @@
+# A test bed on snapshots of disks of format 1 or 2 removed its original's backups
+
+**How it showed.** By reading, and then on real processes. An upgrade is tried out on snapshots of the volumes, in a network with the same addresses. The test bed wrote into its original's series, and its `--keep` removed the original's backups.
+
+**Cause.** Those formats kept no [record of sites](bug-copy-removes-its-originals-backups.md). Without one, a cell counted as the original unless its disks showed otherwise, and a snapshot shows nothing.
+
+**Fix.** A cell with no record, and with a disk that was made in one of those formats, begins a branch.
+
+**Test.** `disks_from_before_sites_were_recorded_may_be_copies_though_nothing_shows_it`.
+
+**Cost.** The real upgrade looks the same, so it begins a branch too, once: every database is copied anew, and the earlier backups stay until `fleet backups --adopt`. A message has a new field. Not measured.

@@ -17,4 +17,4 @@ Each only makes somebody wait for longer, so no answer changes.
 **Cost.** A full pool now stands still for 60 s, and not 15 s, if the writer polls, or itself waits for one that is idle at another partition. Such a worker spends one more round on its commit. Speed was not measured.
 
 **Attacked.** An independent review held seven other waits that PostgreSQL has too for 26 s on real processes, whole and split: three modes of `LOCK`, three row locks on ranges, and `ALTER TABLE`. All ended well. So did a read and write behind a writer that was busy for 22 s with inserts, `SELECT 1` or `pg_sleep`.
-Two cases still get 40001. A writer that sends only `SHOW` counts as idle. And if the writer reads its row back while both kinds are new, the waiting query overtakes it at once, since that counts as cheaper than giving up an update lock ([open](../tests/known-issues/isolation/writer_that_rereads_its_row_aborts_the_one_behind_it.py)). The third case was only read.
+Two cases still get 40001. A writer that sends only `SHOW` counts as idle. And if the writer reads its row back while both kinds are new, the waiting query overtakes it at once, since that counts as cheaper than giving up an update lock ([since fixed](bug-reread-aborts-the-one-behind.md)). The third case was only read.

@@ -4,11 +4,12 @@
 //! No answer depends on either, so they are no part of a transaction's party, and whoever cannot
 //! reach the home goes on without them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rookery_kv as kv;
+use rookery_kv::{self as kv, IndexId};
 use rookery_layout::PartitionId;
 use rookery_runtime::Moment;
 use rookery_transaction::{Applicant, Leader, Owner, SoftWait};
@@ -25,8 +26,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(25);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Ask {
-    TakeSerialLock(Applicant),
-    RenewSerialLock(Owner),
+    TakeSerialLock(Applicant, Vec<IndexId>),
+    RenewSerialLock(Owner, BTreeSet<IndexId>),
     FreeSerialLock(Owner),
     Predictions,
     StorePredictions { former: Option<ByteBuf>, bytes: ByteBuf },
@@ -35,9 +36,11 @@ pub(crate) enum Ask {
 impl Ask {
     pub async fn answer(self, leader: &Arc<Leader>) -> Bytes {
         match self {
-            Ask::TakeSerialLock(applicant) => reply(leader.take_serial_lock(applicant).await),
-            Ask::RenewSerialLock(owner) => {
-                leader.renew_serial_lock(owner);
+            Ask::TakeSerialLock(applicant, indexes) => {
+                reply(leader.take_serial_lock(applicant, &indexes).await)
+            }
+            Ask::RenewSerialLock(owner, indexes) => {
+                leader.renew_serial_lock(owner, indexes.into_iter());
                 reply(Ok(()))
             }
             Ask::FreeSerialLock(owner) => {
@@ -56,30 +59,48 @@ impl Ask {
 pub struct SerialLock {
     owner: Owner,
     home: Home,
+    may_hold: bool,
 }
 
 enum Home {
     Here(Arc<Leader>),
-    Elsewhere { coordinator: Arc<Coordinator>, partition: PartitionId, renewed_at: Moment },
+    Elsewhere {
+        coordinator: Arc<Coordinator>,
+        partition: PartitionId,
+        renewed_at: Moment,
+        /// What the home has yet to hear that it uses.
+        indexes: BTreeSet<IndexId>,
+    },
 }
 
 impl Coordinator {
-    /// For a transaction that is anchored at `leader`.
+    /// For a transaction that is anchored at `leader`, and is about to use `indexes`. One that is
+    /// [`SoftWait::Unrelated`] has nothing to free, and a late word to do so could end its next wait.
     pub async fn take_serial_lock(
         self: &Arc<Self>,
         leader: &Arc<Leader>,
         applicant: Applicant,
-    ) -> (SerialLock, kv::Result<SoftWait>) {
+        indexes: Vec<IndexId>,
+    ) -> (Option<SerialLock>, kv::Result<SoftWait>) {
         let (partition, owner) = (leader.layout().home(), applicant.owner);
-        if partition == leader.partition() {
-            let lock = SerialLock { owner, home: Home::Here(leader.clone()) };
-            return (lock, leader.take_serial_lock(applicant).await);
-        }
+        let is_here = partition == leader.partition();
+        let home = match is_here {
+            true => Home::Here(leader.clone()),
+            false => Home::Elsewhere {
+                coordinator: self.clone(),
+                partition,
+                renewed_at: self.env.now(),
+                indexes: BTreeSet::new(),
+            },
+        };
         // Made first, so that if this future is dropped the wait is ended.
-        let home =
-            Home::Elsewhere { coordinator: self.clone(), partition, renewed_at: self.env.now() };
-        let lock = SerialLock { owner, home };
-        (lock, self.ask_briefly(partition, Ask::TakeSerialLock(applicant)).await)
+        let mut lock = SerialLock { owner, home, may_hold: true };
+        let wait = match is_here {
+            true => leader.take_serial_lock(applicant, &indexes).await,
+            false => self.ask_briefly(partition, Ask::TakeSerialLock(applicant, indexes)).await,
+        };
+        lock.may_hold = wait != Ok(SoftWait::Unrelated);
+        (lock.may_hold.then_some(lock), wait)
     }
 
     pub async fn predictions(&self, leader: &Leader) -> kv::Result<Option<ByteBuf>> {
@@ -119,14 +140,16 @@ impl Coordinator {
 }
 
 impl SerialLock {
-    /// Says that its holder is not idle.
-    pub fn renew(&mut self) {
+    /// Says that its holder is not idle, and uses these indexes too.
+    pub fn renew(&mut self, used: impl Iterator<Item = IndexId>) {
         match &mut self.home {
-            Home::Here(leader) => leader.renew_serial_lock(self.owner),
-            Home::Elsewhere { coordinator, partition, renewed_at } => {
+            Home::Here(leader) => leader.renew_serial_lock(self.owner, used),
+            Home::Elsewhere { coordinator, partition, renewed_at, indexes } => {
+                indexes.extend(used);
                 if coordinator.env.now() - *renewed_at >= RENEWAL_INTERVAL {
                     *renewed_at = coordinator.env.now();
-                    coordinator.ask_in_background(*partition, Ask::RenewSerialLock(self.owner));
+                    let ask = Ask::RenewSerialLock(self.owner, std::mem::take(indexes));
+                    coordinator.ask_in_background(*partition, ask);
                 }
             }
         }
@@ -136,6 +159,7 @@ impl SerialLock {
 impl Drop for SerialLock {
     fn drop(&mut self) {
         match &self.home {
+            _ if !self.may_hold => {}
             Home::Here(leader) => leader.free_serial_lock(self.owner),
             Home::Elsewhere { coordinator, partition, .. } => {
                 coordinator.ask_in_background(*partition, Ask::FreeSerialLock(self.owner));

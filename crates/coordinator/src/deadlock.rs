@@ -46,6 +46,7 @@ impl Site {
                 reason,
                 writes: true,
                 may_overtake: false,
+                averts_abort: true,
             };
             waits.extend(self.bonds.lock().iter().map(wait));
         }

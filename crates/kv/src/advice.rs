@@ -26,6 +26,8 @@ pub struct Advice {
     /// Nothing says what it will write, so it may be anything that it reads. It is not kept waiting
     /// long for that.
     pub is_guess: bool,
+    /// How long the statement has waited for the serial lock.
+    pub queued: Duration,
 }
 
 /// Where the statement reads in this index, its transaction is expected to write.

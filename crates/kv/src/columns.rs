@@ -143,11 +143,13 @@ impl Access {
         self.read.overlaps(ColumnSet::CONDITION_MARK)
     }
 
+    pub const fn is_in_passing(self) -> bool {
+        self.read.overlaps(ColumnSet::UPDATE_MARK) && !self.read.overlaps(ColumnSet::KEY_MARK)
+    }
+
     /// Whether it is a lock for writing, and neither one in passing nor a probe.
     pub const fn is_claim(self) -> bool {
-        let is_in_passing =
-            self.read.overlaps(ColumnSet::UPDATE_MARK) && !self.read.overlaps(ColumnSet::KEY_MARK);
-        !is_in_passing && !ColumnSet::PROBE_MARK.covers(self.write)
+        !self.is_in_passing() && !ColumnSet::PROBE_MARK.covers(self.write)
     }
 
     pub const fn reads(self) -> ColumnSet {

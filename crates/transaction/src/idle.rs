@@ -8,9 +8,11 @@
 
 use std::time::Duration;
 
+use rookery_kv::{self as kv, Direction};
 use rookery_runtime::Moment;
 
 use crate::leader::Shared;
+use crate::read::Reader;
 use crate::{Leader, Owner};
 
 /// A query that cannot give way waits at least this long for writers before it overtakes them. It is
@@ -32,6 +34,29 @@ impl Leader {
             shared.idle.insert(owner, self.env.now());
         }
     }
+
+    /// Whether an idle transaction holds `waiter` up, where on PostgreSQL it would not.
+    pub(crate) async fn waits_in_vain(&self, waiter: Owner) -> kv::Result<bool> {
+        let (waits, view) = {
+            let mut shared = self.lock()?;
+            let (idle, is_whole) = (shared.idle_writers(self.env.now()), shared.layout.is_whole());
+            let waits = Vec::from_iter(
+                idle.filter_map(|it| shared.locks.needless_wait(waiter, it, is_whole)),
+            );
+            (waits, self.view(&mut shared))
+        };
+        let reader = Reader::committed(self, &view);
+        'holders: for keys in waits {
+            for (index, range) in keys {
+                if !reader.scan_inline(index, &range, Direction::Forward, 1).await?.rows.is_empty()
+                {
+                    continue 'holders;
+                }
+            }
+            return Ok(self.lock()?.waiting.contains_key(&waiter));
+        }
+        Ok(false)
+    }
 }
 
 impl Shared {
@@ -44,10 +69,5 @@ impl Shared {
     pub(crate) fn is_time_to_overtake(&self, began: Moment, now: Moment) -> bool {
         let is_any_idle = self.idle_writers(now).next().is_some();
         now - began >= if is_any_idle { OVERTAKE_AFTER } else { OVERTAKE_BUSY_AFTER }
-    }
-
-    /// Whether an idle transaction holds `waiter` up, where on PostgreSQL it would not.
-    pub(crate) fn waits_in_vain(&self, waiter: Owner, now: Moment) -> bool {
-        self.idle_writers(now).any(|holder| self.locks.conflicts_only_in_reads(waiter, holder))
     }
 }

@@ -10,8 +10,10 @@
 //! SOFT-3. A holder that keeps others waiting, and is idle or has had them for long, loses them. Its
 //!         application may be waiting for one of those very others, on a second connection.
 //! SOFT-4. However many are ahead of it, a waiter goes on without once it has reached its [`Endurance`].
+//! SOFT-5. One that only guesses, and whose indexes nobody else at the serial lock uses, soon goes on
+//!         without that. Others may be waiting for its answer, as for the refresh of a cache.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rookery_kv::{self as kv, Access, Advice, ColumnId, ColumnSet, IndexId};
@@ -34,6 +36,10 @@ const BUSY_FACTOR: u32 = 5;
 const UPDATE_PATIENCE_MIN: Duration = Duration::from_millis(1500);
 /// SOFT-4. A holder that has not been heard from for this long is stalled, like one that waits.
 const STALLED_AFTER: Duration = Duration::from_millis(100);
+/// SOFT-5. By then the holder has mostly shown what it uses.
+const UNRELATED_WAIT_MAX: Duration = Duration::from_secs(1);
+/// SOFT-5. Of one owner.
+const USED_INDEXES_MAX: usize = 1024;
 /// A waiter looks for a deadlock and for an idle holder this often, and less often in a crowd.
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const WAITERS_PER_CHECK_INTERVAL: usize = 32;
@@ -62,6 +68,8 @@ pub struct Applicant {
     pub patience: Duration,
     /// No conflict is expected of it. It asks only because too little is known.
     pub is_guess: bool,
+    /// How long it has waited already, for locks that share this one's limit.
+    pub waited: Duration,
 }
 
 /// How a request for one went.
@@ -76,6 +84,8 @@ pub enum SoftWait {
     Skipped,
     /// SOFT-4. Nor does it now. With the number of those that were still waiting.
     Expired(usize),
+    /// SOFT-5. Nor does it now, but it is to ask again before it uses other indexes.
+    Unrelated,
 }
 
 /// Each owner has one wait at most, and at most `UPDATE_LOCKS_MAX` locks.
@@ -84,6 +94,8 @@ pub(crate) struct SoftLocks {
     table: LockTable,
     holders: BTreeMap<Owner, Holder>,
     waiters: BTreeMap<Owner, Waiter>,
+    /// SOFT-5. Those of each holder's and waiter's statements, since it asked.
+    used_indexes: BTreeMap<Owner, BTreeSet<IndexId>>,
 }
 
 struct Holder {
@@ -95,7 +107,11 @@ struct Holder {
 struct Waiter {
     claim: Claim,
     since: Moment,
+    waited_before: Duration,
     patience: Duration,
+    is_guess: bool,
+    /// SOFT-5. So far.
+    is_unrelated: bool,
     endurance: Endurance,
     stalled: Duration,
     checked_at: Moment,
@@ -106,7 +122,7 @@ struct Waiter {
 ///
 /// Two that read the same keys deadlock only if each writes where the other has read. So one that
 /// searches a table and then adds to it need not wait for one that changes a single row.
-pub(crate) fn update_lock_for(read: &Claim, advice: &Advice) -> Option<Claim> {
+pub(crate) fn update_lock_for(read: &Claim, advice: &Advice, guesses: bool) -> Option<Claim> {
     let (gaps, rows) = (ColumnSet::of(ColumnId(0)), ColumnSet::of(ColumnId(1)));
     let expected = advice.upgrades.iter().flatten().filter(|it| it.index == read.index);
     let parts = expected.map(|upgrade| match read.span {
@@ -115,7 +131,7 @@ pub(crate) fn update_lock_for(read: &Claim, advice: &Advice) -> Option<Claim> {
         Span::Range(_) => gaps | rows,
     });
     let guessed = if matches!(read.span, Span::Key(_)) { rows } else { gaps | rows };
-    let parts = parts.chain(advice.is_guess.then_some(guessed));
+    let parts = parts.chain(guesses.then_some(guessed));
     let parts = parts.reduce(|one, other| one | other).filter(|_| read.reads_rows())?;
     let mut lock = read.clone();
     lock.access = Access::new(ColumnSet::NONE, parts);
@@ -125,7 +141,7 @@ pub(crate) fn update_lock_for(read: &Claim, advice: &Advice) -> Option<Claim> {
 impl Applicant {
     pub(crate) fn for_update_lock(owner: Owner, advice: &Advice) -> Applicant {
         let patience = advice.patience.max(UPDATE_PATIENCE_MIN);
-        Applicant { owner, patience, is_guess: advice.is_guess }
+        Applicant { owner, patience, is_guess: advice.is_guess, waited: Duration::ZERO }
     }
 }
 
@@ -159,6 +175,7 @@ impl SoftLocks {
 
     fn revoke(&mut self, owner: Owner, now: Moment) {
         self.holders.remove(&owner);
+        self.used_indexes.remove(&owner);
         self.waiters.remove(&owner);
         self.table.release(owner);
         self.announce(now);
@@ -188,11 +205,28 @@ impl SoftLocks {
         self.holders.insert(owner, Holder { since, heard_at: now, patience });
     }
 
+    fn note_indexes(&mut self, owner: Owner, indexes: impl Iterator<Item = IndexId>) {
+        let mut indexes = indexes.peekable();
+        let is_here = || self.holders.contains_key(&owner) || self.waiters.contains_key(&owner);
+        if indexes.peek().is_some() && is_here() {
+            let used = self.used_indexes.entry(owner).or_default();
+            used.extend(indexes.take(USED_INDEXES_MAX.saturating_sub(used.len())));
+        }
+    }
+
+    /// SOFT-5. Whether the waiter is to go on. Once it has met another, it stays for its turn.
+    fn is_excused(&mut self, owner: Owner, now: Moment) -> bool {
+        let (waiter, used) = (self.waiters.get_mut(&owner).expect("it waits"), &self.used_indexes);
+        let is_alone = |own| used.iter().all(|(&other, it)| other == owner || it.is_disjoint(own));
+        waiter.is_unrelated = waiter.is_unrelated && used.get(&owner).is_some_and(is_alone);
+        waiter.is_unrelated && waiter.waited(now) >= UNRELATED_WAIT_MAX
+    }
+
     fn cancel_wait(&mut self, owner: Owner, now: Moment) {
         if self.waiters.remove(&owner).is_some() {
             match self.holders.contains_key(&owner) {
                 true => self.table.cancel_wait(owner),
-                false => self.table.release(owner),
+                false => return self.revoke(owner, now),
             }
             self.announce(now);
         }
@@ -207,12 +241,15 @@ impl SoftLocks {
         }
     }
 
-    /// It points past the queue, at a holder.
-    fn wait_of(&self, waiter: Owner, reason: Reason) -> Option<Wait> {
-        let holder = self.table.holders(waiter, &self.waiters.get(&waiter)?.claim).next();
+    /// It points past the queue, at a holder. That one may itself be waiting in `locks`.
+    fn wait_of(&self, waiter: Owner, reason: Reason, locks: &LockTable) -> Option<Wait> {
+        let Waiter { claim, is_guess, .. } = self.waiters.get(&waiter)?;
+        let holder = self.table.holders(waiter, claim).next();
         let blocker =
             holder.map(|it| it.0).or_else(|| Some(self.table.wait_of(waiter)?.blocker))?;
-        Some(Wait { waiter, blocker, reason, writes: true, may_overtake: false })
+        // A holder that has not been shown the rows will see what the waiter makes of them.
+        let averts_abort = !is_guess && !locks.waits_to_read(blocker, claim);
+        Some(Wait { waiter, blocker, reason, writes: true, may_overtake: false, averts_abort })
     }
 
     /// SOFT-3.
@@ -233,7 +270,13 @@ impl SoftLocks {
         if is_stalled {
             waiter.stalled += now - checked_at;
         }
-        waiter.stalled >= waiter.endurance.stalled || now - waiter.since >= waiter.endurance.total
+        waiter.stalled >= waiter.endurance.stalled || waiter.waited(now) >= waiter.endurance.total
+    }
+}
+
+impl Waiter {
+    fn waited(&self, now: Moment) -> Duration {
+        self.waited_before + (now - self.since)
     }
 }
 
@@ -268,10 +311,10 @@ impl Shared {
     /// Each with when it began.
     pub(crate) fn soft_waits(&self) -> impl Iterator<Item = (Wait, Moment)> {
         let both = [(&self.update_locks, Kind::Update), (&self.serial_lock, Kind::Serial)];
-        both.into_iter().flat_map(|(locks, kind)| {
+        both.into_iter().flat_map(move |(locks, kind)| {
             let waiters = locks.waiters.iter();
             waiters.filter_map(move |(&owner, it)| {
-                Some((locks.wait_of(owner, kind.reason())?, it.since))
+                Some((locks.wait_of(owner, kind.reason(), &self.locks)?, it.since))
             })
         })
     }
@@ -286,9 +329,13 @@ impl Shared {
     }
 
     fn any_wait_of(&self, owner: Owner) -> Option<Wait> {
-        let update = || self.update_locks.wait_of(owner, Reason::UpdateLock);
-        let serial = || self.serial_lock.wait_of(owner, Reason::SerialLock);
-        self.locks.wait_of(owner).or_else(update).or_else(serial)
+        let soft = |kind| move || self.soft_wait_of(kind, owner);
+        self.locks.wait_of(owner).or_else(soft(Kind::Update)).or_else(soft(Kind::Serial))
+    }
+
+    fn soft_wait_of(&self, kind: Kind, owner: Owner) -> Option<Wait> {
+        let locks = if kind == Kind::Update { &self.update_locks } else { &self.serial_lock };
+        locks.wait_of(owner, kind.reason(), &self.locks)
     }
 
     /// SOFT-2. If `first` is part of a deadlock at this partition, the wait that is cheapest to end.
@@ -314,14 +361,20 @@ impl Drop for Waiting<'_> {
 
 impl Leader {
     /// The applicant may be anchored at any of the tenant's partitions, and need have no part here.
-    pub async fn take_serial_lock(&self, applicant: Applicant) -> kv::Result<SoftWait> {
+    pub async fn take_serial_lock(
+        &self,
+        applicant: Applicant,
+        indexes: &[IndexId],
+    ) -> kv::Result<SoftWait> {
         let claim = Claim::key(IndexId::CONTENTION, &[], Access::EXCLUSIVE);
-        self.take_soft_lock(Kind::Serial, applicant, claim).await
+        self.take_soft_lock(Kind::Serial, applicant, claim, indexes).await
     }
 
-    /// Says that its holder is not idle.
-    pub fn renew_serial_lock(&self, owner: Owner) {
-        self.shared().serial_lock.renew(owner, self.env.now());
+    /// Says that its holder is not idle, and uses `indexes` too.
+    pub fn renew_serial_lock(&self, owner: Owner, indexes: impl Iterator<Item = IndexId>) {
+        let lock = &mut self.shared().serial_lock;
+        lock.renew(owner, self.env.now());
+        lock.note_indexes(owner, indexes);
     }
 
     pub fn free_serial_lock(&self, owner: Owner) {
@@ -331,8 +384,9 @@ impl Leader {
     pub(crate) async fn take_soft_lock(
         &self,
         kind: Kind,
-        Applicant { owner, patience, is_guess }: Applicant,
+        Applicant { owner, patience, is_guess, waited }: Applicant,
         claim: Claim,
+        indexes: &[IndexId],
     ) -> kv::Result<SoftWait> {
         let (granted, mut grant) = oneshot::channel();
         let crowd = {
@@ -340,18 +394,23 @@ impl Leader {
             let locks = shared.soft(kind);
             locks.cancel_wait(owner, since);
             let Err(claim) = locks.try_acquire(owner, claim, patience, since) else {
+                locks.note_indexes(owner, indexes.iter().copied());
                 return Ok(SoftWait::None);
             };
             let waiter = Waiter {
                 claim: claim.clone(),
                 since,
+                waited_before: waited,
                 patience,
+                is_guess,
+                is_unrelated: is_guess,
                 endurance: kind.endurance(is_guess),
                 stalled: Duration::ZERO,
                 checked_at: since,
                 granted,
             };
             locks.waiters.insert(owner, waiter);
+            locks.note_indexes(owner, indexes.iter().copied());
             locks.table.wait(owner, claim);
             locks.announce(since);
             locks.waiters.len()
@@ -365,7 +424,7 @@ impl Leader {
                 Ok(Err(_)) => return Ok(SoftWait::Skipped),
                 Err(_) => match self.check_soft_wait(kind, owner)? {
                     SoftWait::Outlasted => has_outlasted = true,
-                    expired @ SoftWait::Expired(_) => return Ok(expired),
+                    ended @ (SoftWait::Expired(_) | SoftWait::Unrelated) => return Ok(ended),
                     _ => {}
                 },
             }
@@ -375,7 +434,7 @@ impl Leader {
     /// Says if it has taken a holder's locks away, or has ended the wait.
     fn check_soft_wait(&self, kind: Kind, owner: Owner) -> kv::Result<SoftWait> {
         let (mut shared, now) = (self.lock()?, self.env.now());
-        let Some(wait) = shared.soft(kind).wait_of(owner, kind.reason()) else {
+        let Some(wait) = shared.soft_wait_of(kind, owner) else {
             return Ok(SoftWait::None);
         };
         if let Some(cheapest) = shared.wait_to_break(wait) {
@@ -400,6 +459,10 @@ impl Leader {
             locks.cancel_wait(owner, now);
             return Ok(SoftWait::Expired(locks.waiters.len()));
         }
+        if locks.is_excused(owner, now) {
+            locks.cancel_wait(owner, now);
+            return Ok(SoftWait::Unrelated);
+        }
         Ok(SoftWait::None)
     }
 }
@@ -423,7 +486,10 @@ mod tests {
                 let waiter = Waiter {
                     claim: claim(),
                     since,
+                    waited_before: Duration::ZERO,
                     patience,
+                    is_guess: true,
+                    is_unrelated: false,
                     endurance: Kind::Serial.endurance(true),
                     stalled: STALLED_AFTER,
                     checked_at: since,

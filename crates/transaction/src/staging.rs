@@ -214,6 +214,11 @@ impl LocalTransaction {
         {
             return Ok(false);
         }
+        if self.lists_writes {
+            let locks = &mut self.leader.lock_for(owner)?.locks;
+            self.lists_writes =
+                keys.iter().all(|key| locks.list_write(owner, Claim::insert(index, key)));
+        }
         if !near.is_empty() {
             self.staging.await_index(index).await?;
         }

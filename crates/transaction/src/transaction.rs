@@ -84,6 +84,8 @@ pub struct LocalTransaction {
     /// The last lock that it took to write. A row is mostly written right after it was read so.
     pub(crate) last_claim: Option<Claim>,
     pub(crate) conditional: Conditional,
+    /// It has locked keys for writing that it may only have searched, so its writes are listed.
+    pub(crate) lists_writes: bool,
     /// For each savepoint, the last lock that the leader had granted then.
     locks_at_savepoints: Vec<Serial>,
     glimpse: Option<Glimpse>,
@@ -92,6 +94,10 @@ pub struct LocalTransaction {
     advice: Advice,
     /// How many it has asked for.
     update_locks: usize,
+    /// In the present statement.
+    waited_for_update_locks: Duration,
+    /// It takes no more update locks on a mere guess.
+    has_stopped_guessing: bool,
     has_waited: bool,
     pub(crate) waited_for_searches: Duration,
     /// The last statement behind which it gave up waiting.
@@ -154,12 +160,15 @@ impl LocalTransaction {
             staging: Staging::default(),
             last_claim: None,
             conditional: Conditional::default(),
+            lists_writes: false,
             locks_at_savepoints: Vec::new(),
             glimpse: None,
             ahead: None,
             lock_timeout: None,
             advice: Advice::default(),
             update_locks: 0,
+            waited_for_update_locks: Duration::ZERO,
+            has_stopped_guessing: false,
             has_waited: false,
             waited_for_searches: Duration::ZERO,
             held_up_by: None,
@@ -252,6 +261,7 @@ impl LocalTransaction {
 
     pub fn advise(&mut self, advice: Advice) {
         let patience = std::mem::replace(&mut self.advice, advice).patience;
+        self.waited_for_update_locks = Duration::ZERO;
         let is_news = patience != advice.patience && matches!(self.mode, Mode::Reading);
         if (is_news || self.update_locks > 0)
             && let Ok(mut shared) = self.leader.lock()
@@ -279,18 +289,28 @@ impl LocalTransaction {
 
     fn update_lock_for(&mut self, read: &Claim) -> Option<Claim> {
         let is_locking = matches!(self.mode, Mode::Reading | Mode::Writing);
-        let lock = soft_locks::update_lock_for(read, &self.advice);
+        let guesses = self.advice.is_guess && !self.has_stopped_guessing;
+        let lock = soft_locks::update_lock_for(read, &self.advice, guesses);
         let lock = lock.filter(|_| is_locking && self.update_locks < UPDATE_LOCKS_MAX)?;
         self.update_locks += 1;
         Some(lock)
     }
 
     async fn take_update_lock(&mut self, claim: Claim) {
-        let applicant = Applicant::for_update_lock(self.owner, &self.advice);
-        let wait = self.leader.take_soft_lock(Kind::Update, applicant, claim).await;
+        let is_predicted = self.advice.upgrades.iter().flatten().any(|it| it.index == claim.index);
+        // SOFT-4. A mere guess is worth one wait, whichever lock that was for.
+        let queued = if is_predicted { Duration::ZERO } else { self.advice.queued };
+        let waited = queued + self.waited_for_update_locks;
+        let applicant =
+            Applicant { waited, ..Applicant::for_update_lock(self.owner, &self.advice) };
+        let began = self.leader.env.now();
+        let wait = self.leader.take_soft_lock(Kind::Update, applicant, claim, &[]).await;
+        self.waited_for_update_locks += self.leader.env.now() - began;
         // SOFT-4. Or it could wait as long again for each row.
-        if let Ok(SoftWait::Expired(_)) = wait {
-            self.update_locks = UPDATE_LOCKS_MAX;
+        match wait {
+            Ok(SoftWait::Expired(_)) if is_predicted => self.update_locks = UPDATE_LOCKS_MAX,
+            Ok(SoftWait::Expired(_)) => self.has_stopped_guessing = true,
+            _ => {}
         }
         // If the leader is lost, a transaction that has given way meanwhile can still read.
         self.has_waited |= wait != Ok(SoftWait::None);
@@ -475,7 +495,9 @@ impl LocalTransaction {
         claim = claim.advised(&self.advice);
         if let Some(lock) = self.update_lock_for(&claim) {
             Box::pin(self.take_update_lock(lock)).await;
+            claim = claim.for_update();
         }
+        self.lists_writes |= claim.is_search_to_write();
         let to_write = (!claim.access.writes().is_empty()).then(|| claim.clone());
         let mut is_noted = false;
         loop {
@@ -590,6 +612,7 @@ impl LocalTransaction {
     /// that has only read nor one that has committed, so across partitions those are waited for.
     async fn lock_unless_taken(&mut self, claim: Claim) -> kv::Result<bool> {
         self.intend_to_write().await?;
+        self.lists_writes |= claim.is_search_to_write();
         let (leader, owner, began) = (&self.leader, self.owner, self.leader.env.now());
         self.conditional.note(&leader.lock()?.locks, owner, &claim, false);
         // Whoever waits for a range has claimed none of its rows. But a claim that keeps out even
@@ -645,29 +668,35 @@ impl LocalTransaction {
                 return verdict.unwrap_or(Err(kv::Error::LeaderLost));
             }
             let overdue = self.lock_timeout.is_some_and(|limit| env.now() - began >= limit);
-            let mut shared = leader.lock()?;
-            if if writing { overdue } else { self.tethered } {
-                self.held_up_by = shared.locks.opposing_statement(self.owner);
-                return Err(kv::Error::LockTimeout);
-            }
-            if env.now() - began >= STUCK_AFTER && shared.waits_for_stuck(self.owner, env.now()) {
-                return Err(kv::Error::LeaderLost);
-            }
-            if writing {
-                if !self.tethered || shared.harbour.is_worth_a_pause(env.now() - began, env.now()) {
-                    shared.locks.clear_readers_before(self.owner, env.now() - began);
+            {
+                let mut shared = leader.lock()?;
+                if if writing { overdue } else { self.tethered } {
+                    self.held_up_by = shared.locks.opposing_statement(self.owner);
+                    return Err(kv::Error::LockTimeout);
                 }
-                if shared.is_time_to_overtake(began, env.now()) {
-                    shared.locks.overtake_all(self.owner);
+                if env.now() - began >= STUCK_AFTER && shared.waits_for_stuck(self.owner, env.now())
+                {
+                    return Err(kv::Error::LeaderLost);
                 }
-            } else if shared.waiting.contains_key(&self.owner) {
-                shared.locks.ask_to_give_way(self.owner);
+                if writing {
+                    if !self.tethered
+                        || shared.harbour.is_worth_a_pause(env.now() - began, env.now())
+                    {
+                        shared.locks.clear_readers_before(self.owner, env.now() - began);
+                    }
+                    if shared.is_time_to_overtake(began, env.now()) {
+                        shared.locks.overtake_all(self.owner);
+                    }
+                } else if shared.waiting.contains_key(&self.owner) {
+                    shared.locks.ask_to_give_way(self.owner);
+                }
+                leader.announce(&mut shared);
             }
-            leader.announce(&mut shared);
             if self.account.is_some() && env.now() >= may_be_refused_at {
                 may_be_refused_at = env.now() + IDLE_NOTICE_INTERVAL;
-                if shared.waits_in_vain(self.owner, env.now()) {
-                    return Err(kv::Error::IdleHolder(shared.locks.opposing_statement(self.owner)));
+                if Box::pin(leader.waits_in_vain(self.owner)).await? {
+                    let other_statement = leader.lock()?.locks.opposing_statement(self.owner);
+                    return Err(kv::Error::IdleHolder(other_statement));
                 }
             }
         }
@@ -772,8 +801,12 @@ impl LocalTransaction {
         }
         self.conditional.keep();
         let covers = |last: &Claim| last.is_key(index, key) && last.access.covers(claim.access);
+        let to_list = (self.lists_writes && index >= IndexId::FIRST_USER).then(|| claim.clone());
         if !self.last_claim.take().is_some_and(|last| covers(&last)) {
             self.take(claim).await?;
+        }
+        if let Some(write) = to_list.filter(|it| it.access != Access::UNLOCKED) {
+            self.lists_writes = self.leader.lock()?.locks.list_write(self.owner, write);
         }
         if index >= IndexId::FIRST_USER && growth.rows > 0 {
             self.leader.lock()?.locks.set_standing(self.owner, index, key, Standing::Inserted);
@@ -916,6 +949,7 @@ impl Transaction for LocalTransaction {
         let has_rows = index >= IndexId::FIRST_USER && index != IndexId::ADVISORY_LOCKS;
         if row.is_none() && has_rows && !access.writes().is_empty() {
             self.leader.lock()?.locks.set_standing(self.owner, index, key, Standing::Absent);
+            self.lists_writes = true;
         }
         Ok(row)
     }

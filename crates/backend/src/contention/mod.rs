@@ -62,6 +62,8 @@ pub(crate) struct Scheduling {
     /// A wait for the serial lock has expired. It waits again only if it expects a conflict.
     has_given_up: bool,
     has_queued_long: bool,
+    /// For the serial lock, in statements that then went on because nobody there used their indexes.
+    waited_unrelated: Duration,
     /// It has made a plain query. Until then it takes its locks as it would in PostgreSQL.
     has_queried: bool,
     has_update_locks: bool,
@@ -111,6 +113,7 @@ impl Scheduling {
             is_unsure: false,
             has_given_up: false,
             has_queued_long: false,
+            waited_unrelated: Duration::ZERO,
             has_queried: false,
             has_update_locks: false,
         }
@@ -120,7 +123,7 @@ impl Scheduling {
     /// Returns the indexes in which its locks are to be taken in order.
     async fn begin_statement(&mut self, prepared: &Prepared, advice: &mut Advice) -> Vec<IndexId> {
         self.is_cut_short = true;
-        self.serial_lock.iter_mut().for_each(SerialLock::renew);
+        self.serial_lock.iter_mut().for_each(|it| it.renew(prepared.indexes()));
         advice.patience = self.patience;
         let Some(outline) = prepared.outline() else { return Vec::new() };
         if !self.predictor.is_loaded() {
@@ -136,7 +139,7 @@ impl Scheduling {
         }
         if self.serial_lock.is_none() && self.needs_serial_lock(&prediction, prepared) {
             let is_guess = !self.expects_conflict(&prediction, prepared);
-            Box::pin(self.take_serial_lock(is_guess)).await;
+            advice.queued = Box::pin(self.take_serial_lock(is_guess, prepared)).await;
             // Those who were ahead in the queue have been learned from.
             self.is_unsure = false;
             self.consult_other_partitions(context).await;
@@ -185,7 +188,7 @@ impl Scheduling {
 
     pub fn end_statement(&mut self) {
         self.is_cut_short = false;
-        self.serial_lock.iter_mut().for_each(SerialLock::renew);
+        self.serial_lock.iter_mut().for_each(|it| it.renew(std::iter::empty()));
     }
 
     /// For a transaction that may be begun again elsewhere, and would then wait for itself. Returns
@@ -221,12 +224,24 @@ impl Scheduling {
         prediction
     }
 
-    async fn take_serial_lock(&mut self, is_guess: bool) {
+    /// Returns how long that took.
+    async fn take_serial_lock(&mut self, is_guess: bool, prepared: &Prepared) -> Duration {
         let Surroundings { coordinator, leader, env, .. } = &self.surroundings;
         let began = env.now();
-        let applicant = Applicant { owner: self.owner, patience: self.patience, is_guess };
-        let (lock, wait) = coordinator.take_serial_lock(leader, applicant).await;
-        self.has_queued_long |= env.now() - began >= MOOR_AFTER;
+        let applicant = Applicant {
+            owner: self.owner,
+            patience: self.patience,
+            is_guess,
+            waited: self.waited_unrelated,
+        };
+        let indexes = prepared.indexes().collect();
+        let (lock, wait) = coordinator.take_serial_lock(leader, applicant, indexes).await;
+        let queued = env.now() - began;
+        self.has_queued_long |= queued >= MOOR_AFTER;
+        let Some(lock) = lock else {
+            self.waited_unrelated += queued;
+            return queued;
+        };
         let has_expired = matches!(wait, Ok(SoftWait::Expired(_)));
         self.has_given_up |= has_expired;
         // One that expected a conflict goes on as if it had the lock, so as not to wait twice for that.
@@ -235,6 +250,7 @@ impl Scheduling {
             self.predictor.model.write().count_wait(wait.unwrap_or(SoftWait::Skipped));
             self.predictor.hear(News::Change, &self.surroundings);
         }
+        queued
     }
 }
 

@@ -324,7 +324,7 @@ impl Model {
     /// A holder that had to be outlasted was no application at work, and is not worth waiting for again.
     pub fn count_wait(&mut self, wait: SoftWait) {
         let clients = match wait {
-            SoftWait::None => return,
+            SoftWait::None | SoftWait::Unrelated => return,
             SoftWait::Queued(behind) | SoftWait::Expired(behind) => {
                 (behind + 2).min(WARM_UP_CLIENTS_MAX.into()) as u16
             }

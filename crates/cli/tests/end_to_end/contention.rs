@@ -1,6 +1,7 @@
 //! Transactions that want the same rows: which of them fail, and what their customer is told.
 
 use std::thread;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 
@@ -81,4 +82,27 @@ fn two_that_each_add_a_row_and_then_store_the_count_both_commit() {
             "2 of 2"
         );
     }
+}
+
+#[test]
+fn a_writer_that_reads_its_row_back_does_not_abort_the_one_behind_it() {
+    let cluster = Cluster::start();
+    let url = cluster.run("db create shop --size 1GB --tps 2000");
+    sql(&url, &format!("CREATE TABLE log (n int); {STOCK}"));
+    let (read, write) =
+        ("SELECT n FROM stock WHERE id = 1", "UPDATE stock SET n = n + 1 WHERE id = 1");
+    let mut writer = Wire::open(&url);
+    writer.query(&format!("BEGIN; {write}"));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut other = Wire::open(&url);
+            for statement in ["BEGIN", "INSERT INTO log VALUES (1)", read, write, "COMMIT"] {
+                let answer = other.query(statement);
+                assert!(!answer.contains("ERROR"), "{statement}: {answer}");
+            }
+        });
+        thread::sleep(Duration::from_secs(1));
+        assert!(writer.query(read).ends_with("ready T"));
+        assert!(!writer.query("COMMIT").contains("ERROR"));
+    });
 }

@@ -11,6 +11,7 @@ mod holders;
 mod listing;
 mod overtaking;
 mod savepoints;
+mod searches;
 mod stale;
 mod standing;
 
@@ -73,6 +74,8 @@ pub struct Wait {
     /// If not, the waiter will give way sooner or later, and need not be aborted.
     pub writes: bool,
     pub may_overtake: bool,
+    /// To go on now would likely cost an abort later, when what it is about to read is written.
+    pub averts_abort: bool,
 }
 
 impl Wait {
@@ -82,8 +85,8 @@ impl Wait {
         match self.reason {
             Reason::SerialLock => Some(0),
             Reason::QueuedEarlier => Some(1),
-            _ if self.may_overtake => Some(2),
-            Reason::UpdateLock => Some(3),
+            _ if self.may_overtake => Some(if self.averts_abort { 4 } else { 2 }),
+            Reason::UpdateLock => Some(if self.averts_abort { 5 } else { 3 }),
             _ => None,
         }
     }
@@ -99,6 +102,8 @@ pub(crate) struct Claim {
     /// The statement that asked for it.
     statement: Option<QueryId>,
     is_plain_read: bool,
+    /// It is a read that took an update lock.
+    is_for_update: bool,
     /// It is for finding a row, and not for seeing that a key is free.
     is_query: bool,
     standing: Standing,
@@ -207,6 +212,7 @@ impl Claim {
             passes: false,
             statement: None,
             is_plain_read: false,
+            is_for_update: false,
             is_query: false,
             standing: Standing::Firm,
             serial: Serial::default(),
@@ -221,10 +227,19 @@ impl Claim {
             passes: false,
             statement: None,
             is_plain_read: false,
+            is_for_update: false,
             is_query: false,
             standing: Standing::Firm,
             serial: Serial::default(),
         }
+    }
+
+    pub fn insert(index: IndexId, key: &[u8]) -> Claim {
+        Claim { standing: Standing::Inserted, ..Claim::key(index, key, Access::EXCLUSIVE) }
+    }
+
+    pub fn for_update(self) -> Claim {
+        Claim { is_for_update: true, ..self }
     }
 
     pub fn advised(self, advice: &kv::Advice) -> Claim {
@@ -417,10 +432,7 @@ impl LockTable {
         keys: &[&[u8]],
         range: &KeyRange,
     ) -> bool {
-        let claim = |key| Claim {
-            standing: Standing::Inserted,
-            ..Claim::key(index, key, Access::EXCLUSIVE)
-        };
+        let claim = |key| Claim::insert(index, key);
         keys.last().inspect(|last| _ = self.stretch(owner, &claim(last)));
         let all = Claim::range(index, range.clone(), Access::EXCLUSIVE);
         self.indexes.get(&index).is_some_and(|locks| locks.holds(owner, &all))
@@ -510,6 +522,13 @@ impl LockTable {
         Some(self.describe(&self.waiters[self.position(owner)?]))
     }
 
+    /// Whether `owner` has yet to read some of the keys of `claim`, and is waiting to.
+    pub fn waits_to_read(&self, owner: Owner, claim: &Claim) -> bool {
+        self.position(owner).map(|it| &self.waiters[it].claim).is_some_and(|wanted| {
+            wanted.is_for_update && wanted.index == claim.index && wanted.touches(&claim.to_range())
+        })
+    }
+
     fn describe(&self, waiter: &Waiter) -> Wait {
         Wait {
             waiter: waiter.owner,
@@ -517,6 +536,7 @@ impl LockTable {
             reason: self.reason(waiter),
             writes: self.is_writer(waiter.owner),
             may_overtake: self.may_overtake(waiter),
+            averts_abort: waiter.claim.is_for_update,
         }
     }
 
@@ -554,19 +574,6 @@ impl LockTable {
     /// Who holds a lock that conflicts with `claim`, and whether each is a writer.
     pub fn holders(&self, owner: Owner, claim: &Claim) -> impl Iterator<Item = (Owner, bool)> {
         self.conflicting(owner, claim).map(|it| (it.owner, self.is_writer(it.owner)))
-    }
-
-    /// Whether `holder` holds `waiter` up, but only because one of them reads what the other writes.
-    pub fn conflicts_only_in_reads(&self, waiter: Owner, holder: Owner) -> bool {
-        let Some(position) = self.position(waiter) else { return false };
-        let wanted = &self.waiters[position].claim;
-        let is_for_read = |held: &Claim| held.only_guards_a_read() || wanted.only_guards_a_read();
-        self.conflicting(waiter, wanted).any(|it| it.owner == holder)
-            && self.holdings[&holder]
-                .claims
-                .iter()
-                .filter(|it| it.conflicts_with(wanted))
-                .all(is_for_read)
     }
 
     /// The statement that holds `owner` up, or else one that `owner` holds up.

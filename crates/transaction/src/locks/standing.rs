@@ -11,7 +11,7 @@ use rookery_kv::{IndexId, Sees};
 use super::{CLAIMS_SEARCHED_MAX, Claim, LockTable, Owner, Reason, Span, Waiter};
 
 /// A key is written soon after it was locked, so only so many of the latest locks are looked at.
-const LATEST_MAX: usize = 4;
+pub(super) const LATEST_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Standing {

@@ -649,3 +649,175 @@ fn a_worker_that_has_gone_ahead_of_a_query_commits_though_it_is_then_overtaken()
         }
     });
 }
+
+const NOTES: &str = "
+    CREATE TABLE notes (id int PRIMARY KEY, topic int, n int);
+    CREATE INDEX ON notes (topic);
+    INSERT INTO notes VALUES (1, 1, 0)";
+
+/// How `waits` ends behind a transaction that idles for 25 s after `holds`, and is then rolled back.
+async fn behind_an_idle_writer(shop: &Shop, holds: &str, waits: &str) -> Result<(), String> {
+    let (idle, other) = (shop.shopper().await, shop.shopper().await);
+    idle.run(&format!("DROP TABLE IF EXISTS notes; {NOTES}")).await;
+    idle.run(&format!("BEGIN; {holds}")).await;
+    let end = async {
+        shop.after(25_000).await;
+        idle.run("ROLLBACK").await;
+    };
+    // A transaction's first statement would be tried again.
+    join(other.try_all(&["INSERT INTO baskets DEFAULT VALUES", waits]), end).await.0
+}
+
+/// PostgreSQL has none of these waits, so the idle one may be waiting for that very connection.
+#[test]
+fn a_write_does_not_wait_for_ever_for_keys_that_an_idle_writer_has_only_searched() {
+    whole_and_split(1, |shop| async move {
+        let insert = "INSERT INTO notes VALUES (7, 7, 0)";
+        for (holds, waits) in [
+            ("DELETE FROM notes WHERE n = 1", insert),
+            ("DELETE FROM notes WHERE n = 1", "DELETE FROM notes WHERE id = 1"),
+            ("DELETE FROM notes WHERE id = 7", insert),
+            ("DELETE FROM notes WHERE id > 5; INSERT INTO notes VALUES (8, 8, 0)", insert),
+            ("DELETE FROM notes WHERE topic = 7", insert),
+            ("UPDATE notes SET n = 2 WHERE n = 1", "UPDATE notes SET n = 3 WHERE id = 1"),
+            ("SELECT * FROM notes WHERE id = 7 FOR UPDATE", insert),
+        ] {
+            let ended = behind_an_idle_writer(&shop, holds, waits).await;
+            assert_eq!(ended, Err("40001".to_owned()), "{holds}; {waits}");
+        }
+    });
+}
+
+#[test]
+fn a_search_of_a_whole_tenant_does_not_wait_for_ever_where_it_could_pick_no_row() {
+    in_a_shop(0..1, |shop| async move {
+        for (holds, waits) in [
+            ("DELETE FROM notes WHERE topic = 7", "DELETE FROM notes WHERE topic = 7"),
+            ("INSERT INTO notes VALUES (7, 7, 0)", "DELETE FROM notes WHERE n = 1"),
+        ] {
+            let ended = behind_an_idle_writer(&shop, holds, waits).await;
+            assert_eq!(ended, Err("40001".to_owned()), "{holds}; {waits}");
+        }
+    });
+}
+
+#[test]
+fn a_write_waits_for_a_row_that_an_idle_writer_has_written_where_it_searched() {
+    whole_and_split(1, |shop| async move {
+        let (insert, update) =
+            ("INSERT INTO notes VALUES (7, 7, 0)", "UPDATE notes SET n = 3 WHERE id = 1");
+        let many = "INSERT INTO notes SELECT n, n, 0 FROM generate_series(6, 99) AS n";
+        let others = "UPDATE stock SET sold = 1 WHERE id IN (0, 1, 2, 3, 4)";
+        for (holds, waits) in [
+            ("DELETE FROM notes WHERE n = 0".to_owned(), update),
+            ("DELETE FROM notes WHERE n = 0".to_owned(), "DELETE FROM notes WHERE n = 0"),
+            (
+                "DELETE FROM notes WHERE id < 5".to_owned(),
+                "INSERT INTO notes VALUES (1, 2, 0) ON CONFLICT DO NOTHING",
+            ),
+            ("SELECT * FROM notes WHERE n = 0 FOR UPDATE".to_owned(), update),
+            (format!("UPDATE notes SET n = 2 WHERE n = 1; {update}"), update),
+            (format!("DELETE FROM notes WHERE id > 5; {insert}"), insert),
+            (format!("DELETE FROM notes WHERE id > 5; {many}"), insert),
+            (format!("DELETE FROM notes WHERE id = 7; {others}; {insert}"), insert),
+            ("LOCK notes IN EXCLUSIVE MODE".to_owned(), insert),
+            ("LOCK notes IN SHARE MODE".to_owned(), insert),
+            (insert.to_owned(), "LOCK notes IN EXCLUSIVE MODE"),
+        ] {
+            assert_eq!(
+                behind_an_idle_writer(&shop, &holds, waits).await,
+                Ok(()),
+                "{holds}; {waits}"
+            );
+        }
+    });
+}
+
+/// The one behind takes an update lock on the row, and then waits to read it. That is so while the
+/// kinds are new, and again once they have been seen.
+#[test]
+fn a_writer_may_read_its_row_back_while_another_waits_to_read_and_write_it() {
+    whole_and_split(2, |shop| async move {
+        let (writer, other) = (shop.shopper().await, shop.shopper().await);
+        let (read, sale) = (
+            "SELECT sold FROM stock WHERE id = 1",
+            "UPDATE stock SET sold = sold + 1 WHERE id = 1",
+        );
+        let script = ["INSERT INTO baskets DEFAULT VALUES", read, sale];
+        for reread in [read, "SELECT sum(sold) FROM stock"].repeat(3) {
+            writer.run(&format!("BEGIN; {sale}")).await;
+            let finish = async {
+                shop.after(1000).await;
+                writer.run(reread).await;
+                writer.run("COMMIT").await;
+            };
+            assert_eq!(join(other.try_all(&script), finish).await.0, Ok(()), "{reread}");
+        }
+        assert_eq!(other.sold(1).await, 12);
+    });
+}
+
+/// Each of `crowd` has a kind of its own. It reads `table` over and over for 400 ms.
+async fn busy_strangers(shop: &Shop, crowd: &[Shopper<'_>], table: &str) -> Duration {
+    let work = crowd.iter().enumerate().map(async |(number, it)| {
+        let query = format!("SELECT {}1 FROM {table}", "1, ".repeat(number));
+        it.run("BEGIN").await;
+        let began = shop.fleet.outside.now();
+        it.run_now(&query).await;
+        let waited = shop.fleet.outside.now() - began;
+        for _ in 0..20 {
+            shop.after(20).await;
+            it.run_now(&query).await;
+        }
+        it.run("COMMIT").await;
+        waited
+    });
+    join_all(work).await.into_iter().max().unwrap()
+}
+
+#[test]
+fn a_query_of_a_table_that_nobody_else_uses_does_not_stay_in_a_queue_that_moves() {
+    whole_and_split(2, |shop| async move {
+        let (crowd, bystander) = (shop.shoppers(20).await, shop.shopper().await);
+        let queries = async {
+            shop.after(1000).await;
+            let script = ["SELECT * FROM orders", "SELECT 1 FROM orders", "SELECT * FROM baskets"];
+            shop.within(2000, bystander.try_all(&script)).await.unwrap();
+        };
+        join(busy_strangers(&shop, &crowd, "stock"), queries).await;
+    });
+}
+
+/// Those who give up on the serial lock together all want an update lock on the same rows.
+#[test]
+fn a_query_of_a_new_kind_does_not_wait_as_long_again_for_each_lock() {
+    whole_and_split(2, |shop| async move {
+        let crowd = shop.shoppers(60).await;
+        let longest = busy_strangers(&shop, &crowd, "stock WHERE id IN (0, 1, 2)").await;
+        assert!(longest < Duration::from_secs(9), "{longest:?}");
+    });
+}
+
+/// Each checkout begins with a query that is new, and outwaits the update lock of an idle stranger.
+#[test]
+fn a_transaction_that_has_given_up_a_guess_still_takes_the_update_locks_that_it_needs() {
+    in_a_shop(0..3, |shop| async move {
+        shop.rush(8).await;
+        let (stranger, shoppers) = (shop.shopper().await, shop.shoppers(2).await);
+        shop.after(100).await;
+        let query = |count| format!("SELECT {}1 FROM baskets WHERE id = 1", "1, ".repeat(count));
+        let crowd = shop.shoppers(4).await;
+        stranger.run(&format!("BEGIN; {}", query(9))).await;
+        let idle = crowd.iter().zip(10..).map(async |(it, count)| {
+            it.run_now(&format!("BEGIN; {}", query(count))).await;
+        });
+        let check_out = shoppers.iter().map(async |it| {
+            shop.after(100).await;
+            it.run_now(&format!("BEGIN; {}", query(3))).await;
+            let sold = it.sold(0).await;
+            shop.after(300).await;
+            it.run(&format!("UPDATE stock SET sold = {} WHERE id = 0; COMMIT", sold + 1)).await;
+        });
+        join(join_all(idle), join_all(check_out)).await;
+    });
+}

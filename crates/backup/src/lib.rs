@@ -14,6 +14,8 @@
 //!     is left of a backup under a tombstone is no backup, whatever its writer adds to it later.
 //! K6. No chunk is removed from a backup on which a restore has a `hold`.
 //! K7. A cluster that may be a copy keeps to a `branch` of its own.
+//! K8. The latest backup may be replaced and removed while a folder is being read. Whoever finds one gone
+//!     that way reads the folder again, rather than take an older one, or none, for the latest.
 //!
 //! This crate knows nothing of the directory, nor of when a backup is due. Left out: a backup holds
 //! all rows, however few have changed, and one that is interrupted starts over.

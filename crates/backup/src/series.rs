@@ -16,7 +16,7 @@
 //! in no series, and so is neither removed nor taken for the latest.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -40,6 +40,8 @@ pub(crate) const OWNER: &str = "customer";
 pub(crate) const NAME_SUFFIX: &str = ".name";
 const ADOPTED_SUFFIX: &str = ".adopted";
 const TIME_FORMAT: &str = "%Y%m%dT%H%M%SZ";
+/// Each look but the first follows a removal that fell inside the one before.
+const LOOKS_MAX: usize = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Series {
@@ -63,6 +65,16 @@ struct Found {
     source: Source,
     manifest: Manifest,
     is_renamed: bool,
+}
+
+/// A search for the latest backup, which takes many requests while others add and remove backups (K8).
+#[derive(Default)]
+struct Search {
+    looks: usize,
+    /// The folders in which this look has found no backup, ahead of the first in which it has.
+    passed_over: Vec<String>,
+    /// Those of earlier looks that had been given up. Whatever replaced them is older than this look.
+    given_up: BTreeSet<String>,
 }
 
 /// What a backup's name says.
@@ -287,14 +299,44 @@ impl Backups {
         writer: Option<&Writer>,
         wanted: impl Fn(&str) -> bool,
     ) -> Result<Vec<Entry>> {
-        let mut entries = Vec::new();
-        for name in self.names(folder, writer).await? {
-            if wanted(&name) {
-                entries.extend(self.entry(folder, name).await?);
+        let mut search = Search::default();
+        loop {
+            let mut entries = Vec::<Entry>::new();
+            for name in self.names(folder, writer).await? {
+                if !wanted(&name) {
+                    continue;
+                }
+                match self.entry(folder, name.clone()).await? {
+                    None if entries.iter().all(|it| it.is_renamed) => search.passed_over.push(name),
+                    entry => entries.extend(entry),
+                }
+            }
+            if !self.must_look_again(folder, &mut search).await? {
+                entries.sort_by_key(|it| it.is_renamed);
+                return Ok(entries);
             }
         }
-        entries.sort_by_key(|it| it.is_renamed);
-        Ok(entries)
+    }
+
+    /// K8. Whether a folder that was passed over may have held the latest backup when this look began.
+    async fn must_look_again(&self, folder: &Address, search: &mut Search) -> Result<bool> {
+        if search.passed_over.is_empty() {
+            return Ok(false);
+        }
+        let listing = self.vault.list(folder).await?;
+        let (tombstones, known) = (Tombstone::all_in(&listing), search.given_up.len());
+        let is_given_up = |name: &String| {
+            !listing.folders.contains(name)
+                || Name::parse(name).is_some_and(|it| is_covered(&it, &tombstones))
+        };
+        search.given_up.extend(search.passed_over.drain(..).filter(is_given_up));
+        search.looks += 1;
+        match search.given_up.len() > known {
+            true if search.looks == LOOKS_MAX => Err(Error::Interrupted(format!(
+                "the backups at {folder} are replaced faster than they can be read"
+            ))),
+            is_news => Ok(is_news),
+        }
     }
 
     /// The backup at an address, or if that is a database's folder, the latest there, of `series` if one
@@ -308,23 +350,31 @@ impl Backups {
         if let Some((manifest, checksum)) = Manifest::open(&*self.vault, at).await? {
             return Ok((Source { address: at.clone(), checksum }, manifest));
         }
-        let (names, mut latest, mut renamed) = (self.names(at, writer).await?, None, Vec::new());
-        for name in &names {
-            let is_meant = series.is_none_or(|it| it.has(name));
-            let found = match Name::parse(name).map(|_| is_meant && latest.is_none()) {
-                Some(false) => continue,
-                Some(true) => self.open(at, name).await?,
-                None => match self.open(at, name).await {
-                    Err(Error::Refused(_)) => continue,
-                    opened => opened?,
-                },
-            };
-            match found {
-                Some(found) if found.is_renamed => renamed.push(found),
-                Some(found) => latest = Some(found),
-                None => {}
+        let mut search = Search::default();
+        let (names, mut latest, mut renamed) = loop {
+            let (names, mut latest, mut renamed) =
+                (self.names(at, writer).await?, None, Vec::new());
+            for name in &names {
+                let is_meant = series.is_none_or(|it| it.has(name));
+                let found = match Name::parse(name).map(|_| is_meant && latest.is_none()) {
+                    Some(false) => continue,
+                    Some(true) => self.open(at, name).await?,
+                    None => match self.open(at, name).await {
+                        Err(Error::Refused(_)) => continue,
+                        opened => opened?,
+                    },
+                };
+                match found {
+                    Some(found) if found.is_renamed => renamed.push(found),
+                    Some(found) => latest = Some(found),
+                    None if latest.is_none() => search.passed_over.push(name.clone()),
+                    None => {}
+                }
             }
-        }
+            if !self.must_look_again(at, &mut search).await? {
+                break (names, latest, renamed);
+            }
+        };
         if let Some(found) = &latest {
             self.check_branch(at, found, &names, writer, series).await?;
         }

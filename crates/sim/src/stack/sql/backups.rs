@@ -568,6 +568,39 @@ fn a_restore_that_was_granted_keeps_its_backup_from_being_removed() {
     assert!(play(0, |bank| story(bank, 2 * RACE_STEPS * RACE_STEP, true), |_, _| {}));
 }
 
+/// The reader has the names of the folders, and is held up until the latest of those has been removed.
+#[test]
+fn a_backup_that_is_replaced_while_it_is_looked_for_lets_no_older_one_pass_for_the_latest() {
+    let story = async |bank: Arc<Bank>, is_older_held: bool, is_for_a_restore: bool| {
+        bank.open(1).await;
+        let (older, files) = (bank.back_up_anew().await, &bank.stack.listing.files);
+        bank.transfer().await;
+        let latest = bank.back_up_anew().await;
+        if is_older_held {
+            files.by_address.lock().insert(format!("{older}/restoring-0"), Default::default());
+        }
+        *files.folder_to_withhold.lock() = Some(latest.clone());
+        let replace = async {
+            bank.until("open the latest", || files.withholds_listing.load(Relaxed)).await;
+            for _ in 0..KEEP {
+                bank.back_up_anew().await;
+            }
+            assert_eq!((bank.has(&older), bank.has(&latest)), (is_older_held, false));
+            files.withholds_listing.store(false, Relaxed);
+        };
+        if is_for_a_restore {
+            let created = join(bank.try_restore(restore_order(1, &name(0))), replace).await.0;
+            bank.audit(1, bank.await_restore(1, created.unwrap()).await, 1).await;
+        } else {
+            let listed = join(bank.listed(), replace).await.0;
+            assert!(listed.first().is_some_and(|it| it.address != older), "{listed:?}");
+        }
+    };
+    for (is_held, restores) in [(true, true), (true, false), (false, true), (false, false)] {
+        play(0, |bank| story(bank, is_held, restores), |_, _| {});
+    }
+}
+
 #[test]
 fn a_restore_that_is_ordered_again_neither_drops_its_hold_nor_leaves_another() {
     let story = async |bank: Arc<Bank>| {

@@ -40,6 +40,9 @@ pub struct Files {
     pub withholds_rows: AtomicBool,
     /// The same, for whoever would remove a file.
     pub withholds_removals: AtomicBool,
+    /// The next to list this folder sets `withholds_listing`, and waits until that is cleared.
+    pub folder_to_withhold: Mutex<Option<String>>,
+    pub withholds_listing: AtomicBool,
 }
 
 /// One node's way there.
@@ -89,6 +92,12 @@ impl Vault for SimulatedVault {
     }
 
     async fn list(&self, folder: &Address) -> Result<Listing> {
+        if self.1.folder_to_withhold.lock().take_if(|it| *it == folder.to_string()).is_some() {
+            self.1.withholds_listing.store(true, Relaxed);
+            while self.1.withholds_listing.load(Relaxed) {
+                self.0.sleep(STALL_POLL).await;
+            }
+        }
         self.read(|all| {
             let (prefix, mut folders, mut files) =
                 (format!("{folder}/"), BTreeSet::new(), BTreeMap::new());

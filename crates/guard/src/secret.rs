@@ -21,6 +21,10 @@ use crate::keys::{certify, cryptography, hex, sign};
 const DOMAIN: &str = "node.rookery.invalid";
 /// Anyone who watches a link being made could test guesses at the secret against what they see.
 const STRETCHING_ROUNDS: NonZeroU32 = NonZeroU32::new(20_000).unwrap();
+/// Each end adds this much to the handshake, which is more than a jumbo frame. So on a path that drops
+/// large packets the handshake fails, as on one that is cut, and no link is made that would only stall.
+const PADDING_BYTES: usize = 10_000;
+const PROTOCOL_NAME_BYTES: usize = 250;
 
 /// Names a secret without giving it away.
 pub type Fingerprint = [u8; 32];
@@ -75,7 +79,11 @@ impl Secret {
     }
 
     fn configure_link(&self) -> Option<(Arc<ServerConfig>, Arc<ClientConfig>)> {
-        let key = certify(self.derive("links"), &self.server_name().to_str());
+        let mut key =
+            Arc::unwrap_or_clone(certify(self.derive("links"), &self.server_name().to_str()));
+        // Neither the stapled status nor the protocols that are offered are ever looked at.
+        key.ocsp = Some(vec![0; PADDING_BYTES]);
+        let protocols = vec![vec![b'-'; PROTOCOL_NAME_BYTES]; PADDING_BYTES / PROTOCOL_NAME_BYTES];
         let mut roots = RootCertStore::empty();
         roots.add(key.cert[0].clone()).ok()?;
         let (roots, key) = (Arc::new(roots), Arc::new(SingleCertAndKey::from(key)));
@@ -86,9 +94,10 @@ impl Secret {
             .with_cert_resolver(key.clone());
         server.send_tls13_tickets = 0;
         let client = ClientConfig::builder_with_provider(cryptography());
-        let client = (client.with_protocol_versions(&[&TLS13]).ok()?)
+        let mut client = (client.with_protocol_versions(&[&TLS13]).ok()?)
             .with_root_certificates(roots)
             .with_client_cert_resolver(key);
+        client.alpn_protocols = protocols;
         Some((Arc::new(server), Arc::new(client)))
     }
 }

@@ -1,9 +1,9 @@
 //! A link by way of a third node, for two that both run and cannot reach each other.
 //!
 //! Both would go on leading, each with a majority of its own, and a transaction that needs the two
-//! would wait for as long as the cut lasted. So a node whose dialling meets silence asks one of its
-//! peers to dial instead, and to pass bytes on. Nothing above the link can tell the difference. It
-//! is severed, and made again, as soon as the direct way is open.
+//! would wait for as long as the cut lasted. So a node whose dialling meets silence, or is refused for
+//! a while, asks one of its peers to dial instead, and to pass bytes on. Nothing above the link can tell
+//! the difference. It is severed, and made again, as soon as the direct way is open.
 
 use std::convert::Infallible;
 use std::io;

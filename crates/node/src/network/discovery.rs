@@ -21,11 +21,14 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::TcpNetwork;
+use super::handshake::Refusal;
 
 const ADDRESSES_MAX: usize = 4096;
 const REDIAL_PAUSE_MIN: Duration = Duration::from_millis(20);
 /// A node that restarts dials us at once, so this delays only the healing of a cut.
 pub const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(400);
+/// An address that refuses connections is tried by a detour this often, which costs a peer a handshake.
+const DOUBT_PAUSE: Duration = Duration::from_secs(2);
 /// An address that has been dead this long is forgotten, unless it is a seed.
 const ABSENCE_MAX: Duration = Duration::from_secs(24 * 3600);
 
@@ -163,8 +166,15 @@ impl TcpNetwork {
 
     async fn pursue(self: Arc<Self>, address: String) {
         let (mut pause, mut last_seen, mut last_error) = (REDIAL_PAUSE_MIN, Instant::now(), None);
+        let mut last_doubted = last_seen;
         while last_seen.elapsed() < ABSENCE_MAX || self.book.seeds.contains(&address) {
-            match self.dial(&address).await {
+            let is_doubted = last_seen.max(last_doubted).elapsed() >= DOUBT_PAUSE;
+            let refusal = if is_doubted { Refusal::AsCut } else { Refusal::AsAbsence };
+            let dialled = self.dial_taking(&address, refusal).await;
+            if is_doubted {
+                last_doubted = Instant::now();
+            }
+            match dialled {
                 Ok(node) => {
                     self.book.seen.lock().insert(address.clone(), Some(node));
                     if node == self.me() {

@@ -34,6 +34,14 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const SECOND_TRY_TIMEOUT: Duration = Duration::from_millis(300);
 const HANDSHAKES_MAX: usize = 1024;
 
+/// How to take a connection that is refused. It mostly means that the node is not running, but a
+/// firewall may answer in its place.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Refusal {
+    AsAbsence,
+    AsCut,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Hello {
     /// `None` from a blank node.
@@ -68,11 +76,22 @@ impl TcpNetwork {
 
     /// Says who is at `address`. There is probably a link to that node afterwards.
     pub async fn dial(self: &Arc<Self>, address: &str) -> io::Result<NodeId> {
+        self.dial_taking(address, Refusal::AsAbsence).await
+    }
+
+    pub(super) async fn dial_taking(
+        self: &Arc<Self>,
+        address: &str,
+        refusal: Refusal,
+    ) -> io::Result<NodeId> {
         self.book.check_dialling(address)?;
         let (mut secured, detour_to) = match self.open(address).await {
             Ok(direct) => (direct, None),
             // Its machine has answered, so the way is clear.
-            Err(error) if matches!(error.kind(), ConnectionRefused | Other) => return Err(error),
+            Err(error) if error.kind() == Other => return Err(error),
+            Err(error) if error.kind() == ConnectionRefused && refusal == Refusal::AsAbsence => {
+                return Err(error);
+            }
             Err(error) => {
                 let detour = self.open_detour(address).await.or(Err(error))?;
                 // More often than not, a detour opens because the whole cut has just healed.

@@ -15,10 +15,12 @@ use rookery_runtime::format::{self, Format, Formats};
 use rookery_runtime::{
     CallError, Caller, CellId, Env, Link, Moment, Network, NodeId, NodeInfo, Service, UnixMicros,
 };
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::Notify;
 
-use super::{Addresses, TcpNetwork, handshake};
+use super::{Addresses, TcpNetwork, handshake, secure};
 use crate::affiliation::Affiliation;
 use crate::env::ServerEnv;
 use crate::latency::Latency;
@@ -276,6 +278,51 @@ fn a_link_outlasts_idleness_and_a_pause_of_both_its_ends() {
     drop(paused);
     std::thread::sleep(Duration::from_secs(2));
     assert!(!link.is_broken());
+}
+
+/// TCP sends a packet that was dropped again and again, so nothing behind it arrives either.
+#[test]
+fn a_path_that_drops_jumbo_frames_either_way_is_not_taken_for_open() {
+    const JUMBO_BYTES: u64 = 9000;
+    let (one, two) = (Node::start(1, &[]), Node::start(2, &[]));
+    let opens = async |out_bytes: u64, back_bytes: u64| {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let relay = async {
+            let mut caller = listener.accept().await.unwrap().0;
+            let mut called = TcpStream::connect(two.address()).await.unwrap();
+            let (mut caller, mut called) = (caller.split(), called.split());
+            let (mut out, mut back) = (caller.0.take(out_bytes), called.0.take(back_bytes));
+            let out = tokio::io::copy(&mut out, &mut called.1);
+            _ = tokio::join!(out, tokio::io::copy(&mut back, &mut caller.1));
+            std::future::pending().await
+        };
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::select! { opened = one.network.open(&address) => opened.is_ok(), never = relay => never }
+    };
+    eventually(|| one.runtime.block_on(opens(u64::MAX, u64::MAX)));
+    let narrow = [opens(JUMBO_BYTES, u64::MAX), opens(u64::MAX, JUMBO_BYTES)];
+    assert_eq!(one.runtime.block_on(join_all(narrow)), [false, false]);
+}
+
+#[test]
+fn a_peer_is_asked_for_a_detour_to_an_address_that_keeps_refusing() {
+    let (one, two) = (Node::start(1, &[]), Node::start(2, &[]));
+    let asked = one.runtime.block_on(async {
+        let refusing = Port::claim("node", "127.0.0.1:0".parse().unwrap()).unwrap();
+        let (direct, listener) = (two.address(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        two.network.info.write().address = listener.local_addr().unwrap().to_string();
+        one.network.learn(vec![direct, refusing.address().to_string()]);
+        let hear_request = async || {
+            let connection = Latency::default().to_node(listener.accept().await.ok()?.0);
+            let mut stream = secure::accept(connection, &two.network.keyring).await.ok()?.stream;
+            handshake::receive(&mut stream).await.ok().filter(Vec::is_empty)?;
+            String::from_utf8(handshake::receive(&mut stream).await.ok()?).ok()
+        };
+        let wanted = Some(refusing.address().to_string());
+        let listen = async { while hear_request().await != wanted {} };
+        tokio::time::timeout(Duration::from_secs(30), listen).await
+    });
+    assert!(asked.is_ok());
 }
 
 #[test]

@@ -1,0 +1,13 @@
+# A path that dropped only large packets stopped databases
+
+**How it showed.** Three nodes each led one partition of a database. Packets of over 1,400 bytes were dropped between two of them, as where the MTU is set wrongly. In 45 s no write of 20 kB across the partitions committed,
+through any node. It was the same when one node's packets were dropped on both its paths.
+
+**Cause.** The handshake was small enough to pass. So the link was made, stalled at the first large frame, was given up, and was made again at once. No detour was tried, and the node was never away for long enough to be done without.
+
+**Fix.** Each end pads the TLS handshake with 10,000 bytes, which is more than a jumbo frame (`guard/src/secret.rs`). Such a path is then like one that is cut.
+
+**Test.** `a_path_that_drops_jumbo_frames_either_way_is_not_taken_for_open`.
+
+**Cost.** 20 kB for each connection between nodes, and no further round trip at the usual initial window; not measured. The padding is in fields that earlier builds pass over, so they can still tell why they are refused.
+A path that is merely very slow still counts as open: at 20 kB/s between two nodes the same writes went on, and waited up to 13 s.

@@ -7,6 +7,6 @@ through any node. When the same packets were dropped, the longest wait was 2 s.
 
 **Fix.** An address that has refused connections for 2 s is tried by a detour too, and again every 2 s.
 
-**Test.** `a_peer_is_asked_for_a_detour_to_an_address_that_keeps_refusing`.
+**Test.** `a_peer_is_asked_for_a_detour_to_an_address_that_keeps_refusing`. On the three nodes every write now commits, and the longest wait was 2.4 s.
 
 **Cost.** While a node is not running, each other node of its cell makes one more TLS handshake every 2 s; not measured. Only nodes that keep a link by its address do this: a call to another cell is still not sent on a refusal.

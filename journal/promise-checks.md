@@ -376,3 +376,29 @@ Declared `READ ONLY`, it delayed nobody. That this was the cause in the check is
 
 **Not checked:** whatever the list marks so, which includes rotten bytes, failing flushes, upgrades from formats 1 and 2, quotas, tokens and the short limits of P50. Chaos and the simulator were not part of this run.
 It does not aim at the README's known issues, so its passing says nothing of them. The nodes' logs were searched only for panics.
+
+## A search at f7406d8, where mechanisms meet
+This was a search of what the earlier checks had not aimed at, on the release build, by someone who wrote none of it. The machine had 32 cores and a load average of 80 to 150, so the volumes are small.
+**No commit was lost, and no row or index was wrong. Four bugs were found.** Three are fixed: [the latest backup could be passed over](bug-latest-backup-was-replaced-in-mid-search.md), and neither a path that
+[refuses connections](bug-refused-link-had-no-detour.md) nor one that [drops large packets](bug-path-that-drops-large-packets.md) got a detour. The fourth is a known issue: a late write to a bucket keeps a backup for good.
+
+In each run, twelve writers in two databases held every answer against an exact model of their rows. An audit compared one snapshot with the models, and read it again through the indexes. One client of each database built
+indexes (also concurrently, unique, partial and on expressions), retyped columns, rewrote tables and reloaded one. Another kept splitting, merging, cancelling and moving, also to random layouts with parents and copies.
+Most faults struck within 0.3 s of a line in a node's log, such as "a move raises the fence" or "a move hands over". Each restored backup was audited too. The driver was a throwaway, and is not in the repository.
+
+| seed | nodes | faults | commits | moves | changes of schema (concurrent indexes) | restores | outcome |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 247819 | 4 | 14: power, cuts, pauses, full disks | 6,087 | 41 | 124 (22) | | passed |
+| 378463 | 6 in 2 cells | 24 of those, and kills | 17,055 | 97 | 206 (42) | | passed |
+| 795378 | 5, with more rows | 28: power, cuts, full disks | 9,843 | 43 | 91 (15) | 4, from a directory | passed |
+| 595983 | 3, at 2 ms | 60: resets, one-way cuts, pauses, kills | 17,849 | 71 | 828 (146) | | passed |
+| 566729 | 5 | 16: power, cuts, a kill | 26,090 | 12 cuts by the autopilot | 77 (18) | | passed |
+| 717979 | 4 | 191 within links: bytes cut off, repeated, changed, dropped or stalled | 7,019 | 37 | 148 (31) | | passed |
+| 130674 | 4 | 193 of a bucket: errors, lost answers, late requests, short reads | 7,528 | 54 | 175 (35) | 9 | a sound backup was called removed |
+| 212181 | 6 in 2 cells | 908 of a bucket, and 41 of nodes and links | 22,180 | 89 | 314 (60) | 35 | a hold was left. The driver also took three failed backups of copies for failed restores |
+| 391368 | 6 in 2 cells | 880 of a bucket, 246 within links, and 32 of nodes | 21,889 | 116 | 291 (48) | 40 | **twice no backup was listed,** and a hold was left |
+
+Chaos passed five runs of eight minutes: on one cell with the seeds 397057956, 484786156 and 990154916, and on two with 252021990 and 892061060. They had 340 faults and 847,332 transactions (685,697 committed), and every node was `up` within 14 s.
+A restore that was held up also met each of nine orders, such as a move, a drain and a suspension, and a backup met five. Every copy that was made was right.
+
+**Not searched:** splits that the autopilot makes for strain (it only cut again), a real S3 server, a directory for backups that fills or hangs, and cuts of single links between cells.

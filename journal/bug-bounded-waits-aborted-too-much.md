@@ -12,7 +12,7 @@
 Each only makes somebody wait for longer, so no answer changes.
 
 **Test.** `a_read_waits_for_a_writer_that_is_busy_and_may_then_write_the_row`, `a_wait_that_postgresql_has_too_outlasts_an_idle_holder`,
-`a_worker_that_has_gone_ahead_of_a_query_commits_though_it_is_then_overtaken`. `a_read_does_not_wait_for_ever_for_a_writer_that_is_busy` holds the longer bound.
+`a_worker_that_has_gone_ahead_of_a_query_commits_though_it_is_then_overtaken`. `a_read_does_not_wait_for_ever_for_a_writer_that_is_busy` holds the longer bound. The worker's test was seen to fail without its fix.
 
 **Cost.** A full pool now stands still for 60 s, and not 15 s, if the writer polls, or itself waits for one that is idle at another partition. Such a worker spends one more round on its commit. Speed was not measured.
 

@@ -10,9 +10,10 @@ was read under it. The gateway tells the leader at once, and the leader the othe
 `NOWAIT` falls back on the lock that goes past readers, as `SKIP LOCKED` did. A foreign key's lock now has the mark of `FOR KEY SHARE`, so that neither takes it for a mere read.
 
 A write to such a row, or a plain `FOR UPDATE`, still waits for the transaction, and a deadlock that comes back through it is still a 40001. That cannot be otherwise: the row has been read, and if it changed, a transaction that
-went on to read it again would have seen two states.
+went on to read it again would have seen two states. A span of many locks that also stands for one from before the savepoint is not undone ([open](../tests/known-issues/isolation/span_of_locks_outlasts_a_rollback_to_a_savepoint.py)).
 
-**Test.** `skip_locked_gives_a_row_whose_claim_was_undone`, `a_rollback_to_a_savepoint_frees_all_but_what_was_read`, `nowait_goes_past_a_read_but_not_past_a_foreign_key`, and the lock table's story `savepoints`.
+**Test.** `skip_locked_gives_a_row_whose_claim_was_undone`, `a_rollback_to_a_savepoint_frees_all_but_what_was_read`, `nowait_goes_past_a_read_but_not_past_a_foreign_key`,
+`a_deadlock_does_not_come_back_for_ever_through_a_row_that_is_claimed_again`, and the lock table's story `savepoints`.
 
 **Cost.** `ROLLBACK TO`, or an error under a savepoint, takes a round trip to the leader, and on a split database one more, for up to a second. One more request between nodes, `Action::Undo`. `SKIP LOCKED` now skips a row that an open
 transaction's foreign key refers to, as PostgreSQL does. Speed was not measured.

@@ -450,6 +450,28 @@ fn a_deadlock_that_is_retried_from_a_savepoint_does_not_come_back_for_ever() {
     });
 }
 
+/// The block has also queried its row. That lock on a range is all that is left after a rollback.
+#[test]
+fn a_deadlock_does_not_come_back_for_ever_through_a_row_that_is_claimed_again() {
+    const ONE: &str = "UPDATE jobs SET n = 1 WHERE id = 1";
+    const TWO: &str = "UPDATE jobs SET n = 1 WHERE id = 2";
+    once((Workload::Sql, 0), async |fleet| {
+        connect(&fleet, 3, JOBS).await;
+        let mut other = connect(&fleet, 3, &format!("BEGIN; {TWO}")).await;
+        let begin = format!("BEGIN; SAVEPOINT block; {ONE}; SELECT * FROM jobs WHERE id < 2");
+        let mut nested = connect(&fleet, 3, &begin).await;
+        let retry = async {
+            fleet.outside.sleep(MOMENT).await;
+            assert_eq!(nested.state_after(TWO).await, "40P01");
+            let again = format!("ROLLBACK TO block; {ONE}; {TWO}");
+            assert_eq!(nested.state_after(&again).await, "40001");
+            nested.run_script("ROLLBACK").await.unwrap();
+        };
+        assert_eq!(join(other.run_script(ONE), retry).await.0, Ok(()));
+        other.run_script("DROP TABLE jobs; COMMIT").await.unwrap();
+    });
+}
+
 /// A commit across partitions is answered once it is prepared, and keeps its locks until its decision
 /// is on the disks. Here they stall in between.
 #[test]

@@ -7,7 +7,9 @@ use rookery_backend::resolve_layout;
 use rookery_cluster::Shape;
 use rookery_cluster::Zones;
 use rookery_history::{Counter, Step};
-use rookery_kv::{Access, IndexId, KeyRange, PackedRows, Transaction, TransactionStatus, cells};
+use rookery_kv::{
+    Access, Error, IndexId, KeyRange, PackedRows, Transaction, TransactionStatus, Wait, cells,
+};
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
 use rookery_transaction::{
     CopyBatch, CopyStream, Counters, Insistence, Leader, Receipt, ShadowStep, Shadowing, Tally,
@@ -385,6 +387,32 @@ fn the_status_of_a_prepared_transaction_waits_for_its_decision() {
         };
         let (status, ()) = futures::future::join(leader.status_of(id), deciding).await;
         assert_eq!(status, Ok(TransactionStatus::Committed));
+    });
+}
+
+/// Its other partition cannot be reached. Its client may have been told that it committed, and so that
+/// it holds no lock.
+#[test]
+fn nowait_takes_no_stuck_commit_for_a_holder() {
+    once((Workload::Kv, 0), async |fleet| {
+        const ROWS: IndexId = IndexId::FIRST_USER;
+        let mut writer = leader(&fleet).await.begin(None).unwrap();
+        let owner = writer.owner();
+        writer.insert(ROWS, b"stuck", cells::single(b"row")).await.unwrap();
+        writer.prepare(vec![HOME, PartitionId(99)], Tally::default(), None).await.unwrap();
+        let try_lock = async || {
+            let leader = leader(&fleet).await;
+            leader.open().await.unwrap();
+            leader.begin(None).unwrap().lock(ROWS, b"stuck", Access::EXCLUSIVE, Wait::No).await
+        };
+        assert_eq!(try_lock().await, Err(Error::LeaderLost));
+        let former = fleet.leader_of(HOME).unwrap().0;
+        fleet.crash(former);
+        fleet.outside.sleep(Duration::from_secs(5)).await;
+        assert_eq!(try_lock().await, Err(Error::LeaderLost));
+        fleet.start(former);
+        leader(&fleet).await.decide(owner, false).await.unwrap();
+        assert_eq!(try_lock().await, Ok(true));
     });
 }
 

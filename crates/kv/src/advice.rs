@@ -22,6 +22,8 @@ pub struct Advice {
     /// Unless this is zero the transaction is expected to write, which it may be unable to once it has
     /// given way. So it waits this long for a writer, and is waited for as long.
     pub patience: Duration,
+    /// The session's. It then goes on without a lock that it would only have taken on this advice.
+    pub lock_timeout: Option<Duration>,
     pub upgrades: [Option<Upgrade>; 8],
     /// Nothing says what it will write, so it may be anything that it reads. It is not kept waiting
     /// long for that.

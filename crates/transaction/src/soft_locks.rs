@@ -70,6 +70,8 @@ pub struct Applicant {
     pub is_guess: bool,
     /// How long it has waited already, for locks that share this one's limit.
     pub waited: Duration,
+    /// SOFT-4. Its session's, if that has one.
+    pub lock_timeout: Option<Duration>,
 }
 
 /// How a request for one went.
@@ -141,7 +143,8 @@ pub(crate) fn update_lock_for(read: &Claim, advice: &Advice, guesses: bool) -> O
 impl Applicant {
     pub(crate) fn for_update_lock(owner: Owner, advice: &Advice) -> Applicant {
         let patience = advice.patience.max(UPDATE_PATIENCE_MIN);
-        Applicant { owner, patience, is_guess: advice.is_guess, waited: Duration::ZERO }
+        let Advice { is_guess, lock_timeout, .. } = *advice;
+        Applicant { owner, patience, is_guess, waited: Duration::ZERO, lock_timeout }
     }
 }
 
@@ -283,13 +286,14 @@ impl Waiter {
 impl Kind {
     /// One that expects a conflict would fail without the lock. So it outwaits one idle holder, who
     /// loses first this lock and then its read locks, and it stays long in a queue that moves.
-    fn endurance(self, is_guess: bool) -> Endurance {
+    fn endurance(self, is_guess: bool, lock_timeout: Option<Duration>) -> Endurance {
         let (stalled, total) = match (self, is_guess) {
             (Kind::Serial, true) => (1, 8),
             (Kind::Update, true) => (2, 8),
             (_, false) => (6, 30),
         };
-        Endurance { stalled: Duration::from_secs(stalled), total: Duration::from_secs(total) }
+        let total = Duration::from_secs(total).min(lock_timeout.unwrap_or(Duration::MAX));
+        Endurance { stalled: Duration::from_secs(stalled), total }
     }
 
     fn reason(self) -> Reason {
@@ -384,7 +388,7 @@ impl Leader {
     pub(crate) async fn take_soft_lock(
         &self,
         kind: Kind,
-        Applicant { owner, patience, is_guess, waited }: Applicant,
+        Applicant { owner, patience, is_guess, waited, lock_timeout }: Applicant,
         claim: Claim,
         indexes: &[IndexId],
     ) -> kv::Result<SoftWait> {
@@ -404,7 +408,7 @@ impl Leader {
                 patience,
                 is_guess,
                 is_unrelated: is_guess,
-                endurance: kind.endurance(is_guess),
+                endurance: kind.endurance(is_guess, lock_timeout),
                 stalled: Duration::ZERO,
                 checked_at: since,
                 granted,
@@ -490,7 +494,7 @@ mod tests {
                     patience,
                     is_guess: true,
                     is_unrelated: false,
-                    endurance: Kind::Serial.endurance(true),
+                    endurance: Kind::Serial.endurance(true, None),
                     stalled: STALLED_AFTER,
                     checked_at: since,
                     granted: oneshot::channel().0,

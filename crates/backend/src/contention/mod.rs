@@ -78,7 +78,8 @@ impl Worker<'_, '_, '_> {
         is_alone: bool,
     ) -> Result<()> {
         let (statement, is_plain_read) = (Some(prepared.id()), prepared.is_pure_read());
-        let mut advice = Advice { statement, is_plain_read, ..Advice::default() };
+        let lock_timeout = self.session.settings().timeout("lock_timeout");
+        let mut advice = Advice { statement, is_plain_read, lock_timeout, ..Advice::default() };
         let mut to_sort = Vec::new();
         if !is_alone && !self.session.settings().is_read_only() {
             let (owner, predictor) = (self.open.kv.owner(), &self.open.attachment.predictor);
@@ -139,7 +140,8 @@ impl Scheduling {
         }
         if self.serial_lock.is_none() && self.needs_serial_lock(&prediction, prepared) {
             let is_guess = !self.expects_conflict(&prediction, prepared);
-            advice.queued = Box::pin(self.take_serial_lock(is_guess, prepared)).await;
+            let taking = self.take_serial_lock(is_guess, prepared, advice.lock_timeout);
+            advice.queued = Box::pin(taking).await;
             // Those who were ahead in the queue have been learned from.
             self.is_unsure = false;
             self.consult_other_partitions(context).await;
@@ -225,7 +227,12 @@ impl Scheduling {
     }
 
     /// Returns how long that took.
-    async fn take_serial_lock(&mut self, is_guess: bool, prepared: &Prepared) -> Duration {
+    async fn take_serial_lock(
+        &mut self,
+        is_guess: bool,
+        prepared: &Prepared,
+        lock_timeout: Option<Duration>,
+    ) -> Duration {
         let Surroundings { coordinator, leader, env, .. } = &self.surroundings;
         let began = env.now();
         let applicant = Applicant {
@@ -233,6 +240,7 @@ impl Scheduling {
             patience: self.patience,
             is_guess,
             waited: self.waited_unrelated,
+            lock_timeout,
         };
         let indexes = prepared.indexes().collect();
         let (lock, wait) = coordinator.take_serial_lock(leader, applicant, indexes).await;

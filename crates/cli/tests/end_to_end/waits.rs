@@ -35,6 +35,23 @@ fn a_lone_write_that_waits_for_a_lock_heeds_its_timeout_without_a_leader() {
     assert!(killed.elapsed() < Duration::from_secs(10));
 }
 
+/// Only in a simple query does a COPY commit along with its last piece.
+#[test]
+fn a_copy_that_loses_its_leader_before_its_last_piece_has_no_unknown_outcome() {
+    let cluster = Cluster::start();
+    cluster.run("fleet autopilot off");
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE t (id int)");
+    let leader = cluster.leader("shop");
+    let doomed = [leader, (leader + 1) % 3].map(|node| pid(&cluster.node(node)).unwrap());
+    let mut wire = Wire::open(&cluster.url_at(&url, (leader + 2) % 3));
+    wire.say(&["query COPY t FROM STDIN"]);
+    assert_eq!(wire.hear_one(), "copy in");
+    doomed.into_iter().for_each(|node| kill_process(node, Signal::STOP).unwrap());
+    wire.send(b'd', &b"1\n".repeat(300_000));
+    assert_eq!(wire.hear(), "ERROR 40001 | ready I");
+}
+
 /// Two databases that have the same leader, by way of another node.
 fn neighbours(cluster: &Cluster) -> [String; 2] {
     cluster.run("fleet autopilot off");

@@ -216,6 +216,29 @@ fn whole_and_split<F: Future<Output = ()> + Send>(
 }
 
 #[test]
+fn a_wait_for_the_serial_lock_or_an_update_lock_ends_with_lock_timeout() {
+    for is_known in [false, true] {
+        whole_and_split(1, move |shop| async move {
+            if is_known {
+                shop.rush(20).await;
+            }
+            let (slow, hasty) = (shop.shopper().await, shop.shopper().await);
+            hasty.run("SET lock_timeout = '100ms'").await;
+            slow.run("BEGIN").await;
+            slow.sold(0).await;
+            let holding = async {
+                for _ in 0..20 {
+                    slow.sold(0).await;
+                    shop.after(50).await;
+                }
+            };
+            hasty.run("BEGIN").await;
+            join(shop.within(500, hasty.sold(0)), holding).await;
+        });
+    }
+}
+
+#[test]
 fn no_checkout_fails_in_a_new_database() {
     in_a_shop(0..3, |shop| async move { shop.rush(20).await });
 }

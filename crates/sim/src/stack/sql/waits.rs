@@ -1,14 +1,13 @@
 //! Every wait of a statement ends, for a true reason, and heeds its timeout until the commit begins.
 
 use std::io;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::poll_fn;
-use futures::{SinkExt, join};
+use futures::join;
 use parking_lot::Mutex;
 use rookery_backend::survey::{Extent, Interruption, SurveyQuestion, SurveyRequest};
 use rookery_budget::Budget;
@@ -479,25 +478,6 @@ fn a_write_that_needs_consent_is_applied_just_as_often_as_it_succeeds() {
         }
         assert!(successes > 40);
         assert_eq!(text(&client, "SELECT v FROM t WHERE id = 1").await, successes.to_string());
-    });
-}
-
-#[test]
-fn a_copy_that_loses_its_leader_before_its_last_piece_has_no_unknown_outcome() {
-    play(async |it| {
-        let (outsider, [leader, follower]) = it.outsider_and_majority().await;
-        let client = it.log_in(outsider).await;
-        let mut copy = pin!(client.copy_in("COPY t FROM STDIN").await.unwrap());
-        it.fleet.node(leader).unwrap().process.set_paused(true);
-        it.fleet.crash(follower);
-        let rows = String::from_iter((100..100_000).map(|id| format!("{id}\t0\n")));
-        let copying = async {
-            copy.send(Bytes::from(rows)).await?;
-            it.rest(3000).await;
-            copy.finish().await
-        };
-        let error = it.fleet.outside.timeout(Duration::from_secs(15), copying).await.unwrap();
-        assert_eq!(error.unwrap_err().code().unwrap().code(), "40001");
     });
 }
 

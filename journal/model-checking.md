@@ -50,6 +50,21 @@ More came with [going-on-by-proof.md](going-on-by-proof.md): a snapshot beside a
 that runs beside its original, and two in which the members change across a `forget`. Where several machines lose data at once, the partition may wait, but must lose nothing.
 Another puts a disk of another cluster into any machine, with an equal or a later list of members. Its links follow the handshake's own `ClusterId::is_same`, and with that check taken out the model fails.
 
+**What it takes.** A step costs from one to four milliseconds of one core. The largest of the later searches grew thirtyfold with each step of depth, and had no end in sight, so six of them are cut at a depth. Those of the table above are not.
+The scenarios run side by side, since one uses a single core until it has some thousands of states.
+
+| scenario | steps after its opening, at most | states | steps tried | minutes of one core |
+| --- | --- | --- | --- | --- |
+| two disks that are seen to be old | 8 | 28,174 | 194,865 | 3 |
+| power cuts | 8 | 29,255 | 209,183 | 4 |
+| a copy beside its original | 7 | 101,601 | 489,793 | 7 |
+| an empty disk beside a snapshot | 8, and measured at 6 | 14,362 | 82,103 | 1 |
+| an old disk, and an absent node whose members were left | 3, and measured at 2 | 1,896 | 7,407 | 1, so about 15 at 3 |
+| a disk of another cluster | 6 | | | not measured |
+
+Two of the first table were run again after those changes, and have kept their size: 21,991 and 641 states. From that, all of `make model` should take about four hours of one core, or half an hour on eight.
+That is an estimate: it has not been run in one piece since.
+
 **Wrong guesses.**
 - With no fault at all, the first version had 637 states. They differed in which links had last been up, and in what the log had truncated.
   Every run now begins on new links, and no checkpoint is taken: 16 states.

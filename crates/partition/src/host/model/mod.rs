@@ -372,7 +372,7 @@ fn model_of_a_disk_of_another_cluster() {
     let budget = Budget { foreign_disks: 1, orders: 1, ..NONE };
     let small = Bounds { goals: &["012"], opening: OPENING, budget, ..THREE };
     let budget = Budget { former_disks: 1, restarts: 1, ..budget };
-    check(small, Bounds { opening: &[], depth: Some(8), budget, ..small });
+    check(small, Bounds { opening: &[], depth: Some(6), budget, ..small });
 }
 
 /// Machine 2 is away all along, and machine 5 tells it and the snapshot of the bar on machine 1.

@@ -10,6 +10,6 @@ That runs on a task of its own, so hanging up does not avoid it.
 **Test.** `a_commit_and_a_shrinking_that_leaves_it_no_room_do_not_both_succeed`.
 
 **Cost.** A second count for each shrinking by a customer; not measured. One who creates another database between the two changes ends up over its quota, where `rookery quota` shows it and it can grow no further.
-The second count is lost if the node crashes just then, or the order ends in 503.
+The second count was lost if the node crashed just then, or the order ended in 503, [until later](bug-second-count-was-lost.md).
 
 **Attacked.** An independent review only read the fix, and found nothing beyond what its cost says.

@@ -8,7 +8,7 @@
 refuses it before it runs and again before it answers or commits (B6). So logins still need no directory, and whoever can serve rows knows. If a call to resume fails halfway, the first session that is refused has the root asked again.
 
 A token gives no rows. The two reads that show statements or keys, `sessions` and `explanation`, now ask the root whether an issued token stands, as changes do. A node that is cut off still lets a revoked token read names and figures,
-since an operator needs those most when the directory is down.
+since an operator needs those most when the directory is down. [That has since been narrowed](bug-revoked-token-read-at-a-cut-off-node.md).
 
 **Test.** `a_gateway_that_cannot_know_of_the_end_of_a_login_is_refused_by_the_leader`, `the_partitions_that_a_split_makes_know_which_logins_have_ended` and `a_suspension_that_only_a_partition_still_has_is_lifted`.
 For tokens, `a_node_that_cannot_know_whether_a_token_stands_shows_it_no_session`.

@@ -14,8 +14,8 @@ A call may also name its database's `id` in `If-Match`, and then gets 412 from a
 **What has no fix.** Take a `DELETE /v1/databases/shop` that a proxy sends on only after a new `shop` exists. In another history, a caller who means the new one sends that request at that moment. Every node gets the same bytes at the same
 times in both, so it acts alike, and in the second it must drop the database. Only the caller can tell them apart, by saying which it means. The same holds for a resize that a proxy holds back past a later one of the same database, with or without the id.
 
-Two limits are the kernel's and the clocks'. Arrivals are known to two ticks, at most 20 ms, and more bytes on the same connection make a call look as late as they are. Across a change of the directory's leader, the two leaders' wall clocks are compared,
-[unless the cell's time shows one to be wrong](bug-wrong-clock-lets-a-late-call-in.md).
+One limit is the kernel's. Arrivals are known to two ticks, at most 20 ms, and more bytes on the same connection make a call look as late as they are. Across a change of the directory's leader,
+[only steady clocks count](bug-new-leader-compared-wall-clocks.md).
 
 **Test.** `a_call_that_was_held_up_undoes_no_call_that_arrived_later`, `a_call_that_names_its_databases_id_spares_the_next_of_that_name` and
 `the_time_that_bytes_have_waited_is_known_though_nobody_had_accepted_their_connection`.

@@ -9,7 +9,7 @@ it is listed again, and a database whose name was taken meanwhile is renamed to 
 
 Until an operator has said that a cell is gone, lists and customers' creations still fail while it is silent. A list without its databases would be a wrong answer, and a quota that left them out would not be kept. The error names the cell.
 
-What remains: the first cell cannot be given up, since it is the root. A database that was on its way to or from the lost cell stays in that passage. The lost cell's usage is lost with it.
+[The first cell](bug-lost-root-had-no-successor.md) and [passages](bug-passage-to-a-lost-cell.md) came later. The lost cell's usage is lost with it.
 
 **Test.** `the_fleet_goes_on_without_a_cell_whose_nodes_are_all_forgotten_and_takes_it_back`.
 

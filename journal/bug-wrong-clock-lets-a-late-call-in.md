@@ -13,4 +13,4 @@ A smaller error still counts. It matters only if the leader changes while the ca
 **Cost.** One more reading of a clock for each order; not measured.
 
 **Attacked.** An independent review only read this fix, and found a gap. The cell's time is in memory, and is handed on every 30 s. A node that is restarted and elected within that time goes by its own clock until its first comparison ends.
-If only one other node answers that, it takes the earlier of the two clocks (`median`), so one that is far behind sets the cell's time, and a late call gets in. That is open, and was not reproduced.
+If only one other node answers that, it takes the earlier of the two clocks (`median`), so one that is far behind sets the cell's time, and a late call gets in. [A later fix](bug-new-leader-compared-wall-clocks.md) replaces this one, and reads no wall clock.

@@ -15,8 +15,6 @@ use rookery_runtime::{Moment, UnixMicros};
 use crate::agent::{Agent, Request};
 
 const CLOCK_PATIENCE: Duration = Duration::from_secs(1);
-/// The cell's time may itself be out by as long as a comparison takes.
-const SKEW_MAX: Duration = CLOCK_PATIENCE;
 
 /// The latest result, and when it held.
 #[derive(Default)]
@@ -34,14 +32,6 @@ impl CellClock {
 }
 
 impl Agent {
-    /// This node's wall clock, which is the more exact, unless the cell's time shows that it is wrong.
-    pub fn checked_wall_clock(&self) -> UnixMicros {
-        let env = self.cluster.env();
-        let own = env.wall_clock();
-        let differs = |time: &UnixMicros| u128::from(time.0.abs_diff(own.0)) > SKEW_MAX.as_micros();
-        self.clock.read(env.now()).filter(differs).unwrap_or(own)
-    }
-
     pub async fn cell_time(&self) -> UnixMicros {
         match self.clock.read(self.cluster.env().now()) {
             Some(time) => time,

@@ -22,11 +22,11 @@ use rookery_runtime::{CellId, NodeId};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::api::{RetirePolicy, Totals};
-use crate::directory::{self, NEWS_WAIT, Page, Request};
+use crate::directory::{self, NEWS_WAIT, Page, Request, Terms};
 use crate::names::Label;
 use crate::nested_lock::NestedLock;
 use crate::record::{
-    CUSTOMER_QUOTA_DEFAULT, CellRecord, Change, Charter, Member, Subject, TenantRecord,
+    CUSTOMER_QUOTA_DEFAULT, CellRecord, Change, Charter, Member, Subject, Succession, TenantRecord,
     TokenRecord, Version,
 };
 use crate::shelf::{Drawer, Shelf, Writes};
@@ -42,6 +42,7 @@ const FLUSH_DELAY: Duration = Duration::from_secs(5);
 const SURVEY_PAUSE_PER_TENANT: Duration = Duration::from_micros(100);
 
 pub struct Mirror {
+    pub terms: Terms,
     cluster: Arc<Cluster>,
     shelf: Shelf,
     owner: Owner,
@@ -76,6 +77,7 @@ pub struct State {
     pub own: BTreeMap<PartitionId, Arc<TenantRecord>>,
     pub charter: Charter,
     pub branches: Branches,
+    pub succession: Succession,
     quotas: BTreeMap<Option<Arc<str>>, Totals>,
     /// Of all cells.
     pub suspended: BTreeSet<TenantId>,
@@ -148,7 +150,11 @@ impl State {
             }
             Change::Charter(charter) => return self.charter = charter,
             Change::Branches(branches) => return self.branches = branches,
-            Change::Removed { subject: Subject::Charter | Subject::Branches, .. } => {
+            Change::Succession(succession) => return self.succession = succession,
+            Change::Removed {
+                subject: Subject::Charter | Subject::Branches | Subject::Succession,
+                ..
+            } => {
                 unreachable!("it is only amended")
             }
             Change::Quota { customer, limit } => {
@@ -204,6 +210,7 @@ impl Mirror {
         let (waiters, queue) = mpsc::channel(WAITERS_MAX);
         let env = cluster.env().clone();
         let mirror = Arc::new(Mirror {
+            terms: Terms::default(),
             cluster,
             shelf,
             owner,
@@ -264,6 +271,8 @@ impl Mirror {
         let tenants = tenants.map(|record| Change::Tenant((**record).clone()));
         let branches = state.branches.last().map(|_| Change::Branches(state.branches.clone()));
         let charter = [Change::Charter(state.charter.clone())].into_iter().chain(branches);
+        let succession = Some(state.succession).filter(|it| *it != Succession::default());
+        let charter = charter.chain(succession.map(Change::Succession));
         let tokens = state.tokens.values().cloned().map(Change::Token);
         let quotas = state.quotas.clone().into_iter();
         let quotas = quotas.map(|(customer, limit)| Change::Quota { customer, limit });
@@ -420,7 +429,10 @@ impl Mirror {
     }
 
     async fn page(&self, after: Version) -> Result<Page> {
-        directory::ask(&self.cluster, &Request::Changes { after }, FETCH_PATIENCE).await
+        let page: Page =
+            directory::ask(&self.cluster, &Request::Changes { after }, FETCH_PATIENCE).await?;
+        self.terms.hear(page.sent_at, self.cluster.env().now());
+        Ok(page)
     }
 
     async fn take(&self, changes: Vec<Change>, cursor: Version, base: Base) -> Result<()> {
@@ -430,10 +442,9 @@ impl Mirror {
         }
         self.shelf.write(writes_for(&changes, cursor, base)).await?;
         // `fleet forget` must be able to name a node after any crash, and nodes seldom change.
-        if changes
-            .iter()
-            .any(|change| matches!(change.subject(), Subject::Member(_) | Subject::Cell(_)))
-        {
+        if changes.iter().any(|change| {
+            matches!(change.subject(), Subject::Member(_) | Subject::Cell(_) | Subject::Succession)
+        }) {
             self.shelf.flush().await?;
         } else {
             self.unflushed.notify_one();

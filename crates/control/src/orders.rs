@@ -17,7 +17,7 @@
 //! ORDER-6. A call that is held up before it reaches any node looks new. So its caller may name the id of
 //!     the database that it means, and it then acts on no other of that name.
 //!
-//! ORDER-4 and ORDER-5 read clocks, and only to refuse.
+//! ORDER-4 and ORDER-5 read steady clocks, and only to refuse.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

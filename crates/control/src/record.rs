@@ -156,6 +156,17 @@ impl TenantRecord {
         }
     }
 
+    pub fn arriving_from(&self) -> Option<CellId> {
+        match self.passage.as_deref()? {
+            Passage::Arriving { offer, .. } => Some(offer.cell),
+            Passage::Leaving { .. } => None,
+        }
+    }
+
+    pub fn is_on_visitors(&self) -> bool {
+        self.holders().any(|node| self.visitors().iter().any(|visitor| visitor.id == node))
+    }
+
     /// The nodes of the cell that it is arriving from.
     pub fn visitors(&self) -> &[NodeInfo] {
         match self.passage.as_deref() {
@@ -290,6 +301,30 @@ pub struct CellRecord {
     pub contacts: Vec<NodeInfo>,
 }
 
+/// Which cell's directory is the root. A later one is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Succession {
+    /// How many roots were given up before it.
+    pub count: u16,
+    pub root: CellId,
+}
+
+impl Succession {
+    pub fn among(records: &[Change]) -> Succession {
+        let found = records.iter().find_map(|record| match record {
+            Change::Succession(succession) => Some(*succession),
+            _ => None,
+        });
+        found.unwrap_or_default()
+    }
+}
+
+impl Default for Succession {
+    fn default() -> Succession {
+        Succession { count: 0, root: CellId::FIRST }
+    }
+}
+
 /// What an operator has decided for the whole fleet, and every node must know.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charter {
@@ -343,12 +378,13 @@ pub enum Subject {
     Suspension(TenantId),
     RetirePolicy(TenantId),
     Branches,
+    Succession,
 }
 
 impl Subject {
     pub const MEMBER_PREFIX: &[u8] = b"m";
     /// Of the records that are written at the root alone, and that every other directory copies.
-    pub const FLEET_WIDE_PREFIXES: &[&[u8]] = &[b"b", b"c", b"f", b"k", b"q", b"r", b"s"];
+    pub const FLEET_WIDE_PREFIXES: &[&[u8]] = &[b"b", b"c", b"f", b"k", b"o", b"q", b"r", b"s"];
 
     pub fn is_fleet_wide(&self) -> bool {
         let key = self.key();
@@ -365,6 +401,7 @@ impl Subject {
             Subject::Cell(id) => [&b"c"[..], &id.0.to_be_bytes()].concat(),
             Subject::Branches => b"b".to_vec(),
             Subject::Charter => b"f".to_vec(),
+            Subject::Succession => b"o".to_vec(),
             Subject::Quota(customer) => {
                 [b"q", customer.as_deref().unwrap_or("").as_bytes()].concat()
             }
@@ -392,6 +429,7 @@ pub enum Change {
     Suspension(TenantId),
     RetirePolicy(TenantId, RetirePolicy),
     Branches(Branches),
+    Succession(Succession),
 }
 
 impl Change {
@@ -404,6 +442,7 @@ impl Change {
             Change::Cell(cell) => Subject::Cell(cell.id),
             Change::Branches(_) => Subject::Branches,
             Change::Charter(_) => Subject::Charter,
+            Change::Succession(_) => Subject::Succession,
             Change::Quota { customer, .. } => Subject::Quota(customer.clone()),
             Change::Suspension(tenant) => Subject::Suspension(*tenant),
             Change::RetirePolicy(tenant, _) => Subject::RetirePolicy(*tenant),

@@ -118,6 +118,9 @@ impl Agent {
         }
         let (mut partitions, passages) = (BTreeSet::from_iter(all.clone()), self.passages());
         for &cell in BTreeSet::from_iter(all.iter().filter_map(|it| passages.get(it))) {
+            if self.is_given_up(cell).await == Ok(true) {
+                continue;
+            }
             let mut asked = all.clone();
             asked.retain(|it| passages.get(it) == Some(&cell));
             match self.claims_in(cell, asked.clone()).await {

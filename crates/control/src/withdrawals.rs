@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use rookery_coordinator::Coordinator;
-use rookery_runtime::CellId;
 use rookery_transaction::Withdrawals;
 
 use crate::agent::Agent;
@@ -48,7 +47,8 @@ impl Withdrawer<'_> {
     /// Whether the tenant is suspended now.
     pub async fn ask_root(&self, record: &TenantRecord) -> Result<Withdrawals> {
         let request = Request::Suspension(record.id);
-        let suspension = self.agent.ask_directory(CellId::FIRST, &request, CHANGE_PATIENCE).await?;
+        let suspension =
+            self.agent.ask_directory(self.agent.root(), &request, CHANGE_PATIENCE).await?;
         Ok(Withdrawals { suspension, ..Withdrawals::default() })
     }
 

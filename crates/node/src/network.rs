@@ -199,6 +199,10 @@ impl Network for TcpNetwork {
         self.this().find_successor(node).await
     }
 
+    async fn far_seeds(&self) -> Vec<NodeInfo> {
+        self.this().find_far_seeds().await
+    }
+
     fn is_foreign(&self, node: NodeId) -> bool {
         // It may have been introduced before this node had joined the same cell.
         self.far.cell_of(node).is_some_and(|cell| Some(cell) != self.cell())

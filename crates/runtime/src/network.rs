@@ -163,6 +163,9 @@ pub trait Network: Send + Sync + 'static {
     /// The other node that now answers at the address of `node`, if there is one.
     async fn successor_of(&self, node: &NodeInfo) -> Option<NodeInfo>;
 
+    /// The nodes of other cells that answer at the addresses which this one was told to join.
+    async fn far_seeds(&self) -> Vec<NodeInfo>;
+
     /// Whether `node` was introduced as one of another cell.
     fn is_foreign(&self, node: NodeId) -> bool;
 

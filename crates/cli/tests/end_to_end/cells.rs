@@ -215,3 +215,40 @@ fn a_suspension_stops_a_statement_that_came_through_another_cell() {
     let heard = wire.hear();
     assert!(heard.ends_with("FATAL 57P01 | closed") && !heard.contains("SELECT 1"), "{heard}");
 }
+
+/// All at once, through `node`.
+fn forget_all(cluster: &Cluster, node: usize, lost: &[usize]) {
+    let commands = lost.iter().map(|it| through(cluster, node, &format!("fleet forget {it}")));
+    thread::scope(|scope| {
+        for mut command in Vec::from_iter(commands) {
+            scope.spawn(move || command.output().unwrap());
+        }
+    });
+}
+
+#[test]
+fn databases_are_created_and_listed_once_the_first_cell_is_lost_and_forgotten() {
+    let cluster = Cluster::start_with("--nodes 6 --cell-nodes 3");
+    let (first, survivor) = (nodes_in(&cluster, 0), nodes_in(&cluster, 1)[0]);
+    first.iter().for_each(|&node| cluster.kill(node));
+    forget_all(&cluster, survivor, &first);
+    let url = success(&mut through(&cluster, survivor, "db create new --size 1GB --tps 1"));
+    assert_eq!(sql(&cluster.url_at(&url, survivor), "SELECT 1"), "1");
+    assert!(success(&mut through(&cluster, survivor, "db list")).contains("new"));
+    success(&mut through(&cluster, survivor, "db usage new"));
+}
+
+#[test]
+fn a_database_that_was_on_its_way_to_a_lost_cell_can_be_dropped() {
+    let cluster = Cluster::start_with("--nodes 6 --cell-nodes 3");
+    let (survivor, far) = (nodes_in(&cluster, 0)[0], nodes_in(&cluster, 1));
+    let url = cluster.create("shop");
+    cluster.run("db move shop --cell 0 --wait");
+    sql(&url, "CREATE TABLE t AS SELECT n, md5(n::text) FROM generate_series(1, 200000) n");
+    cluster.run("db move shop --cell 1");
+    far.iter().for_each(|&node| cluster.kill(node));
+    forget_all(&cluster, survivor, &far);
+    // It is gone already if it had arrived.
+    through(&cluster, survivor, "db drop shop").output().unwrap();
+    assert!(!success(&mut through(&cluster, survivor, "db list")).contains("shop"));
+}

@@ -1,8 +1,8 @@
 //! Tokens, and whose databases each reaches.
 //!
 //! The operator's first token is derived from the cluster's secret, and changes with it. All others
-//! are random, and the directory keeps their hashes. Every node checks those against its mirror, so
-//! it can while the directory is down.
+//! are random, and the directory keeps their hashes. Only the root can say that one of those still stands.
+//! A node goes by its mirror alone for what it tells of itself, so that it can be watched while the root is down.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use crate::directory::Request;
 use crate::record::{TenantRecord, TokenRecord};
 use crate::{Control, Error, Result};
 
-const CHECK_PATIENCE: Duration = Duration::from_secs(5);
+pub const CHECK_PATIENCE: Duration = Duration::from_secs(5);
 const LABEL_BYTES_MAX: usize = 100;
 /// A customer may make a call this often at each node, and save up for a burst.
 const CALL_INTERVAL: Duration = Duration::from_millis(10);
@@ -104,7 +104,7 @@ impl Control {
     }
 
     /// Keeps a revoked token from reading through a node that has come back on an old disk.
-    pub(crate) async fn may_read(&self, bearer: &Bearer) -> Result<bool> {
+    pub(crate) async fn is_valid_by_mirror(&self, bearer: &Bearer) -> Result<bool> {
         if bearer.is_revocable {
             self.mirror.await_checked(CHECK_PATIENCE).await?;
             self.agent.await_missed_news().await;
@@ -112,12 +112,22 @@ impl Control {
         Ok(self.token_hash(bearer.token).is_some())
     }
 
-    /// Keeps a revoked token from changing anything through a node that has not heard of that yet.
-    pub(crate) async fn is_still_valid(&self, bearer: &Bearer) -> Result<bool> {
-        if bearer.is_revocable {
-            self.catch_up_with_root().await?;
+    /// Keeps a revoked token from being used at a node that has not heard of that yet.
+    pub(crate) async fn is_still_valid(&self, bearer: &Bearer, patience: Duration) -> Result<bool> {
+        if !bearer.is_revocable {
+            return Ok(self.token_hash(bearer.token).is_some());
         }
-        Ok(self.token_hash(bearer.token).is_some())
+        let caught_up = self.cluster.env().timeout(patience, self.catch_up_with_root()).await;
+        // A peer's mirror may have told of the revocation meanwhile.
+        let is_known = self.token_hash(bearer.token).is_some();
+        if is_known && !matches!(caught_up, Ok(Ok(()))) {
+            return Err(Error::Unavailable(
+                "the directory does not answer, so this node cannot tell whether the token has been \
+                 revoked; try again, or run `rookery fleet status` with the token of `rookery init`"
+                    .into(),
+            ));
+        }
+        Ok(is_known)
     }
 
     /// When it returns, the token works on every node that answers.
@@ -156,7 +166,7 @@ impl Control {
         Ok(records.iter().map(summary).collect())
     }
 
-    /// When it returns, the token can change nothing, and reads nothing on any node that answers.
+    /// When it returns, the token opens nothing but the status and the metrics of a node that is cut off.
     pub async fn revoke_token(&self, scope: &Scope, id: &str) -> Result<Token> {
         let mut records = self.tokens_in(scope).await?.into_iter();
         let record =

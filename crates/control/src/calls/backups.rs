@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use futures::future::try_join_all;
 use rookery_backup::{Address, Backups, Entry, Hold, Manifest, Series, Source};
-use rookery_runtime::{CellId, format};
+use rookery_runtime::format;
 
 use super::CHANGE_PATIENCE;
 use super::databases::{check_name, summary};
@@ -180,7 +180,7 @@ impl Control {
     async fn learn_branch(&self) -> Result<()> {
         if self.archive().await?.is_some() {
             let check = Request::Archive(ArchiveRequest::CheckSites);
-            self.agent.ask_directory::<()>(CellId::FIRST, &check, CHANGE_PATIENCE).await?;
+            self.agent.ask_directory::<()>(self.agent.root(), &check, CHANGE_PATIENCE).await?;
         }
         self.catch_up_with_root().await
     }

@@ -8,13 +8,14 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use rookery_coordinator::{PartitionReport, Report};
+use rookery_coordinator::{Coordinator, PartitionReport, Report};
 use rookery_layout::{PartitionId, Quota};
 use rookery_runtime::{CellId, NodeId};
 use rookery_transaction::{Counters, Tally};
 use tokio::sync::oneshot;
 
 use super::{CHANGE_PATIENCE, REPORT_PATIENCE};
+use crate::agent::Agent;
 use crate::api::{
     CreateDatabase, CreatedDatabase, Database, DatabaseDetail, NodeName, PartitionDetail,
     ResizeDatabase, RetirePolicy,
@@ -238,12 +239,12 @@ impl Control {
         let request =
             Request::Resize { name: record.name.to_string(), id: record.id, resize, check };
         let resized = self.order(&request).await?;
-        self.tell_all(agent::Request::CatchUp).await;
-        self.announce_size(&resized).await;
+        announce_size(&self.agent, &self.coordinator, &resized).await;
         Ok(resized)
     }
 
     /// Commits go on until their nodes hear of the new size, so it is taken back if they have passed it.
+    /// The directory does the same if this is cut short (`directory/shrinking.rs`).
     async fn confirm_shrinking(
         &self,
         former: &TenantRecord,
@@ -251,22 +252,18 @@ impl Control {
         ordered: Result<TenantRecord>,
     ) -> Result<TenantRecord> {
         let resized = ordered?;
-        let Err(refusal) = self.check_shrinking(&resized, size_bytes).await else {
-            return Ok(resized);
+        let keep = Request::KeepSize { name: resized.name.to_string(), id: resized.id, size_bytes };
+        let refusal = match self.check_shrinking(&resized, size_bytes).await {
+            Ok(()) if self.order(&keep).await? => return Ok(resized),
+            Ok(()) => {
+                let reason = "the database's size was changed again meanwhile; try again";
+                return Err(Error::Unavailable(reason.into()));
+            }
+            Err(refusal) => refusal,
         };
         let Quota { size_bytes, tps } = former.quota;
         let back = ResizeDatabase { size_bytes: Some(size_bytes), tps: Some(tps) };
         self.order_resize(former, back, None).await.and(Err(refusal))
-    }
-
-    /// For the statements that are running, which may commit without another word from their gateways.
-    async fn announce_size(&self, record: &TenantRecord) {
-        let size_bytes = record.quota.size_bytes;
-        let tell = async |partition: &PartitionRecord| {
-            let hints = Vec::from_iter(partition.holders());
-            self.coordinator.note_size(partition.id, &hints, size_bytes, REPORT_PATIENCE).await;
-        };
-        join_all(record.partitions.iter().map(&tell)).await;
     }
 
     /// A quota adds up sizes, so a customer may not declare one below what the database holds.
@@ -361,6 +358,17 @@ impl Control {
     pub(crate) async fn tell_all(&self, request: agent::Request) {
         self.agent.ask_all::<()>(&request, REPORT_PATIENCE).await;
     }
+}
+
+/// To the nodes, and then to the partitions, since a statement that is running may commit without another word from its gateway.
+pub async fn announce_size(agent: &Agent, coordinator: &Arc<Coordinator>, record: &TenantRecord) {
+    agent.ask_all::<()>(&agent::Request::CatchUp, REPORT_PATIENCE).await;
+    let size_bytes = record.quota.size_bytes;
+    let tell = async |partition: &PartitionRecord| {
+        let hints = Vec::from_iter(partition.holders());
+        coordinator.note_size(partition.id, &hints, size_bytes, REPORT_PATIENCE).await;
+    };
+    join_all(record.partitions.iter().map(&tell)).await;
 }
 
 pub fn summary(record: &TenantRecord) -> Database {

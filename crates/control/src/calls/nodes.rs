@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::future::join_all;
 use rookery_cluster::Members;
 use rookery_runtime::{CellId, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
@@ -162,9 +163,11 @@ impl Control {
     /// Tells every node that answers to stop waiting for the disks of `node` that do not.
     pub async fn forget(&self, node: &str) -> Result<Forgotten> {
         let Disks { known: mut roster, mut running, mut doubted } = self.disks_here().await;
+        let mut silent = BTreeMap::new();
         for (cell, theirs) in
             self.agent.ask_cells(self.agent.other_cells(), &Errand::Disks, CELL_PATIENCE).await
         {
+            silent.extend(theirs.is_err().then(|| (cell, self.agent.contacts(cell))));
             let theirs =
                 theirs.unwrap_or(Disks { known: self.agent.contacts(cell), ..Disks::default() });
             roster.extend(theirs.known);
@@ -184,22 +187,26 @@ impl Control {
         }
         let (call, _open) = self.agent.current_call();
         self.agent.confirm(&call, || None).await?;
-        let answers = self
-            .agent
-            .ask_cells::<Vec<(String, Vec<String>)>>(
-                self.agent.cells(),
-                &Errand::Forget(GivenUp { gone, doubted, call: call.clone() }),
-                CHANGE_PATIENCE * 2,
-            )
-            .await;
+        let errand = Errand::Forget(GivenUp { gone, doubted, call: call.clone() });
+        let tell = async |cell| {
+            let patience =
+                if silent.contains_key(&cell) { CELL_PATIENCE } else { CHANGE_PATIENCE * 2 };
+            (cell, self.agent.ask_cell::<Vec<(String, Vec<String>)>>(cell, &errand, patience).await)
+        };
+        let mut answers = join_all(self.agent.cells().into_iter().map(&tell)).await;
         for (cell, _) in
-            answers.iter().filter(|(cell, told)| told.is_err() && *cell != CellId::FIRST)
+            answers.iter().filter(|(cell, told)| told.is_err() && Some(*cell) != self.cell())
         {
             let is_its_node = self.agent.contacts(*cell).iter().any(|it| it.name == node);
             if is_its_node && self.agent.is_forgotten(*cell).await {
                 self.give_up_cell(*cell).await?;
             }
         }
+        // Nothing is left to tell a cell that has been given up.
+        let listed = self.agent.cells();
+        answers.retain(|(cell, _)| listed.contains(cell));
+        silent.retain(|cell, _| !listed.contains(cell));
+        roster.retain(|known| silent.values().flatten().all(|it| it.name != known.name));
         let name = |info: &NodeInfo| NodeName::from(info.name.as_str());
         // Of another cell, this node may know no node but the one that is gone.
         let unreached = answers.iter().filter(|(_, told)| told.is_err());
@@ -225,10 +232,27 @@ impl Control {
     }
 
     async fn give_up_cell(&self, cell: CellId) -> Result<()> {
-        let given_up = self.change_fleet_wide(&directory::Request::GiveUpCell(cell)).await;
+        let given_up = match cell == self.agent.root() {
+            true => self.replace_root(cell).await,
+            false => self.change_fleet_wide(&directory::Request::GiveUpCell(cell)).await,
+        };
         given_up.map_err(|error| {
             Error::Unavailable(format!("the node is forgotten, but its cell is not, since {error}"))
         })
+    }
+
+    /// HEIR-1.
+    async fn replace_root(&self, lost: CellId) -> Result<()> {
+        for heir in self.agent.cells() {
+            if heir != lost && !self.agent.is_lost(heir).await {
+                let request = directory::Request::Succeed(lost);
+                self.agent.ask_directory::<()>(heir, &request, CHANGE_PATIENCE).await?;
+                break;
+            }
+        }
+        self.mirror.catch_up(CHANGE_PATIENCE).await?;
+        self.spread().await;
+        Ok(())
     }
 
     pub(crate) async fn disks_here(&self) -> Disks {

@@ -208,6 +208,6 @@ impl Agent {
         request: directory::RootRequest,
         patience: Duration,
     ) -> Result<T> {
-        self.ask_directory(CellId::FIRST, &directory::Request::Root(request), patience).await
+        self.ask_directory(self.root(), &directory::Request::Root(request), patience).await
     }
 }

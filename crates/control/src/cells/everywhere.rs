@@ -83,9 +83,13 @@ impl Control {
         &self,
         request: &Request,
     ) -> Result<T> {
-        let answer = self.agent.ask_directory(CellId::FIRST, request, CHANGE_PATIENCE).await?;
-        self.agent.ask_cells::<()>(self.agent.cells(), &Errand::Spread, SPREAD_PATIENCE).await;
+        let answer = self.agent.ask_directory(self.agent.root(), request, CHANGE_PATIENCE).await?;
+        self.spread().await;
         Ok(answer)
+    }
+
+    pub(crate) async fn spread(&self) {
+        self.agent.ask_cells::<()>(self.agent.cells(), &Errand::Spread, SPREAD_PATIENCE).await;
     }
 
     pub(super) async fn spread_here(&self) -> Result<()> {
@@ -101,8 +105,8 @@ impl Control {
     }
 
     async fn consult_root(&self, patience: Duration) -> Result<()> {
-        match self.cell() {
-            None | Some(CellId::FIRST) => Ok(()),
+        match self.cell().filter(|&cell| cell != self.agent.root()) {
+            None => Ok(()),
             Some(_) => directory::ask(&self.cluster, &Request::Liaise, patience).await,
         }
     }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::Errand;
 use crate::agent::Agent;
 use crate::directory::RootRequest;
-use crate::record::CellRecord;
+use crate::record::{CellRecord, Succession};
 use crate::shelf::{Drawer, Shelf};
 use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
@@ -65,10 +65,11 @@ impl Joining {
         Ok(Joining { cell_nodes, berth: Mutex::new(berth), settling, is_queued })
     }
 
-    pub fn first_contacts(&self, cell: CellId) -> Vec<NodeInfo> {
+    /// A new node takes the root for the first cell's until its mirror has a `succession`.
+    pub fn first_contacts(&self, cell: CellId, succession: Succession) -> Vec<NodeInfo> {
         match &*self.berth.lock() {
             Some(berth) if berth.cell.id == cell => berth.cell.contacts.clone(),
-            Some(berth) if cell == CellId::FIRST => berth.root.clone(),
+            Some(berth) if cell == CellId::FIRST && succession.count == 0 => berth.root.clone(),
             _ => Vec::new(),
         }
     }
@@ -111,7 +112,7 @@ impl Agent {
             return self.ask_root(RootRequest::Admit(node), PATIENCE).await;
         };
         let cell = CellRecord { id, contacts: vec![self.me()] };
-        Ok(Some(Berth { cell, root: self.contacts(CellId::FIRST) }))
+        Ok(Some(Berth { cell, root: self.contacts(self.root()) }))
     }
 
     pub fn recognizes(&self, name: &str) -> bool {

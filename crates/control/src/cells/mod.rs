@@ -3,6 +3,7 @@
 //! A cell is a cluster of about a hundred nodes, with a directory of its own. The first cell's
 //! directory is also the *root*, which knows the cell of each machine and of each tenant's name, and
 //! a few *contacts* in every cell. A node mirrors its own cell and those contacts, and nothing else.
+//! If the root's cell is lost for good, another's directory succeeds it.
 //!
 //! A new node asks for a cell (`joining`). Whatever one cell wants of another is an `errand`, which
 //! any of the other's contacts runs. That is how a tenant is found (`search`), and how the calls of
@@ -56,9 +57,14 @@ impl Agent {
         self.cluster.network().cell()
     }
 
+    /// The cell whose directory is the root, as far as the mirror knows.
+    pub fn root(&self) -> CellId {
+        self.mirror.read().succession.root
+    }
+
     /// Those that this node has heard of, in order.
     pub fn cells(&self) -> Vec<CellId> {
-        let mut cells = BTreeSet::from([CellId::FIRST]);
+        let mut cells = BTreeSet::from([self.root()]);
         cells.extend(self.mirror.read().cells.keys().copied().chain(self.cell()));
         cells.into_iter().collect()
     }
@@ -77,6 +83,20 @@ impl Agent {
             }
         }
         !contacts.is_empty()
+    }
+
+    /// A cell that has come back may still be forgotten here, since its nodes share no partition with this one.
+    pub async fn is_lost(&self, cell: CellId) -> bool {
+        self.is_forgotten(cell).await
+            && self.ask_cell::<Vec<u64>>(cell, &Errand::OpenCalls, PATIENCE).await.is_err()
+    }
+
+    /// The root is asked, since a cell may also be missing from a mirror that is behind.
+    pub async fn is_given_up(&self, cell: CellId) -> Result<bool> {
+        if self.cells().contains(&cell) {
+            return Ok(false);
+        }
+        self.ask_root(directory::RootRequest::IsGivenUp(cell), PATIENCE).await
     }
 
     /// The first cell among `answers` that has given none, and is not forgotten.
@@ -111,6 +131,6 @@ impl Agent {
 
     pub fn contacts(&self, cell: CellId) -> Vec<NodeInfo> {
         let mirrored = self.mirror.read().cells.get(&cell).map(|record| record.contacts.clone());
-        mirrored.unwrap_or_else(|| self.joining.first_contacts(cell))
+        mirrored.unwrap_or_else(|| self.joining.first_contacts(cell, self.mirror.read().succession))
     }
 }

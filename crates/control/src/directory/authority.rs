@@ -82,8 +82,9 @@ impl PendingOrder {
     pub async fn confirm(&self, rows: &mut Rows, subject: &[u8]) -> Result<Option<Mark>> {
         let former = rows.get::<(Vec<u8>, Mark)>(MARKS, subject, EXCLUSIVE).await?.map(|it| it.1);
         let call = &self.order.call;
-        let now = || Instant::now(self.term, &self.agent);
-        let age_max = || former?.age_max(call.number, self.received, now());
+        let terms = &self.agent.mirror.terms;
+        let now = || terms.read(self.term, self.agent.cluster.env().now());
+        let age_max = || former?.age_max(call.number, terms, self.received, now());
         let age = self.agent.confirm(call, age_max).await?;
         Ok(age.map(|age| Mark::after(former, call.number, now().less(age), self.creates)))
     }
@@ -92,11 +93,15 @@ impl PendingOrder {
 impl Office {
     pub(super) fn under(mut self, order: Order, creates: bool) -> Office {
         let (agent, has_taken_effect) = (self.directory.agent.clone(), false.into());
-        let term = self.leader.term();
-        let received = Instant::now(term, &agent);
+        let (term, received) = (self.leader.term(), self.now());
         let pending = PendingOrder { order, agent, term, received, creates, has_taken_effect };
         self.leader.order = Some(Arc::new(pending));
         self
+    }
+
+    /// For work that an order needs, and that must not count as its commit.
+    pub(super) fn on_own_authority(&self) -> Office {
+        Office { leader: Authority::own(Arc::clone(&self.leader)), ..self.clone() }
     }
 
     pub(super) async fn vouch(&self, name: &str, id: TenantId) -> Result<()> {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use rookery_backup::{Branches, Site};
-use rookery_runtime::{CellId, NodeId};
+use rookery_runtime::NodeId;
 
 use super::rows::{EXCLUSIVE, Rows, Single};
 use super::{ArchiveRequest, Office, Request};
@@ -34,8 +34,8 @@ impl Office {
         if !Site::have_stayed(&sites, recorded.as_ref()) {
             let begin =
                 Request::Archive(ArchiveRequest::BeginBranch(self.directory.backups.site()));
-            self.agent().ask_directory::<()>(CellId::FIRST, &begin, PATIENCE).await?;
-            if self.cell() != CellId::FIRST {
+            self.agent().ask_directory::<()>(self.agent().root(), &begin, PATIENCE).await?;
+            if !self.is_root() {
                 self.report_to_root().await?;
             }
         }

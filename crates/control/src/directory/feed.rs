@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::Office;
+use super::precedence::Instant;
 use super::rows::Rows;
 use crate::Result;
 use crate::record::{Change, Version};
@@ -37,6 +38,8 @@ pub struct Page {
     pub floor: Version,
     /// A replica of the directory lacks them, so these tenants may outlive the directory's own copies in mirrors alone.
     pub is_exposed: bool,
+    /// For the reader, should it lead next (ORDER-5).
+    pub sent_at: Instant,
 }
 
 #[derive(Default)]
@@ -95,7 +98,7 @@ impl Office {
         rows.conclude(Ok(())).await?;
         let has_tenants = changes.iter().any(|change| matches!(change, Change::Tenant(_)));
         let is_exposed = has_tenants && !self.reaches_every_replica().await;
-        Ok(Page { changes, through, is_last, floor, is_exposed })
+        Ok(Page { changes, through, is_last, floor, is_exposed, sent_at: self.now() })
     }
 
     /// Whether all that has been committed is on every replica, or is within a moment.

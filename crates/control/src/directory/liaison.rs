@@ -3,20 +3,38 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::{join, join_all};
 use rookery_packer::Demand;
-use rookery_runtime::NodeInfo;
+use rookery_runtime::{CellId, NodeInfo, format};
+use serde::{Deserialize, Serialize};
 
 use super::root::Standing;
 use super::rows::{Rows, Single};
-use super::{Office, RootRequest};
+use super::{Office, Request, RootRequest};
+use crate::cells::Errand;
 use crate::placement::{Health, Node, REPLICAS};
-use crate::record::{CellRecord, Change, Subject, Version};
+use crate::record::{CellRecord, Change, Subject, Succession, Version};
 use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
 
 const REPORT_PAUSE: Duration = Duration::from_secs(2);
 /// Three in each of three zones.
 const CONTACTS_MAX: usize = 9;
+
+/// How far a directory's fleet-wide records reach. A later one is the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Edition {
+    succession: Succession,
+    /// In that root's feed.
+    version: Version,
+}
+
+/// Every fleet-wide record.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct News {
+    edition: Edition,
+    records: Vec<Change>,
+}
 
 impl Office {
     /// Runs until the term ends.
@@ -29,6 +47,7 @@ impl Office {
                 };
                 if let Err(error) = reported {
                     tracing::debug!(%error, "could not report to the root");
+                    self.seek_root().await;
                 }
                 if let Err(error) = self.review_departures().await {
                     tracing::debug!(%error, "could not learn which tenants have left");
@@ -44,23 +63,68 @@ impl Office {
         if !self.agent().mirror.has_caught_up() || listed != Some(self.own_record()) {
             self.agent().mirror.catch_up(PATIENCE).await?;
         }
-        let copied =
-            Rows::snapshot(&self.leader)?.single(Single::Copied).await?.unwrap_or_default();
+        let copied = self.edition(&mut Rows::snapshot(&self.leader)?).await?;
         let report =
             RootRequest::Report { cell: self.own_record(), standing: self.standing(), copied };
         match self.agent().ask_root(report, PATIENCE).await? {
-            Some((edition, records)) => self.copy_from_root(edition, records).await,
+            Some(news) => self.copy_from_root(news).await,
             None => Ok(()),
         }
     }
 
-    pub(super) async fn copy_from_root(
-        &self,
-        edition: Version,
-        records: Vec<Change>,
-    ) -> Result<()> {
+    /// The root may have other contacts by now, or a successor. Any other cell may know, and so may the
+    /// nodes that this one was told to join, when no contact of either cell is left.
+    async fn seek_root(&self) {
+        let (agent, mut cells) = (self.agent(), self.agent().other_cells());
+        cells.retain(|&cell| cell != agent.root());
+        let ask_seeds = async {
+            let request = Request::News(self.edition(&mut Rows::snapshot(&self.leader)?).await?);
+            let errand = Errand::Directory(format::encode(&request));
+            for seed in self.cluster().network().far_seeds().await {
+                if let Ok(Some(news)) = agent.send_errand(&seed, &errand, PATIENCE).await {
+                    return self.copy_from_root(news).await;
+                }
+            }
+            Ok(())
+        };
+        _ = join(self.seek_news(cells), ask_seeds).await;
+    }
+
+    /// Copies the latest records that any of `cells` has, and says which have answered.
+    pub(super) async fn seek_news(&self, cells: Vec<CellId>) -> Vec<Result<()>> {
+        let ask = async |cell| {
+            let request = Request::News(self.edition(&mut Rows::snapshot(&self.leader)?).await?);
+            match self.agent().ask_directory(cell, &request, PATIENCE).await? {
+                Some(news) => self.copy_from_root(news).await,
+                None => Ok(()),
+            }
+        };
+        join_all(cells.into_iter().map(&ask)).await
+    }
+
+    async fn edition(&self, rows: &mut Rows) -> Result<Edition> {
+        let succession = rows.succession().await?;
+        let single =
+            if succession.root == self.cell() { Single::FleetWide } else { Single::Copied };
+        Ok(Edition { succession, version: rows.single(single).await?.unwrap_or_default() })
+    }
+
+    pub(super) async fn news_since(&self, copied: Edition) -> Result<Option<News>> {
+        let mut rows = Rows::snapshot(&self.leader)?;
+        let edition = self.edition(&mut rows).await?;
+        let news = match edition <= copied {
+            true => None,
+            false => Some(News { edition, records: rows.fleet_wide().await? }),
+        };
+        rows.conclude(Ok(news)).await
+    }
+
+    pub(super) async fn copy_from_root(&self, News { edition, records }: News) -> Result<()> {
         let _alone = self.directory.copying.lock().await;
-        if Rows::snapshot(&self.leader)?.single(Single::Copied).await? >= Some(edition) {
+        let own = self.edition(&mut Rows::snapshot(&self.leader)?).await?;
+        let has_new_root = own.succession != edition.succession;
+        // A root that has lost commits may seem to be behind the copies of its own records.
+        if own >= edition || own.succession.root == self.cell() && !has_new_root {
             return Ok(());
         }
         let present = Rows::snapshot(&self.leader)?.fleet_wide().await?.into_iter();
@@ -70,14 +134,21 @@ impl Office {
         // These are only ever amended, but a recovery may have left the root without one, or this cell with one.
         present.remove(&Subject::Charter.key());
         present.remove(&Subject::Branches.key());
+        // That comes last, since it says whose version `Copied` is.
+        present.remove(&Subject::Succession.key());
+        changes.retain(|record| record.subject() != Subject::Succession);
         let at = self.cluster().env().wall_clock();
         changes.extend(present.values().map(|it| Change::Removed { subject: it.subject(), at }));
         for change in changes {
             Rows::locking(&self.leader).await?.publish(&self.directory.feed, change).await?;
         }
         let mut rows = Rows::locking(&self.leader).await?;
-        rows.replace_single(Single::Copied, |_| edition).await?;
-        rows.commit().await
+        rows.replace_single(Single::Copied, |_| edition.version).await?;
+        if !has_new_root {
+            return rows.commit().await;
+        }
+        rows.publish(&self.directory.feed, Change::Succession(edition.succession)).await?;
+        self.agent().mirror.catch_up(PATIENCE).await
     }
 
     /// The contacts are the oldest nodes of each zone in turn, so they seldom change. A node that is

@@ -25,11 +25,12 @@ mod room;
 mod root;
 mod roster;
 mod rows;
+mod shrinking;
 mod split;
 mod steward;
 mod watching;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,6 +49,7 @@ use serde::{Deserialize, Serialize};
 pub use archivist::{Archive, ArchiveRequest};
 pub use feed::{NEWS_WAIT, Page};
 pub use passage::Destination;
+pub use precedence::Terms;
 pub use provision::{NewTenant, Restore};
 pub use root::{Deed, RootRequest};
 pub use watching::Question;
@@ -59,9 +61,7 @@ use crate::cells::{birthplace, directory_of};
 use crate::credentials::Verifier;
 use crate::orders::Order;
 use crate::placement::Fleet;
-use crate::record::{
-    Amendment, Author, Change, Member, Provenance, TenantRecord, TokenRecord, Version,
-};
+use crate::record::{Amendment, Author, Member, Provenance, TenantRecord, TokenRecord, Version};
 use crate::{Error, Result};
 use archivist::Calendar;
 use authority::Authority;
@@ -85,6 +85,8 @@ pub enum Request {
     Create(NewTenant),
     /// `TenantRecord`
     Resize { name: String, id: TenantId, resize: ResizeDatabase, check: Option<QuotaCheck> },
+    /// `bool`: whether the tenant still has this size, which it has been found to fit.
+    KeepSize { name: String, id: TenantId, size_bytes: u64 },
     /// `()`. It names the id, so that a repeat cannot drop a successor of the same name.
     Drop { name: String, id: TenantId },
     /// `TenantRecord`, once the move is recorded.
@@ -138,7 +140,13 @@ pub enum Request {
     /// `()`, once this directory has all the fleet-wide records that the root had.
     Liaise,
     /// `()`, once it has these fleet-wide records, or later ones.
-    Copy { edition: Version, records: Vec<Change> },
+    Copy(liaison::News),
+    /// `Option<News>`: the fleet-wide records here, if they are later than those.
+    News(liaison::Edition),
+    /// `Holdings`
+    Holdings,
+    /// `BTreeSet<TenantId>`: those of the `tenants` of a cell that was given up which this one has.
+    Reclaim { returner: CellId, tenants: BTreeSet<TenantId> },
     /// As the request says.
     Root(RootRequest),
     /// `Charter`, as it is afterwards.
@@ -159,6 +167,8 @@ pub enum Request {
     Suspension(TenantId),
     /// `()`, once the root goes on without that cell.
     GiveUpCell(CellId),
+    /// `()`, once that cell, which is lost, is no longer the root.
+    Succeed(CellId),
     /// Whatever this encoded request is answered with.
     Order { order: Box<Order>, request: Vec<u8> },
 }
@@ -170,6 +180,7 @@ impl Request {
         match self {
             Request::Create(_)
             | Request::Resize { .. }
+            | Request::KeepSize { .. }
             | Request::Drop { .. }
             | Request::Move { .. }
             | Request::Drain { .. }
@@ -188,6 +199,7 @@ impl Request {
             | Request::SetRetirePolicy { .. }
             | Request::Vouch { .. }
             | Request::GiveUpCell(_)
+            | Request::Succeed(_)
             | Request::Salvaged { .. } => true,
             Request::Changes { .. }
             | Request::AwaitNews { .. }
@@ -206,7 +218,10 @@ impl Request {
             | Request::Adopt(_)
             | Request::Enquire(_)
             | Request::Liaise
-            | Request::Copy { .. }
+            | Request::Copy(_)
+            | Request::News(_)
+            | Request::Holdings
+            | Request::Reclaim { .. }
             | Request::Root(_)
             | Request::Loads
             | Request::Archive(
@@ -217,6 +232,25 @@ impl Request {
             | Request::Suspension(_)
             | Request::Order { .. } => false,
         }
+    }
+
+    /// A former root must refuse these, since its next copy would undo them.
+    fn is_for_root(&self) -> bool {
+        matches!(
+            self,
+            Request::Root(_)
+                | Request::IssueToken(_)
+                | Request::RevokeToken(_)
+                | Request::Amend(_)
+                | Request::Archive(
+                    ArchiveRequest::BeginBranch(_) | ArchiveRequest::AdoptBackups(_)
+                )
+                | Request::SetQuota(_)
+                | Request::Suspend { .. }
+                | Request::Suspension(_)
+                | Request::SetRetirePolicy { .. }
+                | Request::GiveUpCell(_)
+        )
     }
 }
 
@@ -369,6 +403,9 @@ impl LeaderService for Service {
 impl Service {
     async fn dispatch(office: Office, request: Request) -> Bytes {
         use Request::*;
+        if request.is_for_root() {
+            return Service::dispatch_at_root(office, request).await;
+        }
         match request {
             Order { .. } => unreachable!("an order is issued once"),
             Changes { after } => reply(office.changes(after).await),
@@ -376,6 +413,9 @@ impl Service {
             Create(tenant) => reply(office.create(tenant).await),
             Resize { name, id, resize, check } => {
                 reply(office.resize(&name, id, resize, check).await)
+            }
+            KeepSize { name, id, size_bytes } => {
+                reply(office.keep_size(&name, id, size_bytes).await)
             }
             Drop { name, id } => reply(office.drop_tenant(&name, id).await),
             Move { name, partition, leader, to } => {
@@ -391,18 +431,8 @@ impl Service {
             Provenance(id) => reply(office.provenance(id).await),
             Autopilot { on } => reply(office.autopilot(on).await),
             Profile { name } => reply(office.profile(&name)),
-            Amend(amendment) => reply(office.amend(amendment).await),
             Archive(request) => office.answer_as_archivist(request).await,
-            SetQuota(order) => reply(office.set_quota(order).await),
-            SetRetirePolicy { tenant, policy } => {
-                reply(office.set_retire_policy(tenant, policy).await)
-            }
-            Suspend { tenant, is_suspended } => {
-                reply(office.set_suspended(tenant, is_suspended).await)
-            }
-            Suspension(tenant) => reply(office.suspension(tenant).await),
             Vouch { name, id } => reply(office.vouch(&name, id).await),
-            GiveUpCell(cell) => reply(office.give_up_cell(cell).await),
             Plan => reply(office.fleet_plan().await),
             Loads => reply(Ok(office.loads())),
             Watch(question) => office.answer_watcher(question).await,
@@ -412,17 +442,18 @@ impl Service {
             RetirePasswords { name, id, verifiers } => {
                 reply(office.retire_passwords(&name, id, &verifiers).await)
             }
-            IssueToken(record) => reply(office.issue_token(record).await),
-            RevokeToken(record) => reply(office.revoke_token(record).await),
             Leave { name, id, to } => {
                 reply(office.order_passage(&name, id, to, Author::Operator).await)
             }
             Welcome { luggage, by } => reply(office.welcome(&luggage, by)),
             Adopt(luggage) => reply(office.adopt(*luggage).await),
             Enquire(enquiry) => reply(office.enquire(enquiry).await),
-            Root(request) => office.answer_as_root(request).await,
             Liaise => reply(office.report_to_root().await),
-            Copy { edition, records } => reply(office.copy_from_root(edition, records).await),
+            Copy(news) => reply(office.copy_from_root(news).await),
+            News(copied) => reply(office.news_since(copied).await),
+            Holdings => reply(office.holdings().await),
+            Reclaim { returner, tenants } => reply(office.reclaim(returner, tenants).await),
+            Succeed(lost) => reply(office.succeed(lost).await),
             Orphans(partitions) => reply(office.orphans(partitions).await),
             Salvaged { name, partition, survivor } => {
                 reply(office.note_survivor(&name, partition, survivor).await)
@@ -434,6 +465,31 @@ impl Service {
             Dropped(partitions) => reply(office.dropped(partitions).await),
             Register(info) => reply(office.register(info).await),
             Drain { node, draining } => reply(office.drain(&node, draining).await),
+            other => unreachable!("{other:?} is for the root"),
+        }
+    }
+
+    async fn dispatch_at_root(office: Office, request: Request) -> Bytes {
+        use Request::*;
+        if !office.is_root() {
+            return reply::<()>(Err(Error::Unavailable("this directory is not the root".into())));
+        }
+        match request {
+            Root(request) => office.answer_as_root(request).await,
+            IssueToken(record) => reply(office.issue_token(record).await),
+            RevokeToken(record) => reply(office.revoke_token(record).await),
+            Amend(amendment) => reply(office.amend(amendment).await),
+            SetQuota(order) => reply(office.set_quota(order).await),
+            Suspend { tenant, is_suspended } => {
+                reply(office.set_suspended(tenant, is_suspended).await)
+            }
+            Suspension(tenant) => reply(office.suspension(tenant).await),
+            SetRetirePolicy { tenant, policy } => {
+                reply(office.set_retire_policy(tenant, policy).await)
+            }
+            GiveUpCell(cell) => reply(office.give_up_cell(cell).await),
+            Archive(request) => office.answer_as_archivist(request).await,
+            other => unreachable!("{other:?} is not for the root"),
         }
     }
 }

@@ -4,7 +4,8 @@
 //! cell's nodes are *visitors* that are being drained. Transactions notice no more than of any move.
 //!
 //! C1. The old directory gives the tenant up in one commit, which cannot be undone. From then on it
-//!     changes nothing of the record, and whoever leads it keeps offering it to the new one.
+//!     changes nothing of the record, and whoever leads it keeps offering it to the new one. Only the
+//!     loss of a whole cell ends a passage in another way (`root/losses.rs`).
 //! C2. The new directory takes it in one commit, and remembers the offer's stamp for good. So an
 //!     offer that is repeated or was held up never brings back a tenant that has since gone.
 //! C3. The old cell hands on the name's deed. Only after that may the tenant move again, or the
@@ -131,6 +132,7 @@ impl Office {
             !record.is_moving() && record.partitions.iter().all(|it| it.moving.is_none());
         Ok(is_at_rest
             && !record.is_restoring()
+            && !rows.is_shrinking(record.id).await?
             && (by == Author::Operator || !is_new && self.may_order(rows, record, by).await?))
     }
 
@@ -156,6 +158,9 @@ impl Office {
     pub(super) async fn see_off(self, record: Arc<TenantRecord>) -> Result<()> {
         let Some(Passage::Leaving { to, offer }) = record.passage.as_deref() else { return Ok(()) };
         let (agent, name) = (self.agent(), record.name.to_string());
+        if agent.is_given_up(to.cell).await? {
+            return self.call_off_passage(&record).await;
+        }
         let adopt = Request::Adopt(Box::new(self.pack_luggage(&record).await?));
         agent.ask_directory::<()>(to.cell, &adopt, PATIENCE).await?;
         let (mut is_deeded, mut pause) = (false, PAUSE_MIN);
@@ -175,9 +180,13 @@ impl Office {
         }
     }
 
-    async fn close_file(&self, left: &TenantRecord, was_dropped: bool) -> Result<()> {
+    pub(super) async fn close_file(&self, left: &TenantRecord, was_dropped: bool) -> Result<()> {
         let mut rows = Rows::locking(&self.leader).await?;
-        if rows.record(&left.name).await?.is_none_or(|now| now.passage != left.passage) {
+        if rows
+            .record(&left.name)
+            .await?
+            .is_none_or(|now| now.id != left.id || now.passage != left.passage)
+        {
             return Ok(());
         }
         rows.take_ledger(left.id).await?;
@@ -315,8 +324,7 @@ impl Office {
                 .conclude(Ok(if lives { Progress::Arrived } else { Progress::Dropped }))
                 .await;
         };
-        let is_visitor = |node| record.visitors().iter().any(|visitor| visitor.id == node);
-        if !is_deeded || record.holders().any(is_visitor) {
+        if !is_deeded || record.is_on_visitors() {
             let deed = self.stamp(&mut rows)?;
             return rows.conclude(Ok(Progress::Underway(deed))).await;
         }

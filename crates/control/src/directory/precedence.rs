@@ -1,19 +1,20 @@
 //! Keeping a call that was held up from undoing a later one (ORDER-5).
 //!
 //! Each subject has a [`Mark`] of when the latest call that changed it arrived. Nodes tell only how
-//! long ago a call arrived, so no two nodes' clocks are compared, except after a change of leaders.
-//! For that, a leader whose clock is wrong goes by the cell's (`clock.rs`).
+//! long ago a call arrived, so no two nodes' clocks are compared. A new leader knows how old a mark of
+//! an earlier term is at least, by when it heard from the leaders of that term and of later ones.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rookery_kv::{IndexId, KeyRange};
-use rookery_runtime::UnixMicros;
+use rookery_runtime::{Moment, UnixMicros};
 use serde::{Deserialize, Serialize};
 
 use super::Office;
 use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
 use crate::Result;
-use crate::agent::Agent;
 
 /// From a subject's key to that key and its [`Mark`].
 pub const MARKS: IndexId = IndexId(SUBJECTS.0 + 63);
@@ -22,12 +23,25 @@ const PROMPT: Duration = Duration::from_millis(20);
 /// Far longer than a node keeps a call open.
 const MARK_LIFETIME: Duration = Duration::from_secs(600);
 
-/// A time, by both clocks of the directory's leader in one term.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+const TERMS_MAX: usize = 256;
+
+/// A time, by the steady clock of the directory's leader in one term.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Instant {
     term: u64,
     steady: Duration,
+    /// It is stored, but only earlier formats went by it.
     wall: UnixMicros,
+}
+
+/// The latest terms of the directory that this run of the node has heard from.
+#[derive(Default)]
+pub struct Terms(Mutex<BTreeMap<u64, Heard>>);
+
+struct Heard {
+    first_at: Moment,
+    /// The latest reading of that leader's clock, and a moment by which it had been taken.
+    reading: (Duration, Moment),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -40,20 +54,41 @@ pub struct Mark {
 }
 
 impl Instant {
-    pub fn now(term: u64, agent: &Agent) -> Instant {
-        Instant { term, steady: agent.cluster.env().now().0, wall: agent.checked_wall_clock() }
-    }
-
     pub fn less(self, time: Duration) -> Instant {
-        Instant { steady: self.steady.saturating_sub(time), wall: self.wall - time, ..self }
+        Instant { steady: self.steady.saturating_sub(time), ..self }
+    }
+}
+
+impl Terms {
+    /// Reads the clock of this node, which leads in `term`.
+    pub fn read(&self, term: u64, now: Moment) -> Instant {
+        let instant = Instant { term, steady: now.0, wall: UnixMicros::default() };
+        self.hear(instant, now);
+        instant
     }
 
-    /// `None` if it was read off a clock that is ahead of this one, and so tells nothing.
-    fn since(self, earlier: Instant) -> Option<Duration> {
-        if self.term == earlier.term {
-            return Some(self.steady.saturating_sub(earlier.steady));
+    pub fn hear(&self, Instant { term, steady, .. }: Instant, now: Moment) {
+        let (mut terms, reading) = (self.0.lock(), (steady, now));
+        terms.entry(term).or_insert(Heard { first_at: now, reading }).reading = reading;
+        if terms.len() > TERMS_MAX {
+            terms.pop_first();
         }
-        u64::try_from(self.wall.0 - earlier.wall.0).ok().map(Duration::from_micros)
+    }
+
+    /// The least time that can lie between them. `now` is by this node's clock.
+    fn between(&self, earlier: Instant, now: Instant) -> Duration {
+        if earlier.term == now.term {
+            return now.steady.saturating_sub(earlier.steady);
+        }
+        let terms = self.0.lock();
+        let since = |Moment(then): Moment| now.steady.saturating_sub(then);
+        let by_its_leader = terms.get(&earlier.term).and_then(|it| {
+            let (reading, heard_at) = it.reading;
+            Some(reading.checked_sub(earlier.steady)? + since(heard_at))
+        });
+        // What a term has committed was written before any later one had a leader.
+        let by_successors = terms.range(earlier.term + 1..).map(|(_, it)| since(it.first_at));
+        by_successors.chain(by_its_leader).max().unwrap_or_default()
     }
 }
 
@@ -64,18 +99,27 @@ impl Mark {
     }
 
     /// How long before `now` a call may have arrived, whose order the directory has had since `received`.
-    pub fn age_max(&self, call: u64, received: Instant, now: Instant) -> Option<Duration> {
-        let if_prompt = now.since(received)? + PROMPT;
-        let latest = now.since(self.arrived).map(|age| age.max(if_prompt));
-        let creation = self.creation.and_then(|it| now.since(it));
-        latest.into_iter().chain(creation).min().filter(|_| call != self.call)
+    pub fn age_max(
+        &self,
+        call: u64,
+        terms: &Terms,
+        received: Instant,
+        now: Instant,
+    ) -> Option<Duration> {
+        let age = |earlier| terms.between(earlier, now);
+        let latest = age(self.arrived).max(age(received) + PROMPT);
+        (call != self.call).then(|| self.creation.map_or(latest, |it| age(it).min(latest)))
     }
 }
 
 impl Office {
+    pub(super) fn now(&self) -> Instant {
+        self.agent().mirror.terms.read(self.leader.term(), self.cluster().env().now())
+    }
+
     pub(super) async fn trim_marks(&self) -> Result<()> {
-        let now = Instant::now(self.leader.term(), self.agent());
-        let is_old = |mark: &Mark| now.since(mark.arrived).is_none_or(|age| age > MARK_LIFETIME);
+        let (terms, now) = (&self.agent().mirror.terms, self.now());
+        let is_old = |mark: &Mark| terms.between(mark.arrived, now) > MARK_LIFETIME;
         let mut marks: Vec<(Vec<u8>, Mark)> =
             Rows::snapshot(&self.leader)?.scan(MARKS, KeyRange::ALL, SHARED, None).await?;
         marks.retain(|(_, mark)| is_old(mark));

@@ -48,7 +48,9 @@ impl Office {
     pub(super) async fn suspension(&self, tenant: TenantId) -> Result<Suspension> {
         let mut rows = Rows::locking(&self.leader).await?;
         let is_in_force = rows.latest(&Subject::Suspension(tenant), SHARED).await?.is_some();
-        let as_of = rows.draw()?;
+        // HEIR-3. Each root's numbers lie in the lower half of what those before it have left.
+        let roots_before = rows.succession().await?.count.into();
+        let as_of = rows.draw()?.saturating_add(!u64::MAX.unbounded_shr(roots_before));
         rows.conclude(Ok(Suspension { as_of, is_in_force })).await
     }
 

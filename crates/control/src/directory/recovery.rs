@@ -26,7 +26,7 @@ use crate::api::Database;
 use crate::cells::{Errand, Sighting};
 use crate::lost_disks::advice;
 use crate::placement::Health;
-use crate::record::{Change, Passage, Subject, TenantRecord, Version};
+use crate::record::{Change, Passage, Subject, Succession, TenantRecord, Version};
 use crate::upkeep::{PARTITIONS_PER_REQUEST_MAX, PATIENCE};
 use crate::{Error, Result, Scope, agent};
 
@@ -89,7 +89,7 @@ impl Office {
                 other => Some(other),
             });
         }
-        if self.cell() == CellId::FIRST {
+        if Succession::among(&state).root == self.cell() {
             self.recover_deeds(&state, abroad).await?;
         }
         self.take_over(own, state).await
@@ -267,8 +267,10 @@ impl Office {
                 self.close_ledger(&mut rows, record).await?;
             }
             // Only the roster shows that a disk was replaced, so the steward strikes it off again.
-            if !matches!(gone.subject(), Subject::Member(_) | Subject::Charter | Subject::Branches)
-            {
+            if !matches!(
+                gone.subject(),
+                Subject::Member(_) | Subject::Charter | Subject::Branches | Subject::Succession
+            ) {
                 changes.push(Change::Removed { subject: gone.subject(), at });
             }
         }
@@ -331,9 +333,11 @@ fn holders(lists: Vec<(CellId, Result<Vec<Database>>)>) -> Holders {
 }
 
 impl Rows {
-    /// Commits, and has every mirror start afresh.
+    /// Commits, and has every mirror start afresh, and every cell that copies from this directory.
     async fn outdate_mirrors(mut self) -> Result<()> {
         let floor = Version(self.draw()?);
+        self.replace_single(Single::FleetWide, |latest| floor.max(latest.unwrap_or_default()))
+            .await?;
         self.trim(&[floor]).await
     }
 }

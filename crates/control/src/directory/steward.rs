@@ -49,6 +49,7 @@ pub(super) enum Task {
     Reap(TenantId),
     Passage(TenantId),
     Chore(TenantId),
+    Recount(TenantId),
 }
 
 impl Default for Steward {
@@ -204,6 +205,11 @@ impl Office {
                 found_work = true;
                 self.launch(Task::Chore(record.id), self.clone().do_chore(record.clone())).await;
             }
+            if record.arriving_from().is_some_and(|from| !self.agent().cells().contains(&from)) {
+                found_work = true;
+                self.launch(Task::Passage(record.id), self.clone().end_arrival(record.clone()))
+                    .await;
+            }
             if record.splitting {
                 self.launch(Task::Split(record.id), self.clone().carry_out_split(record)).await;
             }
@@ -212,6 +218,7 @@ impl Office {
             found_work = true;
             self.launch(Task::Passage(record.id), self.clone().see_off(record)).await;
         }
+        found_work |= self.launch_recounts().await.unwrap_or(true);
         for node in fleet.nodes().filter(|node| node.is_gone() && node.load == 0) {
             found_work = true;
             if let Err(error) = self.strike_off(node.id()).await {

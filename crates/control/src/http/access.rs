@@ -14,6 +14,7 @@ use serde_json::{Map, Value};
 
 use super::{BODY_BYTES_MAX, LAYOUT_BYTES_MAX, Shared};
 use crate::api::{AuditEntry, Failure};
+use crate::calls::{CHANGE_PATIENCE, CHECK_PATIENCE};
 use crate::{Bearer, Control, Error, Result, Scope};
 
 const FOR_CUSTOMERS: [(&str, &str); 22] = [
@@ -59,8 +60,8 @@ const AUDITED_FIELDS: [&str; 14] = [
 ];
 /// They name no tenant, and are needed most from a node that is alone.
 const METRICS: &str = "/metrics";
-/// Their answers hold statements or keys, so a node that cannot know whether a token stands gives none.
-const SHOW_DATA: [&str; 2] = ["/v1/databases/{name}/sessions", "/v1/databases/{name}/explanation"];
+/// Nor does this, which says what the node waits for.
+const NODE_STATUS: &str = "/v1/node";
 const AUDITED_CHARACTERS_MAX: usize = 200;
 const NEEDS_TLS: &str = "this API needs TLS: use https:// on the same port, or the `rookery` command. \
                          The token that you sent was not looked at, but others may have seen it";
@@ -122,16 +123,21 @@ async fn serve(
             return Ok((StatusCode::PAYLOAD_TOO_LARGE, Json(Failure { error })).into_response());
         };
         entry.details = details(&body);
-        if !control.is_still_valid(bearer).await? {
+        if !control.is_still_valid(bearer, CHANGE_PATIENCE).await? {
             return Ok(unauthorized());
         }
         // The caller may hang up, or this node die, with the change made and no answer to record.
         record(control, entry.clone()).await;
         request = Request::from_parts(head, Body::from(body));
-    } else if SHOW_DATA.contains(&route) && !control.is_still_valid(bearer).await?
-        || route != METRICS && !control.may_read(bearer).await?
-    {
-        return Ok(unauthorized());
+    } else {
+        let is_valid = match route {
+            METRICS => true,
+            NODE_STATUS => control.is_valid_by_mirror(bearer).await?,
+            _ => control.is_still_valid(bearer, CHECK_PATIENCE).await?,
+        };
+        if !is_valid {
+            return Ok(unauthorized());
+        }
     }
     request.extensions_mut().insert(bearer.scope.clone());
     Ok(next.run(request).await)

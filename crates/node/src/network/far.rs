@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
-use rookery_runtime::{CellId, NodeId, NodeInfo};
+use rookery_runtime::{CellId, Network, NodeId, NodeInfo};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::TcpNetwork;
@@ -86,6 +87,14 @@ impl TcpNetwork {
         }
         let found = timeout(DIAL_PATIENCE, self.dial(&node.address)).await.ok()?.ok()?;
         self.peer(found).filter(|_| found != node.id).map(|peer| peer.info())
+    }
+
+    pub(super) async fn find_far_seeds(self: Arc<Self>) -> Vec<NodeInfo> {
+        let find = async |seed: &String| {
+            let found = timeout(DIAL_PATIENCE, self.dial(seed)).await.ok()?.ok()?;
+            Some(self.peer(found)?.info()).filter(|it| !CellId::are_near(self.cell(), it.cell))
+        };
+        join_all(self.absent_seeds().iter().map(&find)).await.into_iter().flatten().collect()
     }
 
     async fn try_contact(self: &Arc<Self>, contact: &Contact) {

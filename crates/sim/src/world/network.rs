@@ -61,6 +61,8 @@ struct State {
     machines: BTreeMap<NodeId, usize>,
     /// The machines that each cell's nodes have heard of, whatever disk they have now.
     cells: BTreeMap<CellId, BTreeSet<usize>>,
+    /// Where machines take new addresses with new disks: the only one that is named among the seeds.
+    seed_among_new_addresses: Option<usize>,
 }
 
 /// One process's view of the wires.
@@ -159,6 +161,11 @@ impl Wires {
     #[cfg(test)]
     pub fn set_lag(&self, machine: usize, lag: Duration) {
         self.state.lock().lags.insert(machine, lag);
+    }
+
+    #[cfg(test)]
+    pub fn give_new_addresses(&self, seed: usize) {
+        self.state.lock().seed_among_new_addresses = Some(seed);
     }
 
     pub fn set_garbling(&self, odds: u32) {
@@ -427,8 +434,17 @@ impl Network for Handle {
         let wires = &self.0.wires;
         wires.world.sleep(wires.latency(self.0.machine)).await;
         let machine = *wires.state.lock().machines.get(&node.id)?;
-        let peer = wires.port_on(machine).filter(|it| it.info.id != node.id)?;
+        let is_at_same_address = wires.state.lock().seed_among_new_addresses.is_none();
+        let peer =
+            wires.port_on(machine).filter(|it| is_at_same_address && it.info.id != node.id)?;
         self.0.can_reach(&peer).then(|| NodeInfo { cell: peer.cell(), ..peer.info.clone() })
+    }
+
+    async fn far_seeds(&self) -> Vec<NodeInfo> {
+        let seed = self.0.wires.state.lock().seed_among_new_addresses;
+        let peer = seed.and_then(|machine| self.0.wires.port_on(machine));
+        let peer = peer.filter(|it| !self.0.is_near(it) && self.0.can_reach(it));
+        Vec::from_iter(peer.map(|it| NodeInfo { cell: it.cell(), ..it.info.clone() }))
     }
 
     fn is_foreign(&self, node: NodeId) -> bool {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use postgres::error::SqlState;
 use rustix::process::Signal;
 
+use crate::cells::through;
 use crate::harness::{Cluster, connect, eventually, refusal, sql, success, text, try_sql};
 use crate::machines::{Machines, Node};
 use crate::wire::Wire;
@@ -242,4 +243,24 @@ fn what_was_sent_or_begun_before_a_password_was_retired_stops_with_it() {
         assert!(heard.ends_with("FATAL 57P01 | closed"), "{heard}");
     }
     assert_eq!(sql(&new, "select count(*) from t"), "0");
+}
+
+#[test]
+fn nodes_that_missed_a_revocation_and_reach_no_directory_show_that_token_no_fleet() {
+    let cluster = Cluster::start_with("--nodes 5");
+    cluster.run("fleet autopilot off");
+    let fleet = cluster.json("fleet status");
+    let (directory, others): (Vec<usize>, Vec<usize>) =
+        (0..5).partition(|&node| fleet["nodes"][node]["holds_directory"] == true);
+    let issued = cluster.json("token create --operator");
+    // Until the mirrors are flushed.
+    thread::sleep(Duration::from_secs(6));
+    others.iter().for_each(|&node| cluster.kill(node));
+    success(&mut through(&cluster, directory[0], &format!("token revoke {}", text(&issued["id"]))));
+    directory.iter().for_each(|&node| cluster.kill(node));
+    others.iter().for_each(|&node| cluster.restart(node));
+    thread::sleep(Duration::from_secs(8));
+    let status = || through(&cluster, others[0], "fleet status");
+    eventually("the first token", || status().output().unwrap().status.success().then_some(()));
+    refusal(status().env("ROOKERY_TOKEN", text(&issued["token"])), "token");
 }

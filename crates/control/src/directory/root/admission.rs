@@ -69,10 +69,16 @@ enum Verdict {
 }
 
 impl Queue {
-    fn judge(&mut self, now: Moment, node: &NodeInfo, places: &[Place], size: usize) -> Verdict {
+    fn judge(
+        &mut self,
+        now: Moment,
+        node: &NodeInfo,
+        places: &[Place],
+        (root, size): (CellId, usize),
+    ) -> Verdict {
         let zones = places.iter().map(|it| &it.zone).chain([&node.zone]).flatten();
         let zones = BTreeSet::from_iter(zones).len().max(1);
-        let mut cells = BTreeMap::from([(CellId::FIRST, (0, 0))]);
+        let mut cells = BTreeMap::from([(root, (0, 0))]);
         for place in places {
             let (alike, all) = cells.entry(place.cell).or_default();
             (*alike, *all) = (*alike + usize::from(place.zone == node.zone), *all + 1);
@@ -132,7 +138,7 @@ impl Office {
         let id = node.id;
         let Some(berth) = self.deal(node).await? else { return Ok(None) };
         let CellRecord { id: cell, contacts } = &berth.cell;
-        let needs_contact = *cell != CellId::FIRST && contacts.iter().all(|it| it.id != id);
+        let needs_contact = *cell != self.cell() && contacts.iter().all(|it| it.id != id);
         if needs_contact && !self.does_any_answer(contacts).await {
             return Err(Error::silent_cell(*cell));
         }
@@ -156,15 +162,17 @@ impl Office {
         // The nodes that founded the fleet have a cell before they have a row.
         let mut unlisted = self.cluster().network().linked();
         unlisted.retain(|it| {
-            it.cell == Some(CellId::FIRST) && places.iter().all(|place| place.name != it.name)
+            it.cell == Some(self.cell()) && places.iter().all(|place| place.name != it.name)
         });
-        places.extend(unlisted.iter().map(|node| Place::of(node, CellId::FIRST)));
+        places.extend(unlisted.iter().map(|node| Place::of(node, self.cell())));
         let (now, size) = (self.cluster().env().now(), self.agent().joining.cell_nodes);
         // A founder may have asked before it pledged itself. Dealt another cell, it would not be counted.
         let is_founder = unlisted.iter().any(|it| it.id == node.id);
         let verdict = match is_founder {
-            true => Verdict::Join(CellId::FIRST),
-            false => self.directory.root.lock().queue.judge(now, &node, &places, size),
+            true => Verdict::Join(self.cell()),
+            false => {
+                self.directory.root.lock().queue.judge(now, &node, &places, (self.cell(), size))
+            }
         };
         match verdict {
             Verdict::Wait => Ok(None),
@@ -180,8 +188,8 @@ impl Office {
     async fn berth(&self, rows: &mut Rows, id: CellId) -> Result<Berth> {
         let root = self.own_record().contacts;
         match rows.latest(&Subject::Cell(id), SHARED).await? {
-            Some(Change::Cell(cell)) if id != CellId::FIRST => Ok(Berth { cell, root }),
-            _ => Ok(Berth::in_first_cell(root)),
+            Some(Change::Cell(cell)) if id != self.cell() => Ok(Berth { cell, root }),
+            _ => Ok(Berth { cell: self.own_record(), root }),
         }
     }
 
@@ -207,13 +215,13 @@ impl Office {
             directory::ask_of::<()>(self.cluster(), id, &voters, &off.request, STEP_PATIENCE)
                 .await?;
         }
-        let root = self.berth(&mut rows, CellId::FIRST).await?.cell.contacts;
+        let root = self.own_record().contacts;
         rows.publish(&self.directory.feed, Change::Cell(cell.clone())).await?;
         tracing::info!(cell = %id, "a cell is founded");
         // The others would hear of it at their next report, and an operator may ask sooner.
         let hurry = |cell| agent.ask_directory::<()>(cell, &Request::Liaise, HURRY_PATIENCE);
         _ = agent.mirror.catch_up(HURRY_PATIENCE).await;
-        _ = hurry(CellId::FIRST).await;
+        _ = hurry(self.cell()).await;
         join_all(agent.other_cells().into_iter().filter(|&other| other != id).map(hurry)).await;
         Ok(Berth { cell, root })
     }
@@ -254,6 +262,16 @@ impl Office {
 }
 
 impl Rows {
+    pub(super) async fn replace_places(&mut self, nodes: &[(NodeInfo, CellId)]) -> Result<()> {
+        for place in self.scan::<Place>(PLACES, KeyRange::ALL, EXCLUSIVE, None).await? {
+            self.set::<Place>(PLACES, place.name.as_bytes(), None).await?;
+        }
+        for (node, cell) in nodes {
+            Place::of(node, *cell).record(self).await?;
+        }
+        Ok(())
+    }
+
     pub(super) async fn dismiss_all_of(&mut self, cell: CellId) -> Result<()> {
         let places: Vec<Place> = self.scan(PLACES, KeyRange::ALL, EXCLUSIVE, None).await?;
         for place in places.iter().filter(|place| place.cell == cell) {
@@ -294,8 +312,9 @@ mod tests {
             }));
             for node in waiting.clone() {
                 let now = Moment(Duration::from_secs(second));
-                let verdict =
-                    waiting.contains(&node).then(|| queue.judge(now, &node, &places, size));
+                let verdict = waiting
+                    .contains(&node)
+                    .then(|| queue.judge(now, &node, &places, (CellId::FIRST, size)));
                 let (cell, nodes) = match verdict {
                     Some(Verdict::Join(cell)) => (cell, vec![node]),
                     Some(Verdict::Found(nodes)) => (CellId(cells.len() as u16), nodes),

@@ -61,8 +61,7 @@ impl Rows {
         let Some(deed) = self.get::<Deed>(DEEDS, name.as_bytes(), access).await? else {
             return Ok(None);
         };
-        let is_void =
-            deed.cell != CellId::FIRST && self.loss(deed.cell).await? == Some(Loss::GivenUp);
+        let is_void = self.loss(deed.cell).await? == Some(Loss::GivenUp);
         Ok((!is_void).then_some(deed))
     }
 
@@ -103,9 +102,9 @@ impl Office {
     pub(in crate::directory) async fn claim(&self, rows: &mut Rows, name: &str) -> Result<()> {
         let by = self.stamp(rows)?;
         let claim = Conveyance { name: name.to_owned(), by, to: Some(by) };
-        let deed = match by.cell {
-            CellId::FIRST => claim.record(rows).await?,
-            _ => self.agent().ask_root(RootRequest::Convey(claim), PATIENCE).await?,
+        let deed = match self.is_root() {
+            true => claim.record(rows).await?,
+            false => self.agent().ask_root(RootRequest::Convey(claim), PATIENCE).await?,
         };
         let is_ours = deed.is_some_and(|deed| deed.cell == by.cell);
         is_ours.then_some(()).ok_or_else(|| Error::changing_cells(name))
@@ -119,7 +118,7 @@ impl Office {
         name: &str,
     ) -> Result<impl Future<Output = ()> + use<>> {
         let release = Conveyance { name: name.to_owned(), by: self.stamp(rows)?, to: None };
-        let (office, is_root) = (self.clone(), self.cell() == CellId::FIRST);
+        let (office, is_root) = (self.clone(), self.is_root());
         if is_root {
             release.record(rows).await?;
         }

@@ -4,15 +4,24 @@
 //!     then no longer listed, so nothing waits for it, and the deeds that it holds are void.
 //! LOSS-2. If it reports after all, those that nobody has taken count again. It renames the tenants whose
 //!     names are taken, and only then is it listed. So names stay unique, and no row is erased.
+//! LOSS-3. A passage to or from it ends in the other cell, which takes the tenant back or keeps it.
+//! LOSS-4. A cell that is back first has the others do that, and lets go of each tenant that one of them has.
+//!     So none has two cells. The replicas that it holds are strays, and are moved to their tenant's cell.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::join_all;
 use rookery_kv::IndexId;
+use rookery_layout::TenantId;
 use rookery_runtime::CellId;
 use serde::{Deserialize, Serialize};
 
 use super::RootRequest;
 use crate::calls::NAME_BYTES_MAX;
-use crate::directory::Office;
+use crate::cells::{Errand, Sighting};
 use crate::directory::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
+use crate::directory::{Office, Request};
 use crate::record::{Change, Subject, TenantRecord};
 use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
@@ -30,15 +39,25 @@ impl Rows {
     pub(super) async fn loss(&mut self, cell: CellId) -> Result<Option<Loss>> {
         self.get(LOSSES, &cell.0.to_be_bytes(), SHARED).await
     }
+
+    pub(super) async fn set_loss(&mut self, cell: CellId, loss: Option<Loss>) -> Result<()> {
+        self.set(LOSSES, &cell.0.to_be_bytes(), loss.as_ref()).await
+    }
 }
 
 /// The root's part.
 impl Office {
     /// LOSS-1.
     pub(in crate::directory) async fn give_up_cell(&self, cell: CellId) -> Result<()> {
-        // A tenant that was arriving from there may not have been handed its deed.
-        let mut holders = self.names_abroad().await;
-        for record in self.agent().mirror.tenants() {
+        // Another cell repeats the order sooner than the silent one is waited for.
+        let mut rows = Rows::snapshot(&self.leader)?;
+        if rows.loss(cell).await? == Some(Loss::GivenUp) {
+            return rows.conclude(Ok(())).await;
+        }
+        drop(rows);
+        // A tenant that was on its way from there or to there may lack its deed.
+        let (mut holders, mirror) = (self.names_abroad().await, &self.agent().mirror);
+        for record in [mirror.tenants(), mirror.departures()].concat() {
             holders.entry(record.name.to_string()).or_default().push(self.cell());
         }
         let mut rows = Rows::locking(&self.leader).await?;
@@ -52,13 +71,23 @@ impl Office {
             }
         }
         rows.dismiss_all_of(cell).await?;
-        rows.set(LOSSES, &cell.0.to_be_bytes(), Some(&Loss::GivenUp)).await?;
+        rows.set_loss(cell, Some(Loss::GivenUp)).await?;
         let (subject, at) = (Subject::Cell(cell), self.cluster().env().wall_clock());
         rows.publish(&self.directory.feed, Change::Removed { subject, at }).await?;
+        self.note_given_up(cell).await;
+        Ok(())
+    }
+
+    pub(super) async fn note_given_up(&self, cell: CellId) {
         let details = format!("cell {cell} is given up, and the names of its databases are free");
         tracing::warn!("{details}");
         self.agent().note_in_audit_log("GIVE-UP", &format!("cells/{cell}"), details).await;
-        Ok(())
+    }
+
+    pub(super) async fn has_given_up(&self, cell: CellId) -> Result<bool> {
+        let mut rows = Rows::snapshot(&self.leader)?;
+        let loss = rows.loss(cell).await?;
+        rows.conclude(Ok(loss.is_some())).await
     }
 
     pub(super) async fn hear_return(&self, cell: CellId, has_renamed: bool) -> Result<()> {
@@ -68,8 +97,76 @@ impl Office {
             (Some(Loss::Returning), true) => None,
             (present, _) => present,
         };
-        rows.set(LOSSES, &key, next.as_ref()).await?;
+        rows.set_loss(cell, next).await?;
         rows.commit().await
+    }
+}
+
+/// The part of the cell at the other end of a passage.
+impl Office {
+    /// LOSS-3. The tenant may have arrived, and gone on to a third cell, before this one heard of that.
+    pub(in crate::directory) async fn call_off_passage(&self, left: &TenantRecord) -> Result<()> {
+        let agent = self.agent();
+        let find = Errand::Find { name: left.name.to_string(), id: Some(left.id) };
+        let answers =
+            agent.ask_cells::<Option<Sighting>>(agent.other_cells(), &find, PATIENCE).await;
+        if let Some(cell) = agent.first_awaited(&answers).await {
+            return Err(Error::silent_cell(cell));
+        }
+        let mut seen = answers.into_iter().filter_map(|(_, seen)| Some(seen.ok()??.record));
+        if seen.any(|theirs| theirs.id == left.id && theirs.moves_done > left.moves_done) {
+            return self.close_file(left, false).await;
+        } else if !agent.dropped_abroad(&[left.home().id]).await?.is_empty() {
+            return self.close_file(left, true).await;
+        }
+        let mut rows = Rows::locking(&self.leader).await?;
+        let Some(record) = rows.record(&left.name).await?.filter(|it| it.passage == left.passage)
+        else {
+            return Ok(());
+        };
+        tracing::warn!(name = &*left.name, "a tenant is taken back from a cell that was given up");
+        self.resettle(rows, TenantRecord { passage: None, ..record }).await
+    }
+
+    /// LOSS-3. Does nothing while the old cell may yet end the passage, or a visitor holds a replica.
+    pub(in crate::directory) async fn end_arrival(self, seen: Arc<TenantRecord>) -> Result<()> {
+        let from = seen.arriving_from().expect("it is arriving");
+        if seen.is_on_visitors() || !self.agent().is_given_up(from).await? {
+            return Err(Error::busy(&seen.name));
+        }
+        let (rows, record) = self.lock_tenant(&seen.name, |it| *it == *seen).await?;
+        let moves_done = record.moves_done + 1;
+        self.resettle(rows, TenantRecord { passage: None, moves_done, ..record }).await
+    }
+
+    /// LOSS-4. Returns those of `tenants` that this cell has, once none is on its way to the `returner`.
+    pub(in crate::directory) async fn reclaim(
+        &self,
+        returner: CellId,
+        mut tenants: BTreeSet<TenantId>,
+    ) -> Result<BTreeSet<TenantId>> {
+        let mirror = &self.agent().mirror;
+        mirror.catch_up(PATIENCE).await?;
+        for left in mirror.departures().iter().filter(|it| it.leaving_for() == Some(returner)) {
+            self.call_off_passage(left).await?;
+        }
+        mirror.catch_up(PATIENCE).await?;
+        let _unchanged = mirror.read();
+        // Such a record may be from before the returner had the tenant, or from after.
+        if let Some(left) = mirror.departures().iter().find(|it| tenants.contains(&it.id)) {
+            return Err(Error::Unavailable(Error::changing_cells(&left.name).to_string()));
+        }
+        tenants = &tenants & &mirror.tenants().iter().map(|it| it.id).collect();
+        Ok(tenants)
+    }
+
+    /// Commits `record`, under another name if its own has been taken.
+    async fn resettle(&self, mut rows: Rows, record: TenantRecord) -> Result<()> {
+        match self.claim(&mut rows, &record.name).await {
+            Err(Error::Moved(_)) => self.rename(rows, record).await,
+            Err(error) => Err(error),
+            Ok(()) => rows.publish(&self.directory.feed, Change::Tenant(record)).await,
+        }
     }
 }
 
@@ -79,16 +176,47 @@ impl Office {
     pub(in crate::directory) async fn rejoin(&self) -> Result<()> {
         let (agent, cell) = (self.agent(), self.cell());
         agent.ask_root::<()>(RootRequest::Return { cell, has_renamed: false }, PATIENCE).await?;
-        agent.mirror.catch_up(PATIENCE).await?;
-        for listed in agent.mirror.tenants().iter().filter(|it| it.passage.is_none()) {
+        self.seek_news(vec![agent.root()]).await.into_iter().collect::<Result<()>>()?;
+        self.let_go().await?;
+        for listed in agent.mirror.tenants() {
             let (mut rows, record) =
                 self.lock_tenant(&listed.name, |it| it.id == listed.id).await?;
+            // That cell no longer offers it, so it has taken it back and dropped it.
+            if record.arriving_from().is_some_and(|from| agent.cells().contains(&from)) {
+                self.resettle(rows, TenantRecord { passage: None, ..record }).await?;
+                continue;
+            }
             match self.claim(&mut rows, &listed.name).await {
                 Err(Error::Moved(_)) => self.rename(rows, record).await?,
                 claimed => claimed?,
             }
         }
         agent.ask_root(RootRequest::Return { cell, has_renamed: true }, PATIENCE).await
+    }
+
+    /// LOSS-4. It disowns no partition.
+    async fn let_go(&self) -> Result<()> {
+        let (agent, mirror) = (self.agent(), &self.agent().mirror);
+        mirror.catch_up(PATIENCE).await?;
+        let own = [mirror.tenants(), mirror.departures()].concat();
+        let tenants = own.iter().map(|it| it.id).collect();
+        let request = Request::Reclaim { returner: self.cell(), tenants };
+        let ask = async |cell| (cell, agent.ask_directory(cell, &request, PATIENCE).await);
+        let answers: Vec<(CellId, Result<BTreeSet<TenantId>>)> =
+            join_all(agent.other_cells().into_iter().map(&ask)).await;
+        if let Some(cell) = agent.first_awaited(&answers).await {
+            return Err(Error::silent_cell(cell));
+        }
+        for (cell, theirs) in answers {
+            let theirs = theirs.unwrap_or_default();
+            for record in own.iter().filter(|it| theirs.contains(&it.id)) {
+                // A passage to that very cell ends as ever.
+                if record.leaving_for() != Some(cell) {
+                    self.close_file(record, false).await?;
+                }
+            }
+        }
+        mirror.catch_up(PATIENCE).await
     }
 
     async fn rename(&self, mut rows: Rows, record: TenantRecord) -> Result<()> {

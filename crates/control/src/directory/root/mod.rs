@@ -1,14 +1,17 @@
-//! The root: what the first cell's directory knows of the whole fleet.
+//! The root: what one cell's directory knows of the whole fleet.
 //!
 //! That is the cell of each name (`deeds`) and of each machine (`admission`), and the records that
 //! every cell copies. It knows no tenant's partitions and no node's load. Each cell's controller
 //! reports to it every few seconds, and hears back only if those records have changed. A cell
 //! that stops reporting is sent them unasked, since it may know none of the root's present nodes. If the
 //! root knows none of that cell's either, it tries whichever nodes now have the contacts' addresses.
+//!
+//! It is the first cell's, until that is lost for good (`succession`).
 
 mod admission;
 mod deeds;
 mod losses;
+mod succession;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,10 +23,11 @@ use serde::{Deserialize, Serialize};
 
 pub use deeds::{Conveyance, Deed};
 
-use super::rows::{EXCLUSIVE, Rows, Single};
+use super::liaison::{Edition, News};
+use super::rows::{EXCLUSIVE, Rows};
 use super::{Office, Request, reply};
 use crate::cells::Errand;
-use crate::record::{CellRecord, Change, Subject, Version};
+use crate::record::{CellRecord, Change, Subject};
 use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
 
@@ -45,11 +49,13 @@ pub enum RootRequest {
     Assign(String),
     /// `Vec<CellId>`: the cells that have room, the emptiest first.
     Vacancies,
-    /// `Option<(Version, Vec<Change>)>`: every fleet-wide record, unless they are those of `copied`.
+    /// `Option<News>`, unless the records are those of `copied`.
     /// It is refused if the cell has been given up.
-    Report { cell: CellRecord, standing: Standing, copied: Version },
+    Report { cell: CellRecord, standing: Standing, copied: Edition },
     /// `()`. A cell that was given up is back (LOSS-2).
     Return { cell: CellId, has_renamed: bool },
+    /// `bool`: whether that cell has been, and is not listed again yet.
+    IsGivenUp(CellId),
 }
 
 /// How a cell is doing, in a few bytes.
@@ -69,10 +75,10 @@ pub struct Root {
 }
 
 impl Root {
-    /// `own` is how the first cell stands now. Its last report may be from before its nodes had all
+    /// `own` is how the `root` cell stands now. Its last report may be from before its nodes had all
     /// registered, and every tenant of a new fleet would then go elsewhere.
-    fn vacancies(&mut self, now: Moment, own: Standing) -> Vec<CellId> {
-        if let Some((_, reported)) = self.standings.get_mut(&CellId::FIRST) {
+    fn vacancies(&mut self, now: Moment, root: CellId, own: Standing) -> Vec<CellId> {
+        if let Some((_, reported)) = self.standings.get_mut(&root) {
             // The count of tenants includes those that have just been assigned.
             *reported = Standing { tenants: reported.tenants, ..own };
         }
@@ -85,10 +91,11 @@ impl Root {
 }
 
 impl Office {
+    pub(super) fn is_root(&self) -> bool {
+        self.agent().root() == self.cell()
+    }
+
     pub(super) async fn answer_as_root(&self, request: RootRequest) -> Bytes {
-        if self.cell() != CellId::FIRST {
-            return reply::<()>(Err(Error::Unavailable("this directory is not the root".into())));
-        }
         match request {
             RootRequest::Admit(node) => reply(self.admit_node(node).await),
             RootRequest::Dismiss(name, cell) => reply(self.dismiss(&name, cell).await),
@@ -98,6 +105,7 @@ impl Office {
             RootRequest::Return { cell, has_renamed } => {
                 reply(self.hear_return(cell, has_renamed).await)
             }
+            RootRequest::IsGivenUp(cell) => reply(self.has_given_up(cell).await),
             RootRequest::Vacancies => reply(Ok(self.vacancies())),
             RootRequest::Report { cell, standing, copied } => {
                 reply(self.hear_report(cell, standing, copied).await)
@@ -105,22 +113,30 @@ impl Office {
         }
     }
 
-    /// Runs until the term ends, if this is the root.
+    /// Runs until the term ends.
     pub(super) async fn remind_silent_cells(&self) {
-        while self.cell() == CellId::FIRST {
+        loop {
+            // HEIR-4. They may have another root by now.
+            self.seek_news(self.silent_cells()).await;
             self.cluster().env().sleep(SILENCE_MAX).await;
-            let (now, mut silent) = (self.cluster().env().now(), self.agent().other_cells());
-            silent.retain(|cell| {
-                let heard_at = self.directory.root.lock().standings.get(cell).map(|it| it.0);
-                heard_at.is_none_or(|at| now - at >= SILENCE_MAX)
-            });
+            let silent = self.silent_cells();
             if !silent.is_empty()
-                && let Ok(Some((edition, records))) = self.news_since(Version::default()).await
+                && let Ok(Some(news)) = self.news_since(Edition::default()).await
             {
-                let copy = Request::Copy { edition, records };
+                let copy = Request::Copy(news);
                 join_all(silent.into_iter().map(|cell| self.remind(cell, &copy))).await;
             }
         }
+    }
+
+    /// Those that should report to this one, and do not.
+    fn silent_cells(&self) -> Vec<CellId> {
+        let (now, mut silent) = (self.cluster().env().now(), self.agent().other_cells());
+        silent.retain(|cell| {
+            let heard_at = self.directory.root.lock().standings.get(cell).map(|it| it.0);
+            self.is_root() && heard_at.is_none_or(|at| now - at >= SILENCE_MAX)
+        });
+        silent
     }
 
     async fn remind(&self, cell: CellId, copy: &Request) {
@@ -139,14 +155,14 @@ impl Office {
 
     fn vacancies(&self) -> Vec<CellId> {
         let (now, own) = (self.cluster().env().now(), self.standing());
-        self.directory.root.lock().vacancies(now, own)
+        self.directory.root.lock().vacancies(now, self.cell(), own)
     }
 
     async fn assign(&self, name: &str) -> Result<Vec<CellId>> {
         let holder = self.deed(name).await?.map(|deed| deed.cell);
         let mut cells = Vec::from_iter(holder.into_iter().chain(self.vacancies()));
         // It is up, or this would not be, and it can say for itself why it refuses.
-        cells.extend((!cells.contains(&CellId::FIRST)).then_some(CellId::FIRST));
+        cells.extend((!cells.contains(&self.cell())).then_some(self.cell()));
         if let Some((_, standing)) = self.directory.root.lock().standings.get_mut(&cells[0]) {
             standing.tenants += 1;
         }
@@ -157,9 +173,9 @@ impl Office {
         &self,
         cell: CellRecord,
         standing: Standing,
-        copied: Version,
-    ) -> Result<Option<(Version, Vec<Change>)>> {
-        let (id, is_root) = (cell.id, cell.id == CellId::FIRST);
+        copied: Edition,
+    ) -> Result<Option<News>> {
+        let (id, is_root) = (cell.id, cell.id == self.cell());
         if self.agent().mirror.read().cells.get(&cell.id) != Some(&cell) {
             let mut rows = Rows::locking(&self.leader).await?;
             if rows.loss(id).await?.is_some() {
@@ -176,16 +192,6 @@ impl Office {
         self.directory.root.lock().standings.insert(id, (now, standing));
         if is_root { Ok(None) } else { self.news_since(copied).await }
     }
-
-    async fn news_since(&self, copied: Version) -> Result<Option<(Version, Vec<Change>)>> {
-        let mut rows = Rows::snapshot(&self.leader)?;
-        let edition = rows.single(Single::FleetWide).await?.unwrap_or_default();
-        let news = match edition <= copied {
-            true => None,
-            false => Some((edition, rows.fleet_wide().await?)),
-        };
-        rows.conclude(Ok(news)).await
-    }
 }
 
 #[cfg(test)]
@@ -198,7 +204,7 @@ mod tests {
         let (now, other, mut root) = (Moment::default(), CellId(1), Root::default());
         root.standings.insert(CellId::FIRST, (now, standing(0, 2)));
         root.standings.insert(other, (now, standing(1, 3)));
-        assert_eq!(root.vacancies(now, standing(0, 2)), [other]);
-        assert_eq!(root.vacancies(now, standing(0, 3)), [CellId::FIRST, other]);
+        assert_eq!(root.vacancies(now, CellId::FIRST, standing(0, 2)), [other]);
+        assert_eq!(root.vacancies(now, CellId::FIRST, standing(0, 3)), [CellId::FIRST, other]);
     }
 }

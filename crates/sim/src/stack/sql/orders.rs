@@ -243,3 +243,129 @@ fn a_late_call_is_refused_by_a_new_leader_though_its_clock_or_the_last_ones_is_w
         });
     }
 }
+
+impl Scene {
+    /// The machines of the directory's leader, of its other voters, and of a node that is neither.
+    async fn cast(&self) -> (usize, Vec<usize>, usize) {
+        let fleet = &*self.fleet;
+        fleet.outside.sleep(REST).await;
+        let (leader, _) = fleet.leader_of(PartitionId::ROOT).unwrap();
+        let voters = super::voters_of(fleet, PartitionId::ROOT).await.unwrap();
+        let mut voters = Vec::from_iter(voters.into_iter().map(Fleet::machine_named_in));
+        let other = fleet.machines().find(|it| !voters.contains(it)).unwrap();
+        voters.retain(|&it| it != leader);
+        (leader, voters, other)
+    }
+}
+
+#[test]
+fn a_late_call_is_refused_by_a_new_leader_however_the_clocks_differ_and_if_it_has_just_started() {
+    for (error_micros, restarts) in
+        [-700_000, 700_000, 3_600_000_000].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        play_on(1, 5, async move |scene: Scene| {
+            let (fleet, (last, heirs, asked)) = (&*scene.fleet, scene.cast().await);
+            heirs.iter().for_each(|&machine| fleet.set_clock_error(machine, error_micros));
+            let now = || fleet.node(asked).unwrap().process.now();
+            let just_before = now();
+            fleet.outside.sleep(Duration::from_millis(100)).await;
+            assert_eq!(scene.resize_over_http(asked, 2, now()).await, StatusCode::OK);
+            if restarts {
+                for &machine in heirs.iter().chain([&last]) {
+                    fleet.crash(machine);
+                    fleet.start(machine);
+                }
+                scene.tps(asked).await;
+                if fleet.leader_of(PartitionId::ROOT).is_some_and(|(it, _)| it == last) {
+                    fleet.outside.sleep(REST).await;
+                    fleet.crash(last);
+                }
+            } else {
+                fleet.crash(last);
+            }
+            fleet.outside.sleep(REST).await;
+            let late = scene.resize_over_http(asked, 3, just_before).await;
+            assert_eq!((late, scene.tps(asked).await), (StatusCode::SERVICE_UNAVAILABLE, 2));
+            assert_eq!(scene.resize_over_http(asked, 4, now()).await, StatusCode::OK);
+        });
+    }
+}
+
+#[test]
+fn a_call_that_only_waited_for_an_election_is_not_taken_for_a_late_one() {
+    for error_micros in [-700_000, 700_000] {
+        play_on(1, 5, async move |scene: Scene| {
+            let (fleet, (last, _, asked)) = (&*scene.fleet, scene.cast().await);
+            fleet.set_clock_error(last, error_micros);
+            let now = || fleet.node(asked).unwrap().process.now();
+            assert_eq!(scene.resize_over_http(asked, 2, now()).await, StatusCode::OK);
+            fleet.outside.sleep(Duration::from_millis(100)).await;
+            fleet.crash(last);
+            assert_eq!(scene.resize_over_http(asked, 3, now()).await, StatusCode::OK);
+        });
+    }
+}
+
+/// In the root's own cell and in another, whether or not the node has restarted since.
+#[test]
+fn a_node_that_cannot_know_of_a_revocation_shows_an_issued_token_nothing_of_the_fleet() {
+    for (cell, restarts) in [(0, false), (0, true), (1, false), (1, true)] {
+        play(2, async move |scene: Scene| {
+            let (fleet, root) = (&*scene.fleet, scene.fleet.machines_in(CellId::FIRST));
+            let behind = match cell {
+                0 => vec![root[2]],
+                _ => fleet.machines_in(CellId(cell)),
+            };
+            let issue = async |it: Arc<Control>| {
+                let order = IssueToken {
+                    customer: None,
+                    operator: true,
+                    read_only: true,
+                    label: "".into(),
+                };
+                it.issue_token(&Scope::Operator, order).await
+            };
+            let issued = scene.at(root[0], issue).await;
+            let get = async |path: &str, token: &str| {
+                let control = scene.stack.listing.nodes.lock()[&behind[0]].control.clone();
+                let request =
+                    Request::get(path).header(header::AUTHORIZATION, format!("Bearer {token}"));
+                let call = http::router(control).oneshot(request.body(Body::empty()).unwrap());
+                fleet.on(behind[0], |_| call).await.unwrap().unwrap().status()
+            };
+            fleet.outside.sleep(REST * 2).await;
+            assert_eq!(get("/v1/fleet", &issued.token).await, StatusCode::OK);
+            let cut = |change: fn(&Wires, usize, usize)| {
+                for other in fleet.machines().filter(|it| !behind.contains(it)) {
+                    for &machine in &behind {
+                        change(&fleet.wires, machine, other);
+                        change(&fleet.wires, other, machine);
+                    }
+                }
+            };
+            cut(Wires::cut);
+            let revoke = |it: Arc<Control>| {
+                let id = issued.about.id.clone();
+                async move { it.revoke_token(&Scope::Operator, &id).await }
+            };
+            scene.at(root[0], revoke).await;
+            for &machine in behind.iter().filter(|_| restarts) {
+                fleet.crash(machine);
+                fleet.start(machine);
+            }
+            fleet.outside.sleep(REST).await;
+            let state = format!("/v1/databases/{}/state", name(0));
+            for path in ["/v1/fleet", "/v1/audit", "/v1/search?q=t", &state] {
+                assert_eq!(
+                    get(path, &issued.token).await,
+                    StatusCode::SERVICE_UNAVAILABLE,
+                    "{path}"
+                );
+            }
+            assert_eq!(get("/v1/fleet", &secret().operator_token()).await, StatusCode::OK);
+            cut(Wires::mend);
+            fleet.outside.sleep(REST * 3).await;
+            assert_eq!(get("/v1/fleet", &issued.token).await, StatusCode::UNAUTHORIZED);
+        });
+    }
+}

@@ -765,3 +765,220 @@ fn a_node_that_was_paused_during_a_forget_bars_nobody_when_it_wakes() {
         }
     });
 }
+
+impl Scene {
+    async fn lose(&self, cell: CellId) -> Vec<usize> {
+        let lost = self.fleet.machines_in(cell);
+        lost.iter().for_each(|&machine| self.fleet.crash(machine));
+        self.fleet.outside.sleep(REST).await;
+        for &machine in &lost {
+            self.forget(machine).await;
+        }
+        lost
+    }
+
+    async fn set_suspended(&self, is_suspended: bool) {
+        let order = move |it: Arc<Control>, name: String| async move {
+            it.set_suspended(&name, is_suspended).await
+        };
+        let (fleet, stack) = (&*self.fleet, &self.stack);
+        fleet.insist("suspend", async || stack.about(fleet, name(0), order).await?.ok()).await;
+    }
+
+    async fn issue_token(&self) -> String {
+        let order =
+            || IssueToken { customer: None, operator: true, read_only: false, label: "".into() };
+        let issue =
+            |it: Arc<Control>| async move { it.issue_token(&Scope::Operator, order()).await };
+        self.call(issue).await.unwrap().about.id
+    }
+
+    /// As each node that runs lists them.
+    async fn check_tokens(&self, ids: &[String]) {
+        for machine in self.fleet.machines().filter(|&it| self.fleet.node(it).is_some()) {
+            let control = self.control(machine);
+            let list = async move { control.list_tokens(&Scope::Operator).await };
+            let tokens = self.fleet.on(machine, |_| list).await.unwrap().unwrap();
+            assert_eq!(Vec::from_iter(tokens.into_iter().map(|it| it.id)), ids);
+        }
+    }
+
+    async fn revoke_token(&self, id: &str) {
+        let revoke = |it: Arc<Control>| {
+            let id = id.to_owned();
+            async move { it.revoke_token(&Scope::Operator, &id).await }
+        };
+        self.call(revoke).await.unwrap();
+    }
+
+    /// Returns once the passage is recorded.
+    async fn begin_passage(&self, CellId(cell): CellId) {
+        let send = move |it: Arc<Control>, name: String| async move {
+            it.change_cell(&name, ChangeCell { cell }).await
+        };
+        let (fleet, stack) = (&*self.fleet, &self.stack);
+        fleet.insist("leave", async || stack.about(fleet, name(0), send).await?.ok()).await;
+    }
+
+    async fn drop_first(&self) {
+        let drop =
+            async |it: Arc<Control>, name: String| it.drop_database(&Scope::Operator, &name).await;
+        let (fleet, stack) = (&*self.fleet, &self.stack);
+        fleet.insist("drop", async || stack.about(fleet, name(0), drop).await?.ok()).await;
+    }
+}
+
+#[test]
+fn another_cell_becomes_the_root_once_the_first_is_forgotten_and_takes_that_back_if_it_returns() {
+    play((9, 3), async |scene: Scene| {
+        let fleet = &*scene.fleet;
+        let (kept, revoked) = (scene.issue_token().await, scene.issue_token().await);
+        // The first cell's terms, and so the numbers that it draws, are then the highest.
+        for _ in 0..3 {
+            fleet.machines_in(CellId::FIRST).into_iter().for_each(|it| fleet.crash(it));
+            run::start(fleet).await;
+            fleet.outside.sleep(REST).await;
+        }
+        scene.send_to(CellId(2)).await;
+        for name in ["a", "b", "c"] {
+            scene.create(name, b"first").await.unwrap();
+        }
+        scene.set_suspended(true).await;
+        let before = scene.names().await;
+        let lost = scene.lose(CellId::FIRST).await;
+
+        let left = scene.names().await;
+        let gone = before.iter().find(|it| !left.contains(it)).unwrap().clone().leak();
+        let taken = left.iter().find(|it| **it != name(0)).unwrap().clone().leak();
+        assert!(matches!(scene.create(taken, b"second").await, Err(Error::Refused(_))));
+        let successor = scene.create(gone, b"second").await.unwrap();
+        scene.check_login(&successor).await;
+        scene.set_suspended(false).await;
+        scene.check_rows().await;
+        scene.send_to(CellId(1)).await;
+        scene.revoke_token(&revoked).await;
+        scene.check_tokens(std::slice::from_ref(&kept)).await;
+
+        lost.iter().for_each(|&machine| fleet.start(machine));
+        fleet.outside.sleep(REST * 5).await;
+        assert_eq!(scene.names().await.len(), before.len() + 1);
+        scene.check_login(&successor).await;
+        scene.check_tokens(std::slice::from_ref(&kept)).await;
+
+        // The first becomes the root again.
+        scene.send_to(CellId::FIRST).await;
+        scene.set_suspended(true).await;
+        scene.lose(CellId(1)).await;
+        scene.set_suspended(false).await;
+        scene.check_rows().await;
+        scene.check_login(&scene.create("last", b"first").await.unwrap()).await;
+    });
+}
+
+#[test]
+fn a_new_root_revives_no_token_that_only_another_cell_knew_to_be_revoked_and_founds_new_cells() {
+    play((9, 3), async |scene: Scene| {
+        let (fleet, token) = (&*scene.fleet, scene.issue_token().await);
+        scene.send_to(CellId(2)).await;
+        let heirs = fleet.machines_in(CellId(1));
+        heirs.iter().for_each(|&machine| fleet.crash(machine));
+        scene.revoke_token(&token).await;
+        fleet.machines_in(CellId::FIRST).into_iter().for_each(|machine| fleet.crash(machine));
+        heirs.iter().for_each(|&machine| fleet.start(machine));
+        let lost = scene.lose(CellId::FIRST).await;
+        scene.check_tokens(&[]).await;
+
+        for &machine in &lost {
+            fleet.wipe(machine);
+            fleet.start(machine);
+        }
+        let cell_of = |machine| fleet.node(machine).unwrap().cluster.network().cell();
+        let founded = async || lost.iter().map(|&it| cell_of(it)).collect::<Option<Vec<_>>>();
+        let cells = fleet.insist("found a cell", founded).await;
+        assert!(cells.iter().all(|&cell| cell == cells[0] && cell > CellId(2)), "{cells:?}");
+        fleet.outside.sleep(REST).await;
+        scene.send_to(cells[0]).await;
+        scene.check_rows().await;
+    });
+}
+
+/// Milliseconds. A passage ends within them, so that the cell is lost at every stage.
+const PASSAGE_STEPS: [u64; 10] = [0, 5, 20, 50, 100, 200, 350, 500, 800, 1500];
+
+/// Loses one of the two cells that many milliseconds into a passage, and says whether a replica is left.
+async fn lose_a_cell_in_a_passage(
+    scene: &Scene,
+    [from, to, lost]: [CellId; 3],
+    millis: u64,
+) -> bool {
+    let fleet = &*scene.fleet;
+    scene.send_to(from).await;
+    fleet.outside.sleep(REST).await;
+    scene.begin_passage(to).await;
+    fleet.outside.sleep(Duration::from_millis(millis)).await;
+    scene.lose(lost).await;
+    fleet.outside.sleep(REST * 5).await;
+    let home = fleet.stack.partitions(0)[0];
+    scene.hosted().await.contains(&home)
+}
+
+#[test]
+fn a_passage_ends_in_the_cell_that_is_left_when_the_other_is_given_up() {
+    let [first, other] = [CellId::FIRST, CellId(1)];
+    for cells in [[first, other, other], [other, first, other], [other, first, first]] {
+        for millis in PASSAGE_STEPS {
+            play((6, 3), async move |scene: Scene| {
+                let is_left = lose_a_cell_in_a_passage(&scene, cells, millis).await;
+                if is_left {
+                    scene.check_rows().await;
+                    scene.split(2).await;
+                }
+                if !scene.list().await.is_empty() {
+                    scene.drop_first().await;
+                }
+                assert!(scene.list().await.is_empty());
+                let again = scene.create(name(0).leak(), b"again").await.unwrap();
+                scene.check_login(&again).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn a_database_has_one_cell_and_all_its_rows_if_a_cell_that_was_given_up_in_its_passage_returns() {
+    let [first, other] = [CellId::FIRST, CellId(1)];
+    for cells in [[first, other, other], [other, first, other], [other, first, first]] {
+        for millis in PASSAGE_STEPS {
+            play((6, 3), async move |scene: Scene| {
+                let fleet = &*scene.fleet;
+                lose_a_cell_in_a_passage(&scene, cells, millis).await;
+                for machine in fleet.machines() {
+                    fleet.start(machine);
+                }
+                fleet.outside.sleep(REST * 5).await;
+                assert_eq!(scene.names().await, [name(0)]);
+                fleet.insist("have one cell", || scene.stack.is_at_home(fleet, 0)).await;
+                scene.check_rows().await;
+            });
+        }
+    }
+}
+
+#[test]
+fn forgetting_the_last_node_of_a_silent_cell_is_quick_and_asks_for_nothing_more() {
+    play((6, 3), async |scene: Scene| {
+        let (fleet, lost) = (&*scene.fleet, scene.fleet.machines_in(CellId(1)));
+        scene.send_to(CellId::FIRST).await;
+        lost.iter().for_each(|&machine| fleet.crash(machine));
+        fleet.outside.sleep(REST).await;
+        let (asked, mut not_told) = (fleet.machines_in(CellId::FIRST)[0], Vec::new());
+        for machine in lost {
+            fleet.redundancy.set_forgotten(fleet.id(machine), true);
+            let (control, began) = (scene.control(asked), fleet.outside.now());
+            let forget = async move { control.forget(&machine.to_string()).await };
+            not_told.push(fleet.on(asked, |_| forget).await.unwrap().unwrap().not_told.len());
+            assert!(fleet.outside.now() - began < Duration::from_secs(10));
+        }
+        assert_eq!(not_told, [3, 3, 0]);
+    });
+}

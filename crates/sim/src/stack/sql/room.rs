@@ -11,11 +11,13 @@ use rookery_control::api::{
     RestoreDatabase, SplitDatabase,
 };
 use rookery_control::{Control, Result};
+use rookery_layout::PartitionId;
 use rookery_storage::{Room, Store};
 
 use super::{SqlSession, SqlStack, Tenant, name};
 use crate::fleet::Fleet;
 use crate::run;
+use crate::stack::Session;
 use crate::world::{Process, World};
 
 const MACHINES: usize = 3;
@@ -447,4 +449,54 @@ fn a_large_row_is_backed_up_in_pieces_and_comes_back_whole() {
             assert_eq!(scene.used_bytes(2).await, 0);
         });
     }
+}
+
+/// The commit comes at one moment after another, and the crash as soon as the new size is recorded.
+#[test]
+fn a_shrinking_is_counted_again_though_the_node_that_took_the_call_crashes() {
+    const SMALL: u64 = MB / 100;
+    play(async |scene| {
+        let (fleet, listing) = (&*scene.fleet, &scene.stack.listing);
+        let control = |machine| listing.nodes.lock()[&machine].control.clone();
+        drop(scene.create(1, 10 * MB, 1).await);
+        let mut raced = 0;
+        for step in 0..30 {
+            scene.used_bytes(1).await;
+            let (witness, _) = fleet.leader_of(PartitionId::ROOT).unwrap();
+            let asked = (witness + 1 + step as usize % 2) % MACHINES;
+            listing.pool.lock().clear();
+            let mut session = SqlSession::new(&scene.fleet, listing, 1);
+            session.enter_by(witness);
+            session.run_script("DELETE FROM t").await.unwrap();
+            assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
+            let order = ResizeDatabase { size_bytes: Some(SMALL), tps: None };
+            let (caller, watcher, env) = (control(asked), control(witness), fleet.outside.clone());
+            let resize = async move { caller.resize_database(&ann(), &name(1), order).await };
+            let commit = async {
+                fleet.outside.sleep(step * Duration::from_micros(500)).await;
+                session.state_after("COMMIT").await == "ok"
+            };
+            let crash = async {
+                let is_shrunk = |it: Database| it.size_bytes == SMALL;
+                let shrunk = async move {
+                    while !watcher.state_of(&Operator, &name(1)).await.is_ok_and(is_shrunk) {
+                        env.sleep(Duration::from_micros(200)).await;
+                    }
+                };
+                let seen = fleet.outside.timeout(REST, fleet.on(witness, |_| shrunk)).await;
+                fleet.crash(asked);
+                seen.is_ok()
+            };
+            let (_, (is_committed, was_shrunk)) =
+                join(fleet.on(asked, |_| resize), join(commit, crash)).await;
+            raced += usize::from(is_committed && was_shrunk);
+            fleet.start(asked);
+            fleet.outside.sleep(REST * 5).await;
+            let size_bytes = scene.settle(1).await.size_bytes;
+            assert!(scene.used_bytes(1).await <= size_bytes, "at step {step}");
+            assert!(is_committed || !was_shrunk || size_bytes == SMALL, "at step {step}");
+            scene.resize(ann(), 10 * MB).await.unwrap();
+        }
+        assert!(raced > 0, "the race was missed");
+    });
 }

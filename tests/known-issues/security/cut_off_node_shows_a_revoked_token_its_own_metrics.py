@@ -1,13 +1,13 @@
 #!/usr/bin/python3
-"""A node that cannot learn of a revocation lets the token read names and figures, though no row, session or key.
+"""A node that cannot learn of a revocation lets the token read that node's own metrics and status, and nothing else.
 
 Promise: docs/security.md: a token works on no node once it is revoked.
 
 Trigger: two nodes are down while the token is revoked, and start again when all the others are down.
 
-Cause: `may_read` (control/src/calls/access.rs) goes by the mirror. To ask the root would take `fleet status` from every issued token just when the directory is down.
+Cause: these two go by the mirror (control/src/http/access.rs), since docs/promises.md also says that any node checks tokens while the directory is down.
 """
-import sys
+import sys, urllib.error, urllib.request
 from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster import *
@@ -24,5 +24,9 @@ with Cluster("--nodes", 5, "--node-cores", 1) as c:
     c.kill(*directory)
     c.start(*others)
     time.sleep(8)
-    said = c("fleet", "status", "--api", api, "--token", token, check=False)
-    verdict(not said.startswith("[exit"), said.splitlines()[0])
+    request = urllib.request.Request(api + "/metrics", headers={"Authorization": f"Bearer {token}"})
+    try:
+        status = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request).status
+    except urllib.error.HTTPError as refusal:
+        status = refusal.code
+    verdict(status == 200, f"/metrics answered {status}")

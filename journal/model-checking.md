@@ -58,7 +58,7 @@ The scenarios run side by side, since one uses a single core until it has some t
 | two disks that are seen to be old | 8 | 28,174 | 194,865 | 3 |
 | power cuts | 8 | 29,255 | 209,183 | 4 |
 | a copy beside its original | 7 | 101,601 | 489,793 | 7 |
-| an empty disk beside a snapshot | 8, and measured at 6 | 14,362 | 82,103 | 1 |
+| an empty disk beside a snapshot | 8 | 34,809 | 295,863 | 4 |
 | an old disk, and an absent node whose members were left | 3, and measured at 2 | 1,896 | 7,407 | 1, so about 15 at 3 |
 | a disk of another cluster | 6 | | | not measured |
 

@@ -661,10 +661,7 @@ Those that can be reproduced are in the README's [known issues](../README.md#kno
 
 - **Redmine still gets a few 40001 in the first visits to a new database,** and one run of 300 visits did not end within its time. Whether it was starved or stalled is not known.
 - **Vendure with 32 shoppers still has statements of over 10 s on a busy machine,** and can lose a few checkouts ([the figures](bug-serial-queue-without-bound.md)).
-- **Moving one family rewrites every index that it is in,** where the old mover read less than twice the family's own rows. The test of that was removed with it (2d7ea62), and nothing replaces it.
 - **Redmine with 32 writers still gets a few 40001 in the first visits to a new database.** One earlier run of 300 visits did not end within its time; six of about 100 have since ended, at 1 to 1.5 visits a second.
-- **One very large row is in memory in up to three uncharged forms during a move.** Rows of 115 MiB take a node of 1 GiB to 907 MiB, and rows of 100 MiB one of 640 MiB past its memory.
-- **A bulk copy chases the end of a table that is appended to,** and slows no writer meanwhile. Copies of two seconds' rows took from 6 to 130 s.
 - **Vendure with 32 shoppers still has statements of over 10 s,** which wait their turn at the stock of a popular product, and on a starved machine can lose a few checkouts ([the figures](bug-soft-waits-add-up.md)).
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
   On idle machines the longest waits of those seeds were 4.8 and 7.3 s.
@@ -672,4 +669,9 @@ Those that can be reproduced are in the README's [known issues](../README.md#kno
 
 These have no test yet. Most were found by reading:
 - **A commit that waits at a closed gate heeds no timeout,** for up to 10 s. And the throttle of a move ignores `lock_timeout`.
+- **Two cells stay apart if both lose all their contacts at once, no node of the later cell has a contact's address, and its nodes have kept their own.** One that is restarted [dials its seeds](bug-cells-stay-apart.md).
+- **The wait for every node to be `up` reached 68 s once more,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known. A node [now says](bug-wait-to-be-up-was-not-explained.md) which replica it waits for.
+
+These have no test yet. Most were found by reading:
+- **A late call can get in if the directory's leader changes** and the two leaders' clocks differ by less than a second, but by more than the calls lay apart ([the limit](bug-wrong-clock-lets-a-late-call-in.md)). A larger error counts too if the new leader has only just been restarted, and so lacks the cell's time. With `If-Match` it cannot reach a later database.
 - **`NOWAIT` gets 55P03 behind a commit that has been answered,** if that stays undecided for over 10 s, or a new leader finds it prepared and is slow to settle it.

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use rookery_budget::Budget;
 use rookery_runtime::ServiceId;
 use rookery_runtime::panic::FATAL_PANIC;
+use tokio::sync::oneshot;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
@@ -28,10 +29,20 @@ type Fault = (fn(&Budget), SqlState);
 const PANIC: Fault = (|_| panic!("a planted panic"), SqlState::INTERNAL_ERROR);
 
 async fn connect(fleet: &Fleet, stack: &SqlStack, machine: usize) -> Client {
+    connect_and_listen(fleet, stack, machine).await.0
+}
+
+/// Also gives the error that ends the connection. The driver hands it to no query if it comes between two.
+async fn connect_and_listen(
+    fleet: &Fleet,
+    stack: &SqlStack,
+    machine: usize,
+) -> (Client, oneshot::Receiver<Result<(), tokio_postgres::Error>>) {
     let stream = stack.listing.dial(fleet, machine).unwrap();
     let (client, traffic) = stack.listing.credentials(0).connect_raw(stream, NoTls).await.unwrap();
-    fleet.outside.spawn(async { _ = traffic.await });
-    client
+    let (ending, end) = oneshot::channel();
+    fleet.outside.spawn(async { _ = ending.send(traffic.await) });
+    (client, end)
 }
 
 /// It fails if a lock was left, or if the rows differ.
@@ -59,7 +70,8 @@ async fn strike_everywhere(
     let home = fleet.leader_of(stack.partitions(0)[0]).unwrap().0;
     let gateway = fleet.machines().find(|&it| it != home).unwrap();
     let observer = connect(fleet, stack, home).await;
-    let (mut client, mut has_heard_leader) = (connect(fleet, stack, gateway).await, false);
+    let (mut client, mut end) = connect_and_listen(fleet, stack, gateway).await;
+    let mut has_heard_leader = false;
     for reading in 1.. {
         let before = count(&observer).await;
         if let Some(query) = reader {
@@ -81,6 +93,9 @@ async fn strike_everywhere(
             outcome.unwrap();
             break;
         }
+        if outcome.as_ref().is_err_and(|it| it.is_closed()) {
+            outcome = (&mut end).await.unwrap().and(outcome);
+        }
         let error = outcome.as_ref().err().map(|it| it.as_db_error().expect("the client is told"));
         has_heard_leader |= error.is_some_and(|it| it.severity() == "ERROR");
         heard.lock().extend(error.map(|it| it.message().to_owned()));
@@ -92,7 +107,7 @@ async fn strike_everywhere(
             _ => panic!("at {reading}: {error:?}"),
         }
         if client.batch_execute("ROLLBACK").await.is_err() {
-            client = connect(fleet, stack, gateway).await;
+            (client, end) = connect_and_listen(fleet, stack, gateway).await;
         }
     }
     assert!(has_heard_leader, "a step that was struck was sent again");

@@ -663,9 +663,6 @@ Those that can be reproduced are in the README's [known issues](../README.md#kno
 - **Vendure with 32 shoppers still has statements of over 10 s on a busy machine,** and can lose a few checkouts ([the figures](bug-serial-queue-without-bound.md)).
 - **Redmine with 32 writers still gets a few 40001 in the first visits to a new database.** One earlier run of 300 visits did not end within its time; six of about 100 have since ended, at 1 to 1.5 visits a second.
 - **Vendure with 32 shoppers still has statements of over 10 s,** which wait their turn at the stock of a popular product, and on a starved machine can lose a few checkouts ([the figures](bug-soft-waits-add-up.md)).
-- **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
-  On idle machines the longest waits of those seeds were 4.8 and 7.3 s.
-- **Two cells stay apart if both lose all their contacts at once, no node of the later cell has a contact's address, and its nodes have kept their own.** One that is restarted [dials its seeds](bug-cells-stay-apart.md).
 - **The wait for every node to be `up` reached 68 s once more,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known. A node [now says](bug-wait-to-be-up-was-not-explained.md) which replica it waits for.
 
 These have no test yet. Most were found by reading:

@@ -61,6 +61,8 @@ pub(crate) struct Scheduling {
     is_unsure: bool,
     /// A wait for the serial lock has expired. It waits again only if it expects a conflict.
     has_given_up: bool,
+    /// It expected a conflict in that wait, and so has already been as patient as that calls for.
+    has_outwaited_conflict: bool,
     has_queued_long: bool,
     /// For the serial lock, in statements that then went on because nobody there used their indexes.
     waited_unrelated: Duration,
@@ -113,6 +115,7 @@ impl Scheduling {
             serial_lock: None,
             is_unsure: false,
             has_given_up: false,
+            has_outwaited_conflict: false,
             has_queued_long: false,
             waited_unrelated: Duration::ZERO,
             has_queried: false,
@@ -151,8 +154,10 @@ impl Scheduling {
             self.serial_lock = None;
         }
         (advice.upgrades, advice.patience) = (prediction.upgrades, self.patience);
+        // Those who were ahead may have shown that it will write what it reads, which is then no guess.
+        let has_learned = prediction.has_own_upgrade && !self.has_outwaited_conflict;
         advice.is_guess = prepared.is_pure_read()
-            && (prediction.is_new && prediction.is_unsure || self.has_given_up);
+            && (prediction.is_new && prediction.is_unsure || self.has_given_up && !has_learned);
         self.has_update_locks |= prediction.upgrades[0].is_some();
         if prepared.is_pure_read() && !prediction.is_spread {
             prediction.hazards
@@ -252,6 +257,7 @@ impl Scheduling {
         };
         let has_expired = matches!(wait, Ok(SoftWait::Expired(_)));
         self.has_given_up |= has_expired;
+        self.has_outwaited_conflict |= has_expired && !is_guess;
         // One that expected a conflict goes on as if it had the lock, so as not to wait twice for that.
         self.serial_lock = (!(has_expired && is_guess)).then_some(lock);
         if wait != Ok(SoftWait::None) && self.predictor.model.read().is_warming_up() {

@@ -82,6 +82,8 @@ pub(super) struct Prediction {
     pub is_familiar: bool,
     pub patience: Duration,
     pub upgrades: [Option<Upgrade>; 8],
+    /// One of those has been seen in this very context.
+    pub has_own_upgrade: bool,
     /// Nothing can be said of the transaction yet.
     pub is_unsure: bool,
     /// The indexes of those upgrades that are hazards.
@@ -291,6 +293,7 @@ impl Model {
             patience: PATIENCE_PER_WRITE * writes.into(),
             is_unsure: self.is_warming_up() && pattern.writes < WRITES_COUNTED_MAX
                 || is_new && !self.has_overflowed,
+            has_own_upgrade: pattern.upgrades.iter().next().is_some(),
             has_own_hazard: pattern.upgrades.iter().any(is_hazard),
             has_hazard_ahead: !is_familiar || pattern.upgrades_ahead.iter().any(is_hazard),
             collides: pattern.near_misses > RUNS_PER_NEAR_MISS,

@@ -844,3 +844,22 @@ fn a_transaction_that_has_given_up_a_guess_still_takes_the_update_locks_that_it_
         join(join_all(idle), join_all(check_out)).await;
     });
 }
+
+/// Their turns take longer than anybody waits on a guess, but the first has by then been learned from.
+async fn first_crowd(shop: Shop) {
+    let crowd = shop.shoppers(32).await;
+    let check_out = crowd.iter().map(async |it| {
+        it.run("BEGIN").await;
+        let sold = it.sold(0).await;
+        shop.after(800).await;
+        it.run_now(&format!("UPDATE stock SET sold = {} WHERE id = 0", sold + 1)).await;
+        it.run_now("COMMIT").await;
+    });
+    join_all(check_out).await;
+    assert_eq!(crowd[0].sold(0).await, 32);
+}
+
+#[test]
+fn the_first_crowd_of_a_new_database_takes_turns_to_its_end() {
+    in_a_shop(0..3, first_crowd);
+}

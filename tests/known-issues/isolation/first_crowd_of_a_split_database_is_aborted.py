@@ -1,10 +1,9 @@
 #!/usr/bin/python3
-"""In a new database, 32 clients at once each read one row, work for 0.8 s, and write it. Many get 40001. Once their kind is known, none does.
+"""In a new database that is split, 32 clients at once each read one row, work for 0.8 s, and write it. Some can get 40001.
 
-Redmine with 32 writers still loses one of its first visits now and then, probably in this way.
+It depends on timing, and may pass here. The simulator shows it: split the shop in `the_first_crowd_of_a_new_database_takes_turns_to_its_end`.
 
-Cause: a transaction of a new kind waits for the serial lock, and then for an update lock, for a bounded time (docs/contention.md). Those who
-are still in the queue then go on together, and have all read the row before any writes it.
+Cause: not established. The abort is a stale read, after the wait for the serial lock has expired. What one partition learns reaches the others late.
 """
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -29,5 +28,6 @@ def check_out(url):
 with Cluster() as c, ThreadPoolExecutor(CLIENTS) as pool:
     url = c.create("shop")
     sql(url, "CREATE TABLE stock (id int PRIMARY KEY, sold int); INSERT INTO stock VALUES (1, 0)")
+    c("fleet", "autopilot", "off"), c.split("shop", 3)
     aborted = list(pool.map(check_out, [url] * CLIENTS)).count("40001")
     verdict(aborted > 0, f"{aborted} of {CLIENTS} got 40001")

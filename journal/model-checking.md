@@ -50,7 +50,7 @@ More came with [going-on-by-proof.md](going-on-by-proof.md): a snapshot beside a
 that runs beside its original, and two in which the members change across a `forget`. Where several machines lose data at once, the partition may wait, but must lose nothing.
 Another puts a disk of another cluster into any machine, with an equal or a later list of members. Its links follow the handshake's own `ClusterId::is_same`, and with that check taken out the model fails.
 
-**What it takes.** A step costs from one to four milliseconds of one core. The largest of the later searches grew thirtyfold with each step of depth, and had no end in sight, so six of them are cut at a depth. Those of the table above are not.
+**What it takes.** A step costs from one to four milliseconds of one core. The widest of the later searches still grows eightfold with a step of depth, so six of them are cut at a depth. Those of the table above are not.
 The scenarios run side by side, since one uses a single core until it has some thousands of states.
 
 | scenario | steps after its opening, at most | states | steps tried | minutes of one core |
@@ -59,10 +59,10 @@ The scenarios run side by side, since one uses a single core until it has some t
 | power cuts | 8 | 29,255 | 209,183 | 4 |
 | a copy beside its original | 7 | 101,601 | 489,793 | 7 |
 | an empty disk beside a snapshot | 8 | 34,809 | 295,863 | 4 |
-| an old disk, and an absent node whose members were left | 3, and measured at 2 | 1,896 | 7,407 | 1, so about 15 at 3 |
-| a disk of another cluster | 6 | | | not measured |
+| an old disk, and an absent node whose members were left | 3 | 14,596 | 207,277 | 13 |
+| a disk of another cluster | 6 | 24,350 | 129,611 | 5 |
 
-Two of the first table were run again after those changes, and have kept their size: 21,991 and 641 states. From that, all of `make model` should take about four hours of one core, or half an hour on eight.
+None failed. Three of the first table were run again after those changes, and have about kept their size: 21,991, 641 and 17,634 states. From that, all of `make model` should take about four hours of one core, or half an hour on eight.
 That is an estimate: it has not been run in one piece since.
 
 **Wrong guesses.**

@@ -659,8 +659,6 @@ again on the last third. `a_tenant_is_split_cut_again_and_merged_unasked_until_a
 ## Still open
 Those that can be reproduced are in the README's [known issues](../README.md#known-issues), with their tests. Bugs that were fixed since 371472b have a file each, `bug-*.md`.
 
-- **Redmine still gets a few 40001 in the first visits to a new database,** and one run of 300 visits did not end within its time. Whether it was starved or stalled is not known.
-- **Vendure with 32 shoppers still has statements of over 10 s on a busy machine,** and can lose a few checkouts ([the figures](bug-serial-queue-without-bound.md)).
 - **Redmine with 32 writers still gets a few 40001 in the first visits to a new database.** One earlier run of 300 visits did not end within its time; six of about 100 have since ended, at 1 to 1.5 visits a second.
 - **Vendure with 32 shoppers still has statements of over 10 s,** which wait their turn at the stock of a popular product, and on a starved machine can lose a few checkouts ([the figures](bug-soft-waits-add-up.md)).
 - **The wait for every node to be `up` reached 68 s once more,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known. A node [now says](bug-wait-to-be-up-was-not-explained.md) which replica it waits for.

@@ -402,3 +402,28 @@ Chaos passed five runs of eight minutes: on one cell with the seeds 397057956, 4
 A restore that was held up also met each of nine orders, such as a move, a drain and a suspension, and a backup met five. Every copy that was made was right.
 
 **Not searched:** splits that the autopilot makes for strain (it only cut again), a real S3 server, a directory for backups that fills or hangs, and cuts of single links between cells.
+
+## The long checks at f7406d8
+They had not been run since most of the fixes in [bugs.md](bugs.md). They ran side by side on 32 cores that others were using for builds, at a load average of 40 to 145, so the times and latencies say little.
+
+| check | commit | took | outcome |
+| --- | --- | --- | --- |
+| `make regressions` | f7406d8 | 21 min | **9 of 314 missed,** each because a later fix hides the earlier. All nine are caught since 86f0928 |
+| the same again | ce4cd8e | 17 min | **5 of 344 missed,** all through changes made after f7406d8. Their entries or tests were changed by 2384980, and not run again here |
+| `make mutants`, in steps | f7406d8 | 41 min | all 48 found: 26 by seeds, 22 by stories |
+| `make console` | f7406d8 | 2 to 3 min | **failed twice,** and passed with its processes at a higher priority and its data in memory |
+| `make clients` | f7406d8 | 4 min | 30 of 30 |
+| `make suites` | f7406d8 | 4 min | every score as in [compatibility.md](../docs/compatibility.md) |
+| `make regress`, with PostgreSQL 15.20 | f7406d8 | 4 min | **8 of 41,138 statements differed** on each tenant. It passes with [their fixes](bug-what-the-scripts-of-15-20-found.md), and one more known difference |
+| `make pools` | f7406d8 | 3 min | no error, with 202 connections retired |
+| `make siege` | f7406d8 | 43 min | no node ended, the largest took 1,052 MiB of 1,024, and the neighbour had no error. **48 of 209 trials took its p99 past 50 ms,** so the command failed |
+| `make siege-of-disks` | f7406d8 | 6 min | none of 8 trials did harm |
+| `make crash-points` | f7406d8 | 22 min | all 13 passed. The process grew past 22 GiB |
+| `make upgrade` | e702755, with a first form of ce4cd8e's fixes | 22 min | from format 4 to 5, with all 441 acknowledged writes and no error |
+
+**The planted bugs.** The script's own build and its check with no bug switched on were used. Then each bug had 45 s of seeds on one thread, and the stories only if those missed it. No story finds
+`offer_taken_twice`, which a longer sweep found at seed 31 of `cells`. `reader_gives_way_twice` is found at seed 8 of `split`, and `survey_ignores_the_layout` at seed 520 of `sql`, where it shows as a lack of progress. All three seeds pass without their bugs.
+
+**The console's** test of the autopilot waits for a node to be emptied, and none is while a tenant's p99 is 40 ms or more. At a like load 371472b emptied none either.
+
+**The siege's** worst p99 was 1.5 s, in `cpu.regular_expression_of_a_whole_quota`. Twice more, alone, that gave 32 and 26 ms, where 371472b gave 96 and 955. The next worst was 368 ms. The latencies need a quiet machine.

@@ -401,6 +401,10 @@ Most faults struck within 0.3 s of a line in a node's log, such as "a move raise
 Chaos passed five runs of eight minutes: on one cell with the seeds 397057956, 484786156 and 990154916, and on two with 252021990 and 892061060. They had 340 faults and 847,332 transactions (685,697 committed), and every node was `up` within 14 s.
 A restore that was held up also met each of nine orders, such as a move, a drain and a suspension, and a backup met five. Every copy that was made was right.
 
+With the three fixes, chaos passed six minutes on one cell (393263985) and on two (81818162). Seed 391368 then always found a backup, and restored 41. But it failed once more, on a copy that already had the rows
+which the driver inserts after its audit, and which the audit does not allow for. A node had lost power three seconds before, so that insert's answer was probably lost; the driver kept no record that would show it.
+To see whether such an insert is ever refused and yet applied, two more runs sent 123,292 that were acknowledged and 21 that got 40001, under faults of links and nodes (842107 on f7406d8, and 112256 with the fixes). Each was there exactly if it should be.
+
 **Not searched:** splits that the autopilot makes for strain (it only cut again), a real S3 server, a directory for backups that fills or hangs, and cuts of single links between cells.
 
 ## The long checks at f7406d8

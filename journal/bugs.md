@@ -664,7 +664,6 @@ Those that can be reproduced are in the README's [known issues](../README.md#kno
 - **The wait for every node to be `up` reached 68 s once more,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known. A node [now says](bug-wait-to-be-up-was-not-explained.md) which replica it waits for.
 
 These have no test yet. Most were found by reading:
-- **A commit that waits at a closed gate heeds no timeout,** for up to 10 s. And the throttle of a move ignores `lock_timeout`.
 - **Two cells stay apart if both lose all their contacts at once, no node of the later cell has a contact's address, and its nodes have kept their own.** One that is restarted [dials its seeds](bug-cells-stay-apart.md).
 - **The wait for every node to be `up` reached 68 s once more,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known. A node [now says](bug-wait-to-be-up-was-not-explained.md) which replica it waits for.
 

@@ -413,7 +413,7 @@ They had not been run since most of the fixes in [bugs.md](bugs.md). They ran si
 | check | commit | took | outcome |
 | --- | --- | --- | --- |
 | `make regressions` | f7406d8 | 21 min | **9 of 314 missed,** each because a later fix hides the earlier. All nine are caught since 86f0928 |
-| the same again | ce4cd8e | 17 min | **5 of 344 missed,** all through changes made after f7406d8. Their entries or tests were changed by 2384980, and not run again here |
+| the same again | ce4cd8e | 17 min | **5 of 344 missed,** all through changes made after f7406d8. One entry has since been removed, and the rest mended. At 692d0a2 those and all the new ones were run, and 0 of 37 were missed |
 | `make mutants`, in steps | f7406d8 | 41 min | all 48 found: 26 by seeds, 22 by stories |
 | `make console` | f7406d8 | 2 to 3 min | **failed twice,** and passed with its processes at a higher priority and its data in memory |
 | `make clients` | f7406d8 | 4 min | 30 of 30 |

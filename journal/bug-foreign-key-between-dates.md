@@ -9,3 +9,5 @@
 **Test.** The end of `tests/sql/rookery/unsupported.slt`. Before the fix the same key got 42804.
 
 **Cost.** None.
+
+**Attacked.** An independent review compared with PostgreSQL 15.18 the keys in the other direction, with inserts and cascading updates, keys between times, and changes of type under a key. All were alike, or got 0A000.

@@ -12,3 +12,6 @@ at all, and took the folder that had gone for one that was never finished.
 **Test.** `a_backup_that_is_replaced_while_it_is_looked_for_lets_no_older_one_pass_for_the_latest`, for a list and for a restore, with and without an older backup.
 
 **Cost.** One more listing while a backup is unfinished; not measured. Nothing stored or sent changes.
+
+**Attacked.** An independent review ran backups one after another with `--keep 1` and an older backup held, against a slow bucket that lists one to three keys a page, while four clients restored and two listed.
+f7406d8 gave one stale list in 166. With the fix, 427 lists and 346 restores were all fresh, and none was told to try again.

@@ -16,3 +16,5 @@ marked all the same: splits should still end before the upgrade. A copy of a dis
 
 **Attacked.** An independent review reran the script. It also killed one node of e1f23b6 in mid-merge, let the others finish, and upgraded all three. That node refuses to start, and its advice comes too late, as the others
 have been marked. With its disk emptied and a `fleet forget`, every row was there. So all nodes should be `up` before an upgrade. The refusal now gives that way out too.
+Another upgraded 371472b and f7406d8 to format 4, seven times in all, after SIGTERM or `kill -9`, while five databases with rows of up to 2 MB were being written and split or merged, and two were being restored.
+Every acknowledged row was there, the moves and restores ended, the earlier builds' backups restored, and those builds then refused the disks and changed nothing on them.

@@ -14,3 +14,6 @@ clauses that are accepted and forgotten, and is listed with them in `tests/regre
 **Cost.** `to_char` of an integer reads its template twice; not measured. Such an overflow is now an error, where it gave `#` or the exact product. PostgreSQL 15.18 gives a wrapped number.
 
 The scripts and the server must be of one minor version. Those of 15.20 crash a server of 15.18, and show its own wrong answers as differences.
+
+**Attacked.** An independent review compared about 45 other statements with 15.18, as it had no 15.20: `V` with each type of number and at its bounds, `USING` in aggregates, windows and unions, and columns' options.
+Beside the intended differences, three statements that PostgreSQL refuses are accepted, harmlessly: `USING OPERATOR(public.>)`, an option that is set twice, and `RESET` with a value.

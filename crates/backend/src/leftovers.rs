@@ -21,8 +21,8 @@ use crate::wire::Preface;
 
 const SEARCH_MAX: Duration = Duration::from_secs(10);
 
-/// From any node, once a restored tenant has all its rows. An error is one line for the
-/// operator. `None` means that it should be tried again.
+/// From any node, once a restored tenant has all its rows. An error says in one line why
+/// something has stayed. `None` means that it should be tried again.
 pub async fn discard_leftovers(
     cluster: &Cluster,
     account: Account,
@@ -54,23 +54,21 @@ impl Backend {
             Ok(schemas) => schemas?,
             Err(bug) => return Some(Err(bug)),
         };
-        // The rows were within their size, and are held twice only while they are rewritten.
+        // The rows were within their size, but those that lose their key are given a longer one.
         account.quota.size_bytes = account.quota.size_bytes.saturating_mul(2);
+        let mut outcome = Ok(());
         for schema in &schemas {
             let reply = Box::pin(self.step(leader, caller, account, self.discard(schema))).await;
             let Reply { result, fate, .. } = Reply::decode(reply).ok()?;
             match result {
                 Ok(_) if fate == Fate::Committed => {}
                 Err(error) if !is_passing(error.state) => {
-                    return Some(Err(format!(
-                        "a temporary type was not dropped: {}",
-                        error.message
-                    )));
+                    outcome = Err(format!("{schema}: {}", error.message));
                 }
                 _ => return None,
             }
         }
-        Some(Ok(()))
+        Some(outcome)
     }
 
     fn discard<'a>(&self, schema: &'a str) -> Step<'a> {

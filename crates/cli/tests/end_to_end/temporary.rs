@@ -52,6 +52,35 @@ fn a_backup_leaves_out_what_depends_on_temporary_objects() {
     }
 }
 
+/// To drop a key rewrites its table, with an index that cannot be built.
+#[test]
+fn a_backup_restores_though_a_temporary_type_cannot_be_dropped() {
+    let cluster = Cluster::start();
+    let vault = tempfile::tempdir().unwrap();
+    cluster.run(&format!("fleet backups --to {} --every never", vault.path().display()));
+    let url = cluster.create("shop");
+    let _sessions = ["stuck", "free"].map(|table| {
+        let mut session = connect(&url).unwrap();
+        let statements = format!(
+            "CREATE TEMP TABLE staging (); CREATE TYPE pg_temp.mood AS ENUM ('sad', 'glad');
+            CREATE TABLE {table} (feeling mood PRIMARY KEY, n int);
+            INSERT INTO {table} VALUES ('sad', 1), ('glad', 1)"
+        );
+        session.batch_execute(&statements).unwrap();
+        session
+    });
+    try_sql(&url, "CREATE UNIQUE INDEX CONCURRENTLY invalid ON stuck (n)").unwrap_err();
+    cluster.run("db backup shop");
+
+    let copy = cluster.run("db restore again --from shop");
+    assert_eq!(sql(&copy, "SELECT * FROM stuck ORDER BY feeling"), "sad|1\nglad|1");
+    assert_eq!(sql(&copy, "TABLE free"), "1\n1");
+
+    let schema = sql(&copy, "SELECT nspname FROM pg_namespace WHERE nspname LIKE 'pg\\_temp%'");
+    sql(&copy, &format!("DROP INDEX invalid; DROP SCHEMA {schema} CASCADE"));
+    assert_eq!(sql(&copy, "TABLE stuck"), "1\n1");
+}
+
 #[test]
 fn a_restore_leaves_out_what_dangles_in_a_backup_of_format_1() {
     let cluster = Cluster::start();

@@ -174,7 +174,7 @@ impl Office {
     async fn restore(&self, seen: &TenantRecord, source: &Source, partitions: usize) -> Result<()> {
         let Some(record) = self.provide(seen, partitions).await? else { return Ok(()) };
         let failure = match self.directory.backups.restore(source, &placed(&record)).await {
-            Ok(()) => self.discard_leftovers(&record).await?.err().map(Chore::FailedRestore),
+            Ok(()) => self.discard_leftovers(&record).await.map(|()| None)?,
             Err(backup::Error::Refused(reason)) => Some(Chore::FailedRestore(reason)),
             Err(error) => return Err(error.into()),
         };
@@ -190,11 +190,15 @@ impl Office {
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
     }
 
-    /// The inner error fails the restore.
-    async fn discard_leftovers(&self, record: &TenantRecord) -> Result<Result<(), String>> {
+    /// What cannot be dropped stays, as it did in the original. It must keep nobody from their rows.
+    async fn discard_leftovers(&self, record: &TenantRecord) -> Result<()> {
         let (home, hints) = (record.home().id, Vec::from_iter(record.home().holders()));
         let outcome = discard_leftovers(self.cluster(), record.account(), home, &hints).await;
-        outcome.ok_or_else(|| Error::Unavailable("the restored database is not answering".into()))
+        let silence = || Error::Unavailable("the restored database is not answering".into());
+        if let Err(reason) = outcome.ok_or_else(silence)? {
+            tracing::warn!(tenant = %record.id, "a restore has left a temporary type: {reason}");
+        }
+        Ok(())
     }
 
     /// Gives a tenant that is being restored as many partitions as its backup has.

@@ -20,7 +20,8 @@ are adopted. Until then another cluster must name the backup that it restores, a
 Formats: `Change::Branches`, `Single::Sites`, a branch in backups' names, and the files `.adopted`.
 
 **Not covered.** A clone of the running machines, memory and all, has the same sites, and every other bit too. Whichever of the two next writes to the place finds it as the original left it. The original must then remove what `--keep` no longer
-allows, so the clone does as well. Only the one that writes second could notice the other, which is not built. That is among the README's known issues. Disks of formats 1 and 2 have no record of sites, and [always begin a branch](bug-copy-of-early-disks-shared-backups.md).
+allows, so the clone does as well. Only the one that writes second could notice the other, which is not built. That is among the README's known issues, with [a proof](going-on-by-proof.md#a-clone-of-running-machines). Disks of formats 1 and 2 have no record of sites, and [always begin a branch](bug-copy-of-early-disks-shared-backups.md).
 
 **Attacked.** An independent review checked `--keep`, and restores by name and by folder, on real processes: after all nodes were killed, each disk was copied or wiped in turn, each zone of two cells was wiped,
 splits and merges, moves between cells, and upgrades from 371472b and a753656. None began a branch, and a later cell still backed up while the root was down. But a restore straight after a recovery [gave an older backup](bug-restore-outran-the-branch.md).
+A later review ran the upgrades again, which [now do begin a branch](bug-copy-of-early-disks-shared-backups.md).

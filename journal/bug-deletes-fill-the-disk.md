@@ -19,3 +19,4 @@ giving the table new indexes as `TRUNCATE` does. That would make it a change of 
 
 **Attacked.** An independent review filled real disks of 120 MB until 53100. Large deletes by a cascade, by `WITH` and by a change of key were refused, and fifteen that were rolled back to a savepoint took no room to speak of.
 Then 300 small deletes, a neighbour's insert and the drop succeeded, and no node ended. Exhausted followers were not tried.
+A later review only read the argument for what is still open.

@@ -13,3 +13,6 @@ no voter is left that was never barred, a disk that was forgotten assumes a leap
 
 **Cost.** While a node of the cell is down and not forgotten, a dropped partition keeps its room if one of its members was once forgotten. A replica that is still recalling then keeps its node from being `up`. A file may be set aside
 needlessly. No format changes. Not measured.
+
+**Attacked.** An independent review read the rule, and ran real processes: two holders of a commit were killed, or only frozen, and forgotten. The third went on, dropped the database and restarted. The two returned one at a time.
+Both set the row aside, and all nodes came `up`. A silent last holder was left to the story above. 400 fresh seeds of `churn` passed, and every row of `scripts/mix-disks`.

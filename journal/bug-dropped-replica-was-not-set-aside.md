@@ -16,3 +16,4 @@ too, since a node cannot tell a drop from a merge. A leap that was taken in anot
 **Attacked.** An independent review merged three partitions on real processes after a salvage, and waited until the two were destroyed. Both forgotten nodes then returned, set aside all three replicas with the lost rows,
 and erased them. A node that had merely been down during a merge and a drop erased its replicas and set none aside. By reading, one gap is left: if every node that held the partition last is silent, and a second forgotten node
 answers with its old list, the replica is erased without a file. That has [since been fixed](bug-drop-was-believed-of-a-forgotten-node.md).
+A later review ran a drop after a salvage on real processes again, and both returners set their replicas aside.

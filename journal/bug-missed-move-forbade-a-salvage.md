@@ -14,3 +14,4 @@ either list may have a better log (SALVAGE-2).
 
 **Attacked.** An independent review only read this fix: a later list that lacks the survivor, a dropped partition, a list from after a leap, and a joining member with the better log. It found nothing beyond the known issue. It ran no move, but only
 [a salvage without one](bug-both-survivors-were-salvaged.md).
+A later review ran [a salvage after two missed moves](bug-missed-whole-move-forbade-a-salvage.md).

@@ -9,3 +9,6 @@
 **Test.** `the_last_replica_goes_on_though_it_missed_the_whole_of_a_move`, with and without a restart, and `the_last_replica_goes_on_after_a_move_that_it_missed` on real processes.
 
 **Cost.** A list in memory for each replica that is behind a change of members. No format changes. Not measured.
+
+**Attacked.** An independent review read how the kept list meets leaps, salvage and erasure. On real processes a follower was frozen through two moves, which replaced both its peers, and the new ones were lost. `fleet forget` named the
+database, it went on at once, and the two set their replicas aside when they returned. The story had lost two things of the script that it replaced, and has them again: 20 s for the move, and a forget only 2 s after the restart.

@@ -13,3 +13,4 @@ The copy is then started again, and the file proves it current, though it lacks 
 
 **Attacked.** An independent review reran the script of a frozen node, and 90 s of chaos with `kill-all`, `kill-all-and-empty-disk` and `former-disk-returns`, which needed no command and broke no promise. By reading it found that a node
 stopped if it became a new run after the folder of stamps had been removed. It now goes on without proof (`a_new_run_goes_on_without_proof_if_the_folder_of_stamps_has_been_removed`).
+A later review read that a new run also removes the stamp's other names, so that this still holds beside a test bed.

@@ -11,3 +11,7 @@ A disk that agrees with such a file is not proved, but nor is it old: it starts 
 
 **Cost.** If the copies are meant to replace a cluster that still runs, at other addresses of the same machines, nothing warns any more of going back to the old directories. That was always so on other machines.
 An original that was stopped when its copy started still waits, and must: it looks just like the directories that a cluster has left behind. So does one that has itself moved to new addresses. Not measured.
+
+**Attacked.** An independent review broke it on real processes: [the directories of a frozen cluster that its copies had replaced were no longer old](bug-frozen-original-passed-for-current.md). The original must now show that it has run beside its copy,
+and the test on real processes waits for that. By reading, a successor that meets its original's peers leaves the former directory old. That test had lost its script's limit of 15 s, which
+`a_cluster_whose_disks_are_all_unproved_serves_soon_and_without_a_command` now keeps in the simulator.

@@ -43,16 +43,41 @@ and it would have to be written before each commit is acknowledged: a fourth rep
 that stayed on, a copied file, or a pulse that C heard after the copy and still remembers each make the partition wait. If the sound disk turns up after such a loss, its entries may have
 the same terms as their successors, and the replicas then differ unnoticed. Empty it instead.
 
+## Four more that have none
+Each proof gives two runs in which the nodes that must decide have the same bits on their disks, in their memory and from their links. In the first, a promise says what they must do.
+
+### Two snapshots that only a bystander knows for old
+A, B and C hold a partition, and D holds none of it. C is down. In the first run A and B lose power, D is destroyed, and A, B and C start again. In the second A and B are copied at the moment of that power cut,
+go on to commit, and restart on the copies, while D, which heard their later stamps, does not answer. A, B and C cannot tell the runs apart for as long as D is silent. The first has lost one node for good and crashed the rest,
+which [the README](../README.md) promises to outlast without a person. So they serve after some bounded time, and the second run keeps D silent for longer than that. A longer wait for D would only move that limit.
+
+When D does speak, the commit is on no disk, and clients may have read and written without it. D could then cause an alert. That would save no commit, and is not built.
+
+### A cluster that returns to the disks that it left
+In the first run all nodes are killed, stay down for a day, and start again. In the second their disks are copied during that day, the copies commit on other machines and are stopped, and then the same nodes start again.
+Reading a disk leaves nothing on it, or in its machine's memory, that a backup of it would not. The first run must serve without a person, so the second does too.
+The copies could leave word only outside both sets of machines, such as in the place for backups. A cluster need have none, and must start while that is down.
+
+### Two nodes that are forgotten while they are cut off
+In the first run A is destroyed. In the second A is cut off from B and C at that same moment, and is told to forget them. B and C hear the same in both: nothing. In the first they must go on committing, so they do in the second.
+Nor can A refuse, or wait until they have stopped: for A the second run is the same as a third in which B and C are destroyed, and there `fleet forget` must let it go on. A lease would stop B and C only if A had to renew it,
+and then the first run would stop too. So both sides commit, and only one history can remain. The other is set aside in files.
+
+### A clone of running machines
+In the first run a cluster takes a backup, and removes the one that `--keep` no longer allows. In the second its machines are cloned just before, with their memory and addresses, the original is idle, and the clone takes that backup.
+The clone is the first run, step for step, and the place for backups answers it alike. So it removes the same backup, or else `--keep` never removes any. A lease or a counter in that place is cloned with its holder, and numbers that
+are drawn afterwards differ without saying which is the original. The two could notice each other once both have written, which is after the removal. Only the hypervisor knows sooner, and a node cannot count on being told.
+
 ## Not built
 - Nothing reads a replica that was set aside back into a database. The file holds its record, entries and rows (`Remnant`, in `partition/src/job.rs`).
 - If `fleet forget` is wrong, and a majority of *later* members returns where it cannot reach the survivors, it serves until they meet. What it commits
-  meanwhile is set aside. To them that is the loss of one node, which they must outlast, so no fix is possible. It is a known issue.
+  meanwhile is set aside. To them that is the loss of one node, which they must outlast, so [no fix is possible](#two-nodes-that-are-forgotten-while-they-are-cut-off). It is a known issue.
 - A proof can be stale: if the node ran on another machine meanwhile, and comes back to the first on a snapshot from the moment that it left. Only its
   peers' memory shows that: each has the later run's number on its disk (RUN-2), and so takes the proof away. If all of them have gone back too, no trace is left, which is a known issue. A snapshot of a machine's memory is a run that was frozen, and is refused as one.
 - The stamps that a node hears reach its disk only with its own writes, twice a second at most, so its restart forgets the latest. The model found that. It can take the only trace of two snapshots.
 - A node that holds no replica of a partition may remember more of a member's disk, and says so when they meet. The recall does not wait for that, or after a power cut any node that is down would stop
   every partition. It is a known issue.
-- A copy that is started on the same machine as its original takes over the file, so the original has no proof at its next start. If it was not running then, it is taken for old, and may wait, but loses nothing
+- A copy that is started on the same machine as its original takes over the file, so the original has no proof at its next start. If it did not run beside the copy, it is taken for old, and may wait, but loses nothing
   ([bug-test-bed-made-its-original-look-old.md](bug-test-bed-made-its-original-look-old.md)).
 - Two processes of one node that both stay linked take turns, and neither is `up` for long. Their logs say so, and no alert does.
 

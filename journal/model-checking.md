@@ -44,6 +44,8 @@ member, and a lost answer to a snapshot. [bugs.md](bugs.md) has them. The simula
 | a move, a paused node and an old disk | 14,721 | 247,472 | 16 |
 | a move, a paused node, an interruption and a restart | 84,357 | 1,517,599 | 13 |
 
+A restart then left no proof that a disk is current, and now does. So the three scenarios with one are checked a second time with a power cut in its place, which the figures here and below leave out. That has been run only within the bounds of `make test`.
+
 `LARGE_MODEL=1 cargo test --release --workspace --lib NAME` runs one. With an old, an empty and a former disk all at once, the search had not ended after seven minutes.
 
 More came with [going-on-by-proof.md](going-on-by-proof.md): a snapshot beside an empty disk, two copies, two snapshots that a peer has seen overtaken, power cuts, a copy

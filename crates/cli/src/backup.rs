@@ -142,9 +142,9 @@ impl Schedule {
         };
         let mut text = format!("databases are backed up {when} to {to}, and each keeps {keep}");
         if *adopted == Some(false) {
-            text += "\n\nAll nodes were moved, copied or rebooted at once, so the backups from before then are \
-                never removed.\nIf no other cluster needs them, as a test bed's original would, run \
-                `rookery fleet backups --adopt`.";
+            text += "\n\nAll nodes were moved, copied or rebooted at once, or upgraded from format 1 or 2, so \
+                the backups from before then are never removed.\nIf no other cluster needs them, as a \
+                test bed's original would, run `rookery fleet backups --adopt`.";
         }
         if !now.failing.is_empty() {
             let row = |it: &Database| [it.name.clone(), or_dash(it.failure.as_ref())];

@@ -10,24 +10,28 @@
 //! - A process that becomes a new run (RUN-3) does so too. It may have lost the file to a copy, whose disk
 //!   would otherwise still be proved, whatever this one goes on to promise.
 //! - A test bed is no successor. So a run that takes the file of one that still runs leaves it under a second
-//!   name, until it is in its original's company (`network/discovery.rs`). That *displaced* file proves
-//!   nothing, but a disk that agrees with it is not taken for old because of what the test bed wrote.
+//!   name, until it is in its original's company (`network/discovery.rs`). That *displaced* file counts for
+//!   nothing until the original has *reclaimed* it: one that stands still until it is killed has been replaced.
+//! - A reclaimed file is no proof, but a disk that agrees with it is not old because of what the test bed wrote.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rookery_cluster::{DiskOrigin, Stamp};
 use rookery_runtime::{NodeId, format};
 use rookery_storage::{Entry, Error, GroupId, Log, LogWrite, Result};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::data_dir::DataDir;
 
 const SHARED_MEMORY: &str = "/dev/shm";
+const RECLAIM_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Returns the log to use from now on, and what the disk is, given what its `files` show.
 pub fn check(
@@ -40,10 +44,16 @@ pub fn check(
     let may_be_test_bed = !data_dir.peers().shuns_any();
     let checked =
         directory().and_then(|it| check_in(&it, node, log.clone(), files, may_be_test_bed));
-    let (log, origin) = checked.unwrap_or_else(|error| {
-        tracing::warn!(%error, "cannot use {SHARED_MEMORY}, so after a restart nothing proves this disk current");
-        (log, files)
-    });
+    let (log, origin): (Arc<dyn Log>, _) = match checked {
+        Ok((log, origin)) => {
+            tokio::spawn(keep_reclaiming(Arc::downgrade(&log)));
+            (log, origin)
+        }
+        Err(error) => {
+            tracing::warn!(%error, "cannot use {SHARED_MEMORY}, so after a restart nothing proves this disk current");
+            (log, files)
+        }
+    };
     if (files, origin) == (DiskOrigin::Copy, DiskOrigin::Proved) {
         data_dir.adopt_files()?;
     }
@@ -53,12 +63,29 @@ pub fn check(
 /// This run is among the peers of the one that it may have displaced, and so has succeeded it.
 pub fn note_company(node: NodeId) {
     if let Ok(directory) = directory() {
-        _ = fs::remove_file(displaced(&directory.join(node.to_string())));
+        _ = remove_other_names(&directory.join(node.to_string()));
+    }
+}
+
+/// An idle node writes nothing, so this cannot be left to the writes.
+async fn keep_reclaiming(log: Weak<ProvedLog>) {
+    while log.upgrade().map(|log| log.reclaim_file()).is_some() {
+        tokio::time::sleep(RECLAIM_INTERVAL).await;
     }
 }
 
 fn displaced(path: &Path) -> PathBuf {
     path.with_added_extension("displaced")
+}
+
+fn reclaimed(path: &Path) -> PathBuf {
+    path.with_added_extension("reclaimed")
+}
+
+/// In this order, since the first may be renamed to the second at any time.
+fn remove_other_names(path: &Path) -> io::Result<()> {
+    take_over(&displaced(path))?;
+    take_over(&reclaimed(path)).map(drop)
 }
 
 fn directory() -> io::Result<PathBuf> {
@@ -81,12 +108,12 @@ fn check_in(
     log: Arc<dyn Log>,
     files: DiskOrigin,
     may_be_test_bed: bool,
-) -> io::Result<(Arc<dyn Log>, DiskOrigin)> {
+) -> io::Result<(Arc<ProvedLog>, DiskOrigin)> {
     let (path, found) = (directory.join(node.to_string()), Stamp::read(&*log));
-    let own = read(&displaced(&path))?
+    let own = read(&reclaimed(&path))?
         .filter(|&(kept, has_ended)| has_ended && found.judge(kept) == Some(DiskOrigin::Proved));
     if own.is_some() {
-        take_over(&displaced(&path))?;
+        take_over(&reclaimed(&path))?;
     }
     if may_be_test_bed && matches!(read(&path)?, Some((_, false))) {
         // If this fails, as when another test bed came first, the worst that follows is a wait.
@@ -138,7 +165,7 @@ impl Proof {
 
     fn keep(&mut self, stamp: Stamp, path: &Path) -> io::Result<()> {
         if !stamp.is_of_same_run(self.kept) && !self.is_at(path)? {
-            take_over(&displaced(path))?;
+            remove_other_names(path)?;
             let kept = take_over(path)?.voided().keep_after(self.kept);
             match Proof::create(path, kept) {
                 Ok(proof) => *self = proof,
@@ -158,6 +185,17 @@ struct ProvedLog {
     log: Arc<dyn Log>,
     path: PathBuf,
     proof: Mutex<Proof>,
+}
+
+impl ProvedLog {
+    fn reclaim_file(&self) {
+        let (from, to) = (displaced(&self.path), reclaimed(&self.path));
+        let is_displaced = self.proof.lock().is_at(&from).unwrap_or(false);
+        // A test bed that is displaced by another must not take its original's place.
+        if is_displaced && renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE).is_ok() {
+            tracing::warn!("a copy of this node's disk has been started on this machine");
+        }
+    }
 }
 
 impl Log for ProvedLog {
@@ -249,11 +287,28 @@ mod tests {
             let snapshot = Arc::new(original.copy());
             let running = Some(running).filter(|_| !has_stopped);
             write(&*start(&Arc::new(original.copy())).0, 2, 1);
+            running.iter().for_each(|running| running.reclaim_file());
             if is_in_company {
-                fs::remove_file(displaced(&memory.path().join(node.to_string()))).unwrap();
+                remove_other_names(&memory.path().join(node.to_string())).unwrap();
             }
             running.into_iter().for_each(|running| write(&*running, 1, 2));
             assert_eq!(start(if is_put_back { &snapshot } else { &original }).1, origin);
         }
+    }
+
+    #[test]
+    fn an_original_that_stood_still_from_before_its_copy_started_until_it_was_killed_is_old() {
+        let memory = tempfile::tempdir().unwrap();
+        let start = |disk: &Arc<MemoryLog>| {
+            check_in(memory.path(), NodeId(1), disk.clone(), DiskOrigin::LastUsed, true).unwrap()
+        };
+        let original = Arc::new(MemoryLog::default());
+        let (frozen, _) = start(&original);
+        write(&*frozen, 1, 1);
+        let (successor, _) = start(&Arc::new(original.copy()));
+        write(&*successor, 2, 1);
+        successor.reclaim_file();
+        drop((frozen, successor));
+        assert_eq!(start(&original).1, DiskOrigin::Copy);
     }
 }

@@ -3,7 +3,7 @@
 
 Promise (docs/backups.md): "A test bed on copied disks removes none of its original's backups, and its own are not restored in their place."
 
-No fix is possible (journal/bug-copy-removes-its-originals-backups.md). The clone is played by the same nodes, with the same boot,
+No fix is possible (journal/going-on-by-proof.md). The clone is played by the same nodes, with the same boot,
 addresses and inodes. They are then put back as they were, and go on as the original.
 """
 import sys

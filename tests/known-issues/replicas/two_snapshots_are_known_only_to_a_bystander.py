@@ -3,6 +3,7 @@
 
 Promise (README): "A node that comes back with an old or empty disk catches up before it votes or answers."
 
+No fix is possible (journal/going-on-by-proof.md).
 Cause: a replica waits only for the members of its partition (P1 in partition/src/recall.rs). To wait for every node would let any
 one that is down stop all databases after a power cut. With the fourth node gone too, this is two_snapshots_leave_no_trace.py.
 """

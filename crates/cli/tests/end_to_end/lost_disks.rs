@@ -415,6 +415,7 @@ fn the_last_replica_goes_on_after_a_move_that_it_missed() {
     assert_eq!(eventually("the last replica", || try_sql(&url, "SELECT id FROM t").ok()), "1");
 }
 
+/// `a_cluster_whose_disks_are_all_unproved_serves_soon_and_without_a_command` bounds the time.
 #[test]
 fn a_cluster_needs_no_command_after_a_test_bed_has_run_beside_it() {
     let (cluster, bed) = (Cluster::start(), Machines::new());
@@ -435,6 +436,10 @@ fn a_cluster_needs_no_command_after_a_test_bed_has_run_beside_it() {
         let status = success(&mut bed.operator(0, "fleet status"));
         (status.lines().filter(|it| it.ends_with(" up")).count() == 3).then_some(())
     });
+    for node in 0..3 {
+        let log = || fs::read_to_string(cluster.data_dir(node).with_extension("log")).ok();
+        eventually("the original to run", || log().filter(|it| it.contains("a copy of this node")));
+    }
     drop(copies);
 
     (0..3).for_each(|node| cluster.kill(node));

@@ -207,6 +207,16 @@ fn check(small: Bounds, large: Bounds) {
     }
 }
 
+/// A restart leaves the proof that a disk is current, so each scenario with one is also checked without.
+fn check_with_power_cuts_too(small: Bounds, large: Bounds) {
+    let without_proof = |bounds: Bounds| {
+        let budget = Budget { restarts: 0, power_cuts: bounds.budget.restarts, ..bounds.budget };
+        Bounds { budget, ..bounds }
+    };
+    check(small, large);
+    check(without_proof(small), without_proof(large));
+}
+
 const THREE: Bounds = Bounds {
     zones: "abc",
     goals: &[],
@@ -237,7 +247,8 @@ const NONE: Budget = Budget {
 #[test]
 fn model_of_one_old_disk() {
     let small = Bounds { budget: Budget { old_disks: 1, ..NONE }, ..THREE };
-    check(small, Bounds { terms: 2, budget: Budget { restarts: 1, ..small.budget }, ..small });
+    let large = Bounds { terms: 2, budget: Budget { restarts: 1, ..small.budget }, ..small };
+    check_with_power_cuts_too(small, large);
 }
 
 #[test]
@@ -255,6 +266,12 @@ fn model_of_an_empty_disk_and_the_former_ones_return() {
     const OPENING: &[Step] = &[Step::Restart(MachineId(0)), Step::RestartOnEmptyDisk(MachineId(2))];
     let budget = Budget { restarts: 1, empty_disks: 1, former_disks: 1, ..NONE };
     check(Bounds { opening: OPENING, budget, ..THREE }, Bounds { budget, ..THREE });
+
+    const WITHOUT_PROOF: &[Step] =
+        &[Step::CutPower(MachineId(0)), Step::RestartOnEmptyDisk(MachineId(2))];
+    let budget = Budget { restarts: 0, power_cuts: 1, ..budget };
+    let large = Bounds { has_losses_at_once: true, budget, ..THREE };
+    check(Bounds { opening: WITHOUT_PROOF, ..large }, large);
 }
 
 #[test]
@@ -463,5 +480,5 @@ fn model_of_an_interrupted_snapshot() {
     ];
     let budget = Budget { orders: 1, interruptions: 1, restarts: 1, ..NONE };
     let large = Bounds { zones: "abcc", goals: &["013"], budget, ..THREE };
-    check(Bounds { opening: OPENING, ..large }, large);
+    check_with_power_cuts_too(Bounds { opening: OPENING, ..large }, large);
 }

@@ -373,7 +373,12 @@ impl World {
     }
 
     fn change_disk(&mut self, machine: MachineId, disk: Disk) -> Disk {
-        self.faulty = self.faulty.iter().chain([machine]).collect();
+        // A disk that a power cut has left unproved counts as a second loss in this order too.
+        let is_unproved = |&it: &MachineId| {
+            self.bounds.budget.power_cuts > 0 && !self.machine(it).host.out.log.stamp.is_current
+        };
+        let unproved = self.all().iter().filter(is_unproved);
+        self.faulty = self.faulty.iter().chain(unproved).chain([machine]).collect();
         self.restart(machine, disk)
     }
 

@@ -517,7 +517,7 @@ fn a_forgotten_replica_of_a_dropped_partition_outlasts_the_silence_of_its_last_h
 
 #[test]
 fn the_last_replica_goes_on_though_it_missed_the_whole_of_a_move() {
-    for restarts in [true, false] {
+    for (restarts, pause) in [(true, REST), (false, REST), (true, Duration::from_secs(2))] {
         play(6, move |scene: Scene| async move {
             let (fleet, home) = (&*scene.fleet, scene.stack.partitions(0)[0]);
             scene.run("CREATE TABLE kept (a int)").await;
@@ -531,10 +531,12 @@ fn the_last_replica_goes_on_though_it_missed_the_whole_of_a_move() {
             links.iter().for_each(|&(from, to)| fleet.wires.cut(from, to));
             fleet.outside.sleep(REST).await;
             scene.run("SELECT * FROM kept").await;
+            let ordered_at = fleet.outside.now();
             let machines = begin_swap(&scene, Some(last)).await;
             let has_left =
                 async || fleet.hosted(machines[0]).await.filter(|it| !it.contains(&home));
             fleet.insist("end the move", has_left).await;
+            assert!(fleet.outside.now() - ordered_at < Duration::from_secs(20));
 
             let lost = [machines[1], machines[3]];
             lost.into_iter().for_each(|machine| fleet.crash(machine));
@@ -543,7 +545,7 @@ fn the_last_replica_goes_on_though_it_missed_the_whole_of_a_move() {
                 fleet.start(last);
             }
             links.iter().for_each(|&(from, to)| fleet.wires.mend(from, to));
-            fleet.outside.sleep(REST).await;
+            fleet.outside.sleep(pause).await;
             for machine in lost {
                 scene.forget(machine).await;
             }
@@ -552,4 +554,18 @@ fn the_last_replica_goes_on_though_it_missed_the_whole_of_a_move() {
             assert!(fleet.outside.now() - forgotten_at < Duration::from_secs(10));
         });
     }
+}
+
+/// That is also how a cluster starts after a test bed has run beside it (`node/src/proof.rs`).
+#[test]
+fn a_cluster_whose_disks_are_all_unproved_serves_soon_and_without_a_command() {
+    play(3, async |scene: Scene| {
+        let fleet = &*scene.fleet;
+        scene.run("CREATE TABLE kept (a int)").await;
+        fleet.machines().for_each(|machine| fleet.cut_power(machine));
+        fleet.machines().for_each(|machine| fleet.start(machine));
+        let started_at = fleet.outside.now();
+        scene.run("SELECT * FROM kept").await;
+        assert!(fleet.outside.now() - started_at < Duration::from_secs(15));
+    });
 }

@@ -15,3 +15,6 @@ To read one view from start to end would also have bounded the copy. But a view 
 
 **Cost.** Writers can now be slowed during the first copy, and the delay lasts until the move ends. Counting takes at most an eighth of a copy's time, on another thread; not measured.
 Two new requests and one new field are sent; nothing stored changes.
+
+**Attacked.** An independent review had transactions stay open for up to 0.8 s with rows beyond the last key, floating over up to five sources, through 30 moves and 17 killed nodes. No row was lost or doubled.
+But the new stalls [slowed writers for nothing](bug-bulk-copy-of-wide-rows-stalled.md), which is fixed. The test on real processes had two cores for its script's three, and excused a late copy if the table had grown little. It now has the script's cores and limit.

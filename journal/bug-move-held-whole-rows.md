@@ -13,3 +13,7 @@ is torn in the shadow, but that change is noted like any other, so the row is re
 
 **Cost.** A round trip for each megabyte of a large row, and in catch-up two; not measured. Catch-up writes a large row again even if the shadow has it already.
 A floating row whose family's column is out of line is placed as if that were NULL, which only puts it in a worse place. Three new requests are sent; nothing stored changes.
+
+**Attacked.** An independent review split, cut again and merged 30 times on real processes, and killed a node in 17 of them. Meanwhile clients grew, shrank, deleted and inserted again rows of up to 6 MB that were floating, under a parent,
+or copied, changed their families and their parents', some to values that are out of line, and in half of the moves also truncated or dropped a table of such rows. After each move every row had the digest that its writer expected,
+and one under a parent was also found through that. That no pieces stay behind when entries follow their parent was only read. `a_split_holds_no_large_row_in_memory` has the rows and limits of the script that it replaced, on two cores, where that script still showed the bug before the fix.

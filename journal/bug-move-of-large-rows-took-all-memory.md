@@ -15,3 +15,4 @@ Rows have since been [moved in pieces](bug-move-held-whole-rows.md).
 
 **Attacked.** An independent review merged six partitions of large rows into one, copied them to three and spread them again, on nodes of 1 GiB. With rows of 50 MiB a node had at most 819 MiB resident. With rows
 of 115 MiB one had 1,054 MiB, so the largest rows can still take so small a node just past its memory. Catch-up of large rows was only read.
+A later review attacked [the move in pieces](bug-move-held-whole-rows.md), catch-up included.

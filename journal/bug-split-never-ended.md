@@ -17,3 +17,4 @@ A transaction that is waiting at the handover gets 40001, unless that is its fir
 **Attacked.** An independent review split and merged on real processes under deletes, read-then-write, long transactions, repeated `CREATE INDEX`, rows of 1.5 MB, 150 clients and reloads of 10 MB, the deletes and reloads also with a round trip of 10 ms.
 Each ended within 25 s, with the right sums. A throttled statement heeded `statement_timeout` and a cancel, though not `lock_timeout`. The delay ended with a cancelled move, and with one whose leader was killed.
 Steady `COPY` broke it twice: [rounds grew](bug-rounds-grew-under-inserts.md), and [the bulk copy chased the appended rows](bug-bulk-copy-chased-new-rows.md). Both are fixed.
+The second fix [slowed some writers for nothing](bug-bulk-copy-of-wide-rows-stalled.md), as a later review found, and that is fixed too.

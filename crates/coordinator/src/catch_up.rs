@@ -18,7 +18,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rookery_kv::{self as kv, IndexId};
+use rookery_kv::{self as kv, IndexId, IndexSize};
 use rookery_layout::{Destination, Owners, PartitionId, Placement, Scheme, Transition};
 use rookery_transaction::{
     Changes, IndexKey, LocalTransaction, PIECES_AT_ONCE, ShadowStep, Shadowing, piece_keys,
@@ -84,6 +84,7 @@ pub(crate) enum Ask {
     },
     CountChangedKeys(u32, Vec<IndexId>),
     CountShadowRows(Vec<IndexId>),
+    CountShadowBytes(Vec<IndexId>),
     /// With whether the first of them may have a large row. Only the first of a batch may, or the
     /// home would be sent one by each source.
     Rows(Vec<IndexKey>, bool),
@@ -214,6 +215,14 @@ impl Party {
         indexes: &[IndexId],
     ) -> kv::Result<Vec<usize>> {
         self.count(&transition.to, indexes, Ask::CountShadowRows(indexes.to_vec())).await
+    }
+
+    pub async fn count_shadow_bytes(
+        &mut self,
+        transition: &Transition,
+        indexes: &[IndexId],
+    ) -> kv::Result<Vec<usize>> {
+        self.count(&transition.to, indexes, Ask::CountShadowBytes(indexes.to_vec())).await
     }
 
     /// For each index, over a scheme's partitions. Copies count once.
@@ -555,12 +564,8 @@ impl Ask {
             Ask::CountChangedKeys(round, indexes) => {
                 Reply::Counts(at.count_changed_keys(round, indexes).await?)
             }
-            Ask::CountShadowRows(indexes) => {
-                let state = at.leader().state();
-                let rows =
-                    |index: IndexId| state.sizes.get(&index.shadow()).map_or(0, |it| it.rows);
-                Reply::Counts(indexes.into_iter().map(|it| rows(it).max(0) as usize).collect())
-            }
+            Ask::CountShadowRows(indexes) => measure_shadows(at, &indexes, |size| size.rows),
+            Ask::CountShadowBytes(indexes) => measure_shadows(at, &indexes, |size| size.bytes),
             Ask::Rows(keys, may_be_large) => {
                 let rows = at.read_rows(&keys, may_be_large).await?;
                 rows.iter().flatten().try_for_each(|row| check_sendable(row))?;
@@ -584,6 +589,16 @@ impl Ask {
             }
         })
     }
+}
+
+fn measure_shadows(
+    at: &LocalTransaction,
+    indexes: &[IndexId],
+    measure: fn(&IndexSize) -> i64,
+) -> Reply {
+    let state = at.leader().state();
+    let amount = |index: &IndexId| state.sizes.get(&index.shadow()).map_or(0, measure);
+    Reply::Counts(indexes.iter().map(|it| amount(it).max(0) as usize).collect())
 }
 
 fn assign(all: &mut Assignments, partition: PartitionId, key: IndexKey, row: SharedRow) {

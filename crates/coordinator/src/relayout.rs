@@ -70,6 +70,8 @@ const NEGLIGIBLE_BYTES: usize = 16 << 10;
 const SHORT_ROUND_BYTES_MAX: usize = 2 * BATCH_BYTES;
 /// What a row of a bulk copy counts for in the size of its round.
 const COPIED_ROW_BYTES: usize = 256;
+/// A wider row of a bulk copy counts as several, against the keys that are written meanwhile.
+const WIDE_ROW_BYTES: usize = 1 << 10;
 /// A batch that takes this long has carried a family, and it is not the pace that holds it back. A bulk
 /// copy counts as one such, since it may have taken hours.
 const SLOW_BATCH: Duration = Duration::from_secs(1);
@@ -165,6 +167,7 @@ struct Sample {
 #[derive(Clone, Copy)]
 struct CopySample {
     rows_copied: usize,
+    bytes_copied: usize,
     /// Those of the open round.
     keys_written: usize,
 }
@@ -173,7 +176,13 @@ impl CopySample {
     /// MOVE-8. More of the index's keys have been written than the `rows` that it had, and lately as
     /// fast as it is copied. A copy that stands still is complete, or waits for something else.
     fn is_outrun(self, last: CopySample, rows: u64) -> bool {
-        let copied_since = self.rows_copied.saturating_sub(last.rows_copied);
+        let mut copied_since = self.rows_copied.saturating_sub(last.rows_copied);
+        // A trickle of small rows outnumbers large ones. But a copy that has had more rows than there
+        // were is following new ones, whatever their size.
+        if self.rows_copied as u64 <= rows {
+            let bytes_since = self.bytes_copied.saturating_sub(last.bytes_copied);
+            copied_since = copied_since.max(bytes_since / WIDE_ROW_BYTES);
+        }
         let written_since = self.keys_written.saturating_sub(last.keys_written);
         self.keys_written as u64 > rows
             && copied_since > 0
@@ -465,10 +474,15 @@ impl Mover {
         }
         let cell = self.coordinator.own_party(&self.site).await?.enrol();
         let mut party = cell.party.lock().await;
-        let copied = party.count_shadow_rows(transition, indexes).await?;
+        let rows = party.count_shadow_rows(transition, indexes).await?;
+        let bytes = party.count_shadow_bytes(transition, indexes).await?;
         let written = party.count_changed_keys(transition, shadowing.open_round, indexes).await?;
-        let sample = |(rows_copied, keys_written)| CopySample { rows_copied, keys_written };
-        Ok(copied.into_iter().zip(written).map(sample).collect())
+        let sample = |at: usize| CopySample {
+            rows_copied: rows[at],
+            bytes_copied: bytes[at],
+            keys_written: written[at],
+        };
+        Ok((0..indexes.len()).map(sample).collect())
     }
 
     /// One transaction of the move (MOVE-2), all but its commit.

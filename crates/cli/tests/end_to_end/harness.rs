@@ -39,7 +39,8 @@ impl Cluster {
     pub fn start_in(dir: TempDir, ports: Ports, options: &str) -> Cluster {
         let mut cluster = Cluster { dir, ports, api: String::new(), token: String::new() };
         let port = cluster.ports.first;
-        let status = cluster.json(&format!("local up --port {port} --node-cores 2 {options}"));
+        let cores = if options.contains("--node-cores") { "" } else { "--node-cores 2" };
+        let status = cluster.json(&format!("local up --port {port} {cores} {options}"));
         (cluster.api, cluster.token) = (text(&status["api"]), text(&status["token"]));
         cluster
     }

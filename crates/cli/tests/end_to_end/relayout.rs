@@ -1,7 +1,7 @@
 //! Moves of rows that are killed at each step, cancelled, left without room, or outrun, and those of large rows.
 
 use std::fs::{self, File};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -164,12 +164,11 @@ fn a_table_that_is_copied_to_every_partition_counts_once_against_the_size() {
 #[test]
 fn a_bulk_copy_ends_or_slows_its_writers_though_rows_are_appended_at_full_speed() {
     const APPEND: &str = "INSERT INTO t (x) SELECT repeat('x', 400) FROM generate_series(1, 5000)";
-    let cluster = Cluster::start_with("--node-memory 1GiB");
+    let cluster = Cluster::start_with("--node-memory 1GiB --node-cores 3");
     cluster.run("fleet autopilot off");
     let (url, stop) = (cluster.run("db create app --size 2GB --tps 5000"), AtomicBool::new(false));
     sql(&url, "CREATE TABLE t (id bigserial PRIMARY KEY, x text)");
     let logs = [0, 1, 2].map(|node| text(&cluster.node(node)["log"]));
-    let appends = AtomicUsize::new(0);
     let has_logged = |it| logs.iter().any(|log| fs::read_to_string(log).unwrap().contains(it));
     thread::scope(|scope| {
         let _stop = Stop(&stop);
@@ -177,20 +176,17 @@ fn a_bulk_copy_ends_or_slows_its_writers_though_rows_are_appended_at_full_speed(
             scope.spawn(|| {
                 let mut client = connect(&url).unwrap();
                 while !stop.load(Ordering::Relaxed) {
-                    match client.batch_execute(APPEND) {
-                        Ok(()) => _ = appends.fetch_add(1, Ordering::Relaxed),
-                        Err(error) => assert_eq!(error.code().map(|it| it.code()), Some("40001")),
+                    if let Err(error) = client.batch_execute(APPEND) {
+                        assert_eq!(error.code().map(|it| it.code()), Some("40001"), "{error}");
                     }
                 }
             });
         }
         thread::sleep(Duration::from_secs(2));
         cluster.run("db split app --partitions 3");
-        let (began, before) = (Instant::now(), appends.load(Ordering::Relaxed));
+        let began = Instant::now();
         eventually("the copy's end", || {
-            // A machine that stands still for a while makes the copy late, but appends nothing.
-            let has_grown = appends.load(Ordering::Relaxed) > 4 * before.max(10);
-            let is_late = began.elapsed() > Duration::from_secs(20) && has_grown;
+            let is_late = began.elapsed() >= Duration::from_secs(20);
             assert!(!is_late, "the copy goes on, and nobody is slowed");
             (has_logged("a move ends a round") || has_logged("a move slows")).then_some(())
         });

@@ -158,6 +158,31 @@ fn a_bulk_copy_slows_writers_that_insert_just_ahead_of_it() {
     });
 }
 
+/// MOVE-8. The new rows outnumber those that are copied, but keep no copy from ending.
+#[test]
+fn a_bulk_copy_of_wide_rows_slows_nobody_who_appends_small_ones() {
+    const DOCS: &str = "CREATE TABLE docs (id serial PRIMARY KEY, doc text);
+        INSERT INTO docs (doc) SELECT repeat('x', 32000) FROM generate_series(1, 1200)";
+    const APPEND: &str = "INSERT INTO docs (doc) SELECT '' FROM generate_series(1, 20)";
+    once((Workload::Sql, 0), async |fleet| {
+        let (mut session, home) = (connect(&fleet, 3, DOCS).await, leader(&fleet, 0).await);
+        let appending = async {
+            let is_copying =
+                || home.state().sizes.iter().any(|it| it.0.is_shadow() && it.1.bytes > 200_000);
+            await_that(&fleet, is_copying).await;
+            let began = fleet.outside.now();
+            while is_in_first_round(&home) {
+                assert!(!home.is_throttled(), "it is slowed for nothing");
+                session.run_script(APPEND).await.unwrap();
+                fleet.outside.sleep(20 * INSTANT).await;
+            }
+            assert!(fleet.outside.now() - began > Duration::from_secs(4), "too short to be judged");
+        };
+        join(split(&fleet, Cut::by_row(vec![0, 1])), appending).await;
+        session.run_script("DROP TABLE docs").await.unwrap();
+    });
+}
+
 /// MOVE-8. An index is reloaded in every round, so that no handover is even tried.
 #[test]
 fn a_bulk_copy_that_is_no_smaller_than_the_last_is_a_stall() {

@@ -431,3 +431,41 @@ They had not been run since most of the fixes in [bugs.md](bugs.md). They ran si
 **The console's** test of the autopilot waits for a node to be emptied, and none is while a tenant's p99 is 40 ms or more. At a like load 371472b emptied none either.
 
 **The siege's** worst p99 was 1.5 s, in `cpu.regular_expression_of_a_whole_quota`. Twice more, alone, that gave 32 and 26 ms, where 371472b gave 96 and 955. The next worst was 368 ms. The latencies need a quiet machine.
+
+## The check at 7f5ce5d
+The same black-box check as at 03bfeef, against [the same list](../docs/promises-at-371472b.md), was run once at full length, with new seeds, by someone who wrote none of the code.
+**No commit was lost and no answer was wrong, but the check failed: one reader was aborted though no node had failed** (P37).
+
+| cluster | seed | load for | faults and orders | transactions (committed) | backups judged | outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 nodes | 16142 | 846 s | 181 | 174,977 (157,039) | 32 | passed |
+| 6 nodes in 3 zones, with the autopilot and slow disks | 16143 | 849 s | 214 | 188,830 (172,164) | 35 | passed |
+| 12 nodes in 2 cells | 16144 | 849 s | 230 | 315,524 (290,374) | 35 | passed |
+| 5 nodes, with moves and no crash | 16145 | 843 s | 371 | 271,510 (255,269) | 75 | **failed:** `reader-aborted` (1) |
+
+The clusters ran side by side on 32 cores that others were using. The load average was 72 to 165, with a median of 122, and the machine was 1% idle; at 03bfeef the median was 37, and there were 1.6 times as many transactions.
+Every kind of fault that a cluster allows worked on it at least once.
+
+**`reader-aborted`: a short reader got 40001, "the transaction was lost in a failover", during a drain.** It was not declared `READ ONLY`, and was sent as one query with its BEGIN and COMMIT. Its first `SELECT` was answered, and the error came
+after 0.65 s. In that second two of its database's three partitions left the drained node. The cluster had 77 drains. **The cause is not known, nor whether it is new.** A handover waits only 100 ms for its readers to be confirmed
+(`CONFIRMATION_MAX` in `transaction/src/handover.rs`, which is as it was at f7406d8) and then loses them, which would fit a starved machine. But that is only a reading. A throwaway driver moved the leaders of three partitions 379 times under 50,000 such
+readers, with and without writers, also with round trips of 30 and 120 ms and with nodes that kept pausing for up to 0.2 s. It lost no reader, and none in a like run on f7406d8. It did not drain nodes.
+
+**Within the limits.** No busy tenant went more than 18 s without a commit, where a fault lasts up to 16 s, or 20 s with a `fleet forget` (2.8 s with no crash). Every node was `up` within 15 s, where it was 8 s at 03bfeef.
+Apart from the errors that the clients provoke, and lost connections, there were 3,157 of 40001, 58 of 40P01 and 36 of 40003, none of the last on the cluster with no crash. The longest transaction that wrote took 21 s, while a node was paused.
+No log has a panic. Six nodes stopped by themselves, one in each fault of a full disk, and no other line is an error. Another 93 orders ended in an error, which the check allows; 53 of them because the database had a move under way.
+
+**Not explained.** On the cluster with no crash, 11 requests outlasted a client's patience of 3 s (15 at 03bfeef), and on the others three did outside any fault. Nine of the 11 were the flooder's, all after its split into two partitions in the twelfth minute.
+One more of its transactions then took 17.8 s to reach its COMMIT, while its other clients went on committing. That tenant runs above its rate on purpose.
+
+**Not checked:** as at 03bfeef, and all that is later than 7f5ce5d.
+
+### A second reading of changed checks
+They were read, and not run.
+
+| change | verdict |
+| --- | --- |
+| 86f0928, the stories | Stricter: each keeps its seeds and assertions, and two ask for more. One story and one unit test are new |
+| 86f0928, `tests/mended-bugs` | Every entry remains, but some show less. Four take out two guards at once, so nothing shows that the test notices the loss of one. Three now name a new test, so nothing shows that `a_new_cell_reaches_the_root_without_the_node_that_founded_it` can still fail |
+| ce4cd8e, `tests/regress/known.txt` | Looser by one pattern, for a query of `attoptions` of one table in one script. That columns' options are forgotten was documented at 371472b. The difference is excused, and not mended |
+| 1615633, `a_backup_leaves_out_what_depends_on_temporary_objects` | Stricter, and covers the script that it replaces: the column, the type and the schema must be gone and 4,000 rows kept, whole and split. The old expectation stays for a backup of format 1. It no longer inserts into the table whose key was dropped |

@@ -9,3 +9,5 @@
 **Test.** `a_read_only_transaction_takes_an_idempotency_key_only_before_its_first_query`.
 
 **Cost.** On a split database, a key that is set after a read-only transaction's first query, or by `set_config` in it, is now refused. One with a key takes locks, as any writer does. Speed was not measured.
+
+**Attacked.** An independent review read the fix, and tried on real processes, whole and split, a write in such a transaction (25006), its key again after a rollback (free) and after a commit (RK001). It found nothing.

@@ -9,3 +9,5 @@
 **Test.** `nowait_takes_no_stuck_commit_for_a_holder`. It asks at the leader that prepared, and at the next.
 
 **Cost.** `NOWAIT` and the `pg_try_advisory` functions wait for 10 s behind a commit that is stuck, however long it has been so. Speed was not measured.
+
+**Attacked.** An independent review only read this fix and its test, and found nothing.

@@ -17,3 +17,11 @@ went on to read it again would have seen two states. A span of many locks that a
 
 **Cost.** `ROLLBACK TO`, or an error under a savepoint, takes a round trip to the leader, and on a split database one more, for up to a second. One more request between nodes, `Action::Undo`. `SKIP LOCKED` now skips a row that an open
 transaction's foreign key refers to, as PostgreSQL does. Speed was not measured.
+
+**Attacked.** An independent review read the lock table, and ran 36 cases on real processes, whole and split, in which something was locked before a savepoint, or read or learned from an error under it (unique and foreign keys, failed and undone DDL,
+names, `LOCK TABLE`), and another session then tried to change it. One kind was unguarded: [an undone span before a `LOCK TABLE`](bug-undone-span-lost-its-reads.md). Five clients that wrote on what they had read under an undone savepoint showed no write skew. Each node was paused during
+the undo, for 0.3 s (the transaction committed rightly) and for 1.3 s (it got 40001), and no lock was left. `an_undo_that_is_lost_repeated_or_late_undoes_nothing_else` and `no_sequence_of_rollbacks_frees_a_write_that_stands_or_a_read` are new.
+
+It also tried to close what was open: one lock from before the savepoint kept a whole span. A span now remembers its first 1,024 locks, or 128 on ranges, and is undone if it has no others from before (UNDO-4;
+`a_span_is_undone_but_for_its_locks_from_before_the_savepoint`). Beyond that it [stays open](../tests/known-issues/isolation/span_of_locks_outlasts_a_rollback_to_a_savepoint.py): to tell any number of kept locks from undone ones takes memory for each,
+which is what a span exists to avoid, and the lock table cannot spill.

@@ -30,11 +30,17 @@ pub(crate) struct Portal {
     failure: Option<Error>,
     /// If not, no write can change its rows.
     reads_relations: bool,
+    /// How many of the present savepoints are older. A rollback to any other leaves it open.
+    pub depth: usize,
 }
 
 impl Portal {
-    pub fn new(rows: Box<sql::Portal>, reads_relations: bool) -> Box<Portal> {
-        Box::new(Portal { rows, finished: None, failure: None, reads_relations })
+    pub fn new(rows: Box<sql::Portal>, reads_relations: bool, depth: usize) -> Box<Portal> {
+        Box::new(Portal { rows, finished: None, failure: None, reads_relations, depth })
+    }
+
+    pub fn may_need_finishing(&self) -> bool {
+        self.finished.is_none() && self.reads_relations
     }
 
     async fn next(&mut self, sql: &mut sql::Context<'_>) -> Result<Option<Vec<Value>>> {
@@ -121,12 +127,13 @@ impl Worker<'_, '_, '_> {
     /// read before its own transaction writes again, unless it has before-images to read past that. The effects of its select list wait for their
     /// rows to be fetched. A row that fails, or that cannot be found without a side effect, ends it,
     /// and only a client that fetches so far hears of that.
-    pub async fn finish_portals(&mut self, write: &sql::Prepared) -> Result<()> {
+    pub async fn finish_portals(&mut self, write: Option<&sql::Prepared>) -> Result<()> {
         let ids: Vec<_> = self.open.portals.keys().copied().collect();
         for id in ids {
             let Some(mut portal) = self.open.portals.remove(&id) else { continue };
-            if portal.finished.is_none() && portal.reads_relations && !portal.rows.outlasts(write) {
-                let mut finished = sql::SpillQueue::default();
+            if portal.may_need_finishing() && !portal.rows.outlasts(write) {
+                let (mut finished, locks_rows) =
+                    (sql::SpillQueue::default(), portal.rows.locks_rows());
                 self.session.is_reading_ahead = true;
                 portal.failure = loop {
                     portal.rows.expect(usize::MAX);
@@ -138,6 +145,11 @@ impl Worker<'_, '_, '_> {
                     }
                 };
                 self.session.is_reading_ahead = false;
+                // It gives its rows as claimed, even after a rollback to before it read them.
+                let later = self.open.savepoints.get(portal.depth);
+                if let Some(savepoint) = later.filter(|_| locks_rows) {
+                    savepoint.sql.keep_locks(self.open.kv.kv());
+                }
                 portal.rows.forget_snapshot();
                 portal.finished = Some(finished);
             }

@@ -16,6 +16,9 @@ use crate::session::Session;
 use crate::step::{Open, Savepoint};
 use crate::wire::{self, Column, Formats, Preface};
 
+/// A COPY looks this often whether a cursor has too many before-images of its rows.
+const COPY_SLICE_BYTES: usize = 16 << 10;
+
 pub(crate) struct Worker<'a, 's, 'k> {
     pub open: &'a mut Open,
     pub session: &'a mut Session<'s, 'k>,
@@ -158,6 +161,7 @@ impl Worker<'_, '_, '_> {
         }
         let count = backlog.savepoints.saturating_sub(savepoints.len());
         let made = sql.savepoints(count, restored).into_iter();
+        self.open.portals.values_mut().for_each(|it| it.depth = it.depth.min(savepoints.len()));
         savepoints.extend(made.map(|sql| Savepoint { sql, prolonged_locks }));
         self.open.savepoints = savepoints;
         Ok(())
@@ -194,7 +198,7 @@ impl Worker<'_, '_, '_> {
             self.open.kv.declare_read_only();
         }
         if !prepared.is_pure_read() && !self.open.portals.is_empty() {
-            Box::pin(self.finish_portals(&prepared)).await?;
+            Box::pin(self.finish_portals(Some(&prepared))).await?;
         }
         self.session.effects.is_adrift = prepared.is_pure_read();
         self.open.kv.name_statement(query.text);
@@ -218,7 +222,8 @@ impl Worker<'_, '_, '_> {
                 if output.limit.is_some() {
                     rows.make_cursor(&prepared, &mut self.sql().0);
                 }
-                Stream::Rows(Portal::new(rows, prepared.reads_relations()), output, 0)
+                let depth = self.open.savepoints.len();
+                Stream::Rows(Portal::new(rows, prepared.reads_relations(), depth), output, 0)
             }
             Outcome::CopyIn(copy) => {
                 wire::start_copy(self.wire, b'G', copy.is_binary(), copy.width());
@@ -319,9 +324,15 @@ impl Worker<'_, '_, '_> {
     async fn copy(
         &mut self,
         mut copy: Box<sql::CopyIn>,
-        data: &[u8],
+        mut data: &[u8],
         last: bool,
     ) -> Result<Progress> {
+        while self.open.portals.values().any(|it| it.may_need_finishing()) && !data.is_empty() {
+            Box::pin(self.finish_portals(None)).await?;
+            let slice;
+            (slice, data) = data.split_at(data.len().min(COPY_SLICE_BYTES));
+            Box::pin(copy.feed(&mut self.sql().0, slice)).await?;
+        }
         let (mut sql, _) = self.sql();
         copy.feed(&mut sql, data).await?;
         if last {

@@ -27,6 +27,7 @@ pub(crate) enum Mark {
     LockTimeout(Option<Duration>),
     Advise(Advice),
     PlainRead(bool),
+    KeepLocks(Savepoint),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,6 +166,7 @@ impl Mark {
             Mark::BeginStatement => transaction.begin_statement(),
             Mark::Savepoint => drop(transaction.savepoint()),
             Mark::RollbackTo(savepoint) => transaction.rollback_to(savepoint),
+            Mark::KeepLocks(savepoint) => transaction.keep_locks(savepoint),
             Mark::Release(savepoint) => transaction.release(savepoint),
             Mark::LockTimeout(limit) => transaction.set_lock_timeout(limit),
             Mark::PlainRead(is_plain) => transaction.set_plain_read(is_plain),

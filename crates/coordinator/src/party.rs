@@ -120,6 +120,7 @@ impl Party {
             Mark::BeginStatement => self.members.values_mut().for_each(|it| it.visited = false),
             Mark::Savepoint => self.savepoints += 1,
             Mark::RollbackTo(savepoint) => self.savepoints = savepoint.0,
+            Mark::KeepLocks(_) => {}
             Mark::Release(savepoint) => self.savepoints = savepoint.0 - 1,
             Mark::LockTimeout(limit) if limit == self.lock_timeout => return,
             Mark::LockTimeout(limit) => self.lock_timeout = limit,

@@ -127,6 +127,9 @@ pub trait Transaction: Send {
     /// then claim nothing any more, but still guard what was read, since the client may use that.
     fn rollback_to(&mut self, savepoint: Savepoint);
 
+    /// Has a rollback to `savepoint`, or to a later one, leave the present locks as they are.
+    fn keep_locks(&mut self, savepoint: Savepoint);
+
     /// Forgets `savepoint` and those after it, and keeps their writes.
     fn release(&mut self, savepoint: Savepoint);
 

@@ -96,6 +96,11 @@ impl Savepoint {
     pub fn undo_locks_and_writes(&self, kv: &mut dyn Transaction) {
         kv.rollback_to(self.kv);
     }
+
+    /// See [`Transaction::keep_locks`].
+    pub fn keep_locks(&self, kv: &mut dyn Transaction) {
+        kv.keep_locks(self.kv);
+    }
 }
 
 impl TransactionState {

@@ -100,14 +100,19 @@ impl Portal {
         }
     }
 
+    pub fn locks_rows(&self) -> bool {
+        matches!(&self.rows, Rows::Running { frame, .. } if frame.rows_to_fetch.is_some())
+    }
+
     /// Whether it can be read on after `statement`, which may write, and still show what it would now.
-    pub fn outlasts(&self, statement: &Prepared) -> bool {
+    /// With none, that is after a further slice of a COPY's data.
+    pub fn outlasts(&self, statement: Option<&Prepared>) -> bool {
         let Rows::Running { frame: Frame { snapshot: Some(snapshot), .. }, .. } = &self.rows else {
             return false;
         };
         !(snapshot.is_large()
-            || statement.bulk_target().is_some_and(|rows| snapshot.covers(rows))
-            || self.reads_catalog && statement.is_utility())
+            || statement.and_then(Prepared::bulk_target).is_some_and(|rows| snapshot.covers(rows))
+            || self.reads_catalog && statement.is_some_and(Prepared::is_utility))
     }
 
     /// For one that has been read to its end, and so needs no more before-images.
@@ -124,8 +129,10 @@ impl Portal {
         };
         frame.snapshot.as_ref().map_or(Ok(()), |snapshot| snapshot.check())?;
         let found = cursor.next(context, frame).await?;
-        // The query's WITH may have written.
-        context.settle().await?;
+        // The query's WITH may have written. A cursor's has not, and what is due may be a COPY's.
+        if frame.snapshot.is_none() {
+            context.settle().await?;
+        }
         if !found {
             self.rows = Rows::Ready(Default::default());
             return Ok(None);
@@ -142,7 +149,9 @@ impl Portal {
             Rows::Running { query, cursor, frame } if query.postpones() => {
                 frame.snapshot.as_ref().map_or(Ok(()), |snapshot| snapshot.check())?;
                 let found = cursor.next(context, frame).await?;
-                context.settle().await?;
+                if frame.snapshot.is_none() {
+                    context.settle().await?;
+                }
                 if found { query.partial_row(context, frame).await.map(Some) } else { Ok(None) }
             }
             _ => self.next(context).await,

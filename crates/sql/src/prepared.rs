@@ -136,11 +136,8 @@ impl Prepared {
 
     /// The rows of a table of which it may be about to write very many.
     pub(crate) fn bulk_target(&self) -> Option<IndexId> {
-        let (table, plan) = match &self.action {
-            Action::Write(write) => write.source(),
-            Action::CopyIn(load) => return Some(load.table().rows),
-            _ => return None,
-        };
+        let Action::Write(write) = &self.action else { return None };
+        let (table, plan) = write.source();
         plan.is_some_and(|plan| plan.rows >= BULK_ROWS_MIN).then_some(table.rows)
     }
 

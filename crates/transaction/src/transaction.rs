@@ -1105,6 +1105,11 @@ impl Transaction for LocalTransaction {
         self.undo_locks(savepoint);
     }
 
+    fn keep_locks(&mut self, savepoint: Savepoint) {
+        let present = self.leader.shared().locks.serial();
+        self.locks_at_savepoints.iter_mut().skip(savepoint.0 - 1).for_each(|it| *it = present);
+    }
+
     fn release(&mut self, savepoint: Savepoint) {
         self.buffer.release(savepoint);
     }

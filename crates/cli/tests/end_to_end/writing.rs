@@ -168,3 +168,65 @@ fn a_copy_is_not_reported_complete_before_it_has_committed() {
     writer.write_all(b"1\t2\n").unwrap();
     assert_eq!(writer.finish().unwrap_err().code().unwrap().code(), "23503");
 }
+
+/// The large COPY has its cursor read ahead while it runs, when its rows still lack their parent.
+#[test]
+fn a_cursor_outlasts_a_small_copy_and_sees_nothing_of_a_large_one() {
+    let cluster = Cluster::start();
+    for url in [cluster.create("whole"), cluster.create_split("split")] {
+        let client = &mut connect(&url).unwrap();
+        sql(
+            &url,
+            "CREATE TABLE job (id int PRIMARY KEY, parent int REFERENCES job, name text UNIQUE)",
+        );
+        sql(&url, "INSERT INTO job SELECT generate_series(1, 20)");
+        let given =
+            || sql(&url, "SELECT count(*) FROM (SELECT FROM job FOR UPDATE SKIP LOCKED) it");
+        let large =
+            String::from_iter((100..=20_000).map(|id| format!("{id}\t20000\t{id:0>900}\n")));
+        let stories = [
+            ("FOR UPDATE", "100\t1\tone\n", "19"),
+            ("WHERE pg_try_advisory_lock(id)", "100\t\\N\tone\n", "20"),
+            ("FOR UPDATE", &large, "0"),
+        ];
+        for (clause, data, expected) in stories {
+            let declare = format!("BEGIN; DECLARE c CURSOR FOR SELECT FROM job {clause}; FETCH c");
+            client.batch_execute(&declare).unwrap();
+            copy_in(client, "COPY job FROM STDIN", data.as_bytes()).unwrap();
+            assert_eq!(given(), expected, "{clause}");
+            assert_eq!(client.execute("MOVE ALL c", &[]).unwrap(), 19);
+            client.batch_execute("ROLLBACK").unwrap();
+        }
+    }
+}
+
+#[test]
+fn cursors_and_savepoints_claim_and_give_the_rows_that_postgresql_does() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    let client = &mut connect(&url).unwrap();
+    sql(&url, "CREATE TABLE job (id int PRIMARY KEY); CREATE SEQUENCE turn");
+    sql(&url, "INSERT INTO job SELECT generate_series(0, 300)");
+    let lock = |id| format!("SELECT FROM job WHERE id >= {id} AND id < {id} + 1 FOR UPDATE;");
+    let span = String::from_iter((1..=300).map(lock));
+    for holding in [
+        "DECLARE c CURSOR FOR SELECT FROM job FOR UPDATE; FETCH c",
+        &format!("DELETE FROM job WHERE id = 0; SAVEPOINT s; {span} ROLLBACK TO s"),
+    ] {
+        client.batch_execute(&format!("BEGIN; {holding}")).unwrap();
+        let given = sql(&url, "SELECT count(*) FROM (SELECT FROM job FOR UPDATE SKIP LOCKED) it");
+        assert_eq!(given, "300");
+        client.batch_execute("ROLLBACK").unwrap();
+    }
+    for query in [
+        "id FROM job WHERE pg_try_advisory_lock(id)",
+        "setval('turn', (SELECT max(id) FROM job other WHERE other.id <= job.id)) FROM job",
+        "set_config('app.job', id::text, true) FROM job",
+    ] {
+        let few = "BEGIN; DELETE FROM job WHERE id NOT IN (1, 2, 3)";
+        let script = format!("{few}; DECLARE c CURSOR FOR SELECT {query}; DELETE FROM job");
+        client.batch_execute(&script).unwrap();
+        assert_eq!(client.execute("FETCH ALL c", &[]).unwrap(), 3, "{query}");
+        client.batch_execute("ROLLBACK; SELECT pg_advisory_unlock_all()").unwrap();
+    }
+}

@@ -266,6 +266,33 @@ fn a_cursor_claims_only_the_rows_that_it_has_fetched() {
     });
 }
 
+/// It reads the catalog, so it is read ahead of DDL.
+#[test]
+fn a_cursor_that_was_read_ahead_under_a_savepoint_gives_no_row_unclaimed() {
+    const DECLARE: &str = "DECLARE c CURSOR FOR SELECT FROM jobs WHERE EXISTS (TABLE pg_class) FOR UPDATE SKIP LOCKED";
+    const UNDONE: &str = "CREATE TABLE other (); ROLLBACK TO s";
+    whole_and_split(async |fleet| {
+        let stories = [
+            (format!("{DECLARE}; SAVEPOINT s; {UNDONE}; FETCH ALL c"), 0),
+            (format!("SAVEPOINT r; {DECLARE}; RELEASE r; SAVEPOINT s; {UNDONE}; FETCH ALL c"), 0),
+            (format!("SAVEPOINT s; {DECLARE}; SAVEPOINT t; {UNDONE}"), 20),
+        ];
+        for (holding, expected) in stories {
+            assert_given(&fleet, &[(&holding, expected)]).await;
+        }
+    });
+}
+
+#[test]
+fn skip_locked_gives_the_rows_of_a_span_that_was_undone() {
+    whole_and_split(async |fleet| {
+        let lock = |id| format!("SELECT FROM jobs WHERE id >= {id} AND id < {id} + 1 FOR UPDATE;");
+        let locks = String::from_iter((2..=300).map(lock));
+        let holding = format!("DELETE FROM jobs WHERE id = 1; SAVEPOINT s; {locks} ROLLBACK TO s");
+        assert_given(&fleet, &[(&holding, 19)]).await;
+    });
+}
+
 /// With `random()`, it is not read to its end before the writes.
 #[test]
 fn a_cursor_that_reads_on_after_a_write_shows_the_rows_as_they_were() {

@@ -18,6 +18,7 @@ mod inside;
 mod moves;
 mod packets;
 mod snapshots;
+mod undoing;
 mod unlocked;
 
 use std::collections::BTreeMap;

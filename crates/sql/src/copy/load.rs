@@ -9,7 +9,7 @@ use super::format::{Format, Header, Kind};
 use super::parse::{Parsed, Parser};
 use super::reader::{Reader, malformed};
 use crate::bind::{Binder, Clause};
-use crate::catalog::{Column, Table};
+use crate::catalog::Column;
 use crate::execute::Frame;
 use crate::expr::Expr;
 use crate::plan::TableRow;
@@ -53,10 +53,6 @@ pub struct CopyIn {
 }
 
 impl Load {
-    pub fn table(&self) -> &Table {
-        &self.writer.table
-    }
-
     pub fn bind(binder: &mut Binder<'_>, copy: &ast::CopyStmt) -> Result<Load> {
         let table = binder.table(tree::given(copy.relation.as_ref())?)?;
         let positions = super::positions(&table, copy)?;

@@ -27,6 +27,7 @@ use smallvec::SmallVec;
 use holders::Holders;
 pub use listing::ListedLock;
 use overtaking::Overtaking;
+use savepoints::FirstLocks;
 pub(crate) use savepoints::Serial;
 use stale::{REMOVED_AT_ONCE_MAX, Stale};
 pub(crate) use standing::Standing;
@@ -153,6 +154,7 @@ struct Holdings {
     weights: SmallVec<[(Class, usize); 8]>,
     /// The classes whose locks have been replaced by a span. Their spans are the first of `claims`.
     spanned: Vec<Class>,
+    first_locks: Vec<FirstLocks>,
     role: Role,
     /// How long a writer waits before it has this one give way, beyond what it waits for any reader.
     patience: Duration,
@@ -724,6 +726,7 @@ impl LockTable {
             Vec::from_iter(holdings.claims.extract_if(.., |it| it.class() == span.class()));
         if !holdings.spanned.contains(&span.class()) {
             holdings.spanned.push(span.class());
+            holdings.first_locks.extend(FirstLocks::of(&claims));
         }
         let oldest = claims.iter().map(|it| it.serial).min();
         self.remove(owner, claims, [span.class()]);

@@ -13,3 +13,5 @@ The status of the fleet, the audit log and the search name whom they did not hea
 **Test.** `aborts_say_that_a_silent_node_is_left_out`, `sessions_are_not_complete_without_a_node_of_another_cell`. The other two have none.
 
 **Cost.** One more cause in the API.
+
+**Attacked.** An independent review read the fix and reran the script. On a sound cluster, `pg_locks`, `pg_stat_activity`, `pg_stat_statements` and its reset gave no false warning. It tried no other fault.

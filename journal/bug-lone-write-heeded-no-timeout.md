@@ -20,3 +20,8 @@ Committing in a step of its own would have been simpler, but a failover between 
 
 **Cost.** A write that needs consent holds its locks for one more round trip to its gateway, which takes no I/O if its client is connected to the leader. That is every lone write of a session with a `statement_timeout`.
 Each ticket has an entry in a map, and each step with one that waits has a timer. None of it was measured. A client that cancels a write during a long outage can get 40003 where it would have had the truth later. A step has one more field, and there is one more service.
+
+**Attacked.** An independent review read the fix, and counted writes on real processes. Fourteen clients, half of them cancelled at random, had timeouts of 1 ms to 3 s or none, and writes that ended at about a quarter of a second:
+lone, in scripts, pipelines and blocks, and under savepoints. Leaders were killed, paused, reset and cut off one way, on whole and split databases, across two cells, and during moves and splits. In eight runs,
+some 9,000 transactions that succeeded were each applied once, and none of some 14,000 that got 57014 or 40001 was. It measured one cost. With a round trip of 1 ms and 16 clients of a node that did not lead,
+a `statement_timeout` took increments of one row from about 1,600 a second to about 400, on a busy machine. Through the leader it cost nothing that could be seen. The two changed tests are as strict as before.

@@ -11,3 +11,6 @@ that waited, on real processes, whole and split, by both timeouts, a cancel requ
 **Test.** `a_wait_for_the_serial_lock_or_an_update_lock_ends_with_lock_timeout`.
 
 **Cost.** A transaction that goes on so may get the 40001 that the wait was to spare it. A statement's advice has one more field. Not measured.
+
+**Attacked.** An independent review ran eight clients' transfers among twelve rows, whole and split, on real processes. The sums were right. With a `lock_timeout` of 300 ms or 5 s none failed. With one of 5 ms, about a quarter got 40001,
+besides those that got 55P03. Behind the slow reader, in a split database, a whole transfer took at most 1.9 s.

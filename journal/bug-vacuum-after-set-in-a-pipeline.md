@@ -10,3 +10,5 @@ not after `DISCARD ALL`. Nothing is left uncommitted by those, so that is still 
 **Test.** `crates/cli/tests/protocol/pipelines`.
 
 **Cost.** Such a pipeline now fails, as on PostgreSQL. A step has one more field.
+
+**Attacked.** An independent review compared 90 other sequences with PostgreSQL 15: after a Sync, a simple query, an error, a block, `COMMIT AND CHAIN` and `DISCARD ALL`, by both protocols. All agreed.

@@ -18,5 +18,5 @@ pub use certificate::{Certificate, Certificates};
 pub use keys::{cryptography, hash, hex, sign};
 pub use lobby::{Lobby, Purpose, Visit};
 pub use origin::{Circle, Origin};
-pub use secret::{Fingerprint, Keyring, Secret};
+pub use secret::{Fingerprint, Keyring, PADDING_BYTES, Secret};
 pub use token::{TokenHash, TokenId};

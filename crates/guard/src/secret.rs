@@ -23,7 +23,7 @@ const DOMAIN: &str = "node.rookery.invalid";
 const STRETCHING_ROUNDS: NonZeroU32 = NonZeroU32::new(20_000).unwrap();
 /// Each end adds this much to the handshake, which is more than a jumbo frame. So on a path that drops
 /// large packets the handshake fails, as on one that is cut, and no link is made that would only stall.
-const PADDING_BYTES: usize = 10_000;
+pub const PADDING_BYTES: usize = 10_000;
 const PROTOCOL_NAME_BYTES: usize = 250;
 
 /// Names a secret without giving it away.

@@ -95,11 +95,27 @@ fn a_large_statement_neither_waits_for_all_of_a_neighbours_nor_past_its_timeout(
         counts.sort();
         counts[counts.len() / 2]
     };
+    let most_passed_by = |url: &str| {
+        let (mut client, began, mut most) = (connect(url).unwrap(), Instant::now(), 0);
+        let length = client.prepare(LENGTH).unwrap();
+        client.batch_execute("SET statement_timeout = '100ms'").unwrap();
+        while began.elapsed() < Duration::from_secs(20) {
+            let before = sent.load(SeqCst);
+            _ = client.execute(&length, &[&small]);
+            most = most.max(sent.load(SeqCst) - before);
+        }
+        most
+    };
     let counts = thread::scope(|scope| {
         (0..SENDERS).for_each(|_| drop(scope.spawn(keep_sending)));
         let counts = scope.spawn(|| {
             eventually("a queue", || (sent.load(SeqCst) >= SENDERS).then_some(()));
-            [passed_by(&quiet, "0"), passed_by(&quiet, "100ms"), passed_by(&noisy, "100ms")]
+            [
+                passed_by(&quiet, "0"),
+                passed_by(&quiet, "100ms"),
+                passed_by(&noisy, "100ms"),
+                most_passed_by(&quiet),
+            ]
         });
         let counts = counts.join();
         is_over.store(true, SeqCst);

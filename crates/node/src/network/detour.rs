@@ -10,10 +10,12 @@ use std::io;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
+use rookery_guard::PADDING_BYTES;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
 use super::TcpNetwork;
+use super::frame::Kind;
 use super::handshake::{HANDSHAKE_TIMEOUT, receive, send};
 use super::secure::Secured;
 
@@ -40,6 +42,7 @@ impl TcpNetwork {
     pub(super) async fn pass_on(&self, caller: Secured) -> io::Result<()> {
         let (Secured { stream: mut caller, secret }, keyring) = (caller, self.keyring.clone());
         let address = String::from_utf8(receive(&mut caller).await?).map_err(io::Error::other)?;
+        self.probe_link(&address);
         let mut called = self.open(&address).await?.stream;
         caller.write_u8(1).await?;
         caller.flush().await?;
@@ -51,6 +54,13 @@ impl TcpNetwork {
             }
         });
         Ok(())
+    }
+
+    /// A link outlasts the narrowing of its path for as long as it carries only small frames. It could
+    /// keep a node leading to which no detour can be made, so it must pass what a handshake would.
+    fn probe_link(&self, address: &str) {
+        let peer = self.peers.read().values().find(|it| it.info().address == address).cloned();
+        peer.inspect(|peer| peer.tell(Kind::Ping, vec![0; PADDING_BYTES].into()));
     }
 
     pub(super) async fn await_direct_way(&self, address: &str) -> io::Result<Infallible> {

@@ -50,7 +50,7 @@ pub enum Kind {
     Unanswerable(CallId),
     /// Where the other nodes of the sender's cell listen.
     Addresses,
-    /// Asks for a `Pong`.
+    /// Asks for a `Pong` with the same bytes.
     Ping,
     /// What the sender makes of this link.
     Stance,

@@ -318,7 +318,7 @@ impl Peer {
             Kind::Unanswerable(id) => self.finish(id, Err(CallError::Lost)),
             Kind::Addresses => network.hear_of(format::decode(&body).unwrap_or_default()),
             Kind::Cluster => unreachable!("the reader waits for it"),
-            Kind::Ping => self.tell(Kind::Pong, Bytes::new()),
+            Kind::Ping => self.tell(Kind::Pong, body),
             Kind::Pong | Kind::Withdrawn => {}
             Kind::Alert => network.is_alerted.store(true, Ordering::Relaxed),
             Kind::Stance => {

@@ -1,6 +1,6 @@
 //! Real nodes on loopback, each with threads of its own so that it can be paused or killed.
 
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
@@ -280,28 +280,65 @@ fn a_link_outlasts_idleness_and_a_pause_of_both_its_ends() {
     assert!(!link.is_broken());
 }
 
-/// TCP sends a packet that was dropped again and again, so nothing behind it arrives either.
+/// Passes only so many bytes each way. TCP sends a packet that was dropped again and again, so nothing
+/// behind it arrives either.
+async fn relay(mut caller: TcpStream, address: String, out_bytes: u64, back_bytes: u64) {
+    let mut called = TcpStream::connect(address).await.unwrap();
+    let (mut caller, mut called) = (caller.split(), called.split());
+    let (mut out, mut back) = (caller.0.take(out_bytes), called.0.take(back_bytes));
+    let out = tokio::io::copy(&mut out, &mut called.1);
+    _ = tokio::join!(out, tokio::io::copy(&mut back, &mut caller.1));
+    std::future::pending().await
+}
+
 #[test]
 fn a_path_that_drops_jumbo_frames_either_way_is_not_taken_for_open() {
     const JUMBO_BYTES: u64 = 9000;
     let (one, two) = (Node::start(1, &[]), Node::start(2, &[]));
     let opens = async |out_bytes: u64, back_bytes: u64| {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let relay = async {
-            let mut caller = listener.accept().await.unwrap().0;
-            let mut called = TcpStream::connect(two.address()).await.unwrap();
-            let (mut caller, mut called) = (caller.split(), called.split());
-            let (mut out, mut back) = (caller.0.take(out_bytes), called.0.take(back_bytes));
-            let out = tokio::io::copy(&mut out, &mut called.1);
-            _ = tokio::join!(out, tokio::io::copy(&mut back, &mut caller.1));
+        let relaying = async {
+            relay(listener.accept().await.unwrap().0, two.address(), out_bytes, back_bytes).await;
             std::future::pending().await
         };
         let address = listener.local_addr().unwrap().to_string();
-        tokio::select! { opened = one.network.open(&address) => opened.is_ok(), never = relay => never }
+        tokio::select! { opened = one.network.open(&address) => opened.is_ok(), never = relaying => never }
     };
     eventually(|| one.runtime.block_on(opens(u64::MAX, u64::MAX)));
     let narrow = [opens(JUMBO_BYTES, u64::MAX), opens(u64::MAX, JUMBO_BYTES)];
     assert_eq!(one.runtime.block_on(join_all(narrow)), [false, false]);
+}
+
+#[test]
+fn a_link_whose_path_has_narrowed_is_given_up_once_a_detour_is_asked_for_along_it() {
+    /// Enough for the handshake and for small frames, but not for a jumbo frame as well.
+    const NARROW_BYTES: u64 = 19_000;
+    for (out_bytes, back_bytes) in [(NARROW_BYTES, u64::MAX), (u64::MAX, NARROW_BYTES)] {
+        let (helper, end) = (Node::start(1, &[]), Node::start(2, &[]));
+        let (to_helper, to_end) = (helper.address(), end.address());
+        let listener = helper.runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let relayed = listener.local_addr().unwrap().to_string();
+        helper.runtime.spawn(async move {
+            while let Ok((caller, _)) = listener.accept().await {
+                tokio::spawn(relay(caller, to_end.clone(), out_bytes, back_bytes));
+            }
+        });
+        // Neither may find another way to the other.
+        helper.network.info.write().address = "127.0.0.1:0".into();
+        end.network.info.write().address = relayed.clone();
+        helper.network.learn(vec![relayed.clone()]);
+        let link = OnceLock::new();
+        eventually(|| helper.network.peer(NodeId(2)).is_some_and(|peer| link.set(peer).is_ok()));
+        let ask = async || {
+            let mut stream = end.network.open(&to_helper).await?.stream;
+            handshake::send(&mut stream, &[]).await?;
+            handshake::send(&mut stream, relayed.as_bytes()).await?;
+            handshake::receive(&mut stream).await?;
+            stream.read_u8().await
+        };
+        eventually(|| end.runtime.block_on(ask()).is_ok());
+        eventually(|| link.get().unwrap().link.is_broken());
+    }
 }
 
 #[test]

@@ -10,3 +10,5 @@ If no seed runs either, the cell knows no address at all, and an operator restar
 **Test.** `two_cells_find_each_other_by_a_seed_after_all_their_contacts_were_replaced_elsewhere`.
 
 **Cost.** While the root is silent, each cell's leader dials its seeds every few seconds. Not measured.
+
+**Attacked.** An independent review only read this fix, and found nothing. A seed's records are copied only if they are later than the cell's own.

@@ -12,4 +12,4 @@ That runs on a task of its own, so hanging up does not avoid it.
 **Cost.** A second count for each shrinking by a customer; not measured. One who creates another database between the two changes ends up over its quota, where `rookery quota` shows it and it can grow no further.
 The second count was lost if the node crashed just then, or the order ended in 503, [until later](bug-second-count-was-lost.md).
 
-**Attacked.** An independent review only read the fix, and found nothing beyond what its cost says.
+**Attacked.** An independent review only read the fix, and found nothing beyond what its cost says. A later one only read [the fix for that](bug-second-count-was-lost.md).

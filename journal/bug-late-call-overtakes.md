@@ -25,4 +25,4 @@ for each change to a database. Not measured.
 
 **Attacked.** An independent review sent some 3,700 plain calls in sequence, on kept-alive connections and through a random node each, in one cell and in two with a round trip of 10 ms, and 2,300 resizes while the directory's nodes were killed
 in turn, also with clocks an hour ahead. None got a 503. Calls that race do: of eight callers that kept resizing one database, 3% on loopback and half at 10 ms, where three of four simultaneous suspensions were refused too. Sixteen commands at once all succeeded.
-It broke the fix with [a wrong clock and a change of leader](bug-wrong-clock-lets-a-late-call-in.md).
+It broke the fix with [a wrong clock and a change of leader](bug-wrong-clock-lets-a-late-call-in.md). A later review only read [the change to steady clocks](bug-new-leader-compared-wall-clocks.md).

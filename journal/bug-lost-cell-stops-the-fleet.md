@@ -17,3 +17,4 @@ Until an operator has said that a cell is gone, lists and customers' creations s
 
 **Attacked.** An independent review lost a cell on real processes, forgot its nodes, restored a database under its name, and brought the cell back. Both databases served through every node, the renamed one could be backed up and dropped, and the other names
 stayed taken. Each `fleet forget` waited 33 s for the silent cell. With the machines back on empty disks before the forget, [they were stranded](bug-machines-join-a-lost-cell.md), which is fixed.
+A later review found that [a cell that had come back still counted as forgotten](bug-returned-cell-stayed-forgotten.md), which is fixed.

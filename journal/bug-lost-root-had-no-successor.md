@@ -17,3 +17,7 @@ What only the lost cell knew is lost: a token, quota or suspension that was chan
 and, on real processes, `databases_are_created_and_listed_once_the_first_cell_is_lost_and_forgotten`.
 
 **Cost.** Format: `Change` and `Subject` have one more variant, which is written only at a succession. The cells that are founded after one have ids from 65 up. While the root is silent, each cell asks the others every few seconds. Not measured.
+
+**Attacked.** An independent review read the succession, and broke it twice with stories in the simulator: [a cell that had come back still counted as forgotten](bug-returned-cell-stayed-forgotten.md), and [a former root lost a revocation](bug-former-root-lost-a-revocation.md).
+Both are fixed, but a former root's other changes are still undone, which it showed on real processes. It only read how ids are drawn. An heir skips 64 ids of cells for each succession, counted from the highest cell that it lists, so one could repeat only if a lost cell's lay above all of those.
+The ids of partitions and tenants are drawn by each cell in its own range, at random in all but the first, and no succession touches them.

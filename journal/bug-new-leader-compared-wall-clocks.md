@@ -13,3 +13,5 @@ A call that may be older than the mark is refused with 503 and `Retry-After`. Ma
 
 **Cost.** If the new leader has restarted since a subject's last change, or read no page after it, a call about that subject that waited for the election gets 503 once. The command sends it again.
 A page has some twelve bytes more, which is a change of protocol. What is stored keeps its shape. Not measured.
+
+**Attacked.** An independent review read this fix, and found no way for a leader to take a mark for older than it is. It tried no other case.

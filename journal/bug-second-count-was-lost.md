@@ -10,3 +10,5 @@ A further resize by the customer keeps the record, and the database changes no c
 **Test.** `a_shrinking_is_counted_again_though_the_node_that_took_the_call_crashes`.
 
 **Cost.** One more commit for each shrinking by a customer, and often one more count. The directory has one more index. Not measured.
+
+**Attacked.** An independent review only read this fix and its test, and found nothing.

@@ -137,7 +137,9 @@ pub struct Agent {
     pub awaited_mirrors: Mutex<Vec<NodeId>>,
     /// Only for placing replicas. It comes from this node's disk, so it must end no wait (R6).
     forgotten: Mutex<BTreeSet<NodeId>>,
-    /// Held while `forgotten` is changed and written, so that the disk gets the changes in order.
+    /// Forgotten contacts that have answered since. Only a node that shares a partition with one sees it lift its bar.
+    returners: Mutex<BTreeSet<NodeId>>,
+    /// Held while `forgotten` or `returners` is changed and written, so that the disk gets the changes in order.
     forgetting: tokio::sync::Mutex<()>,
 }
 
@@ -201,6 +203,7 @@ impl Agent {
     ) -> rookery_storage::Result<Arc<Agent>> {
         let forgotten: BTreeSet<NodeId> = shelf.load(Drawer::Forgotten)?.pop().unwrap_or_default();
         forgotten.iter().for_each(|&node| cluster.note_forgotten_earlier(node));
+        let returners = Mutex::new(shelf.load(Drawer::Returners)?.pop().unwrap_or_default());
         let founder = Founder::new(&shelf, absent_seeds)?;
         let (forgotten, forgetting) = (Mutex::new(forgotten), Default::default());
         let last_reading =
@@ -224,6 +227,7 @@ impl Agent {
             rebuilt: Mutex::default(),
             awaited_mirrors: Mutex::default(),
             forgotten,
+            returners,
             forgetting,
         }))
     }
@@ -387,6 +391,9 @@ impl Agent {
             self.await_bar(node, Bar::Forgotten).await?;
         }
         self.change_forgotten(|forgotten| forgotten.extend(nodes)).await?;
+        if nodes.iter().any(|node| self.returners.lock().contains(node)) {
+            self.change_returners(|returners| returners.retain(|it| !nodes.contains(it))).await?;
+        }
         self.salvage().await.map(|()| at_risk)
     }
 
@@ -411,12 +418,31 @@ impl Agent {
         self.change_forgotten(|forgotten| forgotten.retain(|id| !remembered.contains(id))).await
     }
 
+    /// Whether an operator has forgotten a contact of another cell, and it has not answered since.
+    pub async fn is_contact_forgotten(&self, contact: NodeId) -> bool {
+        self.cluster.durable_bar(contact).await == Some(Bar::Forgotten)
+            && !self.returners.lock().contains(&contact)
+    }
+
+    pub async fn change_returners(&self, change: impl FnOnce(&mut BTreeSet<NodeId>)) -> Result<()> {
+        self.change_nodes(Drawer::Returners, &self.returners, change).await
+    }
+
     async fn change_forgotten(&self, change: impl FnOnce(&mut BTreeSet<NodeId>)) -> Result<()> {
+        self.change_nodes(Drawer::Forgotten, &self.forgotten, change).await
+    }
+
+    async fn change_nodes(
+        &self,
+        drawer: Drawer,
+        nodes: &Mutex<BTreeSet<NodeId>>,
+        change: impl FnOnce(&mut BTreeSet<NodeId>),
+    ) -> Result<()> {
         let _alone = self.forgetting.lock().await;
-        let mut forgotten = self.forgotten.lock().clone();
-        change(&mut forgotten);
-        self.shelf.keep(Drawer::Forgotten, &forgotten).await?;
-        *self.forgotten.lock() = forgotten;
+        let mut changed = nodes.lock().clone();
+        change(&mut changed);
+        self.shelf.keep(drawer, &changed).await?;
+        *nodes.lock() = changed;
         Ok(())
     }
 }

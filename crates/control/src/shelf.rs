@@ -23,6 +23,8 @@ pub enum Drawer {
     Pledge = 4,
     /// This node's cell.
     Berth = 9,
+    /// The contacts of other cells that have answered since they were forgotten.
+    Returners = 12,
 }
 
 impl Drawer {

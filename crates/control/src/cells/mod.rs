@@ -22,7 +22,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use rookery_cluster::Bar;
 use rookery_layout::PartitionId;
 use rookery_runtime::{CellId, NodeInfo};
 
@@ -78,14 +77,31 @@ impl Agent {
     pub async fn is_forgotten(&self, cell: CellId) -> bool {
         let contacts = self.contacts(cell);
         for contact in &contacts {
-            if self.cluster.durable_bar(contact.id).await != Some(Bar::Forgotten) {
+            if !self.is_contact_forgotten(contact.id).await {
                 return false;
             }
         }
         !contacts.is_empty()
     }
 
-    /// A cell that has come back may still be forgotten here, since its nodes share no partition with this one.
+    /// Or a cell that has come back would be given up again, and passed over, as soon as it was silent.
+    async fn look_for_returners(self: &Arc<Self>) {
+        for contact in self.other_cells().into_iter().flat_map(|cell| self.contacts(cell)) {
+            if self.is_contact_forgotten(contact.id).await {
+                self.cluster.env().spawn(self.clone().note_if_back(contact));
+            }
+        }
+    }
+
+    async fn note_if_back(self: Arc<Self>, contact: NodeInfo) {
+        if self.send_errand::<Vec<u64>>(&contact, &Errand::OpenCalls, PATIENCE).await.is_ok()
+            && let Err(error) = self.change_returners(|all| _ = all.insert(contact.id)).await
+        {
+            tracing::warn!(%error, "could not record that a forgotten contact is back");
+        }
+    }
+
+    /// A cell that has only just come back may still be forgotten here.
     pub async fn is_lost(&self, cell: CellId) -> bool {
         self.is_forgotten(cell).await
             && self.ask_cell::<Vec<u64>>(cell, &Errand::OpenCalls, PATIENCE).await.is_err()

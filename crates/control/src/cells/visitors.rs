@@ -41,6 +41,9 @@ impl Agent {
             }
             let is_due = rounds_left == 0;
             rounds_left = rounds_left.checked_sub(1).unwrap_or(ROUNDS_PER_LOOK);
+            if is_due {
+                self.look_for_returners().await;
+            }
             let mut wanted = self.hosted_visitors();
             if !is_due && wanted.is_empty() && kept.is_empty() {
                 continue;

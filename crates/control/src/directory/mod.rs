@@ -147,6 +147,10 @@ pub enum Request {
     Holdings,
     /// `BTreeSet<TenantId>`: those of the `tenants` of a cell that was given up which this one has.
     Reclaim { returner: CellId, tenants: BTreeSet<TenantId> },
+    /// `()`, once this directory lists all the partitions that the tenant has in a cell that was given up.
+    Surrender(Box<TenantRecord>),
+    /// `bool`: whether the tenant of this name is leaving by that offer.
+    IsOffered { name: String, offer: Deed },
     /// As the request says.
     Root(RootRequest),
     /// `Charter`, as it is afterwards.
@@ -222,6 +226,8 @@ impl Request {
             | Request::News(_)
             | Request::Holdings
             | Request::Reclaim { .. }
+            | Request::Surrender(_)
+            | Request::IsOffered { .. }
             | Request::Root(_)
             | Request::Loads
             | Request::Archive(
@@ -453,6 +459,8 @@ impl Service {
             News(copied) => reply(office.news_since(copied).await),
             Holdings => reply(office.holdings().await),
             Reclaim { returner, tenants } => reply(office.reclaim(returner, tenants).await),
+            Surrender(record) => reply(office.take_partitions(&record).await),
+            IsOffered { name, offer } => reply(office.is_offered(&name, offer).await),
             Succeed(lost) => reply(office.succeed(lost).await),
             Orphans(partitions) => reply(office.orphans(partitions).await),
             Salvaged { name, partition, survivor } => {

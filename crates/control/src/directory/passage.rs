@@ -26,7 +26,7 @@ use rookery_runtime::{CellId, NodeId, NodeInfo, UnixMicros};
 use serde::{Deserialize, Serialize};
 
 use super::root::Conveyance;
-use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
+use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS, Single};
 use super::watching::Ledger;
 use super::{Deed, Office, Request, RootRequest};
 use crate::placement::REPLICAS;
@@ -180,14 +180,20 @@ impl Office {
         }
     }
 
+    pub(super) async fn is_offered(&self, name: &str, asked: Deed) -> Result<bool> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let passage = rows.record(name).await?.and_then(|record| record.passage).map(|it| *it);
+        let is_offered = matches!(passage, Some(Passage::Leaving { offer, .. }) if offer == asked);
+        rows.conclude(Ok(is_offered)).await
+    }
+
     pub(super) async fn close_file(&self, left: &TenantRecord, was_dropped: bool) -> Result<()> {
         let mut rows = Rows::locking(&self.leader).await?;
-        if rows
-            .record(&left.name)
-            .await?
-            .is_none_or(|now| now.id != left.id || now.passage != left.passage)
-        {
-            return Ok(());
+        let is_same = |now: &TenantRecord| now.id == left.id && now.passage == left.passage;
+        let Some(now) = rows.record(&left.name).await?.filter(is_same) else { return Ok(()) };
+        // LOSS-5. It may have partitions by now that the other cell has not heard of.
+        if now.schemes_ordered != left.schemes_ordered {
+            return Err(Error::Unavailable(Error::busy(&left.name).to_string()));
         }
         rows.take_ledger(left.id).await?;
         if was_dropped {
@@ -263,6 +269,13 @@ impl Office {
             return Err(Error::Unavailable(
                 "an earlier tenant of that name is still leaving".into(),
             ));
+        }
+        // LOSS-6.
+        if rows.single::<()>(Single::HasReturned).await?.is_some() {
+            let check = Request::IsOffered { name: record.name.to_string(), offer };
+            if !self.agent().ask_directory::<bool>(offer.cell, &check, PATIENCE).await? {
+                return Err(Error::Refused("the passage has been called off".into()));
+            }
         }
         arrivals.stamps.insert(offer.cell, offer.stamp);
         arrivals.latest_at = self.cluster().env().wall_clock();

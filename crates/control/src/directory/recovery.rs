@@ -289,7 +289,7 @@ impl Office {
     }
 
     /// Writes the rows that go with a record.
-    async fn relist(&self, rows: &mut Rows, record: &TenantRecord) -> Result<()> {
+    pub(super) async fn relist(&self, rows: &mut Rows, record: &TenantRecord) -> Result<()> {
         for partition in &record.partitions {
             rows.adopt_partition(partition.id).await?;
         }

@@ -68,6 +68,8 @@ pub enum Single {
     Sites = 48,
     /// `bool`: whether some cell has yet to say, since a recovery, which tenants have gone there.
     IsUnreviewed = 40,
+    /// `()`, if the cell has ever come back after it was given up.
+    HasReturned = 56,
 }
 
 pub const SHARED: Access = Access::read(ColumnSet::ALL);

@@ -168,6 +168,19 @@ impl Wires {
         self.state.lock().seed_among_new_addresses = Some(seed);
     }
 
+    /// Puts another service in front of one that `machine` runs.
+    #[cfg(test)]
+    pub fn wrap_service(
+        &self,
+        machine: usize,
+        id: ServiceId,
+        wrap: impl FnOnce(Arc<dyn Service>) -> Arc<dyn Service>,
+    ) {
+        let port = self.port_on(machine).expect("it runs");
+        let wrapped = wrap(port.service(id).expect("it serves that"));
+        port.services.lock().insert(id, wrapped);
+    }
+
     pub fn set_garbling(&self, odds: u32) {
         self.state.lock().garbling_odds = odds;
     }

@@ -7,6 +7,11 @@
 //! LOSS-3. A passage to or from it ends in the other cell, which takes the tenant back or keeps it.
 //! LOSS-4. A cell that is back first has the others do that, and lets go of each tenant that one of them has.
 //!     So none has two cells. The replicas that it holds are strays, and are moved to their tenant's cell.
+//! LOSS-5. It may have split such a tenant since the other cell last saw it. So that cell first lists those
+//!     partitions too, and then keeps the ones that the tenant's home names, as after a recovery.
+//! LOSS-6. An offer that was held up may come after its passage was called off. So a cell that has ever
+//!     been back takes no tenant without asking whether the offer stands.
+//! LOSS-7. It has the root revoke the tokens that it has lately seen revoked, since it may have been the root.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,9 +25,9 @@ use serde::{Deserialize, Serialize};
 use super::RootRequest;
 use crate::calls::NAME_BYTES_MAX;
 use crate::cells::{Errand, Sighting};
-use crate::directory::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
+use crate::directory::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS, Single};
 use crate::directory::{Office, Request};
-use crate::record::{Change, Subject, TenantRecord};
+use crate::record::{Change, PartitionRecord, Subject, TenantRecord};
 use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
 
@@ -160,6 +165,33 @@ impl Office {
         Ok(tenants)
     }
 
+    /// LOSS-5. The new partitions are recorded where the home is, and so are moved there like any strays.
+    pub(in crate::directory) async fn take_partitions(&self, theirs: &TenantRecord) -> Result<()> {
+        self.agent().mirror.catch_up(PATIENCE).await?;
+        // It may have been renamed here.
+        let listed = self.agent().mirror.tenants().into_iter().find(|it| it.id == theirs.id);
+        let listed = listed.ok_or_else(|| Error::changing_cells(&theirs.name))?;
+        let (mut rows, mut record) =
+            self.lock_tenant(&listed.name, |it| it.id == theirs.id).await?;
+        let is_unknown = |it: &PartitionRecord| record.partition(it.id).is_none();
+        let is_later = theirs.schemes_ordered > record.schemes_ordered
+            || theirs.passage.is_none() && theirs.serving().any(is_unknown);
+        if !is_later {
+            return rows.conclude(Ok(())).await;
+        } else if record.passage.is_some() {
+            return Err(Error::changing_cells(&record.name));
+        }
+        let unknown = Vec::from_iter(theirs.partitions.iter().filter(|it| is_unknown(it)));
+        for &PartitionRecord { id, retired_at, .. } in unknown {
+            let (replicas, moving, abandoned) = (record.home().replicas.clone(), None, Vec::new());
+            record.partitions.push(PartitionRecord { id, replicas, moving, abandoned, retired_at });
+        }
+        record.schemes_ordered = record.schemes_ordered.max(theirs.schemes_ordered) + 1;
+        record.splitting = true;
+        self.relist(&mut rows, &record).await?;
+        rows.publish(&self.directory.feed, Change::Tenant(record)).await
+    }
+
     /// Commits `record`, under another name if its own has been taken.
     async fn resettle(&self, mut rows: Rows, record: TenantRecord) -> Result<()> {
         match self.claim(&mut rows, &record.name).await {
@@ -177,6 +209,12 @@ impl Office {
         let (agent, cell) = (self.agent(), self.cell());
         agent.ask_root::<()>(RootRequest::Return { cell, has_renamed: false }, PATIENCE).await?;
         self.seek_news(vec![agent.root()]).await.into_iter().collect::<Result<()>>()?;
+        self.repeat_revocations().await?;
+        self.let_go().await?;
+        // LOSS-6. No former offer stands now. This commit waits for any that is being taken, which is then let go.
+        let mut rows = Rows::locking(&self.leader).await?;
+        rows.replace_single(Single::HasReturned, |_| ()).await?;
+        rows.commit().await?;
         self.let_go().await?;
         for listed in agent.mirror.tenants() {
             let (mut rows, record) =
@@ -192,6 +230,21 @@ impl Office {
             }
         }
         agent.ask_root(RootRequest::Return { cell, has_renamed: true }, PATIENCE).await
+    }
+
+    /// LOSS-7. A removal stays in the feed though the root's records have been copied over it.
+    async fn repeat_revocations(&self) -> Result<()> {
+        let agent = self.agent();
+        agent.mirror.catch_up(PATIENCE).await?;
+        let feed = Rows::snapshot(&self.leader)?.all_changes().await?;
+        for (_, change) in feed {
+            let Change::Removed { subject: Subject::Token { id, .. }, .. } = change else {
+                continue;
+            };
+            let Some(token) = agent.mirror.read().tokens.get(&id).cloned() else { continue };
+            agent.ask_directory::<()>(agent.root(), &Request::RevokeToken(token), PATIENCE).await?;
+        }
+        Ok(())
     }
 
     /// LOSS-4. It disowns no partition.
@@ -212,6 +265,8 @@ impl Office {
             for record in own.iter().filter(|it| theirs.contains(&it.id)) {
                 // A passage to that very cell ends as ever.
                 if record.leaving_for() != Some(cell) {
+                    let surrender = Request::Surrender(Box::new((**record).clone()));
+                    agent.ask_directory::<()>(cell, &surrender, PATIENCE).await?;
                     self.close_file(record, false).await?;
                 }
             }

@@ -4,17 +4,20 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
 use rookery_control::api::{
     ChangeCell, CreateDatabase, Cut, Database, IssueToken, ResizeDatabase, SplitDatabase,
 };
 use rookery_control::{Control, Error, Scope, directory_of};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Scheme};
-use rookery_runtime::CellId;
+use rookery_runtime::{Caller, CellId, Service, ServiceId};
 use rookery_transaction::{Insistence, is_half_moved};
 use tokio_postgres::Config;
 
 use super::{SqlSession, SqlStack, name, voters_of};
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, Node};
 use crate::run;
 use crate::stack::Operator;
 use crate::world::{Process, World};
@@ -981,4 +984,149 @@ fn forgetting_the_last_node_of_a_silent_cell_is_quick_and_asks_for_nothing_more(
         }
         assert_eq!(not_told, [3, 3, 0]);
     });
+}
+
+#[test]
+fn a_cell_that_has_returned_is_not_given_up_again_until_all_its_nodes_are_forgotten_again() {
+    for [kept, lost] in [[CellId::FIRST, CellId(1)], [CellId(1), CellId::FIRST]] {
+        play((6, 3), async move |scene: Scene| {
+            let (fleet, asked) = (&*scene.fleet, scene.fleet.machines_in(kept)[0]);
+            scene.send_to(kept).await;
+            let lost = scene.lose(lost).await;
+            lost.iter().for_each(|&machine| fleet.start(machine));
+            fleet.outside.sleep(REST * 5).await;
+            lost.iter().for_each(|&machine| fleet.crash(machine));
+            fleet.outside.sleep(REST).await;
+            for machine in lost.clone() {
+                let control = scene.control(asked);
+                let list = async move { control.list_databases(&Scope::Operator).await };
+                assert!(fleet.on(asked, |_| list).await.unwrap().is_err(), "it is waited for");
+                scene.forget(machine).await;
+            }
+            assert_eq!(scene.names().await, [name(0)]);
+        });
+    }
+}
+
+/// Keeps back the errands that carry a database's record, but for the first, which only asks for room.
+struct HeldOffers {
+    service: Arc<dyn Service>,
+    seen: Arc<Mutex<Vec<Bytes>>>,
+}
+
+#[async_trait]
+impl Service for HeldOffers {
+    async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
+        const RECORD_BYTES_MIN: usize = 100;
+        let name = name(0).into_bytes();
+        if request.len() > RECORD_BYTES_MIN && request.windows(name.len()).any(|it| it == name) {
+            self.seen.lock().push(request.clone());
+            if self.seen.lock().len() > 1 {
+                std::future::pending::<()>().await;
+            }
+        }
+        self.service.answer(caller, request).await
+    }
+}
+
+#[test]
+fn an_offer_that_was_held_up_until_its_cell_had_returned_gives_no_database_two_cells() {
+    for [from, to] in [[CellId::FIRST, CellId(1)], [CellId(1), CellId::FIRST]] {
+        play((6, 3), async move |scene: Scene| {
+            let (fleet, seen) = (&*scene.fleet, Arc::new(Mutex::new(Vec::new())));
+            scene.send_to(from).await;
+            fleet.outside.sleep(REST).await;
+            for machine in fleet.machines_in(to) {
+                let hold = |service| Arc::new(HeldOffers { service, seen: seen.clone() }) as _;
+                fleet.wires.wrap_service(machine, ServiceId::Cell, hold);
+            }
+            scene.begin_passage(to).await;
+            fleet.outside.sleep(REST).await;
+            let lost = scene.lose(to).await;
+            fleet.outside.sleep(REST).await;
+            lost.iter().for_each(|&machine| fleet.start(machine));
+            fleet.outside.sleep(REST * 5).await;
+
+            let (offer, id) = (seen.lock()[1].clone(), fleet.id(lost[0]));
+            let deliver = async move |node: Node| {
+                node.cluster.network().call(id, ServiceId::Cell, offer).await
+            };
+            fleet.on(lost[0], deliver).await.unwrap().unwrap();
+            fleet.outside.sleep(REST * 5).await;
+            assert_eq!(scene.names().await, [name(0)]);
+            fleet.insist("have one cell", || scene.stack.is_at_home(fleet, 0)).await;
+            scene.send_to(to).await;
+            scene.check_rows().await;
+        });
+    }
+}
+
+#[test]
+fn a_token_that_a_former_root_has_revoked_alone_stays_revoked_when_it_meets_its_heir() {
+    play((6, 3), async |scene: Scene| {
+        let (fleet, heirs) = (&*scene.fleet, scene.fleet.machines_in(CellId(1)));
+        let (kept, revoked) = (scene.issue_token().await, scene.issue_token().await);
+        let lost = scene.lose(CellId::FIRST).await;
+        heirs.iter().for_each(|&machine| fleet.crash(machine));
+        lost.iter().for_each(|&machine| fleet.start(machine));
+        scene.revoke_token(&revoked).await;
+        heirs.iter().for_each(|&machine| fleet.start(machine));
+        fleet.outside.sleep(REST * 5).await;
+        scene.check_tokens(&[kept]).await;
+    });
+}
+
+/// The old cell fails as the passage ends, and is back only when the new one has been lost.
+#[test]
+fn a_database_that_is_taken_back_keeps_the_partitions_that_it_was_given_in_the_lost_cell() {
+    for (before, after) in [(1, 3), (3, 2), (2, 1)] {
+        play((9, 3), async move |scene: Scene| {
+            let (fleet, [from, to]) = (&*scene.fleet, [CellId(1), CellId(2)]);
+            let ids = async || {
+                let settled = fleet.insist("settle", || scene.stack.settled(fleet, 0)).await;
+                BTreeSet::from_iter(settled.iter().map(|it| it.id))
+            };
+            let split = async |partitions| {
+                let order = move |it: Arc<Control>, name: String| async move {
+                    it.split_database(&name, SplitDatabase { partitions, by: Cut::Hash }).await
+                };
+                let attempt = async || scene.stack.about(fleet, name(0), order).await?.ok();
+                fleet.insist("split", attempt).await;
+                ids().await
+            };
+            scene.send_to(from).await;
+            if before > 1 {
+                split(before).await;
+            }
+            fleet.outside.sleep(REST).await;
+            scene.begin_passage(to).await;
+            let old = fleet.machines_in(from);
+            let has_left = async || {
+                let partitions = fleet.stack.partitions(0);
+                for &machine in &old {
+                    let hosted = fleet.hosted(machine).await?;
+                    hosted.iter().all(|it| !partitions.contains(it)).then_some(())?;
+                }
+                Some(())
+            };
+            while has_left().await.is_none() {
+                fleet.outside.sleep(Duration::from_millis(1)).await;
+            }
+            scene.lose(from).await;
+            fleet.insist("arrive", || scene.stack.settled(fleet, 0)).await;
+            let partitions = split(after).await;
+            assert_eq!(partitions.len(), after);
+            fleet.outside.sleep(RETIREMENT).await;
+
+            let lost = scene.lose(to).await;
+            for machines in [old, lost] {
+                machines.iter().for_each(|&machine| fleet.start(machine));
+                fleet.outside.sleep(REST * 10).await;
+            }
+            fleet.insist("have one cell", || scene.stack.is_at_home(fleet, 0)).await;
+            fleet.outside.sleep(RETIREMENT).await;
+            scene.check_rows().await;
+            assert_eq!(ids().await, partitions);
+        });
+    }
 }

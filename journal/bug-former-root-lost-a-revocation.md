@@ -1,0 +1,15 @@
+# A token that a former root had revoked worked again
+
+**How it showed.** By reading, and then in the simulator. The first cell was forgotten and succeeded, and came back while the others were down. It acknowledged a revocation. Once the cells had met, the token worked again.
+
+**Cause.** Such a cell takes itself for the root, and later copies [its heir's records](bug-lost-root-had-no-successor.md) over its own.
+
+**Fix.** Before a cell that was given up is listed again, it has the root revoke each token whose removal is in its own feed (LOSS-7 in `control/src/directory/root/losses.rs`).
+
+**What is open.** The feed keeps a removal for an hour, and between the copy and the repeat the token works in that cell too. A token that was issued there, a quota, a suspension and any other fleet-wide record are still undone.
+A database that was created there stays, under another name if its own was taken. The former root cannot tell that it was succeeded from the others being down. To refuse these changes whenever no other cell answers would stop a fleet of two cells
+from revoking a token while one is down. [A script](../tests/known-issues/control/former_root_acknowledges_changes_that_are_undone.py) shows it.
+
+**Test.** `a_token_that_a_former_root_has_revoked_alone_stays_revoked_when_it_meets_its_heir`.
+
+**Cost.** A cell that returns reads its feed once. Not measured.

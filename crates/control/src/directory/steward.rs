@@ -260,8 +260,12 @@ impl Office {
         let holders = Vec::from_iter(planned.holders());
         // The leader may lack a fact that this node has, and a new plan would then be the same.
         let is_hopeless = |reason, voters: &[NodeId]| {
+            let fleet = self.mirrored_fleet();
+            // A partition that has strayed into another cell must not be told to stay there (STRAY-3).
+            let is_here = voters.iter().all(|&voter| fleet.nodes().any(|it| it.id() == voter));
             !matches!(reason, Refusal::UnknownZone(_))
-                && self.mirrored_fleet().check_move(voters, &wanted.voters).is_err()
+                && is_here
+                && fleet.check_move(voters, &wanted.voters).is_err()
         };
         let kept = match self.reshape(id, &holders, &wanted, insistence).await {
             Ok(()) => None,

@@ -19,3 +19,6 @@ Both schedules were run on PostgreSQL 15. At `REPEATABLE READ` and `SERIALIZABLE
   A reader holds up a writer only for a bounded time, and a pause can outlast any bound. A longer one would spare some, and have every person at a prompt hold up the application.
 
 They remain known issues, since [the promises](../docs/promises.md) say that applications which read a row and then write it are not aborted for that.
+
+**Attacked.** An independent review read the order, which every partition computes alike from the same waits. It ran eight clients for 30 s each on a whole database and on two split ones, moving amounts between eight rows in random order, reading them back, and summing them in transactions not declared read-only.
+Of some 4,800 transactions four writers got 40001, no reader did, none took over a second, and every sum was right.

@@ -30,3 +30,5 @@ carry more. Nothing stored has changed. Speed was not measured.
 **What is left.** `make shops` still does not pass with 32 shoppers. Vendure's longest statement is now a payment's read of the stock of a popular product. Payments keep that for half a second when split, and some 25 are in the queue, which moves all the while.
 A read that went on sooner would be shown a count that those ahead replace, and its checkout would fail. So a limit of 10 s there would only turn waits into lost checkouts, and [the wait was kept](../tests/known-issues/isolation/crowd_waits_its_turn_at_a_popular_row.py). It takes shorter transactions to end it.
 Without that priority, the earlier build lost 9 of Vendure's 150 checkouts and 10 of Redmine's 128 visits with 32 writers, and statements took up to 30 s and 23 s.
+
+**Attacked.** An independent review read the fix, and ran first crowds and mixed loads of new kinds on whole and split databases, on real processes. It found no wrong answer, and [two faults of a first crowd](bug-first-crowd-gives-up-together.md). It did not run the shops, and only read the rule for unrelated queries.

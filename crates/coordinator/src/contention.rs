@@ -28,9 +28,13 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(25);
 pub(crate) enum Ask {
     TakeSerialLock(Applicant, Vec<IndexId>),
     RenewSerialLock(Owner, BTreeSet<IndexId>),
-    FreeSerialLock(Owner),
+    /// With whether it has been renewed, since word of that may come later than this.
+    FreeSerialLock(Owner, bool),
     Predictions,
-    StorePredictions { former: Option<ByteBuf>, bytes: ByteBuf },
+    StorePredictions {
+        former: Option<ByteBuf>,
+        bytes: ByteBuf,
+    },
 }
 
 impl Ask {
@@ -43,7 +47,10 @@ impl Ask {
                 leader.renew_serial_lock(owner, indexes.into_iter());
                 reply(Ok(()))
             }
-            Ask::FreeSerialLock(owner) => {
+            Ask::FreeSerialLock(owner, is_renewed) => {
+                if is_renewed {
+                    leader.renew_serial_lock(owner, std::iter::empty());
+                }
                 leader.free_serial_lock(owner);
                 reply(Ok(()))
             }
@@ -68,6 +75,7 @@ enum Home {
         coordinator: Arc<Coordinator>,
         partition: PartitionId,
         renewed_at: Moment,
+        is_renewed: bool,
         /// What the home has yet to hear that it uses.
         indexes: BTreeSet<IndexId>,
     },
@@ -90,6 +98,7 @@ impl Coordinator {
                 coordinator: self.clone(),
                 partition,
                 renewed_at: self.env.now(),
+                is_renewed: false,
                 indexes: BTreeSet::new(),
             },
         };
@@ -144,10 +153,10 @@ impl SerialLock {
     pub fn renew(&mut self, used: impl Iterator<Item = IndexId>) {
         match &mut self.home {
             Home::Here(leader) => leader.renew_serial_lock(self.owner, used),
-            Home::Elsewhere { coordinator, partition, renewed_at, indexes } => {
+            Home::Elsewhere { coordinator, partition, renewed_at, is_renewed, indexes } => {
                 indexes.extend(used);
                 if coordinator.env.now() - *renewed_at >= RENEWAL_INTERVAL {
-                    *renewed_at = coordinator.env.now();
+                    (*renewed_at, *is_renewed) = (coordinator.env.now(), true);
                     let ask = Ask::RenewSerialLock(self.owner, std::mem::take(indexes));
                     coordinator.ask_in_background(*partition, ask);
                 }
@@ -161,8 +170,9 @@ impl Drop for SerialLock {
         match &self.home {
             _ if !self.may_hold => {}
             Home::Here(leader) => leader.free_serial_lock(self.owner),
-            Home::Elsewhere { coordinator, partition, .. } => {
-                coordinator.ask_in_background(*partition, Ask::FreeSerialLock(self.owner));
+            Home::Elsewhere { coordinator, partition, is_renewed, .. } => {
+                coordinator
+                    .ask_in_background(*partition, Ask::FreeSerialLock(self.owner, *is_renewed));
             }
         }
     }

@@ -28,6 +28,8 @@ pub struct Advice {
     /// Nothing says what it will write, so it may be anything that it reads. It is not kept waiting
     /// long for that.
     pub is_guess: bool,
+    /// It would be a guess, but for what was learned while its transaction waited for the serial lock.
+    pub was_guess: bool,
     /// How long the statement has waited for the serial lock.
     pub queued: Duration,
 }

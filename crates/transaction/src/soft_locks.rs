@@ -68,6 +68,8 @@ pub struct Applicant {
     pub patience: Duration,
     /// No conflict is expected of it. It asks only because too little is known.
     pub is_guess: bool,
+    /// It has outwaited holders on a guess already, before its conflict came to be expected.
+    pub was_guess: bool,
     /// How long it has waited already, for locks that share this one's limit.
     pub waited: Duration,
     /// SOFT-4. Its session's, if that has one.
@@ -143,8 +145,8 @@ pub(crate) fn update_lock_for(read: &Claim, advice: &Advice, guesses: bool) -> O
 impl Applicant {
     pub(crate) fn for_update_lock(owner: Owner, advice: &Advice) -> Applicant {
         let patience = advice.patience.max(UPDATE_PATIENCE_MIN);
-        let Advice { is_guess, lock_timeout, .. } = *advice;
-        Applicant { owner, patience, is_guess, waited: Duration::ZERO, lock_timeout }
+        let Advice { is_guess, was_guess, lock_timeout, .. } = *advice;
+        Applicant { owner, patience, is_guess, was_guess, waited: Duration::ZERO, lock_timeout }
     }
 }
 
@@ -286,13 +288,14 @@ impl Waiter {
 impl Kind {
     /// One that expects a conflict would fail without the lock. So it outwaits one idle holder, who
     /// loses first this lock and then its read locks, and it stays long in a queue that moves.
-    fn endurance(self, is_guess: bool, lock_timeout: Option<Duration>) -> Endurance {
+    fn endurance(self, is_guess: bool, was_guess: bool, limit: Option<Duration>) -> Endurance {
         let (stalled, total) = match (self, is_guess) {
             (Kind::Serial, true) => (1, 8),
             (Kind::Update, true) => (2, 8),
+            (_, false) if was_guess => (2, 30),
             (_, false) => (6, 30),
         };
-        let total = Duration::from_secs(total).min(lock_timeout.unwrap_or(Duration::MAX));
+        let total = Duration::from_secs(total).min(limit.unwrap_or(Duration::MAX));
         Endurance { stalled: Duration::from_secs(stalled), total }
     }
 
@@ -388,7 +391,7 @@ impl Leader {
     pub(crate) async fn take_soft_lock(
         &self,
         kind: Kind,
-        Applicant { owner, patience, is_guess, waited, lock_timeout }: Applicant,
+        Applicant { owner, patience, is_guess, was_guess, waited, lock_timeout }: Applicant,
         claim: Claim,
         indexes: &[IndexId],
     ) -> kv::Result<SoftWait> {
@@ -408,7 +411,7 @@ impl Leader {
                 patience,
                 is_guess,
                 is_unrelated: is_guess,
-                endurance: kind.endurance(is_guess, lock_timeout),
+                endurance: kind.endurance(is_guess, was_guess, lock_timeout),
                 stalled: Duration::ZERO,
                 checked_at: since,
                 granted,
@@ -494,7 +497,7 @@ mod tests {
                     patience,
                     is_guess: true,
                     is_unrelated: false,
-                    endurance: Kind::Serial.endurance(true, None),
+                    endurance: Kind::Serial.endurance(true, false, None),
                     stalled: STALLED_AFTER,
                     checked_at: since,
                     granted: oneshot::channel().0,

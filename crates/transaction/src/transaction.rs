@@ -298,8 +298,9 @@ impl LocalTransaction {
 
     async fn take_update_lock(&mut self, claim: Claim) {
         let is_predicted = self.advice.upgrades.iter().flatten().any(|it| it.index == claim.index);
-        // SOFT-4. A mere guess is worth one wait, whichever lock that was for.
-        let queued = if is_predicted { Duration::ZERO } else { self.advice.queued };
+        // SOFT-4. What began as a guess is worth one wait, whichever lock that was for.
+        let is_new_wait = is_predicted && !self.advice.was_guess;
+        let queued = if is_new_wait { Duration::ZERO } else { self.advice.queued };
         let waited = queued + self.waited_for_update_locks;
         let applicant =
             Applicant { waited, ..Applicant::for_update_lock(self.owner, &self.advice) };
@@ -775,7 +776,7 @@ impl LocalTransaction {
         let mut batch =
             self.reader(&unlocked, sees).scan(index, &scan.range, direction, rows_max).await?;
         let passed = batch.take_from(&mut scan.range.clone(), direction);
-        let view = self.acquire(Claim::range(index, passed.clone(), access)).await?;
+        let view = self.acquire(Claim::range(index, passed.clone(), access).seeing(sees)).await?;
         if access != Access::UNLOCKED && view.state.applied != unlocked.state.applied {
             let through = batch.through.take();
             batch = self.reader(&view, sees).scan(index, &passed, direction, rows_max).await?;

@@ -158,6 +158,7 @@ impl Scheduling {
         let has_learned = prediction.has_own_upgrade && !self.has_outwaited_conflict;
         advice.is_guess = prepared.is_pure_read()
             && (prediction.is_new && prediction.is_unsure || self.has_given_up && !has_learned);
+        advice.was_guess = prepared.is_pure_read() && self.has_given_up && !advice.is_guess;
         self.has_update_locks |= prediction.upgrades[0].is_some();
         if prepared.is_pure_read() && !prediction.is_spread {
             prediction.hazards
@@ -244,6 +245,7 @@ impl Scheduling {
             owner: self.owner,
             patience: self.patience,
             is_guess,
+            was_guess: false,
             waited: self.waited_unrelated,
             lock_timeout,
         };

@@ -230,7 +230,7 @@ impl Claim {
             statement: None,
             is_plain_read: false,
             is_for_update: false,
-            is_query: false,
+            is_query: true,
             standing: Standing::Firm,
             serial: Serial::default(),
         }

@@ -85,7 +85,7 @@ impl LockTable {
             // A row that is being inserted holds up another insert, but no query.
             let may_be_inserted =
                 matches!(held.span, Span::Key(_)) && held.standing != Standing::Absent;
-            if may_be_inserted && !wanted.is_query && matches!(wanted.span, Span::Key(_)) {
+            if may_be_inserted && !wanted.is_query {
                 return None;
             }
             keys.push((held.index, held.overlap(wanted)));

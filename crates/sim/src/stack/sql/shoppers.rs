@@ -756,6 +756,17 @@ fn a_write_waits_for_a_row_that_an_idle_writer_has_written_where_it_searched() {
     });
 }
 
+/// Such a constraint is checked by a scan, which is no search for rows to pick.
+#[test]
+fn an_insert_waits_for_an_idle_writer_of_the_same_value_under_a_deferrable_constraint() {
+    whole_and_split(1, |shop| async move {
+        let table = "CREATE TABLE seats (id int PRIMARY KEY, number int UNIQUE DEFERRABLE)";
+        shop.shopper().await.run(table).await;
+        let [holds, waits] = [1, 2].map(|id| format!("INSERT INTO seats VALUES ({id}, 7)"));
+        assert_eq!(behind_an_idle_writer(&shop, &holds, &waits).await, Ok(()));
+    });
+}
+
 /// The one behind takes an update lock on the row, and then waits to read it. That is so while the
 /// kinds are new, and again once they have been seen.
 #[test]
@@ -862,4 +873,40 @@ async fn first_crowd(shop: Shop) {
 #[test]
 fn the_first_crowd_of_a_new_database_takes_turns_to_its_end() {
     in_a_shop(0..3, first_crowd);
+}
+
+/// The longest read among `count` who begin together. The first two pause for 0.8 s, and the rest for `millis`.
+async fn longest_first_read(shop: &Shop, count: usize, millis: u64) -> Duration {
+    let crowd = shop.shoppers(count).await;
+    let check_out = crowd.iter().map(async |it| {
+        it.run("BEGIN").await;
+        let began = shop.fleet.outside.now();
+        let sold = it.run_now("SELECT sold FROM stock WHERE id = 0").await.unwrap();
+        let waited = shop.fleet.outside.now() - began;
+        shop.after(if sold < 2 { 800 } else { millis }).await;
+        let sale = format!("UPDATE stock SET sold = {} WHERE id = 0", sold + 1);
+        _ = it.client.simple_query(&sale).await;
+        it.run_now("COMMIT").await;
+        waited
+    });
+    join_all(check_out).await.into_iter().max().unwrap()
+}
+
+#[test]
+fn a_conflict_that_is_learned_in_the_queue_does_not_lengthen_the_wait() {
+    for (count, millis, limit) in [(60, 800, 30_500), (20, 20_000, 5_500)] {
+        in_a_shop(0..1, move |shop| async move {
+            let longest = longest_first_read(&shop, count, millis).await;
+            assert!(longest < Duration::from_millis(limit), "{longest:?}");
+        });
+    }
+}
+
+/// On a split tenant, a holder's word that it is done can overtake its only word that it is at work.
+#[test]
+fn the_queue_for_the_serial_lock_moves_when_a_holder_at_another_partition_finishes() {
+    in_a_shop(0..20, |shop| async move {
+        shop.split().await;
+        first_crowd(shop).await;
+    });
 }

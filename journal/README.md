@@ -1,0 +1,209 @@
+# Journal
+
+The reasons for the design, with what was tried and what failed. [bugs.md](bugs.md) has the bugs up to 371472b, [promise-checks.md](promise-checks.md) the runs of the
+checks, and [what-the-fixes-cost.md](what-the-fixes-cost.md) the price of what follows.
+
+**Open** bugs are the README's [known issues](../README.md#known-issues), worst first, each with its test. **Fixed** since 371472b are those below, worst kind first.
+Each file says how its bug showed, its cause, its fix, its test, its cost, and how the fix was attacked. Where a narrower case remains, it is among the known issues.
+
+## Lost rows, commits, databases or backups
+- [After a split, an insert took a key that was in use](bug-fresh-keys-at-a-handover.md)
+- [A reader that gave way twice forgot what it had read](bug-reader-gave-way-twice.md)
+- [A reader that gave way missed that a unique key had passed to another row](bug-unique-key-passed-to-another-row.md)
+- [ORDER BY with FOR UPDATE gave the last row that was scanned](bug-locked-sort.md)
+- [A WITH query that was mentioned twice ran twice](bug-with-twice.md)
+- [A column's interval fields were ignored in reading text](bug-interval-fields.md)
+- [After DROP COLUMN, a view with column aliases read and wrote the next column](bug-view-aliases.md)
+- [SET ... = DEFAULT through a view took the table's default](bug-view-default-in-update.md)
+- [ALTER COLUMN TYPE changed what indexes, checks and defaults meant](bug-retyped-formulas.md)
+- [A cast to bpchar was stored as one to char(1)](bug-stored-text-differs-from-its-tree.md)
+- [A dump gave back expressions that failed, or meant something else](bug-dumped-expressions.md)
+- [A pipeline that failed had committed its first part](bug-pipeline-commits-in-part.md)
+- [An order that its caller had given up took effect later](bug-abandoned-orders.md)
+- [A call that was held up for a moment dropped the next database of its name](bug-late-call-overtakes.md)
+- [A wrong clock let a late call drop the next database of its name](bug-wrong-clock-lets-a-late-call-in.md)
+- [`--keep` removed the backup that was being restored](bug-keep-removes-a-backup-in-use.md)
+- [A split that was called off could lose its partitions before its home had decided](bug-abandonment-was-only-prepared.md)
+- [Another cluster with the same secret erased databases](bug-cluster-has-no-identity.md)
+- [A copy of a cluster dialled the original](bug-copy-joins-its-original.md)
+- [A node that woke beside its copy voted twice](bug-succeeded-run-was-heeded.md)
+- [A copy of a disk could stay proved after its original had succeeded it](bug-succeeded-copy-kept-its-proof.md)
+- [Hearsay of a forget revived old members](bug-hearsay-of-a-forget.md)
+- [A forgotten disk returned with other members, and later commits were lost](bug-forgotten-disk-returns-with-other-members.md)
+- [An empty disk beside a snapshot lost a commit](bug-empty-disk-beside-a-snapshot.md)
+- [Two old disks served without a commit, and replicas then differed for good](bug-two-old-disks.md)
+- [Two old disks lost a commit in silence, though there was a trace](bug-trace-of-an-old-disk-was-not-used.md)
+- [A returning disk erased the last copy of a commit](bug-last-copy-was-erased.md)
+- [A returning replica was erased, and not set aside, if its partition had been merged away](bug-dropped-replica-was-not-set-aside.md)
+- [Two replicas that were left in the midst of a move could both go on alone](bug-both-survivors-were-salvaged.md)
+- [One bad bit on each node emptied the cluster](bug-rot-empties-the-cluster.md)
+- [Partitions were retired by the number of an order](bug-partitions-retired-by-number.md)
+- [A salvaged directory never listed the databases that it had missed](bug-salvaged-directory-misses-changes.md)
+- [A salvaged cell served an old copy of a database that had left it](bug-salvage-takes-back-a-database.md)
+- [A salvage brought back a database that a silent cell had, or had dropped](bug-salvage-passes-a-silent-cell.md)
+- [A node that returned kept what the directory had lost, or had it erased](bug-mirror-outlives-a-loss.md)
+- [Builds that all said "format 1" misread each other](bug-format-pinned-again.md)
+- [An upgrade shut out the only build that could finish a move](bug-upgrade-strands-a-half-done-move.md)
+- [After commits were given up, a changed database passed for unchanged](bug-backup-after-lost-commits.md)
+- [After the disks were put back, each new backup was removed as soon as it was taken](bug-backup-after-a-rollback-is-removed.md)
+- [A test bed on copied disks removed its original's backups](bug-copy-removes-its-originals-backups.md)
+- [A backup that was renamed within its series was removed](bug-renamed-backup-was-removed.md)
+- [A node that was far behind was called up](bug-laggard-was-called-up.md)
+- [`fleet drain` took silence for emptiness](bug-drain-ends-on-silence.md)
+- [A node on an empty disk denied other cells' databases](bug-empty-node-takes-itself-for-the-fleet.md)
+
+## Another's rows, and credentials that had ended
+- [A new database opened on another customer's rows](bug-partition-id-drawn-twice.md)
+- [A wrong clock or a renamed folder decided which backup was the latest](bug-latest-backup-by-clock-or-name.md)
+- [One session could read and change another's temporary tables](bug-temporary-tables-of-other-sessions.md)
+- [A retired password went on reading and writing](bug-retired-password-keeps-working.md)
+- [A node that could not know of a retirement gave out rows for the password](bug-cut-off-node-accepts-a-retired-password.md)
+- [Some nodes served a database that was suspended](bug-suspension-is-missed.md)
+
+## Nodes that ended, or passed their memory or disk
+- [A panic outside a statement's guard ended the node, and then the next leader](bug-panics-outside-the-guard.md)
+- [A step that ended its leader with a panic was sent to the next](bug-fatal-panic-is-sent-on.md)
+- [A backup kept what depended on temporary objects](bug-dangling-references-in-backups.md)
+- [A statement of 548 bytes took all of a node's memory in the parser](bug-parser-copies-an-assigned-source.md)
+- [Savepoints took memory and time that nothing could stop](bug-savepoints-without-bound.md)
+- [One tenant filled the disks, and the nodes ended again and again](bug-one-tenant-fills-the-disks.md)
+- [A recovery of the directory ended the nodes of a later cell](bug-charter-is-removed.md)
+- [A node with no room for a replica that it had to set aside stopped at every start](bug-no-room-to-set-aside.md)
+- [A restore that did not fit was accepted, and ended the nodes](bug-restore-that-does-not-fit.md)
+- [Many restores at once overran a small disk](bug-restores-overran-a-small-disk.md)
+- [Many restores at once used up the reserve, and a neighbour's writes were refused](bug-restores-used-up-the-reserve.md)
+- [A rebuild filled the disk with what it had set aside](bug-rebuild-fills-the-disk.md)
+- [Large deletes filled a disk that was nearly full, or hung and held up the drop](bug-deletes-fill-the-disk.md)
+- [Deletes beside an old reader filled a disk, and a refused delete kept smaller ones out](bug-deletes-beside-a-reader-fill-the-disk.md)
+- [Idempotency keys and staged writes were bounded by nothing](bug-bytes-that-no-size-counted.md)
+- [A customer stored any amount by declaring sizes below what it held](bug-customer-stores-past-its-quota.md)
+- [A commit that raced a customer's shrinking got in](bug-commit-raced-a-shrinking.md)
+- [One slow disk took its own node, and a sound leader, past their memory](bug-slow-disk-took-two-nodes-past-their-memory.md)
+- [A split of large rows took a node past its memory](bug-move-of-large-rows-took-all-memory.md)
+- [Backups and restores of large rows took nodes past their memory](bug-backups-of-large-rows.md)
+- [Small inserts into many tables took a node past its memory, for good](bug-bound-checks-were-kept-without-limit.md)
+- [WITH RECURSIVE took a node of 1 GiB to 1.6 GiB](bug-copies-of-a-parse-tree-were-not-charged.md)
+- [An unreadable sector was never repaired](bug-unreadable-sector.md)
+
+## Wrong answers
+- [SKIP LOCKED gave rows that had changed since it picked them](bug-skip-locked-stale-rows.md)
+- [SKIP LOCKED had phantoms](bug-skip-locked-phantoms.md)
+- [A worker's own lock hid a phantom from SKIP LOCKED](bug-skip-locked-own-writes.md)
+- [SKIP LOCKED skipped rows that nobody had claimed](bug-skip-locked-unclaimed-rows.md)
+- [SKIP LOCKED skipped rows that were locked and not picked](bug-skip-locked-unpicked-rows.md)
+- [A commit that had been answered still counted as a claim](bug-answered-commit-counted-as-a-claim.md)
+- [A transaction lost track of a lock that it had taken over from its session](bug-prolonged-advisory-lock.md)
+- [A session was told of an advisory lock that the leader had taken back](bug-advisory-lock-after-a-resolved-commit.md)
+- [Modes of LOCK TABLE that conflict were both granted](bug-lock-table-modes.md)
+- [The gateway sent `setval` again, and a sequence gave the same values twice](bug-setval-applied-twice.md)
+- [Clocks that jumped expired idempotency keys within minutes](bug-clocks-expired-keys-early.md)
+- [A transaction that had written said that it had no id](bug-written-transaction-without-id.md)
+- [Two errors said that nothing was applied, when something was or might have been](bug-errors-denied-what-was-applied.md)
+- [A query could fail after its COMMIT, and leave a block without its transaction](bug-failure-after-a-commit.md)
+- [A portal that failed to open silenced the answers before it, a COMMIT's among them](bug-portal-silences-a-commit.md)
+- [Portals saw later writes, and writes suffered for portals](bug-portals-and-later-writes.md)
+- [After a FETCH had failed, the next one skipped rows](bug-failed-fetch-skips-rows.md)
+- [After a write, a cursor gave the `currval` of another row](bug-currval-of-a-later-row.md)
+- [A COPY that was stopped as it began got two ReadyForQuery](bug-copy-ready-twice.md)
+- [FETCH and SHOW ignored the row limit of an Execute message](bug-fetch-ignores-the-row-limit.md)
+- [An error later in a pipeline brought back what DISCARD ALL had reset](bug-discard-all-in-a-pipeline.md)
+- [An index disagreed with its table after an upgrade](bug-stale-indexes.md)
+- [An index went on depending on the time zone after an upgrade](bug-index-depends-on-the-time-zone.md)
+- [A restore straight after a recovery gave an older backup](bug-restore-outran-the-branch.md)
+- [Between two series that format 1 had written, a wrong clock chose the latest](bug-clocks-ordered-backups-of-format-1.md)
+- [A temporary enum in a primary key survived a backup](bug-temporary-enum-in-a-key.md)
+- [A command failed, and had taken effect](bug-failed-command-takes-effect.md)
+- [`db split --wait` reported a split that was called off as done](bug-cancelled-split-reported-as-done.md)
+- [`fleet drain` said that a drain was undone, which nobody had undone](bug-drain-taken-for-undone.md)
+- [pg_stat_activity and pg_locks left out a silent node without a warning](bug-surveys-left-out-nodes-in-silence.md)
+- [Deleted rows stayed on the bill](bug-deleted-rows-stay-on-the-bill.md)
+- [A split put a database over its size, though no row was added](bug-copies-counted-against-the-size.md)
+- [A change could be missing from the audit log](bug-audit-log-was-not-flushed.md)
+- [pg_dump failed on views, or gave back other ones](bug-dumped-views.md)
+- [A dump lost `COLLATE "default"` on a column of type `name`](bug-default-collation-of-a-name.md)
+- [COLLATE "C" was ignored](bug-collate-c.md)
+- [`lower` of a `name` changed letters beyond ASCII](bug-collation-of-name.md)
+- [Regular expressions matched other text than PostgreSQL's, and divided it otherwise](bug-regular-expressions-matched-other-text.md)
+- [SIMILAR TO took the `]` of a named class for the end of its list](bug-similar-to-ended-a-list-early.md)
+- [A last group that is repeated no times was not counted](bug-group-repeated-no-times.md)
+- [Items of IN that read columns were given a common type](bug-in-list-column.md)
+- [A whole row IN a subquery was missed](bug-row-in.md)
+- [A constant key of a grouping set was blanked wherever it was written](bug-grouping-set-constant.md)
+- [schema.table.column found a nearer view or subquery of that name](bug-qualified-column.md)
+- [The database in a name of three parts was ignored](bug-other-database.md)
+- [A whole row in a view lacked newer columns](bug-view-row.md)
+- [t.* was spread among the arguments of a window function](bug-window-star.md)
+- [A volatile subquery in FROM ran once for all outer rows](bug-volatile-from.md)
+- [A volatile field of a row was computed twice](bug-volatile-row-field.md)
+- [Two volatile calls that were written alike became one](bug-volatile-twins.md)
+- [A volatile WITH query was reused for outer rows with equal values](bug-volatile-with.md)
+- [The text of a float depended on the split](bug-float-text.md)
+- [A long name in a string was not found](bug-long-names-in-strings.md)
+- [ON CONFLICT DO NOTHING met a deferrable key at another point than PostgreSQL](bug-deferrable-arbiter.md)
+- [An index could be dropped while a default named it](bug-named-index-could-be-dropped.md)
+- [A relation could be dropped while a default or a check named it](bug-named-relation-could-be-dropped.md)
+- [With pg_temp first in search_path, a new table was permanent](bug-pg-temp-in-search-path.md)
+- [VACUUM was accepted after a write in a pipeline](bug-vacuum-in-a-pipeline.md)
+- [Settings, ON COMMIT and Bind answered otherwise than PostgreSQL](bug-small-differences-in-sessions.md)
+
+## Waits that did not end, or ended too late
+- [A split never ended under steady writes, or while a table was reloaded](bug-split-never-ended.md)
+- [A split fell ever further behind steady inserts, and slowed nobody](bug-rounds-grew-under-inserts.md)
+- [A handover stopped a database for as long as it took to carry a family](bug-handover-carried-a-family.md)
+- [Updates of different columns took a row past its limit, and a split then retried for ever](bug-row-grew-past-its-limit.md)
+- [Snapshots of many busy databases never finished, and a long one began again and again](bug-snapshots-never-finished.md)
+- [Locks outlived their session when the call that would free them did not arrive](bug-locks-outlive-a-refused-call.md)
+- [A reader of a busy split tenant gave way for ever, and kept its locks after it had ended](bug-reader-gave-way-for-ever.md)
+- [The queue for the serial lock had no bound](bug-serial-queue-without-bound.md)
+- [NOWAIT, SKIP LOCKED and plain writes queued for the serial lock](bug-writes-queued-for-the-serial-lock.md)
+- [An idle writer hung an application whose pool was full](bug-idle-writer-hangs-a-full-pool.md)
+- [A commit at a healthy partition hung for as long as another was down](bug-commit-waited-for-a-stuck-lane.md)
+- [With no leader, a query got 40003 after 30 s, and CREATE INDEX CONCURRENTLY waited for ever](bug-no-leader-kept-statements-waiting.md)
+- [Some waits of a statement heeded neither its timeout nor a request to stop](bug-waits-that-heeded-no-timeout.md)
+- [NOWAIT waited for a range](bug-nowait-waited.md)
+- [Over TLS, psycopg waited for ever for answers of certain lengths](bug-large-tls-record-hangs-libpq.md)
+- [A database that lost two disks in the midst of a move never served again](bug-salvage-left-out-moves.md)
+- [The last replica never went on if it had missed the beginning of a move](bug-missed-move-forbade-a-salvage.md)
+- [Cells never found each other again once every node had a new address](bug-cells-stay-apart.md)
+- [A cell that was lost for good stopped lists, bills and new databases everywhere](bug-lost-cell-stops-the-fleet.md)
+- [The machines of a lost cell came back empty, and were never used again](bug-machines-join-a-lost-cell.md)
+- [A partition waited for a disk that another cell had replaced](bug-stranger-is-located-once.md)
+- [A node could wait for ever for a dead peer's list of partitions](bug-succeeded-peer-never-expired.md)
+- [A node that was paused during a forget barred the forgotten node when it woke](bug-late-forget-bars-a-node-that-is-back.md)
+- [After an upgrade, partitions waited for a node that had been forgotten](bug-upgrade-lost-a-forget.md)
+- [Restarts beside a forgotten voter used up the terms](bug-restarts-used-up-the-terms.md)
+- [A node that was not `up` did not say which replica it waited for](bug-wait-to-be-up-was-not-explained.md)
+- [A node that was cut off kept other cells' clients waiting, and blamed the others](bug-cut-off-node-and-its-clients.md)
+
+## Needless or untrue errors, and other promises
+- [Moving a leader of a split database aborted short readers](bug-drain-aborted-readers.md)
+- [A split aborted transactions that only read](bug-fence-aborted-slow-readers.md)
+- [A reader that was slow to give way was aborted by a split or a move](bug-slow-readers-were-aborted-in-the-end.md)
+- [A long reader was lost when its node led again](bug-reader-lost-its-former-leader.md)
+- [A reader that looked at a sequence after a move got 40001](bug-reader-of-a-sequence-after-a-move.md)
+- [A long statement whose leader died got 57014, though nobody had cancelled it](bug-resent-statement-was-cancelled.md)
+- [A long wait for a lock ended in 40001 just as its holder committed](bug-long-lock-wait-blamed-a-failover.md)
+- [40P01 came where PostgreSQL has no deadlock, and came back for ever under a savepoint](bug-deadlocks-that-postgresql-lacks.md)
+- [A COMMIT at a node that was stopping got FATAL in place of ReadyForQuery](bug-commit-at-a-stopping-node.md)
+- [An application's own `SELECT 1` was taken for its pool's check](bug-probe-taken-for-a-check.md)
+- [The bounds on waits for idle writers aborted transactions that had no need to fail](bug-bounded-waits-aborted-too-much.md)
+- [A writer that had been overtaken could not commit, though the reader had ended](bug-overtaken-writer-did-not-certify.md)
+- [In a new database, transactions that read, thought and wrote got 40001](bug-first-transactions-had-no-patience.md)
+- [One partition of a tenant never heard what the others had learned](bug-partition-that-had-learned-nothing.md)
+- [Two scans of a split table each got some of the update locks](bug-update-locks-of-a-scan-across-partitions.md)
+- [A read-only transaction was refused an advisory lock](bug-advisory-lock-in-a-read-only-transaction.md)
+- [A restore failed for good when its directory lost its mount for a moment](bug-restore-fails-while-its-place-is-away.md)
+- [A restore whose order had no answer kept its backup for ever](bug-unanswered-restore-left-its-hold.md)
+- [A key could not be dropped while a child had deferred checks](bug-cascade-with-pending-checks.md)
+- [Two columns of one constraint could not be retyped together](bug-retyping-two-columns.md)
+- [A subquery that was written twice was not one key](bug-group-by-subquery.md)
+- [A subquery was not recognized as a key if its columns were qualified otherwise](bug-subquery-qualified-otherwise.md)
+- [pg_dump stopped at a view that used a whole row within an aliased join](bug-whole-row-within-a-join.md)
+- [`percentile_cont` of intervals was said not to exist](bug-percentile-of-intervals-was-missing.md)
+- [A column could not be called `system_user`](bug-system-user-was-reserved.md)
+- [A foreign key from a timestamp to a date was said to be impossible](bug-foreign-key-between-dates.md)
+- [A node that lost 40% of its processor to another task was not found slow](bug-robbed-node-was-not-slow.md)
+- [A flood was spread over more nodes once its neighbour had slowed down](bug-slowed-neighbour-was-overlooked.md)
+- [A new fleet put all its first tenants in the second cell](bug-first-cell-thought-itself-full.md)
+- [The first cell took a node too many](bug-founder-is-dealt-another-cell.md)
+- [`make test` failed beside PostgreSQL 15.20](bug-list-of-built-ins-held-for-one-release.md)

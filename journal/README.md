@@ -51,6 +51,9 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [A node that was far behind was called up](bug-laggard-was-called-up.md)
 - [`fleet drain` took silence for emptiness](bug-drain-ends-on-silence.md)
 - [A node on an empty disk denied other cells' databases](bug-empty-node-takes-itself-for-the-fleet.md)
+- [A new leader of the directory let a late call in if its clock differed a little](bug-new-leader-compared-wall-clocks.md)
+- [A forgotten replica of a dropped partition was erased on the word of another forgotten node](bug-drop-was-believed-of-a-forgotten-node.md)
+- [A test bed on snapshots of disks of format 1 or 2 removed its original's backups](bug-copy-of-early-disks-shared-backups.md)
 
 ## Another's rows, and credentials that had ended
 - [A new database opened on another customer's rows](bug-partition-id-drawn-twice.md)
@@ -59,6 +62,7 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [A retired password went on reading and writing](bug-retired-password-keeps-working.md)
 - [A node that could not know of a retirement gave out rows for the password](bug-cut-off-node-accepts-a-retired-password.md)
 - [Some nodes served a database that was suspended](bug-suspension-is-missed.md)
+- [A node that could not know of a revocation let the token read names and figures](bug-revoked-token-read-at-a-cut-off-node.md)
 
 ## Nodes that ended, or passed their memory or disk
 - [A panic outside a statement's guard ended the node, and then the next leader](bug-panics-outside-the-guard.md)
@@ -84,6 +88,8 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [Small inserts into many tables took a node past its memory, for good](bug-bound-checks-were-kept-without-limit.md)
 - [WITH RECURSIVE took a node of 1 GiB to 1.6 GiB](bug-copies-of-a-parse-tree-were-not-charged.md)
 - [An unreadable sector was never repaired](bug-unreadable-sector.md)
+- [A move held a very large row in memory several times over](bug-move-held-whole-rows.md)
+- [A customer's shrinking was not counted again if its node crashed](bug-second-count-was-lost.md)
 
 ## Wrong answers
 - [SKIP LOCKED gave rows that had changed since it picked them](bug-skip-locked-stale-rows.md)
@@ -145,6 +151,14 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [With pg_temp first in search_path, a new table was permanent](bug-pg-temp-in-search-path.md)
 - [VACUUM was accepted after a write in a pipeline](bug-vacuum-in-a-pipeline.md)
 - [Settings, ON COMMIT and Bind answered otherwise than PostgreSQL](bug-small-differences-in-sessions.md)
+- [A restore could pass over the latest backup, if that was replaced just then](bug-latest-backup-was-replaced-in-mid-search.md)
+- [Locks that `ROLLBACK TO` had undone still counted as claims](bug-undone-locks-stayed.md)
+- [A cursor claimed rows that it had not fetched, or was refused after a write](bug-cursor-read-ahead.md)
+- [`NOWAIT` took a commit that was stuck for a holder](bug-stuck-commit-counted-as-a-claim.md)
+- [`db explain` denied aborts that a silent node had counted](bug-explain-left-out-a-silent-node.md)
+- [A read-only transaction could take an idempotency key only if its database was split](bug-idempotency-key-in-a-read-only-transaction.md)
+- [VACUUM was accepted after SET in a pipeline](bug-vacuum-after-set-in-a-pipeline.md)
+- [Three answers that the regression scripts of PostgreSQL 15.20 found](bug-what-the-scripts-of-15-20-found.md)
 
 ## Waits that did not end, or ended too late
 - [A split never ended under steady writes, or while a table was reloaded](bug-split-never-ended.md)
@@ -174,6 +188,20 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [Restarts beside a forgotten voter used up the terms](bug-restarts-used-up-the-terms.md)
 - [A node that was not `up` did not say which replica it waited for](bug-wait-to-be-up-was-not-explained.md)
 - [A node that was cut off kept other cells' clients waiting, and blamed the others](bug-cut-off-node-and-its-clients.md)
+- [A bulk copy went on for as long as rows were inserted ahead of it, and slowed nobody](bug-bulk-copy-chased-new-rows.md)
+- [The last replica never went on if it had missed a whole move](bug-missed-whole-move-forbade-a-salvage.md)
+- [Once the first cell was lost, no database could be created anywhere](bug-lost-root-had-no-successor.md)
+- [A passage to or from a lost cell never ended](bug-passage-to-a-lost-cell.md)
+- [Two cells stayed apart once both had lost all their contacts](bug-cells-without-contacts.md)
+- [A firewall that rejected two nodes' connections stopped their databases](bug-refused-link-had-no-detour.md)
+- [A path that dropped only large packets stopped databases](bug-path-that-drops-large-packets.md)
+- [A write waited for ever for keys that an idle writer had only searched](bug-idle-writer-holds-what-it-searched.md)
+- [A statement waited anew for each soft lock, and behind transactions that had nothing to do with it](bug-soft-waits-add-up.md)
+- [Waits for the serial lock and for update locks ignored `lock_timeout`](bug-soft-waits-ignored-lock-timeout.md)
+- [A commit at a closed gate could not be stopped, and a throttled writer ignored `lock_timeout`](bug-closed-gate-heeded-no-timeout.md)
+- [A write that had not begun to commit waited 30 s for its outcome](bug-lone-write-heeded-no-timeout.md)
+- [A large statement waited behind all of another database's, and past its timeout](bug-large-statement-waited-for-a-neighbours.md)
+- [A test bed made its original's disks look old](bug-test-bed-made-its-original-look-old.md)
 
 ## Needless or untrue errors, and other promises
 - [Moving a leader of a split database aborted short readers](bug-drain-aborted-readers.md)
@@ -207,3 +235,5 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [A new fleet put all its first tenants in the second cell](bug-first-cell-thought-itself-full.md)
 - [The first cell took a node too many](bug-founder-is-dealt-another-cell.md)
 - [`make test` failed beside PostgreSQL 15.20](bug-list-of-built-ins-held-for-one-release.md)
+- [The last of a new database's first crowd were aborted](bug-first-crowd-gives-up-together.md)
+- [A writer that read its row back aborted the transaction behind it](bug-reread-aborts-the-one-behind.md)

@@ -36,3 +36,9 @@ It also found that PostgreSQL 15 cannot retype an array column under a foreign k
 1,649 of 5,000 rows that refer to their own table without an index, so each deletion reads the whole table
 from four partitions. PostgreSQL reads as many rows, in 0.6 s. Checking a statement's deleted keys in
 one pass would mend it.
+
+## Where PostgreSQL 15.18 is the one that errs
+A few seeds in a thousand differ for these. Rookery does not copy them, and the generator still makes them.
+- `SELECT DISTINCT b ... WHERE a = b GROUP BY ROLLUP (a, b)` gives one row twice (seed 3300337; 2200213 is of the same kind).
+- A correlated subquery that compares a `row_number()` with an outer column misses rows, which it finds if both sides are cast to text (3301064).
+- `ROLLBACK TO` does not undo a `SET CONSTRAINTS` that ran under a later savepoint, once that one was released. It does if there was no later one (3301153).

@@ -25,8 +25,9 @@ const WAVE_INTERVAL: Duration = Duration::from_millis(150);
 /// A transaction that has only read, and still runs after this long, must give way.
 const READERS_PATIENCE: Duration = Duration::from_millis(40);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// If it takes longer, readers that have yet to be confirmed are lost, and the handover is not.
-const CONFIRMATION_MAX: Duration = Duration::from_millis(100);
+/// A handover loses the readers that have yet to be confirmed. So it waits for followers that are merely
+/// slow. Those that are silent for this long have failed.
+const CONFIRMATION_MAX: Duration = Duration::from_secs(3);
 /// How long an unbroken run of pleas is heard. After that a tenant could pin itself to a node.
 const SPARING_MAX: Duration = Duration::from_secs(3600);
 

@@ -94,6 +94,28 @@ fn a_handover_that_aborts_writers_first_has_readers_give_way() {
     });
 }
 
+#[test]
+fn a_handover_waits_until_its_readers_are_confirmed_though_the_followers_are_slow() {
+    once((Workload::Kv, 0), async |fleet| {
+        create(&fleet, APART).await;
+        let (machine, leader) = fleet.leader_of(APART).unwrap();
+        let mut reader = leader.begin(None).unwrap();
+        reader.declare_read_only();
+        let others = || fleet.machines().filter(|&other| other != machine);
+        others().for_each(|other| fleet.wires.cut(other, machine));
+        let mend = async {
+            fleet.outside.sleep(Duration::from_millis(250)).await;
+            others().for_each(|other| fleet.wires.mend(other, machine));
+        };
+        let draining = leader.drain();
+        let drain = async {
+            assert!(draining.finish(Duration::ZERO).await);
+            assert_eq!(reader.confirm().now_or_never(), Some(Ok(())), "it still needs this leader");
+        };
+        join(drain, mend).await;
+    });
+}
+
 /// GIVE-WAY-4. It would read an old view at its anchor, and the present everywhere else.
 #[test]
 fn a_transaction_that_has_given_way_alone_does_not_become_a_part_of_a_larger_one() {

@@ -54,6 +54,9 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [A new leader of the directory let a late call in if its clock differed a little](bug-new-leader-compared-wall-clocks.md)
 - [A forgotten replica of a dropped partition was erased on the word of another forgotten node](bug-drop-was-believed-of-a-forgotten-node.md)
 - [A test bed on snapshots of disks of format 1 or 2 removed its original's backups](bug-copy-of-early-disks-shared-backups.md)
+- [An offer that was held up gave a database two cells](bug-late-offer-gave-two-cells.md)
+- [A database was taken back with a list of partitions that was out of date](bug-taken-back-with-old-partitions.md)
+- [A cell that had come back still counted as forgotten](bug-returned-cell-stayed-forgotten.md)
 
 ## Another's rows, and credentials that had ended
 - [A new database opened on another customer's rows](bug-partition-id-drawn-twice.md)
@@ -63,6 +66,7 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [A node that could not know of a retirement gave out rows for the password](bug-cut-off-node-accepts-a-retired-password.md)
 - [Some nodes served a database that was suspended](bug-suspension-is-missed.md)
 - [A node that could not know of a revocation let the token read names and figures](bug-revoked-token-read-at-a-cut-off-node.md)
+- [A token that a former root had revoked worked again](bug-former-root-lost-a-revocation.md)
 
 ## Nodes that ended, or passed their memory or disk
 - [A panic outside a statement's guard ended the node, and then the next leader](bug-panics-outside-the-guard.md)
@@ -159,6 +163,8 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [A read-only transaction could take an idempotency key only if its database was split](bug-idempotency-key-in-a-read-only-transaction.md)
 - [VACUUM was accepted after SET in a pipeline](bug-vacuum-after-set-in-a-pipeline.md)
 - [Three answers that the regression scripts of PostgreSQL 15.20 found](bug-what-the-scripts-of-15-20-found.md)
+- [An undone span stopped guarding what was read, if `LOCK TABLE` came after it](bug-undone-span-lost-its-reads.md)
+- [A cursor that was read ahead under a savepoint gave rows that it no longer claimed](bug-read-ahead-claims-were-undone.md)
 
 ## Waits that did not end, or ended too late
 - [A split never ended under steady writes, or while a table was reloaded](bug-split-never-ended.md)
@@ -201,7 +207,6 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [A commit at a closed gate could not be stopped, and a throttled writer ignored `lock_timeout`](bug-closed-gate-heeded-no-timeout.md)
 - [A write that had not begun to commit waited 30 s for its outcome](bug-lone-write-heeded-no-timeout.md)
 - [A large statement waited behind all of another database's, and past its timeout](bug-large-statement-waited-for-a-neighbours.md)
-- [A test bed made its original's disks look old](bug-test-bed-made-its-original-look-old.md)
 
 ## Needless or untrue errors, and other promises
 - [Moving a leader of a split database aborted short readers](bug-drain-aborted-readers.md)
@@ -237,3 +242,5 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [`make test` failed beside PostgreSQL 15.20](bug-list-of-built-ins-held-for-one-release.md)
 - [The last of a new database's first crowd were aborted](bug-first-crowd-gives-up-together.md)
 - [A writer that read its row back aborted the transaction behind it](bug-reread-aborts-the-one-behind.md)
+- [A bulk copy of wide rows slowed writers that could not keep it from ending](bug-bulk-copy-of-wide-rows-stalled.md)
+- [A handover lost a reader if the followers were slow for a tenth of a second](bug-handover-outran-its-confirmation.md)

@@ -77,8 +77,9 @@ are drawn afterwards differ without saying which is the original. The two could 
 - The stamps that a node hears reach its disk only with its own writes, twice a second at most, so its restart forgets the latest. The model found that. It can take the only trace of two snapshots.
 - A node that holds no replica of a partition may remember more of a member's disk, and says so when they meet. The recall does not wait for that, or after a power cut any node that is down would stop
   every partition. It is a known issue.
-- A copy that is started on the same machine as its original takes over the file, so the original has no proof at its next start. If it did not run beside the copy, it is taken for old, and may wait, but loses nothing
-  ([bug-test-bed-made-its-original-look-old.md](bug-test-bed-made-its-original-look-old.md)).
+- A copy that is started on the same machine as its original takes over the file, so the original has no proof at its next start. It is taken for old, and may wait, but loses nothing.
+  A fix was tried and undone. It kept the original's file under a second name while that still ran. But a test bed cannot be told from copies that are meant to replace the cluster, and going back to the old directories
+  then lost the copies' commits in silence. A needless wait is the lesser harm.
 - Two processes of one node that both stay linked take turns, and neither is `up` for long. Their logs say so, and no alert does.
 
 ## What it costs

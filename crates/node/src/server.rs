@@ -407,12 +407,8 @@ async fn sweep_caches(env: SharedEnv) {
 }
 
 async fn remember_peers(network: Arc<TcpNetwork>, directory: Arc<DataDir>) {
-    let mut is_in_company = false;
     loop {
         let (addresses, directory) = (network.changed_addresses().await, directory.clone());
-        if !addresses.shuns_any() && !std::mem::replace(&mut is_in_company, true) {
-            crate::proof::note_company(network.me());
-        }
         let writing = spawn_blocking(move || directory.remember_peers(&addresses));
         if let Ok(Err(error)) = writing.await {
             tracing::warn!(%error, "cannot remember the addresses of peers");

@@ -8,8 +8,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 
 use crate::faults::{rows, shop};
-use crate::harness::{Cluster, connect, copy_dir, eventually, sql, success, text, try_sql};
-use crate::machines::Machines;
+use crate::harness::{Cluster, connect, copy_dir, eventually, sql, text, try_sql};
 
 fn copy_disk(cluster: &Cluster, node: usize) -> PathBuf {
     let (disk, copy) = (cluster.data_dir(node), cluster.dir.path().join(format!("copy-{node}")));
@@ -413,37 +412,4 @@ fn the_last_replica_goes_on_after_a_move_that_it_missed() {
     }
     let url = cluster.url_at(&url, last);
     assert_eq!(eventually("the last replica", || try_sql(&url, "SELECT id FROM t").ok()), "1");
-}
-
-/// `a_cluster_whose_disks_are_all_unproved_serves_soon_and_without_a_command` bounds the time.
-#[test]
-fn a_cluster_needs_no_command_after_a_test_bed_has_run_beside_it() {
-    let (cluster, bed) = (Cluster::start(), Machines::new());
-    cluster.run("fleet autopilot off");
-    let url = shop(&cluster, "shop");
-    fs::copy(cluster.dir.path().join("secret"), bed.path("secret")).unwrap();
-    let seeds = [0, 1, 2].map(|it| bed.address(it, 0)).join(",");
-    let copies = [0, 1, 2].map(|node: u16| (node, copy_disk(&cluster, node.into())));
-    let copies = copies.map(|(node, copy)| {
-        let (own, disk) = (bed.address(node, 0), copy.display());
-        let place = format!("--data-dir {disk} --advertise {own} --join {seeds}");
-        bed.start_with(node, &format!("--name {node} {place} --secret-file secret"))
-    });
-    eventually("the test bed", || {
-        for node in [0, 1] {
-            bed.operator(0, &format!("fleet forget {node}")).output().unwrap();
-        }
-        let status = success(&mut bed.operator(0, "fleet status"));
-        (status.lines().filter(|it| it.ends_with(" up")).count() == 3).then_some(())
-    });
-    for node in 0..3 {
-        let log = || fs::read_to_string(cluster.data_dir(node).with_extension("log")).ok();
-        eventually("the original to run", || log().filter(|it| it.contains("a copy of this node")));
-    }
-    drop(copies);
-
-    (0..3).for_each(|node| cluster.kill(node));
-    (0..3).for_each(|node| cluster.restart(node));
-    let read = || try_sql(&url, "SELECT id FROM t").ok();
-    assert_eq!(eventually("an answer", read), "1");
 }

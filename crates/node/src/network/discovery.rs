@@ -51,10 +51,6 @@ impl Addresses {
         self.peers
     }
 
-    pub fn shuns_any(&self) -> bool {
-        !self.shunned.is_empty()
-    }
-
     /// `false` if the former address is not known.
     pub fn were_not_at(&self, own: &str) -> bool {
         self.own.as_ref().is_some_and(|former| former != own)

@@ -13,3 +13,6 @@ from revoking a token while one is down. [A script](../tests/known-issues/contro
 **Test.** `a_token_that_a_former_root_has_revoked_alone_stays_revoked_when_it_meets_its_heir`.
 
 **Cost.** A cell that returns reads its feed once. Not measured.
+
+**Attacked.** An independent review read the fix. On real processes a former root revoked an operator's token and a customer's while it was alone, and was killed before the cells met. Within three seconds of the start both cells refused those two,
+and one that the heir had revoked, and took a fourth. Until then the heir took the first two. It found the converse open: a former root that is alone [obeys a token that its heir has revoked](bug-revoked-token-read-at-a-cut-off-node.md).

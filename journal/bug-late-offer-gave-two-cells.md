@@ -11,3 +11,6 @@ It records its return after the others have called off their passages, in a comm
 **Test.** `an_offer_that_was_held_up_until_its_cell_had_returned_gives_no_database_two_cells`.
 
 **Cost.** Format: one more row in the directory of such a cell. Each passage to it takes one more round trip. Not measured.
+
+**Attacked.** An independent review read the fix, and ran two cells of real processes twice. The new cell was paused 0.3 s or 0.9 s after a passage was ordered, given up, and resumed. Both cells then named the old one as the database's,
+and later passages to the cell that had returned, and back, ended. No acknowledged row was missing. Whether an offer was under way at the pause was not checked.

@@ -11,3 +11,6 @@ The bars themselves are left alone. A node that was down for all the time that t
 **Test.** `a_cell_that_has_returned_is_not_given_up_again_until_all_its_nodes_are_forgotten_again`.
 
 **Cost.** Format: one more key in a node's store, written only after such a return. One call in five seconds from each node to a contact that is forgotten and still listed. Not measured.
+
+**Attacked.** An independent review read the fix, and twice on real processes gave up a paused cell and resumed it. It then killed that cell, restarted the node that took the commands, and forgot one of the cell's three nodes.
+The cell was not given up again: `db list` still waited for it. A node that was down during the return was not tried.

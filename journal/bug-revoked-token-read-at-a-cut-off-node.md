@@ -15,3 +15,9 @@ The only way out is for a revocation to fail while any node is down, and that wo
 
 **Cost.** Availability: while the root or the node's own directory is down, an issued token can no longer run `fleet status` or `db show`, or use the console. SQL is not touched.
 Each read with such a token costs one more round trip to the directory, and in a later cell one to the root. Not measured.
+
+**Attacked.** An independent review sent all 53 calls of `/openapi.json`, and some with other methods and queries, with a revoked operator's token and a revoked customer's. They went to two real nodes that had missed the revocations and reached no directory,
+one of them a replica of it. All were refused but the three probes that need no token and, for the operator's, `/metrics` and `/v1/node`. No answer named the database.
+
+It broke the fix in a fleet of two cells. The first was forgotten and succeeded, a token was revoked, and the first started again while the other was down. The root that it asks is then itself, so the revoked token dropped a database.
+f7406d8 had no successor, and so refused that revocation. A root could ask another cell whether it still is one, but issued tokens would then stop working while all other cells are down. That was not tried.

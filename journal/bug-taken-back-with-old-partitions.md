@@ -13,3 +13,6 @@ The steward gave the move up, and made the foreign replicas its goal, so the dat
 **Test.** `a_database_that_is_taken_back_keeps_the_partitions_that_it_was_given_in_the_lost_cell`, with a split, and with two merges.
 
 **Cost.** A split that was under way is called off, and `db show` tells of a split that was called off even if none was. A size or password that was changed in the lost cell is still lost. Not measured.
+
+**Attacked.** An independent review read both fixes. On real processes, under writes, a database of two partitions was twice on its way to a cell that was given up and came back. It kept both partitions and every acknowledged row,
+and could change cells afterwards. A split in the lost cell was not tried there.

@@ -657,16 +657,15 @@ again on the last third. `a_tenant_is_split_cut_again_and_merged_unasked_until_a
   finding that out again. It now remembers.
 
 ## Still open
-Those that can be reproduced are in the README's [known issues](../README.md#known-issues), with their tests. Bugs that were fixed since 371472b have a file each, `bug-*.md`.
+Those that can be reproduced are in the README's [known issues](../README.md#known-issues), with their tests. Bugs that were fixed since 371472b have [a file each](README.md).
 
-- **Redmine with 32 writers still gets a few 40001 in the first visits to a new database.** One earlier run of 300 visits did not end within its time; six of about 100 have since ended, at 1 to 1.5 visits a second.
-- **Vendure with 32 shoppers still has statements of over 10 s,** which wait their turn at the stock of a popular product, and on a starved machine can lose a few checkouts ([the figures](bug-soft-waits-add-up.md)).
-- **The wait for every node to be `up` reached 68 s once more,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known. A node [now says](bug-wait-to-be-up-was-not-explained.md) which replica it waits for.
+These were seen, and have not been reproduced, so they have no test:
+- **The wait for every node to be `up` reached 68 s,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known. A node [now says](bug-wait-to-be-up-was-not-explained.md) which replica it waits for.
+- **On a starved machine, a split of a tenant that ran far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853). The cause was never shown.
+  With the fixes, and a load of over 100 on 32 cores, the longest wait of those seeds was 14 s.
+- **Redmine with 32 writers gets a few 40001 in the first visits to a new database.** One run of 300 visits did not end within its time; six of about 100 have since ended.
 
-These have no test yet. Most were found by reading:
-- **Two cells stay apart if both lose all their contacts at once, no node of the later cell has a contact's address, and its nodes have kept their own.** One that is restarted [dials its seeds](bug-cells-stay-apart.md).
-- **The wait for every node to be `up` reached 68 s once more,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known. A node [now says](bug-wait-to-be-up-was-not-explained.md) which replica it waits for.
-
-These have no test yet. Most were found by reading:
-- **A late call can get in if the directory's leader changes** and the two leaders' clocks differ by less than a second, but by more than the calls lay apart ([the limit](bug-wrong-clock-lets-a-late-call-in.md)). A larger error counts too if the new leader has only just been restarted, and so lacks the cell's time. With `If-Match` it cannot reach a later database.
-- **`NOWAIT` gets 55P03 behind a commit that has been answered,** if that stays undecided for over 10 s, or a new leader finds it prepared and is slow to settle it.
+These have no test yet:
+- **A cell that is lost between giving a database up and offering it makes that offer when it returns.** The name may have been taken by then, or an earlier cell may have taken the database back. This was found by reading.
+- **A node that missed the end of a move under e1f23b6 is refused at the upgrade,** and must come back on an empty disk. It loses nothing. The repository has no such disk to test with.
+- **A few statements are accepted that PostgreSQL refuses, and the catalog does not show some options and collations** ([the first](bug-what-the-scripts-of-15-20-found.md), [the second](bug-default-collation-of-a-name.md)).

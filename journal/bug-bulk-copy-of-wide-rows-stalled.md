@@ -10,3 +10,6 @@ Their delay doubled nine times in a copy of 14 s, and a statement took 2.1 s, wh
 **Test.** `a_bulk_copy_of_wide_rows_slows_nobody_who_appends_small_ones`.
 
 **Cost.** Writers that do keep just ahead of a copy of wide rows are slowed later. One more request is sent for each sample; nothing stored changes.
+
+**Attacked.** An independent review read the fix, and split two tables on real processes while four clients appended. With 300 rows of 1 MB and 800 tiny ones a second, the split took 9 s and slowed nobody.
+With 1,500 rows of 50 kB and some 400 more of those a second, it slowed its writers once and took 19 s. No statement took over 0.05 s, and the counts of rows were right. The end-to-end test whose limits were restored is as strict as its script.

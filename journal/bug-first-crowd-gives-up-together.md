@@ -15,3 +15,7 @@
 - The split story failed on two seeds, with 40001 and not with a stale answer. Everybody gave up on the serial lock after 1.2 s although its first holder had finished, and those at a partition that had not yet heard what was learned then waited as guesses.
   A holder elsewhere sends its renewal and its release separately, and a release that comes first does not count as a move of the queue. The release now says that it was renewed: `the_queue_for_the_serial_lock_moves_when_a_holder_at_another_partition_finishes`.
 - A crowd whose pauses are over a second gives up before anything is learned, also in a whole database. That [stays open](../tests/known-issues/isolation/first_crowd_that_pauses_is_aborted.py).
+
+A second review read those two fixes and ran more first crowds on real processes, whole and split. No update was lost. The former script of the split crowd passed twice on its own, and its story in the simulator is as strict.
+But with eight crowds at once on a busy machine, two of three split crowds of 32, with pauses of 0.7 or 0.8 s, lost six and seven. So a pause of under a second can be enough.
+In crowds of 55 the longest read took 31 s when whole and 34 s when split, and once 38 s, when whole, beside other loads. Why those passed 30 s was not established.

@@ -18,3 +18,4 @@ To refuse those too would fail statements that wait on PostgreSQL as well, and e
 25 were refused, 10 of them also before this fix. One was a new bug: the check of a deferrable unique constraint is a scan, and was taken for a search that passes over an inserted row. A scan that sees everything now waits on, as a lookup does:
 `an_insert_waits_for_an_idle_writer_of_the_same_value_under_a_deferrable_constraint`. The other 14 are the cost above, a searched key that comes first, and are now [a known issue](../tests/known-issues/isolation/statement_is_refused_at_a_key_before_the_one_it_must_wait_for.py).
 With that mended, 24 were refused in whole databases and 25 in split ones. Some 4,800 transfers, counts and reads, with searches and rollbacks to savepoints before and after listed writes, kept their invariants whole and split.
+A second review tried deferrable constraints on two columns, behind a writer that idled for 26 s after an insert or a delete, whole and split. Inserts and an update waited for it, and then got 23505 or committed, as its outcome required.

@@ -10,3 +10,7 @@ It came with [the undoing of locks](bug-undone-locks-stayed.md), and was in no r
 **Test.** `a_cursor_that_was_read_ahead_under_a_savepoint_gives_no_row_unclaimed`.
 
 **Cost.** The transaction's other locks from between the savepoint and then stay too. One more mark between nodes, `Mark::KeepLocks`. Speed was not measured.
+
+**Attacked.** An independent review read the fix, and ran nine other cases on real processes, whole and split: nested, released and repeated savepoints, an error, a span, `LOCK TABLE`, and a `COPY` of 200,000 rows that ended well or failed.
+No row that the cursor gave was also given to another worker. Without the fix some were in seven of the cases when whole, and in all nine when split.
+Fourteen shapes of cursor were also fetched under a savepoint that was then rolled back, and agreed with PostgreSQL 15. One that sorts what a subquery has locked then gives unclaimed rows, there as here.

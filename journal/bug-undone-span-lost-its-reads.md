@@ -10,3 +10,7 @@ It came with [the undoing of locks](bug-undone-locks-stayed.md), and was in no r
 **Test.** `an_undone_span_guards_its_reads_though_a_later_lock_on_the_table_is_freed`.
 
 **Cost.** None is expected. Speed was not measured.
+
+**Attacked.** An independent review read the fix, and ran eight other cases on real processes, whole and split: shared and exclusive locks, updates, `LOCK TABLE` before and after the span, nested and repeated savepoints, and locks from before them.
+After each, writes to three of the rows that had been read still waited, and `SKIP LOCKED` gave just the undone rows. Without the fix, two of the cases let writes through. Spans of keys were not tried.
+The former loads of the two scripts that changed with this fix are in end-to-end tests, which are as strict.

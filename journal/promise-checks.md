@@ -469,3 +469,25 @@ They were read, and not run.
 | 86f0928, `tests/mended-bugs` | Every entry remains, but some show less. Four take out two guards at once, so nothing shows that the test notices the loss of one. Three now name a new test, so nothing shows that `a_new_cell_reaches_the_root_without_the_node_that_founded_it` can still fail |
 | ce4cd8e, `tests/regress/known.txt` | Looser by one pattern, for a query of `attoptions` of one table in one script. That columns' options are forgotten was documented at 371472b. The difference is excused, and not mended |
 | 1615633, `a_backup_leaves_out_what_depends_on_temporary_objects` | Stricter, and covers the script that it replaces: the column, the type and the schema must be gone and 4,000 rows kept, whole and split. The old expectation stays for a backup of format 1. It no longer inserts into the table whose key was dropped |
+
+## The check at 33624d9
+The same black-box check, against [the same list](../docs/promises-at-371472b.md), was run once at full length, with new seeds, by someone who wrote none of the code.
+**All four clusters passed: it found no lost commit, no wrong answer and no other broken promise,** in 1,459,968 transactions and 1,081 faults and orders.
+
+| cluster | seed | load for | faults and orders | transactions (committed) | backups judged | outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 nodes | 889188 | 844 s | 219 | 406,015 (374,445) | 38 | passed |
+| 6 nodes in 3 zones, with the autopilot and slow disks | 889189 | 841 s | 232 | 291,059 (268,985) | 38 | passed |
+| 12 nodes in 2 cells | 889190 | 846 s | 232 | 374,293 (345,774) | 36 | passed |
+| 5 nodes, with moves and no crash | 889191 | 846 s | 398 | 388,601 (364,074) | 82 | passed |
+
+No reader was aborted in the last cluster's 81 drains. That does not prove [the fix](bug-handover-outran-its-confirmation.md) for the failure at 7f5ce5d, which came once in 77 drains at a median load average of 122. Here the median was 45.
+
+**Within the limits.** No busy tenant went more than 17.4 s without a commit (2.6 s with no crash), and every node was `up` within 9 s. The longest transaction other than a reader took 19 s, during a `fleet forget`, and the longest reader 27 s, across a pause and a lossy link.
+Apart from the errors that the clients provoke, and lost connections, there were 3,672 of 40001, 57 of 40P01 and 41 of 40003, none of the last on the cluster with no crash.
+No log has a panic. Six nodes stopped by themselves, as many as there were faults of a full disk, and no other line is an error. Another 101 orders ended in an error, which the check allows; 52 of them because the database had a move under way.
+
+**Not explained.** All on the cluster with no crash, and none is a finding of the check. 17 requests outlasted a client's patience of 3 s (11 at 7f5ce5d), and one of the flooder's transactions took 11 s.
+31 transactions got 40001 with "lost in a failover", and one order said that a node "was lost during the move", though no node had failed.
+
+**Not checked:** as at 03bfeef, and all that is later than 33624d9. The README's known issues stay open: this check did not show them.

@@ -21,3 +21,6 @@ and, on real processes, `databases_are_created_and_listed_once_the_first_cell_is
 **Attacked.** An independent review read the succession, and broke it twice with stories in the simulator: [a cell that had come back still counted as forgotten](bug-returned-cell-stayed-forgotten.md), and [a former root lost a revocation](bug-former-root-lost-a-revocation.md).
 Both are fixed, but a former root's other changes are still undone, which it showed on real processes. It only read how ids are drawn. An heir skips 64 ids of cells for each succession, counted from the highest cell that it lists, so one could repeat only if a lost cell's lay above all of those.
 The ids of partitions and tenants are drawn by each cell in its own range, at random in all but the first, and no succession touches them.
+
+**Left open.** A former root that returns, and reaches no other cell, obeys a token that its heir has revoked. The succession stays all the same: without it, no token could be revoked at all once the root was lost.
+Not yet tried: a root that has restarted could refuse issued tokens until another cell has told it that it still is the root.

@@ -663,6 +663,7 @@ These were seen, and have not been reproduced, so they have no test:
 - **The wait for every node to be `up` reached 68 s,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known. A node [now says](bug-wait-to-be-up-was-not-explained.md) which replica it waits for.
 - **On a starved machine, a split of a tenant that ran far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853). The cause was never shown.
   With the fixes, and a load of over 100 on 32 cores, the longest wait of those seeds was 14 s.
+- **An `UPDATE` of a moving tenant got 40001 twice, and then no answer in 60 s** (`make compare`, seed 3300358, at f7406d8). The nodes ran at a low priority under a load of about 100 on 32 cores. The seed passed when it was run again.
 - **Redmine with 32 writers gets a few 40001 in the first visits to a new database.** One run of 300 visits did not end within its time; six of about 100 have since ended.
 
 These have no test yet:

@@ -19,4 +19,4 @@ It found that the fix had made some backups impossible to restore. The rewrite f
 and the restore failed with it, every time. Now the type stays in its schema, with a warning in the log, and the database is served: `a_backup_restores_though_a_temporary_type_cannot_be_dropped`.
 The end of the session fails in the same way in the original, which is a [known issue](../tests/known-issues/sessions/temporary_enum_stays_if_its_table_cannot_be_rewritten.py).
 A later review restored a split database with such an index on real processes. The type stayed, in all the tables that used it, through `DISCARD TEMP`, a restart of all nodes and a second backup and restore.
-It is still temporary there: once the index was dropped, the restore of the next backup left those columns out, with what had been written to them since.
+It is still temporary there: once the index was dropped, the restore of the next backup left those columns out, with what had been written to them since. That [has been fixed](bug-enum-that-a-restore-kept-was-lost-by-the-next.md).

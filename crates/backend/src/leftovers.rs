@@ -2,6 +2,9 @@
 //!
 //! A backup copies rows under their keys, so it keeps a temporary type that a table's key needs.
 //! To drop that rewrites the table, which takes a transaction in the restored database.
+//!
+//! What cannot be dropped is made permanent before anyone is let in. No session will end and take it
+//! along, so clients would go on writing to its columns, and the next backup would leave those out.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,8 +12,9 @@ use std::time::Duration;
 use rookery_cluster::Cluster;
 use rookery_layout::{Account, PartitionId};
 use rookery_runtime::{Caller, NodeId, ServiceId, format};
+use rookery_sql::Leftover;
 use rookery_transaction::{Leader, Ticket};
-use rookery_value::SqlState;
+use rookery_value::{Error, SqlState};
 
 use crate::Backend;
 use crate::protocol::{
@@ -34,7 +38,7 @@ pub async fn discard_leftovers(
     format::decode(&reply.ok()?.1).ok()?
 }
 
-async fn leftover_schemas(leader: &Arc<Leader>, account: Account) -> Option<Vec<String>> {
+async fn leftover_schemas(leader: &Arc<Leader>, account: Account) -> Option<Vec<Leftover>> {
     leader.await_schema().await.ok()?;
     let mut transaction = leader.begin(Some(account)).ok()?;
     let schemas = rookery_sql::leftover_schemas(&mut transaction).await.ok()?;
@@ -57,25 +61,41 @@ impl Backend {
         // The rows were within their size, but those that lose their key are given a longer one.
         account.quota.size_bytes = account.quota.size_bytes.saturating_mul(2);
         let mut outcome = Ok(());
-        for schema in &schemas {
-            let reply = Box::pin(self.step(leader, caller, account, self.discard(schema))).await;
-            let Reply { result, fate, .. } = Reply::decode(reply).ok()?;
-            match result {
-                Ok(_) if fate == Fate::Committed => {}
-                Err(error) if !is_passing(error.state) => {
-                    outcome = Err(format!("{schema}: {}", error.message));
-                }
-                _ => return None,
+        for Leftover { name, permanent_name } in &schemas {
+            let discard = self.step_in(name, "DISCARD TEMP");
+            if let Err(error) = self.commit_step(leader, caller, account, discard).await? {
+                let rename = format!("ALTER SCHEMA {name} RENAME TO {permanent_name}");
+                self.commit_step(leader, caller, account, self.step_in(name, &rename))
+                    .await?
+                    .ok()?;
+                outcome = Err(format!("{permanent_name}: {}", error.message));
             }
         }
         Some(outcome)
     }
 
-    fn discard<'a>(&self, schema: &'a str) -> Step<'a> {
+    /// `None` means that it should be tried again.
+    async fn commit_step(
+        &self,
+        leader: &Arc<Leader>,
+        caller: &Caller,
+        account: Account,
+        step: Step<'_>,
+    ) -> Option<Result<(), Error>> {
+        let reply = Box::pin(self.step(leader, caller, account, step)).await;
+        let Reply { result, fate, .. } = Reply::decode(reply).ok()?;
+        match result {
+            Ok(_) if fate == Fate::Committed => Some(Ok(())),
+            Err(error) if !is_passing(error.state) => Some(Err(error)),
+            _ => None,
+        }
+    }
+
+    /// One statement, of a session that has this temporary schema.
+    fn step_in<'a>(&self, schema: &'a str, text: &'a str) -> Step<'a> {
         let (session, now) = (self.env.random_u64(), self.env.wall_clock());
         let arguments = Arguments::Bound(Vec::new(), Default::default());
-        let query =
-            Query { text: "DISCARD TEMP", declared: Default::default(), arguments, shape: None };
+        let query = Query { text, declared: Default::default(), arguments, shape: None };
         let output = Output {
             portal: PortalId(0),
             limit: None,

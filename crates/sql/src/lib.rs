@@ -36,7 +36,7 @@ pub use advisory::AdvisoryLock;
 pub use cache::Cache;
 pub use context::{Context, Savepoint, TransactionState, may_show_catalog};
 pub use copy::{CopyIn, CopyOut};
-pub use ddl::{Sequel, leftover_schemas, remove_temporary};
+pub use ddl::{Leftover, Sequel, leftover_schemas, remove_temporary};
 pub use error::{kv_error, memory_error};
 pub use execute::{SpillQueue, evaluate_fragment};
 pub use outcome::{Outcome, Portal, Tag};

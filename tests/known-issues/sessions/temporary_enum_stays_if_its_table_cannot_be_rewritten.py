@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A session's temporary objects stay if one is an enum in a permanent table's primary key, and that table cannot be rewritten.
 
-Promise: they go with the session, as in PostgreSQL, and a restore leaves them out (docs/backups.md).
+Promise: they go with the session, as in PostgreSQL, and a restore leaves them out (docs/backups.md). It makes this one permanent instead.
 
 The table has an invalid unique index, from a `CREATE INDEX CONCURRENTLY` that met duplicates. A full database does it too, and so does an index entry of nearly 8 KiB.
 

@@ -58,27 +58,44 @@ fn a_backup_restores_though_a_temporary_type_cannot_be_dropped() {
     let cluster = Cluster::start();
     let vault = tempfile::tempdir().unwrap();
     cluster.run(&format!("fleet backups --to {} --every never", vault.path().display()));
-    let url = cluster.create("shop");
-    let _sessions = ["stuck", "free"].map(|table| {
-        let mut session = connect(&url).unwrap();
-        let statements = format!(
-            "CREATE TEMP TABLE staging (); CREATE TYPE pg_temp.mood AS ENUM ('sad', 'glad');
+    for (name, url) in
+        [("whole", cluster.create("whole")), ("split", cluster.create_split("split"))]
+    {
+        let _sessions = ["stuck", "free"].map(|table| {
+            let mut session = connect(&url).unwrap();
+            let statements = format!(
+                "CREATE TEMP TABLE staging (); CREATE TYPE pg_temp.mood AS ENUM ('sad', 'glad');
             CREATE TABLE {table} (feeling mood PRIMARY KEY, n int);
             INSERT INTO {table} VALUES ('sad', 1), ('glad', 1)"
+            );
+            session.batch_execute(&statements).unwrap();
+            session
+        });
+        try_sql(&url, "CREATE UNIQUE INDEX CONCURRENTLY invalid ON stuck (n)").unwrap_err();
+        sql(&url, "CREATE SCHEMA restored_1");
+        cluster.run(&format!("db backup {name}"));
+
+        let copy = cluster.run(&format!("db restore {name}-again --from {name}"));
+        assert_eq!(sql(&copy, "SELECT * FROM stuck ORDER BY feeling"), "sad|1\nglad|1");
+        assert_eq!(sql(&copy, "TABLE free"), "1\n1");
+
+        // Its clients take it for permanent, so the next backup must too.
+        let schema =
+            sql(&copy, "SELECT typnamespace::regnamespace FROM pg_type WHERE typtype = 'e'");
+        sql(
+            &copy,
+            &format!("DROP INDEX invalid; CREATE TABLE later (n int, feeling {schema}.mood)"),
         );
-        session.batch_execute(&statements).unwrap();
-        session
-    });
-    try_sql(&url, "CREATE UNIQUE INDEX CONCURRENTLY invalid ON stuck (n)").unwrap_err();
-    cluster.run("db backup shop");
+        sql(&copy, "INSERT INTO later VALUES (2, 'glad')");
+        cluster.run(&format!("db backup {name}-again"));
+        let second = cluster.run(&format!("db restore {name}-later --from {name}-again"));
+        assert_eq!(sql(&second, "TABLE later"), "2|glad");
+        assert_eq!(sql(&second, "SELECT * FROM stuck ORDER BY feeling"), "sad|1\nglad|1");
+        assert_eq!(schema, "restored_2");
 
-    let copy = cluster.run("db restore again --from shop");
-    assert_eq!(sql(&copy, "SELECT * FROM stuck ORDER BY feeling"), "sad|1\nglad|1");
-    assert_eq!(sql(&copy, "TABLE free"), "1\n1");
-
-    let schema = sql(&copy, "SELECT nspname FROM pg_namespace WHERE nspname LIKE 'pg\\_temp%'");
-    sql(&copy, &format!("DROP INDEX invalid; DROP SCHEMA {schema} CASCADE"));
-    assert_eq!(sql(&copy, "TABLE stuck"), "1\n1");
+        sql(&copy, &format!("DROP SCHEMA {schema} CASCADE"));
+        assert_eq!(sql(&copy, "TABLE stuck"), "1\n1");
+    }
 }
 
 #[test]

@@ -190,13 +190,13 @@ impl Office {
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
     }
 
-    /// What cannot be dropped stays, as it did in the original. It must keep nobody from their rows.
+    /// What cannot be dropped stays for good. It must keep nobody from their rows.
     async fn discard_leftovers(&self, record: &TenantRecord) -> Result<()> {
         let (home, hints) = (record.home().id, Vec::from_iter(record.home().holders()));
         let outcome = discard_leftovers(self.cluster(), record.account(), home, &hints).await;
         let silence = || Error::Unavailable("the restored database is not answering".into());
         if let Err(reason) = outcome.ok_or_else(silence)? {
-            tracing::warn!(tenant = %record.id, "a restore has left a temporary type: {reason}");
+            tracing::warn!(tenant = %record.id, "a restore has kept a temporary type for good, in {reason}");
         }
         Ok(())
     }

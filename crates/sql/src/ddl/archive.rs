@@ -49,12 +49,25 @@ pub fn remove_temporary(rows: &mut Vec<Pair>) -> Result<BTreeSet<IndexId>> {
     Ok(&stores(&whole) - &stores(&catalog))
 }
 
-/// In a database that has just been restored, these are what [`spare_key`] left to be dropped.
-pub async fn leftover_schemas(kv: &mut dyn Transaction) -> Result<Vec<String>> {
+/// A schema that [`spare_key`] left to be dropped.
+pub struct Leftover {
+    pub name: String,
+    /// For if it cannot be dropped. No schema had this name.
+    pub permanent_name: String,
+}
+
+pub(super) fn is_leftover(schema: &str) -> bool {
+    schema.starts_with(LEFTOVER_PREFIX)
+}
+
+/// Only a database that is being restored has any.
+pub async fn leftover_schemas(kv: &mut dyn Transaction) -> Result<Vec<Leftover>> {
     let (_, rows) = kv.read_catalog().await.map_err(kv_error)?;
     let catalog = Catalog::decode(&rows)?;
-    let names = catalog.schemas().map(|schema| schema.name.clone());
-    Ok(names.filter(|name| name.starts_with(LEFTOVER_PREFIX)).collect())
+    let taken: BTreeSet<_> = catalog.schemas().map(|schema| &schema.name).collect();
+    let free = (1u32..).map(|number| format!("restored_{number}")).filter(|it| !taken.contains(it));
+    let names = taken.iter().filter(|name| is_leftover(name)).map(|name| name.to_string());
+    Ok(names.zip(free).map(|(name, permanent_name)| Leftover { name, permanent_name }).collect())
 }
 
 /// Rows are copied under their keys, so a column of such a key cannot go yet. The enums that it needs

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rookery_syntax::ast::{self, ObjectType};
 use rookery_value::{Error, Result, SqlState};
 
+use super::archive::is_leftover;
 use super::column::admit_column_name;
 use super::dependency::Object;
 use super::drop::require_kind;
@@ -22,7 +23,7 @@ impl Editor<'_, '_> {
         }
         if rename.rename_type() == ObjectType::ObjectSchema {
             let schema = self.catalog.schema(self.require_schema(old)?);
-            if is_temporary(old) {
+            if is_temporary(old) && !is_leftover(old) {
                 let message = format!("must be owner of schema {old}");
                 return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
             }

@@ -268,7 +268,8 @@ impl Binder<'_> {
             .transpose()?;
         let mut order = Vec::new();
         for sort in each!(SortBy in node.agg_order) {
-            let key = sort_key(self.typed(tree::given(sort.node.as_deref())?)?, sort)?;
+            let key =
+                sort_key(self.typed(tree::given(sort.node.as_deref())?)?, sort, self.names())?;
             if node.agg_distinct && !arguments.contains(&key.expr) {
                 let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
                 return fault(SqlState::INVALID_COLUMN_REFERENCE, key.expr.location, message);

@@ -14,6 +14,7 @@ use super::scope::{Item, Lockable};
 use super::{Binder, Clause, Located, fault};
 use crate::expr::{Expr, Slot, SlotSet};
 use crate::plan::{Limit, Output, Query, Relation, SortKey, Stage};
+use crate::system::Names;
 use crate::tree::{self, each};
 
 /// One SELECT counts as this many levels of depth, and as this many nodes of work.
@@ -110,7 +111,7 @@ impl Binder<'_> {
         for sort in each!(SortBy in select.sort_clause) {
             let node = tree::given(sort.node.as_deref())?;
             let expr = self.key(node, Clause::OrderBy, "ORDER BY", &mut projection.outputs)?;
-            projection.order.push(sort_key(expr, sort)?);
+            projection.order.push(sort_key(expr, sort, self.names())?);
         }
         let is_distinct = !select.distinct_clause.is_empty();
         self.distinct(&select.distinct_clause, &mut projection)?;
@@ -356,8 +357,19 @@ fn output_named(outputs: &[Output], name: &str, title: &str) -> Result<Option<us
     Ok(Some(first))
 }
 
-pub(super) fn sort_key(expr: Expr, sort: &ast::SortBy) -> Result<SortKey> {
-    let descending = match (sort.sortby_dir(), tree::names(&sort.use_op).pop()) {
+pub(super) fn sort_key(expr: Expr, sort: &ast::SortBy, names: Names<'_, '_>) -> Result<SortKey> {
+    let mut path = tree::names(&sort.use_op);
+    names.refuse_other_database(&path)?;
+    // An earlier build may have stored a view that names another schema.
+    if let [.., schema, symbol] = path[..]
+        && schema != "pg_catalog"
+        && !names.is_of_stored_text()
+    {
+        names.require_schema(schema)?;
+        let message = format!("operator does not exist: {0} {schema}.{symbol} {0}", expr.ty);
+        return fault(SqlState::UNDEFINED_FUNCTION, sort.location, message);
+    }
+    let descending = match (sort.sortby_dir(), path.pop()) {
         (SortByDir::SortbyDesc, _) | (_, Some(">")) => true,
         (_, None | Some("<")) => false,
         (_, Some(operator @ ("*<" | "*>" | "~<~" | "~>~"))) => {

@@ -197,7 +197,8 @@ impl Binder<'_> {
             partition.push(comparable(self.typed(node)?)?);
         }
         for sort in each!(SortBy in definition.order_clause) {
-            order.push(sort_key(self.typed(tree::given(sort.node.as_deref())?)?, sort)?);
+            let key = self.typed(tree::given(sort.node.as_deref())?)?;
+            order.push(sort_key(key, sort, self.names())?);
         }
         let unit = match options & (option::ROWS | option::GROUPS) {
             option::ROWS => FrameUnit::Rows,

@@ -13,7 +13,7 @@ use super::drop::require_kind;
 use super::editor::Editor;
 use super::formula;
 use super::job::{Fill, Job, Task};
-use super::storage_options::{admit_column_options, admit_storage_options};
+use super::storage_options::{admit_column_options, admit_reset, admit_storage_options};
 use crate::bind::Clause;
 use crate::catalog::{ColumnDefault, Index, Method, Oid, Relation, Table, Timing};
 use crate::execute::Frame;
@@ -68,13 +68,7 @@ impl Editor<'_, '_> {
                 }
                 let new = match kind {
                     Kind::AtSetRelOptions => admit_storage_options(&list.items)?,
-                    _ if each!(DefElem in list.items).all(|it| it.arg.is_none()) => Vec::new(),
-                    _ => {
-                        return Err(Error::new(
-                            SqlState::SYNTAX_ERROR,
-                            "RESET must not include values for parameters",
-                        ));
-                    }
+                    _ => admit_reset(&list.items).map(|()| Vec::new())?,
                 };
                 let is_named = |old: &str| {
                     each!(DefElem in list.items)
@@ -347,6 +341,7 @@ fn admit_options_of_column(table: &Table, command: &ast::AlterTableCmd) -> Resul
     table.require(&command.name)?;
     match (command.subtype(), tree::inner(&command.def)) {
         (Kind::AtSetOptions, Some(NodeEnum::List(options))) => admit_column_options(&options.items),
+        (Kind::AtResetOptions, Some(NodeEnum::List(options))) => admit_reset(&options.items),
         _ => Ok(()),
     }
 }

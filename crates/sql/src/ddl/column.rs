@@ -256,6 +256,14 @@ pub fn admit_collation(name: &[Node]) -> Result<Option<String>> {
     }
 }
 
+/// Than the default one.
+pub fn has_other_collation(column: &Column) -> bool {
+    match column.collation.as_deref() {
+        Some(name) => name != "default",
+        None => Collation::of_type(column.ty).is_c(),
+    }
+}
+
 pub fn collation_of(definition: &ast::ColumnDef, ty: Type) -> Result<Option<String>> {
     let Some(clause) = &definition.coll_clause else { return Ok(None) };
     require_collatable(ty)?;

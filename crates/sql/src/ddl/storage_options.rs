@@ -1,6 +1,8 @@
 //! `WITH (...)` of a table or an index. These tune PostgreSQL's storage and change no answer, so they
 //! are only checked, and spelled to be shown again.
 
+use std::collections::BTreeSet;
+
 use rookery_syntax::ast::{DefElem, Node};
 use rookery_value::{Error, Result, SqlState, Type, text};
 
@@ -16,7 +18,7 @@ enum Kind {
 const ANY_COUNT: Kind = Kind::Number(-1.0, i32::MAX as f64);
 
 pub fn admit_storage_options(options: &[Node]) -> Result<Vec<String>> {
-    let mut spelled: Vec<String> = Vec::new();
+    let (mut spelled, mut seen) = (Vec::new(), BTreeSet::new());
     for option in each!(DefElem in options) {
         let DefElem { defname: name, defnamespace: namespace, .. } = &**option;
         let value = tree::option_text(option).unwrap_or_else(|| "true".to_owned());
@@ -27,12 +29,11 @@ pub fn admit_storage_options(options: &[Node]) -> Result<Vec<String>> {
             continue;
         }
         check(name, &value)?;
-        let start = format!("{name}=");
+        if !seen.insert((namespace, name)) {
+            return Err(repeated(name));
+        }
         match namespace.as_str() {
-            "" if spelled.iter().any(|earlier| earlier.starts_with(&start)) => {
-                return Err(invalid(format!("parameter \"{name}\" specified more than once")));
-            }
-            "" => spelled.push(start + &value),
+            "" => spelled.push(format!("{name}={value}")),
             "toast" if name.contains("vacuum_") => {}
             _ => return Err(invalid(format!("unrecognized parameter \"{namespace}.{name}\""))),
         }
@@ -42,6 +43,7 @@ pub fn admit_storage_options(options: &[Node]) -> Result<Vec<String>> {
 
 /// Those of a column tune PostgreSQL's estimates.
 pub fn admit_column_options(options: &[Node]) -> Result<()> {
+    let mut seen = BTreeSet::new();
     for option in each!(DefElem in options) {
         let (name, value) = (&option.defname, tree::option_text(option).unwrap_or_default());
         if !option.defnamespace.is_empty() {
@@ -58,6 +60,17 @@ pub fn admit_column_options(options: &[Node]) -> Result<()> {
         if !value.trim().parse().is_ok_and(|number: f64| number >= -1.0) {
             return Err(invalid(format!("invalid value for option \"{name}\": {value}")));
         }
+        if !seen.insert(name) {
+            return Err(repeated(name));
+        }
+    }
+    Ok(())
+}
+
+pub fn admit_reset(options: &[Node]) -> Result<()> {
+    if each!(DefElem in options).any(|option| option.arg.is_some()) {
+        let message = "RESET must not include values for parameters";
+        return Err(Error::new(SqlState::SYNTAX_ERROR, message));
     }
     Ok(())
 }
@@ -93,6 +106,10 @@ fn kind_of(name: &str) -> Option<Kind> {
         _ if name.ends_with("_scale_factor") => Kind::Number(0.0, 100.0),
         _ => ANY_COUNT,
     })
+}
+
+fn repeated(name: &str) -> Error {
+    invalid(format!("parameter \"{name}\" specified more than once"))
 }
 
 fn invalid(message: String) -> Error {

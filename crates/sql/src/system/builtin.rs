@@ -274,6 +274,11 @@ pub fn collation_named(name: &str) -> Option<u32> {
         .map(|one| one.0)
 }
 
+/// `None` for the default collation, and for none.
+pub fn other_collation_name(oid: u32) -> Option<&'static str> {
+    COLLATIONS.iter().find(|one| one.0 == oid).map(|one| one.1)
+}
+
 pub fn other_class_named(name: &str) -> Option<Oid> {
     OTHER_CLASSES.iter().find(|one| one.1 == name).map(|one| Oid(one.0))
 }

@@ -224,6 +224,10 @@ impl<'a, 'p> Names<'a, 'p> {
         Names { catalog, search_path, lookups: &UNRECORDED, database: None }
     }
 
+    pub fn is_of_stored_text(self) -> bool {
+        self.database.is_none()
+    }
+
     pub fn refuse_other_database(self, path: &[&str]) -> Result<()> {
         match (path, self.database) {
             (&[named, _, _], Some(own)) if !named.is_empty() && named != own => {

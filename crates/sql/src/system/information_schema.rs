@@ -42,8 +42,8 @@ pub fn tables() -> Vec<SystemTable> {
              numeric_precision_radix int4, numeric_scale int4, datetime_precision int4,
              interval_type varchar, interval_precision int4 = null,
              character_set_catalog name = null, character_set_schema name = null,
-             character_set_name name = null, collation_catalog name = null,
-             collation_schema name = null, collation_name name, domain_catalog name = null,
+             character_set_name name = null, collation_catalog name,
+             collation_schema name, collation_name name, domain_catalog name = null,
              domain_schema name = null, domain_name name = null, udt_catalog name,
              udt_schema name, udt_name name, scope_catalog name = null,
              scope_schema name = null, scope_name name = null, maximum_cardinality int4 = null,
@@ -199,8 +199,11 @@ fn columns(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         };
         let (type_schema, type_name) = context.names().type_path(ty);
         let named = values![&*attribute.name, number, default, yes(!attribute.not_null), data_type];
+        let collation = builtin::other_collation_name(attribute.collation_oid());
         let rest = values![
-            attribute.collation,
+            collation.map(|_| context.session.database()),
+            collation.map(|_| "pg_catalog"),
+            collation,
             context.session.database(),
             context.names().schema_name(type_schema),
             type_name,

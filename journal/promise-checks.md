@@ -491,3 +491,57 @@ No log has a panic. Six nodes stopped by themselves, as many as there were fault
 31 transactions got 40001 with "lost in a failover", and one order said that a node "was lost during the move", though no node had failed.
 
 **Not checked:** as at 03bfeef, and all that is later than 33624d9. The README's known issues stay open: this check did not show them.
+
+## The check at 3239a77
+The same black-box check, against [the same list](../docs/promises-at-371472b.md), was run once at full length, with new seeds, by someone who wrote none of the code.
+**No commit was lost and no answer was wrong, but two clusters failed: a node never came `up` again (P20, P51), and a reader was aborted though no node had failed (P37).** Both were then reproduced.
+There were 1,071,090 transactions and 989 faults and orders. The load average had a median of 86 on 32 cores, and reached 104.
+
+| cluster | seed | load for | faults and orders | transactions (committed) | backups judged | outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 nodes | 643260 | 825 s | 173 | 223,774 (204,362) | 33 | **failed:** `no-recovery` (2) |
+| 6 nodes in 3 zones, with the autopilot and slow disks | 643261 | 846 s | 221 | 199,819 (182,143) | 36 | passed |
+| 12 nodes in 2 cells | 643262 | 847 s | 225 | 335,014 (306,620) | 34 | passed |
+| 5 nodes, with moves and no crash | 643263 | 843 s | 370 | 312,483 (292,935) | 75 | **failed:** `reader-aborted` (1) |
+
+**`no-recovery`: after `wipe-two-forget`, the node that remained was never `up`.** It waited for "word from" the two forgotten disks, for 120 s, and for as long again after all nodes had restarted. Every database served meanwhile, and
+its rows were right. That cluster had no further fault in its last two minutes of load. A restored copy had been dropped between the deaths of the two nodes. These steps showed it in three runs of three:
+
+1. Node 1 is killed and forgotten, and comes back.
+2. Node 2 is killed, a database is dropped, and node 0 is killed.
+3. Both come back with empty disks, and are forgotten.
+
+Without the first step, or without the drop, all came `up`. The `fleet forget` that the node then advises does not help. The cause is from reading. The dropped replica is kept while a node is silent, since one of its members was once forgotten
+(`judge_drop`). A drop is recorded only for a partition that is older than a loss (`remove_partition`), so once the directory has been salvaged it never disowns this one. No salvage takes it, since it is not listed, and `Host::missed` counts it for good.
+
+**`reader-aborted`: a reader got 40001, "the transaction was lost in a failover", during a drain.** It was 2.2 s old and had had one answer. Its database had committed nothing for two seconds, which ended as a slow reader did.
+So [the fix](bug-handover-outran-its-confirmation.md) for the like failure at 7f5ce5d did not end this. A throwaway driver showed it in each of four runs of 100 s. It kept moving the leaders of a table of twelve rows among three nodes,
+under three clients that read two rows and then wrote them, eight short readers, and one that paused for 0.3 to 1.5 s after each of four queries.
+
+| tenant | short readers | moves | short readers lost | slow readers lost, none declared `READ ONLY` |
+| --- | --- | --- | --- | --- |
+| two partitions, in two runs | not declared | 251 | 2 of 2,856 | 3 of 47 |
+| whole | not declared | 190 | 0 of 2,839 | 4 of 24 |
+| two partitions | `READ ONLY` | 125 | 0 of 14,708 | 1 of 23 |
+
+Each was lost after its first statement, which in nine of the ten had waited for 0.18 to 4.1 s. With no other load, 36 readers outlived one to five moves. **The cause is not known.** A transaction that has passed the door
+can still open at a leader whose drain has ended, since `Leader::anchor` does not look at that. But that is only a reading.
+
+**"Lost in a failover", with no failover.** This is what the last check left unexplained. The cluster with no crash had 55, the reader among them. Each came during a drain or a move of its database's leader, none was applied, and 49 were under a second old.
+Every end of a leadership has this one message (`kv::Error::LeaderLost`), and counts as `failover` in `db explain`. Two ways to it were shown, with all nodes up:
+
+- A transaction that has only read gives way to a handover after 40 ms, and cannot then write at its former leader. `BEGIN`, `SELECT`, a move of 0.2 s and `UPDATE` gave it three times of three, though nothing that was read had changed.
+  Most of those that were looked at in the history fit that. [packing.md](../docs/packing.md) tells only of the next way.
+- A writer that stays open is aborted by the thirteenth try, after 8.5 s (twice of twice). A split says "the database's rows have moved" instead.
+
+The code 40001 is true, so P4 and P42 hold. **The words are not, which breaks P44:** a move is to have a message of its own.
+
+**"Node N was lost during the move" is untrue too, if the node was drained.** `db move --wait` says that whenever the node ends up without a replica. It came once, on the cluster with zones, while that node was being drained and another was forgotten.
+A drain of the target during a slow copy gave it twice of twice, with all nodes up. That the partition is elsewhere is true, and nothing is lost.
+Once, too, `fleet drain` said that there was no node 6, during `stale-forget` of another node on the cluster with cells. That was not looked into.
+
+**Within the limits.** No busy tenant went more than 20.2 s without a commit (2.5 s with no crash), and but for the failure above every node was `up` within 13 s. The longest transaction other than a reader took 25 s, during `restart-while-away`.
+Apart from the errors that the clients provoke, and lost connections, there were 3,238 of 40001, 48 of 40P01 and 28 of 40003, none of the last on the cluster with no crash. There 17 requests outlasted a client's patience of 3 s, as at 33624d9.
+No log has a panic. Four nodes stopped by themselves, in five faults of a full disk, and no other line is an error. Another 89 orders ended in an error, which the check allows; 47 of them because the database had a move under way.
+
+**Not checked:** as at 03bfeef, and all that is later than 3239a77. The README's known issues stay open: this check did not show them.

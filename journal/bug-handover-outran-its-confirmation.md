@@ -15,4 +15,4 @@ That this is what the check met is inferred: the simulator shows the mechanism, 
 Nor did one at a node that was told to stop during such a pause, with or without the fix. So the cause of what the check met is still only inferred.
 
 It found another way to lose a reader, which 371472b has too. If a leader's node is told to stop, a reader of 0.7 s whose client is at another node gets 40001, though a writer as long commits. No pause is needed.
-By reading, the drain does not wait for a reader that has given way, and neither does the process before it ends.
+By reading, the drain does not wait for a reader that has given way, and neither does the process before it ends. That is [now fixed](bug-stopping-node-lost-a-short-reader.md).

@@ -38,7 +38,8 @@ pub use rookery_partition::{
 };
 pub use router::RouteError;
 
-/// How long a node that is stopping waits for its transactions to end before it hands over.
+/// How long a node that is stopping waits for its transactions to end before it hands over, and
+/// then again for the readers that have outlived their leaders.
 const RETIRING_DRAIN_MAX: Duration = Duration::from_secs(1);
 /// Between one handover and the next. Thousands at once would keep the heirs too busy to answer the
 /// transactions that are being waited for.
@@ -342,8 +343,20 @@ impl Cluster {
         };
         let turns = (0..).zip(&leaders);
         futures::future::join_all(turns.map(|(turn, leader)| hand_over(turn, leader))).await;
-        // The heirs need the last entries and the word to campaign before this node goes.
+        self.await_readers(leaders).await;
+        // The heirs need the last entries and the word to campaign before this node goes, and the
+        // readers their last answers.
         self.env.sleep(2 * rookery_partition::TICK).await;
+    }
+
+    /// No drain waits for the reader of a view, which needs no leader. But it does need this node,
+    /// whether it began at one of the leaders just `deposed` or at an earlier one.
+    async fn await_readers(&self, mut deposed: Vec<Arc<Leader>>) {
+        deposed.extend(self.former_leaders.lock().values().flatten().filter_map(Weak::upgrade));
+        let deadline = self.env.now() + RETIRING_DRAIN_MAX;
+        while !deposed.iter().all(|leader| leader.is_idle()) && self.env.now() < deadline {
+            self.env.sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Hands over the awake leaderships that one of `heirs` can take. It may be elected again.

@@ -116,6 +116,58 @@ fn a_handover_waits_until_its_readers_are_confirmed_though_the_followers_are_slo
     });
 }
 
+/// The drain has long had them give way, so it is not what keeps the process from ending under them.
+#[test]
+fn a_node_that_is_told_to_stop_waits_for_short_readers_at_other_nodes_but_not_for_long_ones() {
+    const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0)";
+    const READ: &str = "SELECT sum(v) FROM t";
+    const SHORT: Duration = Duration::from_millis(700);
+    const STOP_MAX: Duration = Duration::from_millis(2500);
+    let cases = [
+        ("BEGIN", "UPDATE t SET v = 1", false),
+        ("BEGIN", READ, false),
+        ("BEGIN READ ONLY", READ, false),
+        ("BEGIN", READ, true),
+    ];
+    for (is_split, has_long_reader) in [(false, false), (false, true), (true, false)] {
+        for (begin, statement, leads_no_more) in cases {
+            once((Workload::Sql, 0), async move |fleet| {
+                if is_split {
+                    spread(&fleet, Place::ByKey).await;
+                }
+                let home = fleet.stack.partitions(0)[0];
+                let stopping = fleet.leader_of(home).unwrap().0;
+                let mut long = connect(&fleet, 3, TABLE).await;
+                if has_long_reader {
+                    long.run_script("BEGIN; SELECT count(*) FROM items").await.unwrap();
+                }
+                let mut short = connect(&fleet, 3, &format!("{begin}; {statement}")).await;
+                if leads_no_more {
+                    let others = fleet.machines().filter(|&it| it != stopping);
+                    let heirs = Vec::from_iter(others.map(|it| fleet.id(it)));
+                    fleet
+                        .on(stopping, |it| async move { it.cluster.hand_all_to(&heirs).await })
+                        .await;
+                }
+                let stop = async {
+                    let retiring = fleet.stack.retire(&fleet, stopping);
+                    fleet.outside.timeout(STOP_MAX, retiring).await.expect("it stops in time");
+                    fleet.crash(stopping);
+                };
+                let finish = async {
+                    fleet.outside.sleep(SHORT).await;
+                    short.run_script(&format!("{statement}; COMMIT")).await
+                };
+                let outcome = join(stop, finish).await.1;
+                assert!(outcome.is_ok(), "{begin}; {statement}, split: {is_split}: {outcome:?}");
+                fleet.start(stopping);
+                drop(long);
+                short.run_script("DROP TABLE t").await.unwrap();
+            });
+        }
+    }
+}
+
 /// GIVE-WAY-4. It would read an old view at its anchor, and the present everywhere else.
 #[test]
 fn a_transaction_that_has_given_way_alone_does_not_become_a_part_of_a_larger_one() {

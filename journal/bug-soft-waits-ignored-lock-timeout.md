@@ -2,7 +2,7 @@
 
 **How it showed.** With a `lock_timeout` of 300 ms, transfers waited 6.2 s behind a slow reader, in a wait that `pg_locks` showed. It was found by stopping some forty kinds of statement
 that waited, on real processes, whole and split, by both timeouts, a cancel request, `pg_terminate_backend` and `db suspend`. The only other that went on was
-[`CREATE INDEX CONCURRENTLY` under `lock_timeout`](../tests/known-issues/sessions/concurrent_index_ignores_lock_timeout.py).
+[`CREATE INDEX CONCURRENTLY` under `lock_timeout`](bug-concurrent-index-ignored-lock-timeout.md).
 
 **Cause.** Only the lock table was told of the setting. These waits have limits of their own, of up to 30 s.
 

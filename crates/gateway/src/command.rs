@@ -1,9 +1,11 @@
 //! Running one statement, however it arrived: here if it is about the session, else at the leader.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use futures::future::poll_fn;
+use futures::FutureExt;
+use futures::future::{OptionFuture, maybe_done, pending, poll_fn};
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::EmptyQueryResponse;
 use rookery_backend::protocol::{
@@ -14,6 +16,7 @@ use rookery_syntax::{Class, Discard, Piece};
 use rookery_transaction::NOTE_BYTES_MAX;
 use rookery_value::{AbortCause, Error, Result, SqlState, Type};
 
+use crate::blockers::Blockers;
 use crate::client::{Frame, violation};
 use crate::held::Held;
 use crate::login::Login;
@@ -340,18 +343,40 @@ impl Session {
         Ok(sequel)
     }
 
-    /// Until it succeeds, or has found no leader for as long as any other statement looks for one.
+    /// Until it succeeds, has found no leader for as long as any other statement looks for one, or
+    /// has found one transaction in its way for `lock_timeout`.
     async fn take_sequel(&mut self, sequel: Box<Sequel>) -> Result<()> {
         let (mut leaderless_since, mut failures) = (None, 0);
+        let lock_timeout = self.settings.current().timeout("lock_timeout");
+        let (mut blockers, mut last_wait) = (Blockers::default(), None::<Duration>);
         loop {
             self.remote.reset().await;
             self.watch().check()?;
             let (began, work) = (self.gateway.env.now(), Work::Sequel(sequel.clone(), failures));
-            let error = match self.step(work, Ending::Commit).await {
+            // This attempt will wait about as long as the last one did.
+            let survey = lock_timeout.and(last_wait).map(|wait| self.survey_blockers(wait / 2));
+            let mut survey = pin!(maybe_done(OptionFuture::from(survey)));
+            let attempt = tokio::select! {
+                biased;
+                attempt = self.step(work, Ending::Commit) => attempt,
+                never = survey.as_mut().then(|()| pending()) => never,
+            };
+            let error = match attempt {
                 Ok(_) => return Ok(()),
                 Err(error) if !PASSING.contains(&error.state) => return Err(error),
                 Err(error) => error,
             };
+            let has_waited = error.state == SqlState::LOCK_NOT_AVAILABLE;
+            last_wait = has_waited.then(|| self.gateway.env.now() - began);
+            tokio::select! {
+                biased;
+                () = survey.as_mut() => {}
+                error = self.watch().alarm() => return Err(error),
+            }
+            let sighting = survey.take_output().flatten().flatten();
+            if let Some((sighting, lock_timeout)) = sighting.zip(lock_timeout) {
+                blockers.note(sighting, lock_timeout)?;
+            }
             let outage = as_outage(error);
             leaderless_since = outage.as_ref().map(|_| leaderless_since.unwrap_or(began));
             let has_lasted = |since| self.gateway.env.now() - since >= RETRY_LIMIT;

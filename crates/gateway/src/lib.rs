@@ -15,6 +15,7 @@
 
 mod atlas;
 mod block;
+mod blockers;
 mod client;
 mod command;
 mod extended;

@@ -144,6 +144,11 @@ impl Remote {
         &self.tenant
     }
 
+    /// As the last step found it.
+    pub fn last_tenant(&self) -> &Tenant {
+        &self.tenant
+    }
+
     pub fn retire_policy(&self) -> RetirePolicy {
         self.tenant.retire_policy
     }

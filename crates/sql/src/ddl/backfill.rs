@@ -9,7 +9,8 @@
 //! a failover or a move. If it fails or is cancelled, the index stays invalid, as in PostgreSQL.
 //!
 //! Whoever waits for a lock holds up all who come later. So a step that takes more than a moment
-//! gives up with 55P03, and the gateway tries it again after a pause.
+//! gives up with 55P03, and the gateway tries it again after a pause. So it is the gateway that
+//! heeds `lock_timeout` (`gateway/src/blockers.rs`).
 
 use std::time::Duration;
 

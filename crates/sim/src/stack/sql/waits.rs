@@ -542,6 +542,55 @@ fn an_index_is_not_built_for_ever_while_a_partition_has_no_leader() {
     }
 }
 
+#[test]
+fn an_index_is_given_up_once_one_transaction_has_been_in_its_way_for_lock_timeout() {
+    const INDEX: &str = "CREATE INDEX CONCURRENTLY ON t (v)";
+    for is_split in [false, true] {
+        play(|it| async move {
+            let ids = if is_split { it.split().await.map(|ids| ids[0]) } else { [1, 2] };
+            let (holder, indexer) = (it.log_in(0).await, it.log_in(1).await);
+            for (id, millis) in [(ids[0], 1000), (ids[1], 1000), (ids[0], 1), (ids[1], 3000)] {
+                let hold = format!("BEGIN; UPDATE t SET v = 2 WHERE id = {id}");
+                holder.batch_execute(&hold).await.unwrap();
+                let limits = format!("SET lock_timeout = {millis}; SET statement_timeout = '6s'");
+                indexer.batch_execute(&limits).await.unwrap();
+                let began = it.fleet.outside.now();
+                assert_eq!(it.within(7, &indexer, INDEX).await, "55P03", "{id}, {millis} ms");
+                let waited = (it.fleet.outside.now() - began).as_millis();
+                assert!((millis..millis + 1000).contains(&waited), "{waited} for {millis} ms");
+                holder.batch_execute("COMMIT").await.unwrap();
+            }
+            assert_eq!(it.within(7, &indexer, INDEX).await, "ok");
+        });
+    }
+}
+
+/// They overlap, so that the table is not free for several times `lock_timeout`.
+#[test]
+fn short_transactions_do_not_add_up_to_the_lock_timeout_of_an_index() {
+    play(async |it| {
+        let write = async |id: usize| {
+            let writer = it.log_in(id).await;
+            it.rest(300 * id as u64).await;
+            for _ in 0..8 {
+                let update = format!("COMMIT; BEGIN; UPDATE t SET v = v + 1 WHERE id = {id}");
+                assert_eq!(it.within(1, &writer, &update).await, "ok");
+                it.rest(700).await;
+            }
+            writer.batch_execute("COMMIT").await.unwrap();
+        };
+        let index = async {
+            let indexer = it.log_in(0).await;
+            indexer.batch_execute("SET lock_timeout = '1s'").await.unwrap();
+            it.rest(700).await;
+            let began = it.fleet.outside.now();
+            assert_eq!(it.within(20, &indexer, "CREATE INDEX CONCURRENTLY ON t (v)").await, "ok");
+            assert!(it.fleet.outside.now() - began > Duration::from_secs(3));
+        };
+        join!(write(1), write(2), index);
+    });
+}
+
 /// A client would retry 40001, and `IF NOT EXISTS` would then take the invalid index for a good one.
 #[test]
 fn an_index_that_is_left_half_built_is_not_reported_as_rolled_back() {

@@ -1,0 +1,13 @@
+# `CREATE INDEX CONCURRENTLY` ignored `lock_timeout`
+
+**How it showed.** Behind an open transaction, and with a `lock_timeout` of 1 s, it went on until its `statement_timeout` of 6 s. PostgreSQL 15 gives 55P03 once it has waited that long for any one transaction.
+
+**Cause.** So as to hold nobody up, it waits in a lock's queue only for a moment, and tries again. It did not learn who was in its way, so it could not tell one long transaction from many short ones, where PostgreSQL succeeds.
+
+**Fix.** If `lock_timeout` is set and an attempt has found the table busy, the gateway makes a survey in the middle of the next, as `pg_blocking_pids` would. The statement gets 55P03 when it finds a transaction in its way
+that it had found there `lock_timeout` ago (`gateway/src/blockers.rs`). An index that was already added stays invalid, as in PostgreSQL. A survey that misses the wait only puts the error off.
+To wait in the queue for `lock_timeout` would have been simpler, but would stop the table's writers for as long.
+
+**Test.** `an_index_is_given_up_once_one_transaction_has_been_in_its_way_for_lock_timeout`, whole and split, and `short_transactions_do_not_add_up_to_the_lock_timeout_of_an_index`.
+
+**Cost.** Up to five surveys a second while such a statement is held up, which count against the tenant's own. The error comes about half a second late, and later if surveys are slow. No format or protocol changes. Not measured.

@@ -16,6 +16,7 @@ becomes exhausted still waits until one has room.
 
 **Still open.** A delete of arbitrary rows must record which they are before it commits, and can free nothing until then, so no reserve of a fixed size takes every one. Only a `DELETE` of a whole table could do without that, by
 giving the table new indexes as `TRUNCATE` does. That would make it a change of the schema, which waits for every other user of the table, and would help no `DELETE` with a condition. It is among the README's known issues.
+Nor is there a small fix. To admit more than DISK-5 does is what filled the disks. To commit the delete in parts would break its atomicity. To log runs of neighbouring keys as ranges needs a new kind of write, and so a new format, and helps no delete of scattered rows.
 
 **Attacked.** An independent review filled real disks of 120 MB until 53100. Large deletes by a cascade, by `WITH` and by a change of key were refused, and fifteen that were rolled back to a savepoint took no room to speak of.
 Then 300 small deletes, a neighbour's insert and the drop succeeded, and no node ended. Exhausted followers were not tried.

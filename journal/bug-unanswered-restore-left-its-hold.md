@@ -11,4 +11,8 @@ A restore that ends also releases the holds of its order's other attempts.
 
 **Cost.** One more request for a restore. If that node crashes meanwhile and the order is never repeated, or a cell is away for days, the hold still stays.
 
+**Still open.** A bucket can hang up on the write of a hold and carry it out after the restore has ended, which keeps that backup until somebody removes the file. It is among the README's known issues.
+Removing the hold again later only narrows that, since nothing bounds the delay. To let holds expire, or to remove those that no directory here knows, could remove a backup that a paused or another cluster is restoring.
+What would do is a second file that says that a hold was released. That changes what a vault holds, leaves a file for every restore, and can itself be written late, into a backup that has gone. It was not tried: the bug costs only room, and a mistake there would cost a backup.
+
 **Attacked.** An independent review only read the fix, and found nothing. `tests/mended-bugs` again has an entry for a repeat that drops the first attempt's hold.

@@ -8,8 +8,8 @@
 A cursor that locks rows or calls a volatile function is no longer read ahead. Each later write leaves it a before-image of the row or entry, which it lays over what it reads (`sql/src/execute/snapshot.rs`). An update's image has only the columns
 that it set, since others may change the rest. DDL needs none, as it writes only new indexes.
 
-Images are in memory, and rows that were read ahead can spill. So such a cursor is still read ahead once it has 16 MiB of images, even in the middle of a `COPY`, and before a write to one of its tables that is expected to reach 100,000 rows. One that
-reads the catalog is read ahead of DDL. That is [open](../tests/known-issues/sessions/cursor_is_read_ahead_of_a_bulk_write.py).
+Images were in memory, and rows that were read ahead can spill. So such a cursor was still read ahead once it had 16 MiB of images, even in the middle of a `COPY`, and before a write to one of its tables that was expected to reach 100,000 rows.
+Images [now spill](bug-cursor-read-ahead-of-a-bulk-write.md), and that file says what is still open.
 
 **Test.** `a_cursor_claims_only_the_rows_that_it_has_fetched`, `a_cursor_has_its_effects_as_it_is_fetched_after_a_write`, `a_cursor_that_reads_on_after_a_write_shows_the_rows_as_they_were`.
 
@@ -20,5 +20,5 @@ Two cursors that lock one table in opposite orders can now deadlock, as in Postg
 cascades, `COPY`, `TRUNCATE`, DDL and `ROLLBACK TO`. None showed a wrong row. Loans were only read. It found that a cursor which was read ahead [could give rows unclaimed](bug-read-ahead-claims-were-undone.md).
 
 It also tried to close what was open. A `COPY` of any size had the cursor read ahead; it now leaves images like any write, and looks at their size after every 16 KiB
-(`a_cursor_outlasts_a_small_copy_and_sees_nothing_of_a_large_one`). The rest stays open. To show the rows as they were takes something for each row that was written, so no fix in memory alone is bounded. It needs images that spill and can still be
-read by key, or a write buffer that keeps each statement's writes apart. Neither was built.
+(`a_cursor_outlasts_a_small_copy_and_sees_nothing_of_a_large_one`). To show the rows as they were takes something for each row that was written, so no fix in memory alone is bounded. The rest needed images that spill and can still be
+read by key, or a write buffer that keeps each statement's writes apart. The first has [since been built](bug-cursor-read-ahead-of-a-bulk-write.md).

@@ -10,7 +10,7 @@ was read under it. The gateway tells the leader at once, and the leader the othe
 `NOWAIT` falls back on the lock that goes past readers, as `SKIP LOCKED` did. A foreign key's lock now has the mark of `FOR KEY SHARE`, so that neither takes it for a mere read.
 
 A write to such a row, or a plain `FOR UPDATE`, still waits for the transaction, and a deadlock that comes back through it is still a 40001. That cannot be otherwise: the row has been read, and if it changed, a transaction that
-went on to read it again would have seen two states. A span of many locks that also stands for one from before the savepoint is not undone ([open](../tests/known-issues/isolation/span_of_locks_outlasts_a_rollback_to_a_savepoint.py)).
+went on to read it again would have seen two states. A span of many locks that also stood for one from before the savepoint was not undone ([since fixed](bug-span-outlasted-a-rollback.md)).
 
 **Test.** `skip_locked_gives_a_row_whose_claim_was_undone`, `a_rollback_to_a_savepoint_frees_all_but_what_was_read`, `nowait_goes_past_a_read_but_not_past_a_foreign_key`,
 `a_deadlock_does_not_come_back_for_ever_through_a_row_that_is_claimed_again`, and the lock table's story `savepoints`.
@@ -22,6 +22,5 @@ transaction's foreign key refers to, as PostgreSQL does. Speed was not measured.
 names, `LOCK TABLE`), and another session then tried to change it. One kind was unguarded: [an undone span before a `LOCK TABLE`](bug-undone-span-lost-its-reads.md). Five clients that wrote on what they had read under an undone savepoint showed no write skew. Each node was paused during
 the undo, for 0.3 s (the transaction committed rightly) and for 1.3 s (it got 40001), and no lock was left. `an_undo_that_is_lost_repeated_or_late_undoes_nothing_else` and `no_sequence_of_rollbacks_frees_a_write_that_stands_or_a_read` are new.
 
-It also tried to close what was open: one lock from before the savepoint kept a whole span. A span now remembers its first 1,024 locks, or 128 on ranges, and is undone if it has no others from before (UNDO-4;
-`a_span_is_undone_but_for_its_locks_from_before_the_savepoint`). Beyond that it [stays open](../tests/known-issues/isolation/span_of_locks_outlasts_a_rollback_to_a_savepoint.py): to tell any number of kept locks from undone ones takes memory for each,
-which is what a span exists to avoid, and the lock table cannot spill.
+It also tried to close what was open: one lock from before the savepoint kept a whole span. A span was made to remember its first 1,024 locks, or 128 on ranges, and was undone if it had no others from before
+(`a_span_is_undone_but_for_its_locks_from_before_the_savepoint`). That limit has [since gone](bug-span-outlasted-a-rollback.md).

@@ -131,7 +131,7 @@ impl Worker<'_, '_, '_> {
         let ids: Vec<_> = self.open.portals.keys().copied().collect();
         for id in ids {
             let Some(mut portal) = self.open.portals.remove(&id) else { continue };
-            if portal.may_need_finishing() && !portal.rows.outlasts(write) {
+            if portal.may_need_finishing() && !portal.rows.outlasts(write, &self.sql().0) {
                 let (mut finished, locks_rows) =
                     (sql::SpillQueue::default(), portal.rows.locks_rows());
                 self.session.is_reading_ahead = true;

@@ -106,12 +106,16 @@ impl Portal {
 
     /// Whether it can be read on after `statement`, which may write, and still show what it would now.
     /// With none, that is after a further slice of a COPY's data.
-    pub fn outlasts(&self, statement: Option<&Prepared>) -> bool {
+    pub fn outlasts(&self, statement: Option<&Prepared>, context: &Context<'_>) -> bool {
         let Rows::Running { frame: Frame { snapshot: Some(snapshot), .. }, .. } = &self.rows else {
             return false;
         };
-        !(snapshot.is_large()
-            || statement.and_then(Prepared::bulk_target).is_some_and(|rows| snapshot.covers(rows))
+        let target = statement.and_then(Prepared::bulk_target).filter(|it| snapshot.covers(it.0));
+        let coming = target.map_or((0, 0), |(index, rows)| {
+            let size = context.kv.size(index);
+            (rows, (size.bytes / size.rows.max(1)).max(0) as usize)
+        });
+        !(snapshot.is_full(coming)
             || self.reads_catalog && statement.is_some_and(Prepared::is_utility))
     }
 

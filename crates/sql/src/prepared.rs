@@ -134,11 +134,11 @@ impl Prepared {
         matches!(self.action, Action::Utility)
     }
 
-    /// The rows of a table of which it may be about to write very many.
-    pub(crate) fn bulk_target(&self) -> Option<IndexId> {
+    /// The rows of a table of which it may be about to write very many, and how many.
+    pub(crate) fn bulk_target(&self) -> Option<(IndexId, usize)> {
         let Action::Write(write) = &self.action else { return None };
         let (table, plan) = write.source();
-        plan.is_some_and(|plan| plan.rows >= BULK_ROWS_MIN).then_some(table.rows)
+        plan.filter(|plan| plan.rows >= BULK_ROWS_MIN).map(|plan| (table.rows, plan.rows as usize))
     }
 
     pub(crate) fn text(&self) -> &Arc<str> {

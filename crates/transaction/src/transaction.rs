@@ -34,7 +34,7 @@ use crate::handover::PresentLeaders;
 use crate::idle::{IDLE_NOTICE_INTERVAL, REFUSE_AFTER};
 use crate::leader::{Hold, Kept, Sequel, Shared};
 use crate::loan::{LENDER_BYTES_MAX, Loans};
-use crate::locks::{Claim, Owner, Role, Serial, Standing};
+use crate::locks::{Claim, Owner, Role, Standing};
 use crate::overflow::{INLINE_ROW_BYTES_MAX, may_overflow};
 use crate::prepared::STUCK_AFTER;
 use crate::read::{BATCH_ROWS_MAX, Glimpse, Reader};
@@ -86,8 +86,8 @@ pub struct LocalTransaction {
     pub(crate) conditional: Conditional,
     /// It has locked keys for writing that it may only have searched, so its writes are listed.
     pub(crate) lists_writes: bool,
-    /// For each savepoint, the last lock that the leader had granted then.
-    locks_at_savepoints: Vec<Serial>,
+    /// The number of the last savepoint that was made or rolled back to.
+    savepoints: usize,
     glimpse: Option<Glimpse>,
     pub(crate) ahead: Option<Box<Ahead>>,
     lock_timeout: Option<Duration>,
@@ -161,7 +161,7 @@ impl LocalTransaction {
             last_claim: None,
             conditional: Conditional::default(),
             lists_writes: false,
-            locks_at_savepoints: Vec::new(),
+            savepoints: 0,
             glimpse: None,
             ahead: None,
             lock_timeout: None,
@@ -448,17 +448,20 @@ impl LocalTransaction {
     }
 
     /// The node's consensus waits for the leader's mutex, so that is let go between batches.
-    fn undo_locks(&mut self, Savepoint(number): Savepoint) {
-        let serial = number.checked_sub(1).and_then(|at| self.locks_at_savepoints.get_mut(at));
-        let (Some(serial), mut left) = (serial, Some(usize::MAX)) else { return };
+    fn undo_locks(&mut self, savepoint: Savepoint) {
+        if !(1..=self.savepoints).contains(&savepoint.0) {
+            return;
+        }
+        self.savepoints = savepoint.0;
         self.last_claim = None;
         self.conditional.keep();
+        let mut left = Some(usize::MAX);
         while let Some(count) = left {
             let Ok(mut shared) = self.leader.lock() else { return };
-            left = shared.locks.undo_some(self.owner, *serial, count);
+            left = shared.locks.undo_some(self.owner, savepoint, count);
             if left.is_none() {
                 // The next rollback need not look at these again.
-                *serial = shared.locks.serial();
+                shared.locks.set_savepoint(self.owner, savepoint);
                 shared.locks.cancel_wait(self.owner);
                 self.leader.announce(&mut shared);
             }
@@ -1094,9 +1097,9 @@ impl Transaction for LocalTransaction {
 
     fn savepoint(&mut self) -> Savepoint {
         let savepoint = self.buffer.savepoint();
-        self.locks_at_savepoints.truncate(savepoint.0 - 1);
-        assert_eq!(self.locks_at_savepoints.len(), savepoint.0 - 1, "each savepoint is made here");
-        self.locks_at_savepoints.push(self.leader.shared().locks.serial());
+        assert!(savepoint.0 <= self.savepoints + 1, "each savepoint is made here");
+        self.savepoints = savepoint.0;
+        self.leader.shared().locks.set_savepoint(self.owner, savepoint);
         savepoint
     }
 
@@ -1107,8 +1110,9 @@ impl Transaction for LocalTransaction {
     }
 
     fn keep_locks(&mut self, savepoint: Savepoint) {
-        let present = self.leader.shared().locks.serial();
-        self.locks_at_savepoints.iter_mut().skip(savepoint.0 - 1).for_each(|it| *it = present);
+        let locks = &mut self.leader.shared().locks;
+        (savepoint.0..=self.savepoints)
+            .for_each(|it| locks.set_savepoint(self.owner, Savepoint(it)));
     }
 
     fn release(&mut self, savepoint: Savepoint) {

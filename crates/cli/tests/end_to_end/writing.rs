@@ -169,7 +169,7 @@ fn a_copy_is_not_reported_complete_before_it_has_committed() {
     assert_eq!(writer.finish().unwrap_err().code().unwrap().code(), "23503");
 }
 
-/// The large COPY has its cursor read ahead while it runs, when its rows still lack their parent.
+/// The before-images of the large COPY go to disk while it runs.
 #[test]
 fn a_cursor_outlasts_a_small_copy_and_sees_nothing_of_a_large_one() {
     let cluster = Cluster::start();
@@ -187,7 +187,7 @@ fn a_cursor_outlasts_a_small_copy_and_sees_nothing_of_a_large_one() {
         let stories = [
             ("FOR UPDATE", "100\t1\tone\n", "19"),
             ("WHERE pg_try_advisory_lock(id)", "100\t\\N\tone\n", "20"),
-            ("FOR UPDATE", &large, "0"),
+            ("FOR UPDATE", &large, "19"),
         ];
         for (clause, data, expected) in stories {
             let declare = format!("BEGIN; DECLARE c CURSOR FOR SELECT FROM job {clause}; FETCH c");
@@ -198,6 +198,88 @@ fn a_cursor_outlasts_a_small_copy_and_sees_nothing_of_a_large_one() {
             client.batch_execute("ROLLBACK").unwrap();
         }
     }
+}
+
+fn count_unclaimed(url: &str) -> String {
+    sql(url, "SELECT count(*) FROM (SELECT FROM job FOR UPDATE SKIP LOCKED) it")
+}
+
+#[test]
+fn a_cursor_is_not_read_ahead_of_a_bulk_write() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    let client = &mut connect(&url).unwrap();
+    sql(
+        &url,
+        "CREATE TABLE job (id int PRIMARY KEY); INSERT INTO job SELECT generate_series(1, 20)",
+    );
+    let data = String::from_iter((100..200_100).map(|id| format!("{id}\n")));
+    for (clause, expected) in [("FOR UPDATE", "19"), ("WHERE pg_try_advisory_lock(id)", "20")] {
+        for is_copy in [true, false] {
+            let declare = format!("BEGIN; DECLARE c CURSOR FOR SELECT FROM job {clause}; FETCH c");
+            client.batch_execute(&declare).unwrap();
+            let written = match is_copy {
+                true => copy_in(client, "COPY job FROM STDIN", data.as_bytes()),
+                false => client.execute("INSERT INTO job SELECT generate_series(100, 200099)", &[]),
+            };
+            assert_eq!(written.unwrap(), 200_000);
+            assert_eq!(count_unclaimed(&url), expected, "{clause}");
+            assert_eq!(client.execute("FETCH ALL c", &[]).unwrap(), 19);
+            client.batch_execute("ROLLBACK").unwrap();
+        }
+    }
+}
+
+/// A row's before-images lie in several runs on disk, and in memory.
+#[test]
+fn a_cursor_shows_the_rows_as_they_were_though_its_images_are_on_disk() {
+    const WRITES: &str = "UPDATE job SET body = 'first', n = n + 1 WHERE id % 5 <> 0;
+        SAVEPOINT s; DELETE FROM job WHERE id > 500; ROLLBACK TO s;
+        UPDATE job SET n = -n, body = repeat('y', 20000) WHERE id % 3 <> 0;
+        DELETE FROM job WHERE id % 4 <> 0; UPDATE job SET id = id + 5000 WHERE id % 8 = 0;
+        INSERT INTO job SELECT id, id, 'new' FROM generate_series(1, 1500, 2) id";
+    const QUERIES: [&str; 4] = [
+        "WHERE pg_try_advisory_lock(id % 10) ORDER BY id",
+        "ORDER BY id DESC FOR UPDATE",
+        "WHERE n BETWEEN 100 AND 140 ORDER BY n FOR UPDATE SKIP LOCKED",
+        "WHERE id IN (0, 1, 5, 8, 15, 600, 1200, 1201, 5008) ORDER BY id FOR SHARE",
+    ];
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE job (id int PRIMARY KEY, n int, body text); CREATE INDEX ON job (n)");
+    sql(
+        &url,
+        "INSERT INTO job SELECT id, id, rpad(id::text, 20000) FROM generate_series(1, 1200) id",
+    );
+    let client = &mut connect(&url).unwrap();
+    let mut rows = |statement: &str| -> Vec<(i32, i32, String)> {
+        let rows = client.query(statement, &[]).unwrap();
+        rows.iter().map(|row| (row.get(0), row.get(1), row.get(2))).collect()
+    };
+    let queries = QUERIES.map(|it| format!("SELECT id, n, md5(body) FROM job {it}"));
+    let expected = queries.each_ref().map(|it| rows(it));
+    rows("BEGIN");
+    for (number, query) in queries.iter().enumerate() {
+        rows(&format!("DECLARE c{number} CURSOR FOR {query}"));
+    }
+    WRITES.split(';').for_each(|write| drop(rows(write)));
+    for (number, expected) in expected.iter().enumerate() {
+        let fetched = ["1", "3", "ALL"].map(|count| rows(&format!("FETCH {count} c{number}")));
+        assert!(fetched.concat() == *expected, "{}", QUERIES[number]);
+    }
+}
+
+#[test]
+fn a_rollback_to_a_savepoint_undoes_a_span_of_locks_however_many_came_before() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE job (id int PRIMARY KEY)");
+    sql(&url, "INSERT INTO job SELECT generate_series(1, 450)");
+    let lock = |id| format!("SELECT FROM job WHERE id >= {id} AND id < {} FOR UPDATE;", id + 1);
+    let [kept, undone] = [1..=150, 151..=450].map(|ids| String::from_iter(ids.map(lock)));
+    let mut client = connect(&url).unwrap();
+    client.batch_execute(&format!("BEGIN; {kept} SAVEPOINT s; {undone} ROLLBACK TO s")).unwrap();
+    assert_eq!(count_unclaimed(&url), "300");
 }
 
 #[test]

@@ -166,13 +166,13 @@ impl Scanning {
             if let Some(scan) = self.open.as_mut().filter(|scan| !scan.range.is_empty()) {
                 scan.limit = self.batch_rows;
                 let batch = match self.fragment.as_ref().zip(context.kv.spread()) {
-                    Some((fragment, spread)) => spread.sift(scan, fragment).await,
+                    Some((fragment, spread)) => spread.sift(scan, fragment).await.sql(),
                     None => match &self.snapshot {
                         Some(snapshot) => Box::pin(snapshot.scan(context.kv, scan)).await,
-                        None => context.kv.scan(scan).await,
+                        None => context.kv.scan(scan).await.sql(),
                     },
                 };
-                self.batch = batch.sql()?.into_iter();
+                self.batch = batch?.into_iter();
                 if self.batch.len() > 1
                     && self.plan.reads_entries()
                     && context.kv.spread().is_some()

@@ -4,8 +4,12 @@
 //! Most cursors keep out their own transaction's by being read to their end first, but one that locks
 //! rows or has effects would then do so for rows that nobody has fetched. So for such a one, each
 //! later write leaves a *before-image*, which the cursor lays over what it reads.
+//!
+//! Images that outgrow memory go to disk, as one sorted *run* for each index. An image says how a row
+//! was before the writes of its own run, so those of one row are laid over it from the latest back.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -14,22 +18,52 @@ use rookery_kv::{
 };
 use rookery_value::{Error, Result, SqlState};
 
+use super::SpillQueue;
 use crate::context::Context;
 use crate::error::KvResult;
 
-/// A cursor with more images than this is read to its end before the next write, since that can spill.
+/// More than this go to disk. If there is no room, the cursor is read to its end before the next write.
 const BYTES_WANTED_MAX: usize = 16 << 20;
-/// A statement that leaves more than this goes on, and the cursor fails.
+/// A statement that leaves more than this in memory goes on, and the cursor fails.
 const BYTES_MAX: usize = 8 * BYTES_WANTED_MAX;
+/// A cursor is also read to its end rather than take more of its tenant's temporary files than this.
+const SPILLED_BYTES_WANTED_MAX: usize = 1 << 30;
+/// A block ends with the image that takes it past this. One of each run is kept in memory.
+const BLOCK_BYTES: usize = 64 << 10;
 const IMAGE_OVERHEAD_BYTES: usize = 96;
 
 /// Of the indexes that one cursor reads.
 pub(crate) struct Snapshot(Mutex<Images>);
 
+type ByKey = BTreeMap<Vec<u8>, Image>;
+
+#[derive(Default)]
 struct Images {
-    by_index: BTreeMap<IndexId, BTreeMap<Vec<u8>, Image>>,
+    /// Those in memory, which are the latest.
+    by_index: BTreeMap<IndexId, ByKey>,
     bytes: usize,
+    /// The earliest first.
+    runs: Vec<Arc<Run>>,
+    spilled_bytes: usize,
+    cannot_spill: bool,
 }
+
+struct Run {
+    index: IndexId,
+    /// In ascending order.
+    blocks: Vec<Block>,
+    /// With its place among them.
+    last_read: Mutex<Option<(usize, Arc<ByKey>)>>,
+}
+
+struct Block {
+    /// From its first key through its last.
+    keys: KeyRange,
+    images: SpillQueue,
+}
+
+/// An image on disk: its key, the columns if it is an update's, and the cells unless there was no row.
+type Record = (Vec<u8>, Option<Vec<ColumnId>>, Option<Vec<u8>>);
 
 enum Image {
     Absent,
@@ -45,7 +79,7 @@ pub(crate) struct Snapshots(Vec<Weak<Snapshot>>);
 impl Snapshots {
     pub fn take(&mut self, indexes: impl Iterator<Item = IndexId>) -> Arc<Snapshot> {
         let by_index = indexes.map(|index| (index, BTreeMap::new())).collect();
-        let snapshot = Arc::new(Snapshot(Mutex::new(Images { by_index, bytes: 0 })));
+        let snapshot = Arc::new(Snapshot(Mutex::new(Images { by_index, ..Images::default() })));
         self.0.retain(|it| it.strong_count() > 0);
         self.0.push(Arc::downgrade(&snapshot));
         snapshot
@@ -81,9 +115,9 @@ impl Snapshots {
     /// An image outlasts a rollback to a savepoint, and stays true, since its row stays locked.
     fn note(&self, index: IndexId, key: &[u8], image: impl Fn(Option<Image>) -> Image) {
         for snapshot in self.0.iter().filter_map(Weak::upgrade) {
-            let Images { by_index, bytes } = &mut *snapshot.0.lock();
+            let Images { by_index, bytes, .. } = &mut *snapshot.0.lock();
             let Some(images) = by_index.get_mut(&index) else { continue };
-            let size = |image: &Image| IMAGE_OVERHEAD_BYTES + key.len() + image.bytes();
+            let size = |image: &Image| image.bytes(key);
             let earlier = images.remove(key);
             *bytes -= earlier.as_ref().map_or(0, size);
             let image = image(earlier);
@@ -97,11 +131,31 @@ impl Snapshots {
 }
 
 impl Image {
-    fn bytes(&self) -> usize {
-        match self {
+    fn bytes(&self, key: &[u8]) -> usize {
+        let cells = match self {
             Image::Absent => 0,
             Image::Deleted(cells) | Image::Updated(_, cells) => cells.len(),
+        };
+        IMAGE_OVERHEAD_BYTES + key.len() + cells
+    }
+
+    fn to_record(&self, key: &[u8]) -> Record {
+        match self {
+            Image::Absent => (key.to_vec(), None, None),
+            Image::Deleted(row) => (key.to_vec(), None, Some(row.clone())),
+            Image::Updated(columns, former) => {
+                (key.to_vec(), Some(columns.clone()), Some(former.clone()))
+            }
         }
+    }
+
+    fn from_record((key, columns, cells): Record) -> (Vec<u8>, Image) {
+        let image = match (columns, cells) {
+            (_, None) => Image::Absent,
+            (None, Some(row)) => Image::Deleted(row),
+            (Some(columns), Some(former)) => Image::Updated(columns, former),
+        };
+        (key, image)
     }
 
     fn restore(&self, present: Option<Vec<u8>>) -> Option<Vec<u8>> {
@@ -115,17 +169,69 @@ impl Image {
     }
 }
 
+impl Images {
+    fn wants_to_spill(&self) -> bool {
+        self.bytes > BYTES_WANTED_MAX && !self.cannot_spill && !self.by_index.is_empty()
+    }
+
+    /// Those of `index` in memory that make up the next block.
+    fn records_after(&self, index: IndexId, last: Option<&[u8]>) -> Vec<Record> {
+        let (mut records, mut bytes) = (Vec::new(), 0);
+        let rest = (last.map_or(Unbounded, Excluded), Unbounded);
+        for (key, image) in self.by_index[&index].range::<[u8], _>(rest) {
+            records.push(image.to_record(key));
+            bytes += image.bytes(key);
+            if bytes > BLOCK_BYTES {
+                break;
+            }
+        }
+        records
+    }
+}
+
+impl Run {
+    /// The place of the first block that a scan of `range` comes to.
+    fn first_block(&self, range: &KeyRange, direction: Direction) -> Option<usize> {
+        let is_before = |it: &Block| it.keys.end.as_ref().is_some_and(|end| *end <= range.start);
+        let is_after = |it: &Block| range.end.as_ref().is_some_and(|end| *end <= it.keys.start);
+        let mut places =
+            self.blocks.partition_point(is_before)..self.blocks.partition_point(|it| !is_after(it));
+        match direction {
+            Direction::Forward => places.next(),
+            Direction::Backward => places.next_back(),
+        }
+    }
+
+    async fn read(&self, place: usize) -> Result<Arc<ByKey>> {
+        let last_read = self.last_read.lock().clone();
+        if let Some((_, images)) = last_read.filter(|it| it.0 == place) {
+            return Ok(images);
+        }
+        let (mut records, mut images) = (self.blocks[place].images.clone(), ByKey::new());
+        while let Some(record) = records.pop().await? {
+            images.extend([Image::from_record(record)]);
+        }
+        Ok(self.last_read.lock().insert((place, Arc::new(images))).1.clone())
+    }
+}
+
 impl Snapshot {
     pub fn covers(&self, index: IndexId) -> bool {
         self.0.lock().by_index.contains_key(&index)
     }
 
-    pub fn is_large(&self) -> bool {
-        self.0.lock().bytes > BYTES_WANTED_MAX
+    /// Whether it should be given no more images, with `rows` of `row_bytes` each about to come.
+    pub fn is_full(&self, (rows, row_bytes): (usize, usize)) -> bool {
+        let (images, coming) =
+            (self.0.lock(), rows.saturating_mul(IMAGE_OVERHEAD_BYTES + row_bytes));
+        images.cannot_spill
+            || images.spilled_bytes.saturating_add(coming) > SPILLED_BYTES_WANTED_MAX
     }
 
     pub fn close(&self) {
-        self.0.lock().by_index.clear();
+        let mut images = self.0.lock();
+        images.by_index.clear();
+        images.runs.clear();
     }
 
     /// Call it before each row.
@@ -137,21 +243,67 @@ impl Snapshot {
         Ok(())
     }
 
-    /// Like [`Transaction::scan`].
-    pub async fn scan(
-        &self,
-        kv: &mut dyn Transaction,
-        scan: &mut kv::Scan,
-    ) -> kv::Result<Vec<Pair>> {
-        while !scan.range.is_empty() {
-            let mut passed = scan.range.clone();
-            let present = kv.scan(scan).await?;
-            match scan.direction {
-                _ if present.is_empty() || scan.range.is_empty() => scan.range = KeyRange::EMPTY,
-                Direction::Forward => passed.end = Some(scan.range.start.clone()),
-                Direction::Backward => passed.start = scan.range.end.clone().unwrap_or_default(),
+    /// The images stay in memory until all are on disk, so this may fail or be dropped at any point.
+    async fn spill(&self, context: &mut Context<'_>) -> Result<()> {
+        let (indexes, mut runs) =
+            (Vec::from_iter(self.0.lock().by_index.keys().copied()), Vec::new());
+        for index in indexes {
+            let mut blocks = Vec::new();
+            let mut records = self.0.lock().records_after(index, None);
+            while let Some(((first, ..), (last, ..))) = records.first().zip(records.last()) {
+                let keys = KeyRange { start: first.clone(), end: Some(KeyRange::successor(last)) };
+                let mut images = SpillQueue::default();
+                for record in &records {
+                    images.push(record, context).await?;
+                }
+                images.flush(context).await?;
+                blocks.push(Block { keys, images });
+                records = self.0.lock().records_after(index, Some(last));
             }
-            let mut rows = self.restore_all(scan.index, &passed, present);
+            if !blocks.is_empty() {
+                runs.push(Arc::new(Run { index, blocks, last_read: Mutex::default() }));
+            }
+        }
+        let images = &mut *self.0.lock();
+        images.runs.extend(runs);
+        images.by_index.values_mut().for_each(BTreeMap::clear);
+        images.spilled_bytes += std::mem::take(&mut images.bytes);
+        Ok(())
+    }
+
+    /// The latest first.
+    fn runs(&self, index: IndexId) -> Vec<Arc<Run>> {
+        self.0.lock().runs.iter().rev().filter(|it| it.index == index).cloned().collect()
+    }
+
+    /// Like [`Transaction::scan`].
+    pub async fn scan(&self, kv: &mut dyn Transaction, scan: &mut kv::Scan) -> Result<Vec<Pair>> {
+        while !scan.range.is_empty() {
+            // Any number of rows may have been deleted, so it stays within one block of each run.
+            let mut part = scan.clone();
+            for run in self.runs(scan.index) {
+                let Some(place) = run.first_block(&part.range, scan.direction) else { continue };
+                let (block, KeyRange { start, end }) = (&run.blocks[place].keys, &mut part.range);
+                match scan.direction {
+                    Direction::Forward => {
+                        *end = end.take().into_iter().chain(block.end.clone()).min()
+                    }
+                    Direction::Backward => *start = block.start.clone().max(std::mem::take(start)),
+                }
+            }
+            let mut passed = part.range.clone();
+            let present = kv.scan(&mut part).await.sql()?;
+            match scan.direction {
+                _ if present.is_empty() || part.range.is_empty() => {}
+                Direction::Forward => passed.end = Some(part.range.start),
+                Direction::Backward => passed.start = part.range.end.unwrap_or_default(),
+            }
+            match scan.direction {
+                _ if passed == scan.range => scan.range = KeyRange::EMPTY,
+                Direction::Forward => scan.range.start = passed.end.clone().unwrap_or_default(),
+                Direction::Backward => scan.range.end = Some(passed.start.clone()),
+            }
+            let mut rows = self.restore_all(scan.index, &passed, present).await?;
             if scan.direction == Direction::Backward {
                 rows.reverse();
             }
@@ -162,19 +314,40 @@ impl Snapshot {
         Ok(Vec::new())
     }
 
-    /// In ascending order.
-    fn restore_all(&self, index: IndexId, range: &KeyRange, present: Vec<Pair>) -> Vec<Pair> {
-        let (mut rows, images) = (BTreeMap::from_iter(present), self.0.lock());
-        let images = images.by_index.get(&index).into_iter();
-        for (key, image) in images.flat_map(|it| it.range::<[u8], _>(range.bounds())) {
-            let former = image.restore(rows.remove(key));
-            rows.extend(former.map(|row| (key.clone(), row)));
+    /// In ascending order. `range` meets at most one block of each run.
+    async fn restore_all(
+        &self,
+        index: IndexId,
+        range: &KeyRange,
+        present: Vec<Pair>,
+    ) -> Result<Vec<Pair>> {
+        let mut rows = BTreeMap::from_iter(present);
+        let mut restore = |images: &ByKey| {
+            for (key, image) in images.range::<[u8], _>(range.bounds()) {
+                let former = image.restore(rows.remove(key));
+                rows.extend(former.map(|row| (key.clone(), row)));
+            }
+        };
+        self.0.lock().by_index.get(&index).into_iter().for_each(&mut restore);
+        for run in self.runs(index) {
+            if let Some(place) = run.first_block(range, Direction::Forward) {
+                restore(&*run.read(place).await?);
+            }
         }
-        rows.into_iter().collect()
+        Ok(rows.into_iter().collect())
     }
 }
 
 impl Context<'_> {
+    /// Call it after noting a write. The write does not fail for want of room for its image.
+    pub(crate) async fn spill_images(&mut self) {
+        let open = self.state.snapshots.0.iter().filter_map(Weak::upgrade);
+        for snapshot in Vec::from_iter(open.filter(|it| it.0.lock().wants_to_spill())) {
+            let is_spilled = Box::pin(snapshot.spill(self)).await.is_ok();
+            snapshot.0.lock().cannot_spill = !is_spilled;
+        }
+    }
+
     /// A query's read of one key.
     pub(super) async fn get_in(
         &mut self,
@@ -183,11 +356,11 @@ impl Context<'_> {
         access: Access,
     ) -> Result<Option<Vec<u8>>> {
         let present = self.kv.get(index, key, access, Sees::EarlierStatements).await.sql()?;
-        let Some(images) = snapshot.map(|it| it.0.lock()) else { return Ok(present) };
-        Ok(match images.by_index.get(&index).and_then(|it| it.get(key)) {
-            Some(image) => image.restore(present),
-            None => present,
-        })
+        let Some(snapshot) = snapshot else { return Ok(present) };
+        let present = Vec::from_iter(present.map(|row| (key.to_vec(), row)));
+        let mut former =
+            Box::pin(snapshot.restore_all(index, &KeyRange::only(key), present)).await?;
+        Ok(former.pop().map(|(_, row)| row))
     }
 }
 

@@ -64,6 +64,7 @@ impl Bulk {
             context.state.searches.own.note_insert(table.rows, row_key);
             context.state.snapshots.note_insert(table.rows, row_key);
         }
+        context.spill_images().await;
         if !together || !writer.secondary.is_empty() || !writer.parents.is_empty() {
             let inputs = (writer.indexes().map(|index| index.inputs))
                 .chain(writer.parents.iter().map(|link| link.child_columns))

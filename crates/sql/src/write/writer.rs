@@ -253,6 +253,7 @@ impl TableWriter {
             let patch = encoder.cells(positions.map(|at| (&self.table.columns[at], &new[at])));
             context.kv.update(rows, old.key, old.stored, patch.to_vec()).await.sql()?;
             context.state.snapshots.note_update(rows, old.key, old.stored, patch);
+            context.spill_images().await;
         }
         for index in &self.secondary {
             if !moved && !index.inputs.overlaps(change.written) {
@@ -405,12 +406,14 @@ impl Context<'_> {
     async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> Result<()> {
         self.kv.insert(index, key, row).await.sql()?;
         self.state.snapshots.note_insert(index, key);
+        self.spill_images().await;
         Ok(())
     }
 
     async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> Result<()> {
         self.kv.delete(index, key, old).await.sql()?;
         self.state.snapshots.note_delete(index, key, old);
+        self.spill_images().await;
         Ok(())
     }
 }

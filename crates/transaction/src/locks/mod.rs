@@ -27,8 +27,7 @@ use smallvec::SmallVec;
 use holders::Holders;
 pub use listing::ListedLock;
 use overtaking::Overtaking;
-use savepoints::FirstLocks;
-pub(crate) use savepoints::Serial;
+use savepoints::{Replaced, Serial};
 use stale::{REMOVED_AT_ONCE_MAX, Stale};
 pub(crate) use standing::Standing;
 
@@ -39,6 +38,10 @@ use crate::transaction::UNLOCKED_READS_MAX;
 const SPAN_WEIGHT: usize = 1 << 16;
 /// At this weight the transaction waits for that range, which bounds its memory.
 const WEIGHT_MAX: usize = 8 * SPAN_WEIGHT;
+/// The first locks stay out of a span, which would otherwise claim all the rows from a job that was
+/// picked to those that were then loaded. They must not come near to needing a span themselves.
+const UNSPANNED_MAX: usize = 512;
+const UNSPANNED_WEIGHT_MAX: usize = SPAN_WEIGHT / 2;
 /// A long key takes more memory.
 const KEY_BYTES_PER_WEIGHT: usize = 64;
 /// Ranges are searched one by one, so there may be far fewer of them.
@@ -154,7 +157,10 @@ struct Holdings {
     weights: SmallVec<[(Class, usize); 8]>,
     /// The classes whose locks have been replaced by a span. Their spans are the first of `claims`.
     spanned: Vec<Class>,
-    first_locks: Vec<FirstLocks>,
+    /// For each savepoint, the last lock that had been granted then. Some may have been released.
+    savepoints: Vec<Serial>,
+    /// UNDO-4. Those that were replaced first come first.
+    replaced: BTreeMap<Class, Vec<Replaced>>,
     role: Role,
     /// How long a writer waits before it has this one give way, beyond what it waits for any reader.
     patience: Duration,
@@ -344,6 +350,23 @@ impl IndexLocks {
         if holders.get().is_empty() {
             holders.remove();
         }
+    }
+}
+
+impl Holdings {
+    /// Tells which of its locks a new span of `class` replaces: all but the first few.
+    fn spannable(&self, class: Class) -> impl Fn(&Claim) -> bool + use<> {
+        let (mut held, mut total) = (self.claims.iter().filter(|it| it.class() == class), 0);
+        let oldest = if self.spanned.contains(&class) {
+            held.next().expect("the span is the first of its class").serial
+        } else {
+            let rest = held.enumerate().skip_while(|(count, it)| {
+                total += weight(it);
+                *count < UNSPANNED_MAX && total <= UNSPANNED_WEIGHT_MAX
+            });
+            rest.map(|(_, it)| it.serial).min().unwrap_or_default()
+        };
+        move |it| it.class() == class && it.serial >= oldest
     }
 }
 
@@ -685,6 +708,10 @@ impl LockTable {
 
     fn record(&mut self, owner: Owner, mut claim: Claim) {
         claim.serial = self.serial.advance();
+        self.record_as_granted(owner, claim);
+    }
+
+    fn record_as_granted(&mut self, owner: Owner, claim: Claim) {
         let locks = self.indexes.entry(claim.index).or_default();
         match &claim.span {
             Span::Key(key) => locks.keys.entry(key.clone()).or_default().add(owner, claim.access),
@@ -703,38 +730,33 @@ impl LockTable {
         weights.iter().find(|it| it.0 == class).map_or(0, |it| it.1)
     }
 
-    /// One claim that covers `claim` and all that `owner` holds of its class.
+    /// One claim that covers `claim` and all of its class that `owner` would give up for a span.
     fn spanning(&self, owner: Owner, claim: Claim) -> Claim {
-        let (mut span, mut access) = (claim.to_range(), claim.access);
-        // Keys mostly come in order, so the first and `claim` leave little to extend.
-        for held in self.holdings[&owner].claims.iter().filter(|it| it.class() == claim.class()) {
-            access = access | held.access;
-            if matches!(&held.span, Span::Key(key) if span.contains(key)) {
-                continue;
-            }
-            let KeyRange { start, end } = held.to_range();
-            span.start = span.start.min(start);
-            span.end = span.end.zip(end).map(|(one, other)| one.max(other));
-        }
-        Claim::range(claim.index, span, access)
+        let holdings = &self.holdings[&owner];
+        let is_spannable = holdings.spannable(claim.class());
+        span_of(&claim, holdings.claims.iter().filter(|it| is_spannable(it)))
     }
 
     fn replace_with_span(&mut self, owner: Owner, span: Claim) {
         let holdings = self.holdings.entry(owner).or_default();
+        let is_spannable = holdings.spannable(span.class());
+        let claims = Vec::from_iter(holdings.claims.extract_if(.., |it| is_spannable(it)));
+        let left = || holdings.claims.iter().filter(|it| it.class() == span.class());
+        let left_ranges = Vec::from_iter(left().filter_map(|it| match &it.span {
+            Span::Key(_) => None,
+            Span::Range(range) => Some((owner, it.access, range.clone())),
+        }));
         holdings.weights.retain(|(class, _)| *class != span.class());
-        let claims =
-            Vec::from_iter(holdings.claims.extract_if(.., |it| it.class() == span.class()));
+        holdings.weights.push((span.class(), left().map(weight).sum()));
+        holdings.remember(span.class(), &claims, self.serial);
         if !holdings.spanned.contains(&span.class()) {
             holdings.spanned.push(span.class());
-            holdings.first_locks.extend(FirstLocks::of(&claims));
         }
-        let oldest = claims.iter().map(|it| it.serial).min();
         self.remove(owner, claims, [span.class()]);
+        self.indexes.entry(span.index).or_default().ranges.extend(left_ranges);
         self.record(owner, span);
         // To the front, where `stretch` finds it at once however much else the owner holds.
-        let claims = &mut self.holdings.entry(owner).or_default().claims;
-        claims.rotate_right(1);
-        claims[0].serial = oldest.unwrap_or(claims[0].serial); // UNDO-3
+        self.holdings.entry(owner).or_default().claims.rotate_right(1);
     }
 
     /// A bulk load mostly goes up through the keys, so its span grows to the next if that is free.
@@ -750,6 +772,9 @@ impl LockTable {
         let Claim { span: Span::Range(span), access, .. } = &holdings.claims[place] else {
             unreachable!("the span is the first of its class");
         };
+        if !holdings.is_since_savepoint(&holdings.claims[place]) {
+            return false;
+        }
         let Some(end) = span.end.as_ref().filter(|end| end[..] <= key[..]) else { return false };
         let gap = KeyRange { start: end.clone(), end: Some(KeyRange::successor(key)) };
         let (access, gap) = (*access, Claim::range(claim.index, gap, *access));
@@ -780,7 +805,7 @@ impl LockTable {
         self.unused_table_locks.retain(|it| it.0 != owner);
     }
 
-    /// `claims` are all that `owner` holds of `classes`, so one pass finds a class's ranges.
+    /// Removes the keys among `claims`, and all the ranges that `owner` holds of `classes`.
     fn remove(
         &mut self,
         owner: Owner,
@@ -894,6 +919,21 @@ impl LockTable {
         }
         None
     }
+}
+
+fn span_of<'a>(claim: &Claim, others: impl Iterator<Item = &'a Claim>) -> Claim {
+    let (mut span, mut access) = (claim.to_range(), claim.access);
+    // Keys mostly come in order, so the first and `claim` leave little to extend.
+    for held in others {
+        access = access | held.access;
+        if matches!(&held.span, Span::Key(key) if span.contains(key)) {
+            continue;
+        }
+        let KeyRange { start, end } = held.to_range();
+        span.start = span.start.min(start);
+        span.end = span.end.zip(end).map(|(one, other)| one.max(other));
+    }
+    Claim::range(claim.index, span, access)
 }
 
 fn weight(claim: &Claim) -> usize {

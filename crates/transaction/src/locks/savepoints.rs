@@ -6,45 +6,71 @@
 //!         So it claims nothing, and still covers each read that took no lock because of it.
 //! UNDO-2. One under which nothing can have been read is freed: an advisory lock, and that of `LOCK TABLE`
 //!         on a table's rows, if its owner has asked for no other lock on them since.
-//! UNDO-3. A span is as old as the oldest lock that it has replaced. Before it is undone, the stale keys
-//!         that rely on it are swept (STALE-2).
-//! UNDO-4. A span remembers its first locks. If it has no others from before the savepoint, those are
-//!         held on their own again and the span is undone. Otherwise it stays whole.
+//! UNDO-3. A span is undone like any lock that was granted when it was made, so it is not stretched after a
+//!         later savepoint. Before it is undone, the stale keys that rely on it are swept (STALE-2).
+//! UNDO-4. The locks that a span replaces are remembered if they were held at a savepoint that still
+//!         exists. A rollback to that one holds them again before it undoes the span.
+//! UNDO-5. Of too many to remember one by one, those of each savepoint are remembered as one span.
 
-use rookery_kv::{Access, ColumnId, ColumnSet, IndexId};
+use rookery_kv::{Access, ColumnId, ColumnSet, IndexId, Savepoint};
 
 use super::stale::REMOVED_AT_ONCE_MAX;
-use super::{Claim, Holdings, LockTable, Owner, SPAN_WEIGHT, Span, Standing, weight};
+use super::{
+    Claim, Class, Holdings, LockTable, Owner, Span, Standing, WEIGHT_MAX, span_of, weight,
+};
 
-/// UNDO-4. They are locked again at once, and must not come near to needing a span themselves.
-const FIRST_LOCKS_MAX: usize = REMOVED_AT_ONCE_MAX;
-const FIRST_LOCKS_WEIGHT_MAX: usize = SPAN_WEIGHT / 2;
+/// UNDO-5. For each class. Beyond it, one more is remembered for each savepoint at most.
+const REPLACED_WEIGHT_MAX: usize = WEIGHT_MAX;
 
-/// UNDO-4.
-pub(super) struct FirstLocks {
-    claims: Vec<Claim>,
-    /// That of the oldest other lock that their span stands for.
-    rest: Serial,
+/// UNDO-4. It was held at the savepoints from its own serial up to `until`.
+pub(super) struct Replaced {
+    claim: Claim,
+    until: Serial,
+    is_span: bool,
 }
 
-impl FirstLocks {
-    /// Of the locks that a class's first span replaces, in the order in which they were held.
-    pub fn of(replaced: &[Claim]) -> Option<FirstLocks> {
-        let mut total = 0;
-        let fits = |claim: &&Claim| {
-            total += weight(claim);
-            total <= FIRST_LOCKS_WEIGHT_MAX
-        };
-        let claims =
-            Vec::from_iter(replaced.iter().take(FIRST_LOCKS_MAX).take_while(fits).cloned());
-        let rest = replaced[claims.len()..].iter().map(|it| it.serial).min()?;
-        (!claims.is_empty()).then_some(FirstLocks { claims, rest })
+impl Holdings {
+    /// UNDO-3.
+    pub(super) fn is_since_savepoint(&self, claim: &Claim) -> bool {
+        self.savepoints.last().is_none_or(|last| claim.serial > *last)
+    }
+
+    /// UNDO-4. `claims` are of `class`, and are about to be replaced by the next lock after `latest`.
+    pub(super) fn remember(&mut self, class: Class, claims: &[Claim], mut latest: Serial) {
+        let mut held = Vec::from_iter(claims.iter().filter(|it| !self.is_since_savepoint(it)));
+        if held.is_empty() {
+            return;
+        }
+        held.sort_by_key(|it| it.serial);
+        let (savepoints, until) = (&self.savepoints, latest.advance());
+        let next_savepoint =
+            |it: &Claim| savepoints.get(savepoints.partition_point(|at| *at < it.serial));
+        let replaced = self.replaced.entry(class).or_default();
+        replaced.retain(|it| next_savepoint(&it.claim).is_some_and(|at| *at < it.until));
+        let all = replaced.iter().map(|it| &it.claim).chain(held.iter().copied());
+        if all.map(weight).sum::<usize>() <= REPLACED_WEIGHT_MAX {
+            let span = self.spanned.contains(&class).then(|| claims[0].serial);
+            return replaced.extend(held.into_iter().map(|it| Replaced {
+                claim: it.clone(),
+                until,
+                is_span: span == Some(it.serial),
+            }));
+        }
+        // UNDO-5. It is as if a span had been made before each savepoint.
+        let mut span = held[0].clone();
+        let mut groups =
+            held.chunk_by(|one, other| next_savepoint(one) == next_savepoint(other)).peekable();
+        while let Some(group) = groups.next() {
+            span = Claim { serial: group[0].serial, ..span_of(&span, group.iter().copied()) };
+            let until = groups.peek().map_or(until, |next| next[0].serial);
+            replaced.push(Replaced { claim: span.clone(), until, is_span: true });
+        }
     }
 }
 
 /// Counts the locks that a table has granted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Serial(u64);
+pub(super) struct Serial(u64);
 
 impl Serial {
     pub(super) fn advance(&mut self) -> Serial {
@@ -71,9 +97,13 @@ impl Claim {
 }
 
 impl LockTable {
-    /// That of the last lock that was granted.
-    pub fn serial(&self) -> Serial {
-        self.serial
+    /// Makes `savepoint` the owner's latest, as of now. Those that it made while it had no lock
+    /// need no record, since they precede all that it has.
+    pub fn set_savepoint(&mut self, owner: Owner, Savepoint(number): Savepoint) {
+        if let Some(holdings) = self.holdings.get_mut(&owner) {
+            holdings.savepoints.resize(number - 1, Serial::default());
+            holdings.savepoints.push(self.serial);
+        }
     }
 
     /// UNDO-2.
@@ -85,24 +115,13 @@ impl LockTable {
 
     /// Undoes some of `owner`'s locks that came after `savepoint`, from among its first `count`. Until it
     /// returns `None`, call it again with the count that it gives, and let the owner do nothing else.
-    pub fn undo_some(&mut self, owner: Owner, savepoint: Serial, count: usize) -> Option<usize> {
-        let Holdings { claims, spanned, first_locks, .. } = self.holdings.get_mut(&owner)?;
-        let first_of =
-            |span: &Claim| first_locks.iter().position(|it| it.claims[0].class() == span.class());
-        let can_be_undone = |span: &Claim| {
-            first_of(span).map_or(span.serial, |it| first_locks[it].rest) > savepoint
-        };
-        if let Some(place) = claims[..spanned.len()].iter().position(can_be_undone) {
-            if self.stale.has_keys_of(owner) {
-                self.sweep_some_of(owner);
-                return Some(usize::MAX);
-            }
-            let first = first_of(&claims[place]).map(|it| first_locks.remove(it));
-            spanned.retain(|class| *class != claims[place].class());
-            claims[place].serial = self.serial.advance();
-            claims[place..].rotate_left(1);
-            if let Some(first) = first {
-                self.hold_again(owner, first);
+    pub fn undo_some(&mut self, owner: Owner, savepoint: Savepoint, count: usize) -> Option<usize> {
+        let Holdings { claims, spanned, savepoints, .. } = self.holdings.get(&owner)?;
+        let savepoint = savepoints.get(savepoint.0 - 1).copied().unwrap_or_default();
+        if let Some(place) = claims[..spanned.len()].iter().position(|it| it.serial > savepoint) {
+            match self.stale.has_keys_of(owner) {
+                true => self.sweep_some_of(owner),
+                false => self.hold_some_again(owner, place, savepoint),
             }
             return Some(usize::MAX);
         }
@@ -118,12 +137,27 @@ impl LockTable {
         (rest > 0).then_some(rest)
     }
 
-    /// Puts locks that a span covers back among those of their age.
-    fn hold_again(&mut self, owner: Owner, first: FirstLocks) {
-        let serials = Vec::from_iter(first.claims.iter().map(|it| it.serial));
-        first.claims.into_iter().for_each(|claim| self.record(owner, claim));
+    /// UNDO-4, for the span at `place`. With the last of them, that becomes a lock like any other.
+    fn hold_some_again(&mut self, owner: Owner, place: usize, savepoint: Serial) {
+        let holdings = self.holdings.get_mut(&owner).expect("it has locks");
+        let (class, first_place) = (holdings.claims[place].class(), holdings.claims.len());
+        let replaced = holdings.replaced.entry(class).or_default();
+        let earlier = replaced.partition_point(|it| it.until <= savepoint);
+        let mut some =
+            replaced.split_off(replaced.len().saturating_sub(REMOVED_AT_ONCE_MAX).max(earlier));
+        let is_last = replaced.len() == earlier;
+        some.retain(|it| it.claim.serial <= savepoint);
+        // A span is older than those that were replaced with it.
+        let has_span = some.first().is_some_and(|it| it.is_span);
+        assert!(is_last || !has_span, "a span is held again last");
+        some.into_iter().for_each(|it| self.record_as_granted(owner, it.claim));
+        if !is_last {
+            return;
+        }
         let Holdings { claims, spanned, .. } = self.holdings.get_mut(&owner).expect("it has locks");
-        claims.iter_mut().rev().zip(serials.iter().rev()).for_each(|(it, was)| it.serial = *was);
+        spanned.retain(|it| has_span || *it != class);
+        claims[place].serial = self.serial.advance();
+        claims.swap(place, if has_span { first_place } else { spanned.len() });
         claims[spanned.len()..].sort_by_key(|it| it.serial);
     }
 
@@ -180,17 +214,27 @@ mod tests {
         Claim::range(ROWS, KeyRange { start, end }, access)
     }
 
-    fn undo(locks: &mut LockTable, savepoint: Serial) {
+    fn key(number: u32) -> Claim {
+        Claim::key(ROWS, &number.to_be_bytes(), Access::EXCLUSIVE)
+    }
+
+    fn save(locks: &mut LockTable, number: usize) -> Savepoint {
+        locks.set_savepoint(OWNER, Savepoint(number));
+        Savepoint(number)
+    }
+
+    fn undo(locks: &mut LockTable, savepoint: Savepoint) {
         let mut left = Some(usize::MAX);
         while let Some(count) = left {
             left = locks.undo_some(OWNER, savepoint, count);
         }
+        locks.set_savepoint(OWNER, savepoint);
     }
 
     #[test]
     fn an_undone_span_guards_its_reads_though_a_later_lock_on_the_table_is_freed() {
         let mut locks = LockTable::default();
-        let savepoint = locks.serial();
+        let savepoint = save(&mut locks, 1);
         (0..256).for_each(|it| locks.try_acquire(OWNER, range(it, Access::EXCLUSIVE)).unwrap());
         locks
             .try_acquire(OWNER, Claim::range(ROWS, KeyRange::ALL, Access::of_table(false)))
@@ -205,7 +249,7 @@ mod tests {
         let mut locks = LockTable::default();
         let mut savepoints = Vec::new();
         for numbers in [0..1, 1..100, 100..1000] {
-            savepoints.push((locks.serial(), numbers.start));
+            savepoints.push((save(&mut locks, savepoints.len() + 1), numbers.start));
             numbers.for_each(|it| locks.try_acquire(OWNER, range(it, Access::EXCLUSIVE)).unwrap());
         }
         for (savepoint, kept) in savepoints.into_iter().rev() {
@@ -213,6 +257,64 @@ mod tests {
             for number in 0..1000 {
                 assert_eq!(locks.holds(OWNER, &range(number, Access::EXCLUSIVE)), number < kept);
                 assert!(locks.holds(OWNER, &range(number, Access::read(ColumnSet::UNMARKED))));
+            }
+        }
+    }
+
+    #[test]
+    fn a_span_leaves_out_the_first_locks_and_what_lies_between() {
+        let loaded = 1_000_000..1_200_000;
+        for first in [key(1), range(0, Access::EXCLUSIVE)] {
+            let mut locks = LockTable::default();
+            locks.try_acquire(OWNER, first.clone()).unwrap();
+            for number in loaded.clone().rev() {
+                locks.try_acquire(OWNER, key(number)).unwrap();
+            }
+            assert!(locks.holds(OWNER, &first) && !locks.holds(OWNER, &key(1 << 19)));
+            assert!(loaded.clone().all(|it| locks.holds(OWNER, &key(it))));
+        }
+    }
+
+    /// The keys that are undone lie between those that are kept, and beyond them.
+    #[test]
+    fn a_rollback_leaves_the_claims_of_its_savepoint_however_many() {
+        for kept in [2_000, 70_000] {
+            let mut locks = LockTable::default();
+            let claimed = |locks: &LockTable| {
+                Vec::from_iter((0..300_000).filter(|it| locks.holds(OWNER, &key(*it))))
+            };
+            (0..kept).for_each(|it| locks.try_acquire(OWNER, key(2 * it)).unwrap());
+            let (before, savepoint) = (claimed(&locks), save(&mut locks, 1));
+            for _ in 0..2 {
+                for number in 0..300_000 {
+                    if number % 100 == 0 {
+                        save(&mut locks, 2);
+                    }
+                    locks.try_acquire(OWNER, key(number)).unwrap();
+                }
+                undo(&mut locks, savepoint);
+                assert!(claimed(&locks) == before, "{kept}");
+            }
+        }
+    }
+
+    #[test]
+    fn many_savepoints_take_one_span_each_and_none_keeps_a_later_claim() {
+        const EACH: u16 = 50;
+        let mut locks = LockTable::default();
+        for number in 0..200 * EACH {
+            if number % EACH == 0 {
+                save(&mut locks, usize::from(number / EACH) + 1);
+            }
+            locks.try_acquire(OWNER, range(number, Access::EXCLUSIVE)).unwrap();
+        }
+        let remembered = locks.holdings[&OWNER].replaced[&(ROWS, true)].len();
+        assert!(remembered <= REPLACED_WEIGHT_MAX / weight(&range(0, Access::EXCLUSIVE)) + 200);
+        for kept in (0..200).rev().step_by(3) {
+            undo(&mut locks, Savepoint(usize::from(kept) + 1));
+            for number in 0..200 * EACH {
+                let is_claimed = locks.holds(OWNER, &range(number, Access::EXCLUSIVE));
+                assert_eq!(is_claimed, number < kept * EACH, "{kept} {number}");
             }
         }
     }
@@ -231,12 +333,13 @@ mod tests {
             for _ in 0..40 {
                 let index = if below(3) == 0 { ROWS.overflow() } else { ROWS };
                 match below(8) {
-                    0 | 1 => savepoints.push((locks.serial(), standing.len())),
+                    0 | 1 => {
+                        savepoints.push((save(&mut locks, savepoints.len() + 1), standing.len()))
+                    }
                     2 | 3 if !savepoints.is_empty() => {
                         savepoints.truncate(1 + below(savepoints.len()));
-                        let (serial, count) = savepoints.last_mut().unwrap();
-                        undo(&mut locks, *serial);
-                        *serial = locks.serial();
+                        let (savepoint, count) = savepoints.last().unwrap();
+                        undo(&mut locks, *savepoint);
                         standing.truncate(*count);
                         assert!(
                             standing.iter().chain(&read).all(|it| locks.holds(OWNER, it)),

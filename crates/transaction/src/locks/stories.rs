@@ -5,7 +5,7 @@
 use std::error::Error;
 use std::fmt::Write as _;
 
-use rookery_kv::{ColumnId, ColumnSet};
+use rookery_kv::{ColumnId, ColumnSet, Savepoint};
 
 use super::*;
 
@@ -38,7 +38,7 @@ enum Command {
 }
 
 #[derive(Default)]
-struct Runner(LockTable, Serial);
+struct Runner(LockTable);
 
 fn owner(name: char) -> Owner {
     Owner { id: name.into(), anchor: PartitionId(1) }
@@ -108,11 +108,15 @@ impl goldenscript::Runner for Runner {
                 }
             }
             Command::Tether(name) => self.0.set_role(owner(*name), Role::Tethered),
-            Command::Savepoint => self.1 = self.0.serial(),
+            Command::Savepoint => {
+                for owner in Vec::from_iter(self.0.holdings.keys().copied()) {
+                    self.0.set_savepoint(owner, Savepoint(1));
+                }
+            }
             Command::Undo(name) => {
                 let mut left = Some(usize::MAX);
                 while let Some(count) = left {
-                    left = self.0.undo_some(owner(*name), self.1, count);
+                    left = self.0.undo_some(owner(*name), Savepoint(1), count);
                 }
                 self.0.cancel_wait(owner(*name));
             }

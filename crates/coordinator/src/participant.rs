@@ -208,7 +208,8 @@ impl Services {
             Request::RaiseCounters(known) => reply(leader.raise_counters(known).await),
             Request::Resized(size_bytes) => {
                 leader.resizes.note(size_bytes);
-                reply(kv::Result::Ok(()))
+                // The count that follows must have the commits that the former size let in.
+                reply(leader.await_proposed().await)
             }
             Request::Contention(ask) => ask.answer(&leader).await,
             Request::Throttle(delay) => {

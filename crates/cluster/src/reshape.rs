@@ -148,6 +148,16 @@ impl Cluster {
         }
     }
 
+    /// Returns once the leader's state has every change of members that is committed by now, or it is
+    /// deposed. Other nodes act on a change without waiting for the leader's disk.
+    pub async fn await_members(&self, leader: &Leader) {
+        let partition = leader.partition();
+        let changed_by = self.ask(move |host| host.members_changed_by(partition)).await;
+        while leader.state().applied.index < changed_by && !leader.is_deposed() {
+            self.env.sleep(POLL_INTERVAL).await;
+        }
+    }
+
     /// An order is believed only about the zones of nodes that cannot speak for themselves.
     async fn goal(&self, leader: &Leader, shape: Shape) -> Goal {
         let (Shape { voters, zones: of, .. }, state) = (shape, leader.state());

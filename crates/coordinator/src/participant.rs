@@ -179,7 +179,7 @@ impl Services {
             Request::Sizes => {
                 reply(leader.await_rows().await.map(|()| leader.state().index_sizes()))
             }
-            Request::Report => reply(crate::report::own(&site).await),
+            Request::Report => reply(crate::report::own(&coordinator.cluster, &site).await),
             Request::Survey(survey) => reply(site.answer_survey(survey).await),
             Request::Probe(index, key) => reply(glance::probe(&leader, index, &key).await),
             Request::Neighbours(index, start) => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use rookery_cluster::RouteError;
+use rookery_cluster::{Cluster, RouteError};
 use rookery_kv::{self as kv, IndexId, IndexSize};
 use rookery_layout::{Layout, PartitionId};
 use rookery_runtime::NodeId;
@@ -53,8 +53,9 @@ impl Report {
     }
 }
 
-pub(crate) async fn own(site: &Site) -> kv::Result<PartitionReport> {
+pub(crate) async fn own(cluster: &Cluster, site: &Site) -> kv::Result<PartitionReport> {
     let leader = &site.leader;
+    cluster.await_members(leader).await;
     let (state, layout) = leader.settled_state().await?;
     Ok(PartitionReport {
         voters: state.members.voters.clone(),

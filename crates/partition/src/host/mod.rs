@@ -489,6 +489,12 @@ impl Host {
             && !replica.is_sending_snapshot()
     }
 
+    /// An index that no committed change of members is after, of a partition that this node leads.
+    pub fn members_changed_by(&self, partition: PartitionId) -> u64 {
+        let Some(Slot::Loaded(replica)) = self.slots.get(&partition) else { return 0 };
+        replica.members_changed_by()
+    }
+
     /// Whether every follower of a partition that this node leads has the log up to `index`.
     pub fn is_on_every_follower(&self, partition: PartitionId, index: u64) -> bool {
         let Some(Slot::Loaded(replica)) = self.slots.get(&partition) else { return false };

@@ -207,6 +207,11 @@ impl Replica {
                 })
     }
 
+    /// An index that no committed change of members is after, if this replica leads.
+    pub fn members_changed_by(&self) -> u64 {
+        self.raft.raft.pending_conf_index.min(self.raft.raft.raft_log.committed)
+    }
+
     pub fn is_on_every_follower(&self, index: u64) -> bool {
         self.is_leader() && self.followers().all(|(_, progress)| progress.matched >= index)
     }

@@ -9,6 +9,8 @@ mod cells;
 #[cfg(test)]
 mod counting;
 #[cfg(test)]
+mod drains;
+#[cfg(test)]
 mod isolation;
 #[cfg(test)]
 mod logins;

@@ -300,9 +300,9 @@ impl Cluster {
         self.ask(|host| host.hosted().collect()).await
     }
 
-    /// How many of the partitions that this node holds would have no majority without `nodes`.
-    pub async fn count_stopped_without(&self, nodes: BTreeSet<NodeId>) -> usize {
-        self.ask(move |host| host.count_stopped_without(&nodes)).await
+    /// The partitions that this node holds, and that would have no majority without `nodes`.
+    pub async fn stopped_without(&self, nodes: BTreeSet<NodeId>) -> Vec<PartitionId> {
+        self.ask(move |host| host.stopped_without(&nodes)).await
     }
 
     /// The members of those of `partitions` that this node holds, as far as it knows. It wakes none.

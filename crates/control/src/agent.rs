@@ -361,7 +361,7 @@ impl Agent {
         if open.count() < REPLICAS {
             return 0;
         }
-        self.cluster.count_stopped_without([self.cluster.network().me()].into()).await
+        self.count_stopped_without([self.cluster.network().me()].into()).await
     }
 
     /// Its partitions that could not lose its zone, if there are zones enough to cure that.
@@ -373,7 +373,17 @@ impl Agent {
             return 0;
         }
         let alike = roster.iter().filter(|node| node.zone == me.zone);
-        self.cluster.count_stopped_without(alike.map(|node| node.id).collect()).await
+        self.count_stopped_without(alike.map(|node| node.id).collect()).await
+    }
+
+    /// No steward repairs a partition that no record lists, so those are not waited for.
+    async fn count_stopped_without(&self, nodes: BTreeSet<NodeId>) -> usize {
+        let mut stopped = self.cluster.stopped_without(nodes).await;
+        if !stopped.is_empty() {
+            let listed = self.listed_partitions();
+            stopped.retain(|partition| listed.contains(partition));
+        }
+        stopped.len()
     }
 
     async fn forget(&self, disks: GivenUp) -> Result<Vec<String>> {

@@ -32,6 +32,33 @@ impl Agent {
             let listed = self.listed_partitions();
             candidates.retain(|it| listed.contains(&it.partition));
         }
+        self.go_on_alone(candidates).await
+    }
+
+    /// For the replicas that the directory neither lists nor disowns, since it may have lost their records
+    /// (P3 in `directory/provision.rs`). They are kept, and would wait for the forgotten nodes for ever.
+    pub async fn salvage_unlisted(&self) -> Result<()> {
+        let mut candidates = self.cluster.salvageable().await;
+        if candidates.is_empty() {
+            return Ok(());
+        }
+        let listed = self.listed_partitions();
+        candidates.retain(|it| !it.partition.is_directory() && !listed.contains(&it.partition));
+        candidates.truncate(PARTITIONS_PER_REQUEST_MAX);
+        // Its tenant may live in another cell, whose holders of it are all silent just now.
+        for cell in self.other_cells() {
+            if candidates.is_empty() {
+                break;
+            }
+            let request =
+                directory::Request::Orphans(candidates.iter().map(|it| it.partition).collect());
+            let disowned: Vec<PartitionId> = self.ask_directory(cell, &request, PATIENCE).await?;
+            candidates.retain(|it| disowned.contains(&it.partition));
+        }
+        self.go_on_alone(candidates).await
+    }
+
+    async fn go_on_alone(&self, candidates: Vec<Candidate>) -> Result<()> {
         if candidates.is_empty() {
             return Ok(());
         }
@@ -56,7 +83,7 @@ impl Agent {
     }
 
     /// This cell's directory, and the partitions of its tenants, with those that are leaving.
-    fn listed_partitions(&self) -> BTreeSet<PartitionId> {
+    pub fn listed_partitions(&self) -> BTreeSet<PartitionId> {
         let tenants = [self.mirror.tenants(), self.mirror.departures()].concat();
         let partitions = tenants.iter().flat_map(|record| &record.partitions).map(|it| it.id);
         partitions.chain(self.cell().map(directory_of)).collect()

@@ -79,7 +79,8 @@ impl Agent {
         if !self.roster().contains(&me) {
             directory::ask::<()>(&self.cluster, &Request::Register(me), PATIENCE).await?;
         }
-        self.destroy_orphans(strangers).await
+        self.destroy_orphans(strangers).await?;
+        self.salvage_unlisted().await
     }
 
     /// A replica that the others went on without is set aside first. A directory does not know of that,

@@ -506,11 +506,13 @@ impl Host {
         members.map(|(&partition, _)| partition)
     }
 
-    /// How many of the partitions that it holds would have no majority without `nodes`.
-    pub fn count_stopped_without(&self, nodes: &BTreeSet<NodeId>) -> usize {
-        let records = self.hosted().map(|partition| self.slots[&partition].record());
-        let is_stopped = |members: &Members| !members.majority(|voter| !nodes.contains(&voter));
-        records.filter(|record| !record.is_blank() && is_stopped(&record.members)).count()
+    /// The partitions that it holds, and that would have no majority without `nodes`.
+    pub fn stopped_without(&self, nodes: &BTreeSet<NodeId>) -> Vec<PartitionId> {
+        let is_stopped = |partition: &PartitionId| {
+            let record = self.slots[partition].record();
+            !record.is_blank() && !record.members.majority(|voter| !nodes.contains(&voter))
+        };
+        self.hosted().filter(is_stopped).collect()
     }
 
     pub fn members(&self, partition: PartitionId) -> Option<&Members> {

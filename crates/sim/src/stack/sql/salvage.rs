@@ -556,7 +556,49 @@ fn the_last_replica_goes_on_though_it_missed_the_whole_of_a_move() {
     }
 }
 
-/// That is also how a cluster starts after a test bed has run beside it (`node/src/proof.rs`).
+/// A directory that has been salvaged cannot tell an earlier drop from a record that it has lost.
+#[test]
+fn a_replica_that_no_record_lists_does_not_keep_the_last_node_from_being_up() {
+    play(3, async |scene: Scene| {
+        let (fleet, stack) = (&*scene.fleet, &scene.stack);
+        let dropped = stack.partitions(0)[0];
+        scene.run("CREATE TABLE t (a int)").await;
+        // A replica that shares its partition with a node that was once forgotten outlasts a drop
+        // for as long as any node is silent (ASIDE-5).
+        fleet.crash(0);
+        scene.forget(0).await;
+        fleet.redundancy.set_forgotten(fleet.id(0), false);
+        fleet.start(0);
+        scene.repair().await;
+        fleet.outside.sleep(REST).await;
+        fleet.crash(2);
+        fleet.outside.sleep(REST).await;
+        fleet.insist("drop a tenant", || stack.drop_tenant(fleet, 0)).await;
+        fleet.outside.sleep(REST).await;
+        fleet.crash(0);
+        assert!(fleet.hosted(1).await.unwrap().contains(&dropped));
+        fleet.outside.sleep(REST).await;
+        for machine in [2, 0] {
+            scene.forget(machine).await;
+        }
+        for machine in [2, 0] {
+            fleet.wipe(machine);
+            fleet.start(machine);
+        }
+        fleet.outside.sleep(REST * 5).await;
+
+        let is_up = async || {
+            let control = stack.listing.nodes.lock()[&1].control.clone();
+            let status = fleet.on(1, |_| async move { control.node_status().await });
+            status.await?.up.then_some(())
+        };
+        fleet.insist("be up", is_up).await;
+        fleet.crash(1);
+        fleet.start(1);
+        fleet.insist("be up again", is_up).await;
+    });
+}
+
 #[test]
 fn a_cluster_whose_disks_are_all_unproved_serves_soon_and_without_a_command() {
     play(3, async |scene: Scene| {

@@ -5,12 +5,13 @@
 **Cause.** Such a cell takes itself for the root, and later copies [its heir's records](bug-lost-root-had-no-successor.md) over its own.
 
 **Fix.** Before a cell that was given up is listed again, it has the root revoke each token whose removal is in its own feed (LOSS-7 in `control/src/directory/root/losses.rs`).
+The feed kept a removal for only an hour. It now keeps a token's for as long as a root has silent cells, or a cell is not listed.
 
-**What is open.** The feed keeps a removal for an hour, and between the copy and the repeat the token works in that cell too. A token that was issued there, a quota, a suspension and any other fleet-wide record are still undone.
-A database that was created there stays, under another name if its own was taken. The former root cannot tell that it was succeeded from the others being down. To refuse these changes whenever no other cell answers would stop a fleet of two cells
-from revoking a token while one is down. [A script](../tests/known-issues/control/former_root_acknowledges_changes_that_are_undone.py) shows it.
+**What is open.** The heir's cells obey the token until they meet the former root ([a script](../tests/known-issues/control/heir_obeys_a_token_that_a_former_root_has_revoked.py) shows it), and between the copy and the repeat it works in that cell too.
+The former root cannot tell that it was succeeded from the others being down. To refuse a revocation whenever no other cell answers would stop a fleet of two cells from revoking a token while one is down.
+Other fleet-wide changes [are now refused](bug-former-root-obeyed-a-revoked-token.md) there. A database that was created there stays, under another name if its own was taken.
 
-**Test.** `a_token_that_a_former_root_has_revoked_alone_stays_revoked_when_it_meets_its_heir`.
+**Test.** `a_token_that_a_former_root_has_revoked_alone_stays_revoked_when_it_meets_its_heir` and `a_former_root_keeps_a_revocation_for_its_heir_however_long_they_are_apart`.
 
 **Cost.** A cell that returns reads its feed once. Not measured.
 

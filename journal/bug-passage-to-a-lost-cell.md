@@ -15,5 +15,5 @@ A salvage no longer waits for such a cell. If that returns, it first has every o
 **Cost.** A cell that returns is listed again only once all the others answer. A size or password that was changed in the lost cell during the passage is lost with it. Not measured.
 
 **Attacked.** An independent review broke this twice with stories in the simulator: with [an offer that was held up](bug-late-offer-gave-two-cells.md), and with [a split that the old cell had missed](bug-taken-back-with-old-partitions.md). Both are fixed.
-By reading, it suspects one more gap, which is open and was not reproduced. A cell that is lost in the moment between giving a database up and offering it makes that offer when it returns,
+By reading, it suspected one more gap, which [is fixed](bug-lost-cell-made-its-offer-late.md). A cell that is lost in the moment between giving a database up and offering it makes that offer when it returns,
 though the name may have been taken meanwhile, or a still earlier cell may have taken the database back. No row is erased.

@@ -20,4 +20,4 @@ Each read with such a token costs one more round trip to the directory, and in a
 one of them a replica of it. All were refused but the three probes that need no token and, for the operator's, `/metrics` and `/v1/node`. No answer named the database.
 
 It broke the fix in a fleet of two cells. The first was forgotten and succeeded, a token was revoked, and the first started again while the other was down. The root that it asks is then itself, so the revoked token dropped a database.
-f7406d8 had no successor, and so refused that revocation. A root could ask another cell whether it still is one, but issued tokens would then stop working while all other cells are down. That was not tried.
+f7406d8 had no successor, and so refused that revocation. A root [now asks another cell](bug-former-root-obeyed-a-revoked-token.md) whether it still is one.

@@ -668,3 +668,5 @@ These were seen, and have not been reproduced, so they have no test:
 
 These have no test yet:
 - **A cell that is lost between giving a database up and offering it makes that offer when it returns.** The name may have been taken by then, or an earlier cell may have taken the database back. This was found by reading.
+- **A node that missed the end of a move under e1f23b6 is refused at the upgrade,** and must come back on an empty disk. It loses nothing. The repository has no such disk to test with.
+- **A few statements are accepted that PostgreSQL refuses, and the catalog does not show some options and collations** ([the first](bug-what-the-scripts-of-15-20-found.md), [the second](bug-default-collation-of-a-name.md)).

@@ -81,6 +81,22 @@ impl Error {
         Error::Unavailable(format!("cell {cell} does not answer; see `rookery fleet status`"))
     }
 
+    pub(crate) fn former_root() -> Error {
+        Error::Moved(
+            "another cell has become the root, and this one is about to follow it; try again"
+                .into(),
+        )
+    }
+
+    pub(crate) fn unconfirmed_root() -> Error {
+        Error::Unavailable(
+            "no other cell answers, so this one cannot tell whether it is still the root; try again, or \
+             run `rookery fleet status` with the token of `rookery init`, and `rookery fleet forget` \
+             for the nodes that are gone for good"
+                .into(),
+        )
+    }
+
     pub(crate) fn no_directory() -> Error {
         Error::Unavailable(
             "the directory does not answer: see `rookery fleet status`, or run `rookery init` if \

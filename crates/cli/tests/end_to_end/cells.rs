@@ -239,6 +239,35 @@ fn databases_are_created_and_listed_once_the_first_cell_is_lost_and_forgotten() 
 }
 
 #[test]
+fn a_first_cell_that_was_forgotten_and_is_back_alone_obeys_no_revoked_token_and_issues_none() {
+    let cluster = Cluster::start_with("--nodes 6 --cell-nodes 3");
+    let [first, other] = [0, 1].map(|cell| nodes_in(&cluster, cell));
+    let succeeds =
+        |node, words: &str| through(&cluster, node, words).output().unwrap().status.success();
+    cluster.create("shop");
+    cluster.run("db move shop --cell 0 --wait");
+    let issued = cluster.json("token create --operator");
+    let thief = || {
+        let mut command = through(&cluster, first[0], "db drop shop");
+        command.env("ROOKERY_TOKEN", text(&issued["token"])).output().unwrap()
+    };
+    first.iter().for_each(|&node| cluster.kill(node));
+    eventually("an heir", || {
+        forget_all(&cluster, other[0], &first);
+        succeeds(other[0], "token list").then_some(())
+    });
+    success(&mut through(&cluster, other[0], &format!("token revoke {}", text(&issued["id"]))));
+    other.iter().for_each(|&node| cluster.kill(node));
+    first.iter().for_each(|&node| cluster.restart(node));
+    eventually("its directory", || succeeds(first[0], "db show shop").then_some(()));
+    thread::scope(|scope| {
+        scope.spawn(|| assert!(!thief().status.success(), "a revoked token dropped a database"));
+        assert!(!succeeds(first[0], "token create --operator"), "a token was issued");
+    });
+    success(&mut through(&cluster, first[0], "db show shop"));
+}
+
+#[test]
 fn a_database_that_was_on_its_way_to_a_lost_cell_can_be_dropped() {
     let cluster = Cluster::start_with("--nodes 6 --cell-nodes 3");
     let (survivor, far) = (nodes_in(&cluster, 0)[0], nodes_in(&cluster, 1));

@@ -67,7 +67,7 @@ impl Control {
         self.find_token(id).map(|(hash, _)| hash)
     }
 
-    pub(crate) fn recognize(&self, token: &str) -> Option<Bearer> {
+    pub fn recognize(&self, token: &str) -> Option<Bearer> {
         let offered = TokenHash::of(token);
         let (hash, bearer) = self.find_token(offered.id())?;
         (hash == offered).then_some(bearer)
@@ -113,11 +113,12 @@ impl Control {
     }
 
     /// Keeps a revoked token from being used at a node that has not heard of that yet.
-    pub(crate) async fn is_still_valid(&self, bearer: &Bearer, patience: Duration) -> Result<bool> {
+    pub async fn is_still_valid(&self, bearer: &Bearer, patience: Duration) -> Result<bool> {
         if !bearer.is_revocable {
             return Ok(self.token_hash(bearer.token).is_some());
         }
-        let caught_up = self.cluster.env().timeout(patience, self.catch_up_with_root()).await;
+        let (env, began) = (self.cluster.env(), self.cluster.env().now());
+        let caught_up = env.timeout(patience, self.catch_up_with_root()).await;
         // A peer's mirror may have told of the revocation meanwhile.
         let is_known = self.token_hash(bearer.token).is_some();
         if is_known && !matches!(caught_up, Ok(Ok(()))) {
@@ -127,7 +128,10 @@ impl Control {
                     .into(),
             ));
         }
-        Ok(is_known)
+        if is_known {
+            self.agent.confirm_root(patience.saturating_sub(env.now() - began)).await?;
+        }
+        Ok(self.token_hash(bearer.token).is_some())
     }
 
     /// When it returns, the token works on every node that answers.
@@ -174,7 +178,8 @@ impl Control {
                 Error::NotFound("no token has that id; `rookery token list` shows them".into())
             })?;
         let about = summary(&record);
-        self.change_fleet_wide::<()>(&Request::RevokeToken(record)).await?;
+        // A former root passes it on to its heir (LOSS-7).
+        self.change_unconfirmed::<()>(&Request::RevokeToken(record)).await?;
         Ok(about)
     }
 

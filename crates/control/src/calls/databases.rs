@@ -298,11 +298,11 @@ impl Control {
         if self.mirror.read().suspended.contains(&record.id) {
             // Its id is never used again, so a record that stays behind only takes room.
             let resume = Request::Suspend { tenant: record.id, is_suspended: false };
-            _ = self.change_fleet_wide::<()>(&resume).await;
+            _ = self.change_unconfirmed::<()>(&resume).await;
         }
         if self.mirror.retire_policy(record.id) != RetirePolicy::Auto {
             let reset = Request::SetRetirePolicy { tenant: record.id, policy: RetirePolicy::Auto };
-            _ = self.change_fleet_wide::<()>(&reset).await;
+            _ = self.change_unconfirmed::<()>(&reset).await;
         }
         Ok(summary(&record))
     }

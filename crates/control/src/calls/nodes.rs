@@ -234,7 +234,7 @@ impl Control {
     async fn give_up_cell(&self, cell: CellId) -> Result<()> {
         let given_up = match cell == self.agent.root() {
             true => self.replace_root(cell).await,
-            false => self.change_fleet_wide(&directory::Request::GiveUpCell(cell)).await,
+            false => self.change_unconfirmed(&directory::Request::GiveUpCell(cell)).await,
         };
         given_up.map_err(|error| {
             Error::Unavailable(format!("the node is forgotten, but its cell is not, since {error}"))

@@ -90,7 +90,7 @@ impl Service for Runner {
         let (control, agent) = (&self.0, &self.0.agent);
         match format::decode(&request) {
             Err(error) => reply::<()>(Err(error.into())),
-            Ok(Errand::Directory(request)) => directory::pass_on(&agent.cluster, request).await,
+            Ok(Errand::Directory(request)) => directory::pass_on(agent, request).await,
             Ok(Errand::Admit(node)) => reply(agent.sponsor(node).await),
             Ok(Errand::Convene(nodes)) => reply(agent.convene(&nodes).await),
             Ok(Errand::Settle(berth)) => reply(agent.settle(berth).await),

@@ -83,6 +83,15 @@ impl Control {
         &self,
         request: &Request,
     ) -> Result<T> {
+        self.agent.confirm_root(CHANGE_PATIENCE).await?;
+        self.change_unconfirmed(request).await
+    }
+
+    /// The same without HEIR-5, for a change that must not wait for another cell, or does no harm if it is undone.
+    pub(crate) async fn change_unconfirmed<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+    ) -> Result<T> {
         let answer = self.agent.ask_directory(self.agent.root(), request, CHANGE_PATIENCE).await?;
         self.spread().await;
         Ok(answer)

@@ -16,7 +16,7 @@ use super::Office;
 use super::precedence::Instant;
 use super::rows::Rows;
 use crate::Result;
-use crate::record::{Change, Version};
+use crate::record::{Change, Subject, Version};
 
 /// How long a mirror's request for news is kept waiting when there is none.
 pub const NEWS_WAIT: Duration = Duration::from_secs(10);
@@ -133,6 +133,12 @@ impl Office {
     /// Forgets old removals, the last trace of a dropped tenant.
     pub(super) async fn trim_feed(&self) -> Result<()> {
         let expiry = self.cluster().env().wall_clock() - REMOVAL_LIFETIME;
+        let keeps_revocations = self.may_have_to_rejoin();
+        let is_expired = |change: &Change| match change {
+            Change::Removed { subject: Subject::Token { .. }, .. } if keeps_revocations => false,
+            Change::Removed { at, .. } => *at < expiry,
+            _ => false,
+        };
         let mut after = Version::default();
         loop {
             let entries =
@@ -141,7 +147,7 @@ impl Office {
             after = last;
             let expired: Vec<Version> = entries
                 .iter()
-                .filter(|(_, change)| matches!(change, Change::Removed { at, .. } if *at < expiry))
+                .filter(|(_, change)| is_expired(change))
                 .map(|&(version, _)| version)
                 .collect();
             if !expired.is_empty() {

@@ -29,6 +29,17 @@ pub struct Edition {
     version: Version,
 }
 
+impl Edition {
+    /// Only the records of that root's heirs are later.
+    pub(super) fn last_of(succession: Succession) -> Edition {
+        Edition { succession, version: Version(u64::MAX) }
+    }
+
+    pub(super) fn as_last_of(self) -> Option<Succession> {
+        (self == Edition::last_of(self.succession)).then_some(self.succession)
+    }
+}
+
 /// Every fleet-wide record.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct News {

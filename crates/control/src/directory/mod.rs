@@ -311,11 +311,21 @@ async fn persist<T: DeserializeOwned>(
 }
 
 /// Makes one attempt at another cell's request, which that cell repeats if need be.
-pub async fn pass_on(cluster: &Cluster, request: Vec<u8>) -> Bytes {
+pub async fn pass_on(agent: &Agent, request: Vec<u8>) -> Bytes {
     let failure = || reply::<()>(Err(Error::no_directory()));
-    let Some(partition) = cluster.network().cell().map(directory_of) else { return failure() };
-    let call = cluster.call(partition, &[], ServiceId::Directory, request.into(), PASSING_PATIENCE);
-    call.await.map_or_else(|_| failure(), |(_, reply)| reply)
+    let Some(partition) = agent.cell().map(directory_of) else { return failure() };
+    let (cluster, request) = (&agent.cluster, Bytes::from(request));
+    let call =
+        cluster.call(partition, &[], ServiceId::Directory, request.clone(), PASSING_PATIENCE);
+    if let Ok((_, reply)) = call.await {
+        return reply;
+    }
+    // HEIR-5. The root must not depend on another cell's directory.
+    let Ok(Request::News(edition)) = format::decode(&request) else { return failure() };
+    match edition.as_last_of() {
+        Some(succession) => reply(agent.deny_heirs(succession).await),
+        None => failure(),
+    }
 }
 
 /// What one node keeps in memory for the times when it leads the directory.

@@ -161,8 +161,7 @@ impl Office {
         if agent.is_given_up(to.cell).await? {
             return self.call_off_passage(&record).await;
         }
-        let adopt = Request::Adopt(Box::new(self.pack_luggage(&record).await?));
-        agent.ask_directory::<()>(to.cell, &adopt, PATIENCE).await?;
+        self.make_offer(&record, to.cell).await?;
         let (mut is_deeded, mut pause) = (false, PAUSE_MIN);
         loop {
             let enquiry = Enquiry { name: name.clone(), id: record.id, offer: *offer, is_deeded };
@@ -178,6 +177,11 @@ impl Office {
             }
             pause = PAUSE_MAX.min(pause * 2);
         }
+    }
+
+    pub(super) async fn make_offer(&self, record: &TenantRecord, to: CellId) -> Result<()> {
+        let adopt = Request::Adopt(Box::new(self.pack_luggage(record).await?));
+        self.agent().ask_directory(to, &adopt, PATIENCE).await
     }
 
     pub(super) async fn is_offered(&self, name: &str, asked: Deed) -> Result<bool> {
@@ -264,6 +268,14 @@ impl Office {
         let mut arrivals: Arrivals = rows.get(ARRIVALS, &key, EXCLUSIVE).await?.unwrap_or_default();
         if arrivals.stamps.get(&offer.cell).is_some_and(|&stamp| stamp >= offer.stamp) {
             return rows.conclude(Ok(())).await;
+        }
+        let has_seen_return = rows.single::<()>(Single::HasReturned).await?.is_some();
+        if has_seen_return {
+            self.agent().mirror.catch_up(PATIENCE).await?;
+        }
+        // LOSS-8.
+        if self.agent().is_given_up(offer.cell).await? {
+            return Err(Error::Refused(format!("cell {} has been given up", offer.cell)));
         } else if namesake.is_some_and(|it| it.id != record.id) {
             // That one has left and been dropped, which this directory is about to hear.
             return Err(Error::Unavailable(
@@ -271,7 +283,7 @@ impl Office {
             ));
         }
         // LOSS-6.
-        if rows.single::<()>(Single::HasReturned).await?.is_some() {
+        if has_seen_return {
             let check = Request::IsOffered { name: record.name.to_string(), offer };
             if !self.agent().ask_directory::<bool>(offer.cell, &check, PATIENCE).await? {
                 return Err(Error::Refused("the passage has been called off".into()));

@@ -68,7 +68,7 @@ pub enum Single {
     Sites = 48,
     /// `bool`: whether some cell has yet to say, since a recovery, which tenants have gone there.
     IsUnreviewed = 40,
-    /// `()`, if the cell has ever come back after it was given up.
+    /// `()`, if the cell has ever come back after it was given up, or has seen another do so.
     HasReturned = 56,
 }
 

@@ -12,6 +12,8 @@
 //! LOSS-6. An offer that was held up may come after its passage was called off. So a cell that has ever
 //!     been back takes no tenant without asking whether the offer stands.
 //! LOSS-7. It has the root revoke the tokens that it has lately seen revoked, since it may have been the root.
+//! LOSS-8. No cell takes a tenant from one that is given up, since the name or the tenant may be another's by now.
+//!     The one that is back takes such a tenant back. The others then do as in LOSS-6, for its former offers.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -129,7 +131,10 @@ impl Office {
         else {
             return Ok(());
         };
-        tracing::warn!(name = &*left.name, "a tenant is taken back from a cell that was given up");
+        tracing::warn!(
+            name = &*left.name,
+            "a tenant is taken back, since a cell was given up in its passage"
+        );
         self.resettle(rows, TenantRecord { passage: None, ..record }).await
     }
 
@@ -151,6 +156,9 @@ impl Office {
         mut tenants: BTreeSet<TenantId>,
     ) -> Result<BTreeSet<TenantId>> {
         let mirror = &self.agent().mirror;
+        // LOSS-8. This cell may have missed that the other was given up.
+        self.seek_news(vec![self.agent().root()]).await.into_iter().collect::<Result<()>>()?;
+        self.note_return().await?;
         mirror.catch_up(PATIENCE).await?;
         for left in mirror.departures().iter().filter(|it| it.leaving_for() == Some(returner)) {
             self.call_off_passage(left).await?;
@@ -211,11 +219,10 @@ impl Office {
         self.seek_news(vec![agent.root()]).await.into_iter().collect::<Result<()>>()?;
         self.repeat_revocations().await?;
         self.let_go().await?;
-        // LOSS-6. No former offer stands now. This commit waits for any that is being taken, which is then let go.
-        let mut rows = Rows::locking(&self.leader).await?;
-        rows.replace_single(Single::HasReturned, |_| ()).await?;
-        rows.commit().await?;
+        // LOSS-6. No former offer stands now. Any that is being taken is then let go.
+        self.note_return().await?;
         self.let_go().await?;
+        self.withdraw_offers().await?;
         for listed in agent.mirror.tenants() {
             let (mut rows, record) =
                 self.lock_tenant(&listed.name, |it| it.id == listed.id).await?;
@@ -230,6 +237,36 @@ impl Office {
             }
         }
         agent.ask_root(RootRequest::Return { cell, has_renamed: true }, PATIENCE).await
+    }
+
+    /// LOSS-7. A former root hears no report from its heir, and is not listed once it has copied the heir's records.
+    pub(in crate::directory) fn may_have_to_rejoin(&self) -> bool {
+        let is_listed = || self.agent().mirror.read().cells.contains_key(&self.cell());
+        !self.silent_cells().is_empty() || !self.agent().is_alone() && !is_listed()
+    }
+
+    /// LOSS-6. The commit waits for any offer that is being taken.
+    async fn note_return(&self) -> Result<()> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        rows.replace_single(Single::HasReturned, |_| ()).await?;
+        rows.commit().await
+    }
+
+    /// LOSS-8. An offer that is refused now has never been taken, and will not be before this cell is listed.
+    async fn withdraw_offers(&self) -> Result<()> {
+        let agent = self.agent();
+        for left in agent.mirror.departures() {
+            let to = left.leaving_for().expect("it is leaving");
+            // The passage ends as in LOSS-3.
+            if !agent.cells().contains(&to) {
+                continue;
+            }
+            match self.make_offer(&left, to).await {
+                Err(Error::Refused(_)) => self.call_off_passage(&left).await?,
+                taken => taken?,
+            }
+        }
+        agent.mirror.catch_up(PATIENCE).await
     }
 
     /// LOSS-7. A removal stays in the feed though the root's records have been copied over it.
@@ -257,8 +294,9 @@ impl Office {
         let ask = async |cell| (cell, agent.ask_directory(cell, &request, PATIENCE).await);
         let answers: Vec<(CellId, Result<BTreeSet<TenantId>>)> =
             join_all(agent.other_cells().into_iter().map(&ask)).await;
-        if let Some(cell) = agent.first_awaited(&answers).await {
-            return Err(Error::silent_cell(cell));
+        // One that was forgotten here may have come back meanwhile. If not, the root would not list it.
+        if let Some((cell, _)) = answers.iter().find(|(_, theirs)| theirs.is_err()) {
+            return Err(Error::silent_cell(*cell));
         }
         for (cell, theirs) in answers {
             let theirs = theirs.unwrap_or_default();

@@ -6,15 +6,22 @@
 //!     it gives up every other cell that there may have been, so one that returns is treated as in LOSS-2.
 //! HEIR-3. Its records come after all of the former root's, and so does its word on a suspension.
 //! HEIR-4. A former root that returns asks the cells that do not report to it, and so learns of its heir.
+//! HEIR-5. Until then it takes itself for the root, whether it was down, paused or cut off. So a node of the
+//!     root's cell obeys an issued token, or changes a fleet-wide record, only once another cell has said that
+//!     it knows of no heir. That cell's directory says so, or else any of its nodes.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
+use futures::stream::FuturesUnordered;
 use rookery_runtime::{CellId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
 use super::losses::Loss;
-use crate::directory::liaison::Edition;
+use crate::agent::Agent;
+use crate::directory::liaison::{Edition, News};
 use crate::directory::rows::{Rows, SHARED, Single};
 use crate::directory::{Office, Request};
 use crate::record::{Change, Subject, Succession};
@@ -23,6 +30,8 @@ use crate::{Error, Result};
 
 /// How many ids a root may have drawn above those of the cells that are left. They are not drawn again.
 const CELLS_UNKNOWN_MAX: u16 = 64;
+/// How long the first of the other cells, which would be the heir, is the only one that is asked about one.
+const HEAD_START: Duration = Duration::from_millis(200);
 
 /// What the root knows of a cell, as the cell has it.
 #[derive(Debug, Serialize, Deserialize)]
@@ -36,6 +45,43 @@ pub struct Holdings {
 impl Rows {
     pub(in crate::directory) async fn succession(&mut self) -> Result<Succession> {
         Ok(Succession::among(self.latest(&Subject::Succession, SHARED).await?.as_slice()))
+    }
+}
+
+impl Agent {
+    /// HEIR-5. A node of another cell has its own cell's word.
+    pub async fn confirm_root(&self, patience: Duration) -> Result<()> {
+        if self.is_alone() || self.cell() != Some(self.root()) {
+            return Ok(());
+        }
+        self.mirror.catch_up(patience).await?;
+        let succession = self.mirror.read().succession;
+        let cells = self.other_cells();
+        let Some(&first) = cells.first() else { return Ok(()) };
+        let request = Request::News(Edition::last_of(succession));
+        let ask = async |cell| {
+            if cell != first {
+                self.cluster.env().sleep(HEAD_START).await;
+            }
+            self.ask_directory::<Option<News>>(cell, &request, patience).await
+        };
+        let mut answers = FuturesUnordered::from_iter(cells.into_iter().map(&ask));
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(None) => return Ok(()),
+                Ok(Some(_)) | Err(Error::Moved(_)) => {
+                    return Err(Error::Unavailable(Error::former_root().to_string()));
+                }
+                Err(_) => {}
+            }
+        }
+        Err(Error::unconfirmed_root())
+    }
+
+    /// HEIR-5. What a node whose directory does not answer says of the heirs of that root.
+    pub(in crate::directory) async fn deny_heirs(&self, of: Succession) -> Result<Option<News>> {
+        self.mirror.await_checked(Duration::ZERO).await?;
+        if self.mirror.read().succession > of { Err(Error::former_root()) } else { Ok(None) }
     }
 }
 

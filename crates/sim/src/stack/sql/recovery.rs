@@ -8,7 +8,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rookery_control::api::{
-    ChangeCell, CreateDatabase, Cut, Database, IssueToken, ResizeDatabase, SplitDatabase,
+    ChangeCell, CreateDatabase, Cut, Database, IssueToken, IssuedToken, ResizeDatabase,
+    SplitDatabase,
 };
 use rookery_control::{Control, Error, Scope, directory_of};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Scheme};
@@ -1076,6 +1077,253 @@ fn a_token_that_a_former_root_has_revoked_alone_stays_revoked_when_it_meets_its_
     });
 }
 
+/// The clocks are put forward, past the time for which the feed keeps other removals.
+#[test]
+fn a_former_root_keeps_a_revocation_for_its_heir_however_long_they_are_apart() {
+    const TWO_HOURS_MICROS: i64 = 2 * 3600 * 1_000_000;
+    const PAST_A_TRIM: Duration = Duration::from_secs(660);
+    play((6, 3), async |scene: Scene| {
+        let (fleet, heirs) = (&*scene.fleet, scene.fleet.machines_in(CellId(1)));
+        let revoked = scene.issue_token().await;
+        let lost = scene.lose(CellId::FIRST).await;
+        heirs.iter().for_each(|&machine| fleet.crash(machine));
+        lost.iter().for_each(|&machine| fleet.start(machine));
+        scene.revoke_token(&revoked).await;
+        fleet.machines().for_each(|machine| fleet.set_clock_error(machine, TWO_HOURS_MICROS));
+        fleet.outside.sleep(PAST_A_TRIM).await;
+        heirs.iter().for_each(|&machine| fleet.start(machine));
+        fleet.outside.sleep(REST * 5).await;
+        scene.check_tokens(&[]).await;
+    });
+}
+
+impl Scene {
+    async fn at<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        machine: usize,
+        call: impl FnOnce(Arc<Control>) -> F,
+    ) -> T {
+        let control = self.control(machine);
+        self.fleet.on(machine, |_| call(control)).await.unwrap()
+    }
+
+    async fn issue_token_at(&self, machine: usize) -> Result<IssuedToken, Error> {
+        let order =
+            IssueToken { customer: None, operator: true, read_only: false, label: "".into() };
+        self.at(machine, async |it| it.issue_token(&Scope::Operator, order).await).await
+    }
+
+    /// As the API decides before it carries out a call.
+    async fn obeys(&self, machine: usize, token: &IssuedToken) -> Result<bool, Error> {
+        let token = token.token.clone();
+        let check = async move |it: Arc<Control>| match it.recognize(&token) {
+            Some(bearer) => it.is_still_valid(&bearer, REST).await,
+            None => Ok(false),
+        };
+        self.at(machine, check).await
+    }
+}
+
+#[test]
+fn a_former_root_that_reaches_no_other_cell_obeys_no_issued_token_and_acknowledges_no_change() {
+    for (absence, heirs_left) in
+        ["down", "paused", "cut off"].into_iter().flat_map(|it| [(it, 0), (it, 1)])
+    {
+        play((6, 3), async move |scene: Scene| {
+            let fleet = &*scene.fleet;
+            let [former, heirs] = [CellId::FIRST, CellId(1)].map(|cell| fleet.machines_in(cell));
+            scene.send_to(CellId::FIRST).await;
+            let kept = scene.issue_token_at(former[0]).await.unwrap();
+            let revoked = scene.issue_token_at(former[0]).await.unwrap();
+            fleet.outside.sleep(REST).await;
+            let set_paused = |it, is_paused| fleet.node(it).unwrap().process.set_paused(is_paused);
+            for &machine in &former {
+                match absence {
+                    "down" => fleet.crash(machine),
+                    "paused" => set_paused(machine, true),
+                    _ => heirs.iter().for_each(|&heir| {
+                        fleet.wires.cut(machine, heir);
+                        fleet.wires.cut(heir, machine);
+                    }),
+                }
+            }
+            fleet.outside.sleep(REST).await;
+            for machine in former.clone() {
+                fleet.redundancy.set_forgotten(fleet.id(machine), true);
+                scene
+                    .at(heirs[0], async move |it| it.forget(&machine.to_string()).await)
+                    .await
+                    .unwrap();
+            }
+            let id = revoked.about.id.clone();
+            scene
+                .at(heirs[0], async move |it| it.revoke_token(&Scope::Operator, &id).await)
+                .await
+                .unwrap();
+            heirs[heirs_left..].iter().for_each(|&machine| fleet.crash(machine));
+            for &machine in &former {
+                match absence {
+                    "down" => fleet.start(machine),
+                    "paused" => set_paused(machine, false),
+                    _ => heirs.iter().for_each(|&heir| {
+                        fleet.wires.mend(machine, heir);
+                        fleet.wires.mend(heir, machine);
+                    }),
+                }
+            }
+            for &machine in &former {
+                assert_ne!(scene.obeys(machine, &revoked).await, Ok(true), "it was {absence}");
+                assert!(scene.issue_token_at(machine).await.is_err(), "it was {absence}");
+                let suspend = async |it: Arc<Control>| it.set_suspended(&name(0), true).await;
+                assert!(scene.at(machine, suspend).await.is_err(), "it was {absence}");
+            }
+
+            run::start(fleet).await;
+            fleet.outside.sleep(REST * 5).await;
+            for machine in fleet.machines() {
+                assert_eq!(scene.obeys(machine, &kept).await, Ok(true));
+                assert_eq!(scene.obeys(machine, &revoked).await, Ok(false));
+            }
+            scene.check_rows().await;
+        });
+    }
+}
+
+#[test]
+fn a_root_obeys_issued_tokens_while_any_node_of_another_cell_answers_and_once_all_are_forgotten() {
+    play((9, 3), async |scene: Scene| {
+        let fleet = &*scene.fleet;
+        let [root, second, third] = [0, 1, 2].map(|cell| fleet.machines_in(CellId(cell)));
+        let token = scene.issue_token_at(root[0]).await.unwrap();
+        second.iter().chain(&third[1..]).chain(&root).for_each(|&machine| fleet.crash(machine));
+        root.iter().for_each(|&machine| fleet.start(machine));
+        fleet.outside.sleep(REST).await;
+        assert_eq!(scene.obeys(root[0], &token).await, Ok(true));
+        scene.issue_token_at(root[0]).await.unwrap();
+
+        fleet.crash(third[0]);
+        let refusal = scene.obeys(root[0], &token).await.unwrap_err();
+        assert!(refusal.to_string().contains("`rookery fleet forget`"), "{refusal}");
+        for &machine in second.iter().chain(&third) {
+            scene.forget(machine).await;
+        }
+        assert_eq!(scene.obeys(root[0], &token).await, Ok(true));
+        scene.issue_token_at(root[0]).await.unwrap();
+    });
+}
+
+impl Scene {
+    async fn await_last_replica_gone(&self, cell: CellId) {
+        let (fleet, machines) = (&*self.fleet, self.fleet.machines_in(cell));
+        let has_left = async || {
+            let partitions = fleet.stack.partitions(0);
+            for &machine in &machines {
+                let hosted = fleet.hosted(machine).await?;
+                hosted.iter().all(|it| !partitions.contains(it)).then_some(())?;
+            }
+            Some(())
+        };
+        while has_left().await.is_none() {
+            fleet.outside.sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    /// Loses `from` once it has given the database up, and before `to` has read the offer.
+    async fn lose_before_the_offer(&self, from: CellId, to: CellId) -> Vec<usize> {
+        let (fleet, seen) = (&*self.fleet, Arc::new(Mutex::new(Vec::new())));
+        let (machines, lost) = (fleet.machines_in(to), fleet.machines_in(from));
+        for &machine in &machines {
+            let hold = |service| Arc::new(HeldOffers { service, seen: seen.clone() }) as _;
+            fleet.wires.wrap_service(machine, ServiceId::Cell, hold);
+        }
+        self.begin_passage(to).await;
+        fleet.outside.sleep(REST).await;
+        assert!(seen.lock().len() > 1, "an offer was held");
+        lost.iter().chain(&machines).for_each(|&machine| fleet.crash(machine));
+        machines.iter().for_each(|&machine| fleet.start(machine));
+        fleet.outside.sleep(REST).await;
+        for &machine in &lost {
+            self.forget(machine).await;
+        }
+        lost
+    }
+}
+
+#[test]
+fn a_database_that_a_lost_cell_had_yet_to_offer_is_renamed_if_its_name_has_been_taken() {
+    for cells in [[1, 2, 0], [1, 2, 2], [0, 1, 2], [1, 0, 0]] {
+        play((9, 3), async move |scene: Scene| {
+            let (fleet, [from, to, CellId(cell)]) = (&*scene.fleet, cells.map(CellId));
+            scene.send_to(from).await;
+            let former = scene.list().await.remove(0).id;
+            fleet.outside.sleep(REST).await;
+            let lost = scene.lose_before_the_offer(from, to).await;
+            let successor = scene.create(name(0).leak(), b"again").await.unwrap();
+            let send = move |it: Arc<Control>, name: String| async move {
+                it.change_cell(&name, ChangeCell { cell }).await
+            };
+            fleet
+                .insist("leave", async || scene.stack.about(fleet, name(0), send).await?.ok())
+                .await;
+            fleet.outside.sleep(REST * 5).await;
+
+            lost.iter().for_each(|&machine| fleet.start(machine));
+            fleet.outside.sleep(REST * 5).await;
+            let renamed = format!("{}-{former}", name(0));
+            assert_eq!(scene.names().await, [name(0), renamed.clone()]);
+            scene.check_login(&successor).await;
+            let mut credentials = scene.stack.listing.credentials(0);
+            let client = scene.stack.listing.log_in(fleet, credentials.dbname(&renamed), 0).await;
+            assert_eq!(client.unwrap().execute("SELECT * FROM kept", &[]).await.unwrap(), ROWS);
+        });
+    }
+}
+
+#[test]
+fn a_database_that_a_lost_cell_had_yet_to_offer_keeps_its_name_and_can_be_sent_again() {
+    for cells in [[0, 1], [1, 0]] {
+        play((6, 3), async move |scene: Scene| {
+            let (fleet, [from, to]) = (&*scene.fleet, cells.map(CellId));
+            scene.send_to(from).await;
+            fleet.outside.sleep(REST).await;
+            let lost = scene.lose_before_the_offer(from, to).await;
+            lost.iter().for_each(|&machine| fleet.start(machine));
+            fleet.outside.sleep(REST * 5).await;
+            assert_eq!(scene.names().await, [name(0)]);
+            assert!(matches!(scene.create(name(0).leak(), b"again").await, Err(Error::Refused(_))));
+            scene.send_to(to).await;
+            scene.check_rows().await;
+        });
+    }
+}
+
+#[test]
+fn a_database_that_a_lost_cell_had_yet_to_offer_stays_with_an_earlier_cell_that_has_taken_it_back()
+{
+    play((9, 3), async |scene: Scene| {
+        let (fleet, [earlier, from, to]) = (&*scene.fleet, [1, 2, 0].map(CellId));
+        scene.send_to(earlier).await;
+        fleet.outside.sleep(REST).await;
+        scene.begin_passage(from).await;
+        scene.await_last_replica_gone(earlier).await;
+        let old = scene.lose(earlier).await;
+        fleet.insist("arrive", || scene.stack.settled(fleet, 0)).await;
+        let lost = scene.lose_before_the_offer(from, to).await;
+        old.iter().for_each(|&machine| fleet.start(machine));
+        fleet.outside.sleep(REST * 10).await;
+        assert_eq!(scene.names().await, [name(0)]);
+        // It is silent when the lost cell returns, which still has it for forgotten.
+        old.iter().for_each(|&machine| fleet.crash(machine));
+        for machines in [lost, old] {
+            machines.iter().for_each(|&machine| fleet.start(machine));
+            fleet.outside.sleep(REST * 10).await;
+        }
+        assert_eq!(scene.names().await, [name(0)]);
+        fleet.insist("have one cell", || scene.stack.is_at_home(fleet, 0)).await;
+        scene.check_rows().await;
+    });
+}
+
 /// The old cell fails as the passage ends, and is back only when the new one has been lost.
 #[test]
 fn a_database_that_is_taken_back_keeps_the_partitions_that_it_was_given_in_the_lost_cell() {
@@ -1101,17 +1349,7 @@ fn a_database_that_is_taken_back_keeps_the_partitions_that_it_was_given_in_the_l
             fleet.outside.sleep(REST).await;
             scene.begin_passage(to).await;
             let old = fleet.machines_in(from);
-            let has_left = async || {
-                let partitions = fleet.stack.partitions(0);
-                for &machine in &old {
-                    let hosted = fleet.hosted(machine).await?;
-                    hosted.iter().all(|it| !partitions.contains(it)).then_some(())?;
-                }
-                Some(())
-            };
-            while has_left().await.is_none() {
-                fleet.outside.sleep(Duration::from_millis(1)).await;
-            }
+            scene.await_last_replica_gone(from).await;
             scene.lose(from).await;
             fleet.insist("arrive", || scene.stack.settled(fleet, 0)).await;
             let partitions = split(after).await;

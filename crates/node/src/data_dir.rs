@@ -383,6 +383,7 @@ fn sync_directory(path: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::process::CHILDREN;
 
     /// Starts and stops a node of `cluster`, and gives its id and whether that is new.
     fn start(path: &Path, cluster: u8) -> Result<(NodeId, bool)> {
@@ -410,6 +411,7 @@ mod tests {
 
     #[test]
     fn files_that_are_copies_count_as_such_until_they_are_adopted() {
+        let _alone = CHILDREN.write();
         let directory = tempfile::tempdir().unwrap();
         let path = &directory.path().join("node");
         let origin = || open(path, 1).unwrap().1;
@@ -437,6 +439,7 @@ mod tests {
 
     #[test]
     fn only_in_the_first_format_are_files_without_a_note_of_their_inodes_no_copies() {
+        let _no_children = CHILDREN.read();
         for (format, expected) in [("1\n", DiskOrigin::LastUsed), ("2\n", DiskOrigin::Copy)] {
             let directory = tempfile::tempdir().unwrap();
             let path = directory.path();
@@ -449,6 +452,7 @@ mod tests {
 
     #[test]
     fn a_directory_that_is_busy_foreign_or_newer_is_refused_and_left_alone() {
+        let _no_children = CHILDREN.read();
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path();
         let refusal = |cluster| format!("{:#}", start(path, cluster).unwrap_err());
@@ -477,6 +481,7 @@ mod tests {
 
     #[test]
     fn a_directory_that_is_not_whole_stays_as_it_is_until_it_is_set_aside_for_a_new_identity() {
+        let _no_children = CHILDREN.read();
         let harms: [fn(&Path); 5] = [
             |path| fs::remove_dir_all(path.join("store")).unwrap(),
             |path| fs::remove_dir_all(path.join("log")).unwrap(),

@@ -82,6 +82,12 @@ pub fn exit_at_fatal_panic(warn: impl Fn() + Send + Sync + 'static) {
     }));
 }
 
+/// Until it runs its program, a child has every file that any test has open, and so keeps locks and
+/// ports that were let go of. A test that starts one holds this for writing, and a test that takes
+/// a lock or a port again holds it for reading.
+#[cfg(test)]
+pub static CHILDREN: parking_lot::RwLock<()> = parking_lot::RwLock::new(());
+
 #[cfg(test)]
 mod tests {
     use rookery_runtime::panic::Mutex;
@@ -102,6 +108,7 @@ mod tests {
             });
             return println!("freed the lock");
         }
+        let _alone = CHILDREN.write();
         let mut again = Command::new(env::current_exe().unwrap());
         again.args(["a_panic_under_a_shared_lock", "--nocapture"]).env("PLANTED_PANIC", "1");
         let output = again.output().unwrap();

@@ -25,6 +25,7 @@ use crate::affiliation::Affiliation;
 use crate::env::ServerEnv;
 use crate::latency::Latency;
 use crate::port::Port;
+use crate::process::CHILDREN;
 
 struct Node {
     network: Arc<TcpNetwork>,
@@ -243,6 +244,7 @@ fn an_abandoned_call_runs_to_its_end() {
 
 #[test]
 fn a_killed_node_loses_its_calls_and_its_successor_is_found() {
+    let _no_children = CHILDREN.read();
     let (one, two) = pair();
     let mut call = two.network.call(NodeId(1), Backend, "wait".into());
     assert!((&mut call).now_or_never().is_none());

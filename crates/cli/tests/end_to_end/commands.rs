@@ -159,7 +159,8 @@ fn bad_requests_are_refused_in_one_line_and_change_nothing() {
 #[test]
 fn a_busy_port_is_named_and_leaves_nothing_behind() {
     let (dir, ports) = (TempDir::new().unwrap(), Ports::claim());
-    for busy in [ports.first, ports.first + 1, ports.first + 10] {
+    // The last to be checked comes first: a child that another test forks may keep a port a while.
+    for busy in [ports.first + 10, ports.first + 1, ports.first] {
         let _holder = TcpListener::bind(("127.0.0.1", busy)).unwrap();
         let mut up = rookery(&format!("local up --port {} --dir", ports.first));
         refusal(up.arg(dir.path()), &format!("port {busy} is already in use"));

@@ -110,15 +110,7 @@ fn a_paused_node_takes_no_connections_from_the_shared_address() {
     cluster.restart(1);
     cluster.await_up(1);
     for node in [0, 1] {
-        let threads = format!("/proc/{}/task", cluster.node(node)["pid"]);
         cluster.signal(node, Signal::STOP);
-        // A signal takes a moment to stop every thread.
-        eventually("the pause to begin", || {
-            let stat =
-                |thread: std::fs::DirEntry| std::fs::read_to_string(thread.path().join("stat"));
-            let mut stats = std::fs::read_dir(&threads).ok()?.flatten().flat_map(stat);
-            stats.all(|stat| stat.contains(") T ")).then_some(())
-        });
         for _ in 0..20 {
             let mut client = TcpStream::connect(&address).unwrap();
             client.set_read_timeout(Some(Duration::from_secs(30))).unwrap();

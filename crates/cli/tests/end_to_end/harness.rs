@@ -161,7 +161,7 @@ impl Cluster {
     }
 
     pub fn signal(&self, index: usize, signal: Signal) {
-        kill_process(pid(&self.node(index)).expect("the node runs"), signal).unwrap();
+        deliver(pid(&self.node(index)).expect("the node runs"), signal);
     }
 
     /// `kill -9`. Returns once the process is gone.
@@ -246,6 +246,19 @@ pub fn refusal(command: &mut Command, reason: &str) {
     let said = String::from_utf8(stderr).unwrap();
     assert!(!status.success() && stdout.is_empty(), "{command:?} was not refused");
     assert!(said.lines().count() == 1 && said.contains(reason), "{command:?} said {said:?}");
+}
+
+/// After `STOP` it returns once the pause has begun, since that signal takes a moment to stop every thread.
+pub fn deliver(process: Pid, signal: Signal) {
+    kill_process(process, signal).unwrap();
+    if signal == Signal::STOP {
+        let threads = format!("/proc/{}/task", process.as_raw_nonzero());
+        let stat = |thread: fs::DirEntry| fs::read_to_string(thread.path().join("stat"));
+        eventually("the pause to begin", || {
+            let mut stats = fs::read_dir(&threads).unwrap().flatten().flat_map(stat);
+            stats.all(|stat| stat.contains(") T ")).then_some(())
+        });
+    }
 }
 
 /// Asks until there is an answer.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Signal, kill_process};
 
-use crate::harness::{Cluster, connect, eventually, pid, sql};
+use crate::harness::{Cluster, connect, deliver, eventually, pid, sql};
 use crate::wire::Wire;
 
 const SENDERS: usize = 12;
@@ -47,7 +47,7 @@ fn a_copy_that_loses_its_leader_before_its_last_piece_has_no_unknown_outcome() {
     let mut wire = Wire::open(&cluster.url_at(&url, (leader + 2) % 3));
     wire.say(&["query COPY t FROM STDIN"]);
     assert_eq!(wire.hear_one(), "copy in");
-    doomed.into_iter().for_each(|node| kill_process(node, Signal::STOP).unwrap());
+    doomed.into_iter().for_each(|node| deliver(node, Signal::STOP));
     wire.send(b'd', &b"1\n".repeat(300_000));
     assert_eq!(wire.hear(), "ERROR 40001 | ready I");
 }

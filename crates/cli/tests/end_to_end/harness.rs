@@ -277,6 +277,14 @@ pub fn connect(url: &str) -> Result<postgres::Client, postgres::Error> {
     postgres::Client::connect(url, NoTls)
 }
 
+/// A session that has made this write and not committed it. A handover waits some seconds for that, so a
+/// move that would otherwise end within a fraction of one is still running when the test acts on it.
+pub fn open_write(url: &str, write: &str) -> postgres::Client {
+    let mut client = connect(url).unwrap();
+    client.batch_execute(&format!("BEGIN; {write}")).unwrap();
+    client
+}
+
 /// Runs statements on a new connection, and returns the rows as lines of `a|b`.
 pub fn try_sql(url: &str, statements: &str) -> Result<String, postgres::Error> {
     let messages = connect(url)?.simple_query(statements)?;

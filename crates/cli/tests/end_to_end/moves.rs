@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::thread;
 
 use crate::faults::{rows, shop};
-use crate::harness::{Cluster, connect, eventually, sql};
+use crate::harness::{Cluster, connect, eventually, open_write, sql};
 
 fn move_command(cluster: &Cluster, name: &str, to: usize) -> String {
     let partition = cluster.json(&format!("db show {name}"))["partitions"][0]["id"].take();
@@ -53,6 +53,7 @@ fn a_move_that_cannot_work_is_refused_and_one_that_is_interrupted_finishes() {
     cluster.restart(spare);
     cluster.await_up(spare);
 
+    let _writer = open_write(&cluster.url_at(&url, before[0]), "INSERT INTO t VALUES (2)");
     cluster.run(&to_spare);
     cluster.kill(spare);
     cluster.refuses(&elsewhere, "already moving");

@@ -9,7 +9,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use crate::budgets::peak_mib;
-use crate::harness::{Cluster, connect, eventually, sql, text, try_sql};
+use crate::harness::{Cluster, connect, eventually, open_write, sql, text, try_sql};
 use crate::splits::Stop;
 
 const SCHEMA: &str = "
@@ -117,10 +117,9 @@ fn a_move_that_is_cancelled_or_runs_out_of_room_leaves_the_old_layout_serving() 
         assert_eq!([&shown["moves_running"], &shown["moves_done"]], [0, 0]);
         assert_eq!((partitions(&cluster), sql(&url, COUNTS)), (1, "2000|2000".into()));
     };
+    let write = "UPDATE task SET body = '' WHERE id = 1";
     cluster.refuses("db split tracker --cancel", "is not being split");
-    // The handover waits for this writer, or else the move could end before it is cancelled.
-    let mut writer = connect(&url).unwrap();
-    writer.batch_execute("BEGIN; UPDATE task SET body = '' WHERE id = 1").unwrap();
+    let mut writer = open_write(&url, write);
     cluster.run(&order(&cluster, 3));
     eventually("a copy", || cluster.show("tracker")["split_rows"].as_u64().filter(|&it| it > 0));
     cluster.run("db split tracker --cancel");
@@ -128,7 +127,7 @@ fn a_move_that_is_cancelled_or_runs_out_of_room_leaves_the_old_layout_serving() 
     eventually("the end", || (cluster.show("tracker")["moves_running"] == 0).then_some(()));
     is_as_it_was();
 
-    let ballast = cluster.data_dir(1).join("ballast");
+    let (ballast, writer) = (cluster.data_dir(1).join("ballast"), open_write(&url, write));
     thread::scope(|scope| {
         let waiting = format!("{} --wait", order(&cluster, 3));
         let cluster = &cluster;
@@ -136,6 +135,7 @@ fn a_move_that_is_cancelled_or_runs_out_of_room_leaves_the_old_layout_serving() 
         eventually("the order", || (cluster.show("tracker")["moves_running"] == 1).then_some(()));
         File::create(&ballast).unwrap().set_len(1_000_000_000).unwrap();
     });
+    drop(writer);
     is_as_it_was();
 
     fs::remove_file(ballast).unwrap();

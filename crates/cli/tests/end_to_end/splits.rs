@@ -5,11 +5,12 @@ use std::thread;
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, connect, eventually, sql};
+use crate::harness::{Cluster, connect, eventually, open_write, sql};
 
 const ACCOUNTS: &str =
     "create table account (branch int, id int, balance int, primary key (branch, id));
     insert into account select n % 8, n, 100 from generate_series(0, 3999) n";
+const ONE_WRITE: &str = "update account set balance = 0 where branch = 0 and id = 0";
 
 fn partitions(cluster: &Cluster) -> Vec<Value> {
     cluster.show("bank")["partitions"].as_array().unwrap().clone()
@@ -98,7 +99,9 @@ fn a_split_that_cannot_work_is_refused_and_one_that_is_dropped_midway_leaves_not
 #[test]
 fn a_tenant_that_is_dropped_while_its_rows_move_leaves_nothing() {
     let cluster = Cluster::start_with("--disk fsync=50ms");
-    sql(&cluster.create("bank"), &ACCOUNTS.replace("3999", "39999"));
+    let url = cluster.create("bank");
+    sql(&url, &ACCOUNTS.replace("3999", "39999"));
+    let _writer = open_write(&url, ONE_WRITE);
     cluster.run("db split bank --partitions 4 --by hash");
     let rows_done = || cluster.show("bank")["split_rows_done"].as_u64();
     eventually("rows on their way", || rows_done().filter(|&rows| rows > 0));
@@ -111,6 +114,7 @@ fn a_split_finishes_though_every_node_is_killed_in_turn() {
     let cluster = Cluster::start_with("--disk fsync=5ms");
     let url = cluster.create("bank");
     sql(&url, &ACCOUNTS.replace("3999", "99999"));
+    let _writer = open_write(&url, ONE_WRITE);
     cluster.run("db split bank --partitions 4 --by hash");
     assert_eq!(cluster.show("bank")["moves_running"], 1);
     for node in 0..3 {

@@ -46,6 +46,9 @@ pub struct Options {
     /// How long each script runs in each mode. With 0, none does.
     #[arg(long, default_value_t = 10)]
     seconds: u32,
+    /// Instead of a time, which logging in counts against: how many transactions each client runs.
+    #[arg(long, conflicts_with = "seconds")]
+    transactions: Option<u32>,
     #[arg(long, value_delimiter = ',', default_value = "select-only,simple-update,tpcb-like")]
     scripts: Vec<Script>,
     #[arg(long, value_delimiter = ',', default_value = "simple,extended,prepared")]
@@ -143,7 +146,7 @@ impl Bench {
     }
 
     async fn measure(&self, script: Script, mode: Mode, scale: i64) -> Result<Run> {
-        let Options { clients, threads, seconds, .. } = self.options;
+        let Options { clients, threads, seconds, transactions, .. } = self.options;
         let (script, mode) = (name(script), name(mode));
         let file = tempfile::NamedTempFile::new()?;
         let mut choice = vec![format!("--builtin={script}")];
@@ -158,7 +161,7 @@ impl Bench {
             format!("--protocol={mode}"),
             format!("--client={clients}"),
             format!("--jobs={threads}"),
-            format!("--time={seconds}"),
+            transactions.map_or(format!("--time={seconds}"), |it| format!("--transactions={it}")),
         ];
         let output = self.pgbench(&[&choice[..], &pace].concat()).await?;
         let cpu = self.servers.cpu()?.saturating_sub(cpu_before);
@@ -191,7 +194,7 @@ impl Bench {
 /// The number that follows `label` at the start of a line.
 fn figure<T: std::str::FromStr>(output: &str, label: &str) -> Result<T> {
     let rest = output.lines().find_map(|line| line.strip_prefix(label));
-    let number = rest.and_then(|rest| rest.split(' ').next()?.parse().ok());
+    let number = rest.and_then(|rest| rest.split([' ', '/']).next()?.parse().ok());
     number.with_context(|| format!("pgbench 15 or later prints \"{label}\", but not:\n{output}"))
 }
 

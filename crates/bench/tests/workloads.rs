@@ -77,8 +77,10 @@ fn a_schema_with_a_chain_of_foreign_keys_is_split_and_merged_and_every_row_is_ch
 fn pgbench_fails_no_transaction_and_its_balances_agree() {
     let cluster = Cluster::start();
     let url = cluster.create("bank");
-    let report = passes(&format!("pgbench --url {url} --scale 1 --seconds 1 {}", cluster.dir()));
-    assert_eq!(report["runs"].as_array().unwrap().len(), 9);
+    let size = "--scale 1 --clients 64 --transactions 50";
+    let report = passes(&format!("pgbench --url {url} {size} {}", cluster.dir()));
+    let counts = report["runs"].as_array().unwrap().iter().map(|run| &run["transactions"]);
+    assert_eq!(Vec::from_iter(counts), [64 * 50; 9]);
 }
 
 #[test]

@@ -96,13 +96,33 @@ pub fn move_partition(
         // If the order was sent twice, `started` may count this very move as done.
         (has_moved && (arrived || is_at_rest) || arrived && is_at_rest).then_some(now)
     })?;
-    let is_there = |node: &NodeName| node == to;
-    ensure!(
-        finished
-            .partitions
-            .iter()
-            .any(|it| it.id == *partition && it.replicas.iter().any(is_there)),
-        "node {to} was lost during the move, so partition {partition} is elsewhere"
-    );
+    let moved = finished.partitions.iter().find(|it| it.id == *partition);
+    check_arrival(order, moved.map_or(&[], |it| &it.replicas))?;
     Ok(Output::new(&finished, format!("moved partition {partition} of {name} to node {to}")))
+}
+
+/// A move is steered away from a node that is leaving, and nothing records why that was.
+fn check_arrival(
+    MovePartition { partition, to }: &MovePartition,
+    replicas: &[NodeName],
+) -> Result<()> {
+    ensure!(
+        replicas.contains(to),
+        "partition {partition} is not at node {to}, which may have been drained or lost during the \
+         move; see `rookery fleet status`"
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_move_that_ends_elsewhere_does_not_claim_that_its_node_was_lost() {
+        let order = MovePartition { partition: 7, to: NodeName::Index(3) };
+        assert!(check_arrival(&order, &[1, 2, 3].map(NodeName::Index)).is_ok());
+        let error = check_arrival(&order, &[0, 1, 2].map(NodeName::Index)).unwrap_err().to_string();
+        assert!(error.starts_with("partition 7 is not at node 3, which may have been drained or"));
+    }
 }

@@ -525,7 +525,7 @@ under three clients that read two rows and then wrote them, eight short readers,
 | two partitions | `READ ONLY` | 125 | 0 of 14,708 | 1 of 23 |
 
 Each was lost after its first statement, which in nine of the ten had waited for 0.18 to 4.1 s. With no other load, 36 readers outlived one to five moves. **The cause is not known.** A transaction that has passed the door
-can still open at a leader whose drain has ended, since `Leader::anchor` does not look at that. But that is only a reading.
+can still open at a leader whose drain has ended, since `Leader::anchor` does not look at that. But that is only a reading. [Five causes](bug-reader-lost-with-a-later-leadership.md) have since been found and fixed.
 
 **"Lost in a failover", with no failover.** This is what the last check left unexplained. The cluster with no crash had 55, the reader among them. Each came during a drain or a move of its database's leader, none was applied, and 49 were under a second old.
 Every end of a leadership has this one message (`kv::Error::LeaderLost`), and counts as `failover` in `db explain`. Two ways to it were shown, with all nodes up:

@@ -339,8 +339,7 @@ impl Backend {
         step: Step<'_>,
         wire: &mut Vec<u8>,
     ) -> Result<(Box<Open>, Reply), Reply> {
-        let (&mut Keeper { leader, caller, .. }, holds_locks) =
-            (&mut *keeper, step.session.holds_locks);
+        let (caller, holds_locks) = (keeper.caller, step.session.holds_locks);
         if holds_locks {
             keeper.require()?;
         }
@@ -351,7 +350,8 @@ impl Backend {
             None => self.begin(keeper, &step).await?,
         };
         open.kv.set_size(keeper.account.quota.size_bytes);
-        let owner = open.kv.owner();
+        // Not the leader that let this step in: the node may have led again since a reader began.
+        let (leader, owner) = (open.leader.clone(), open.kv.owner());
         keeper.prolonged = std::mem::take(&mut open.prolonged);
         let _bond = keeper.attend(owner);
         let mut session = Session::new(&*self.env, step.session, keeper)?;

@@ -178,6 +178,10 @@ impl Cluster {
         let (me, deadline) = (self.network.me(), self.env.now() + WAIT_MAX);
         let (partition, term) = (leader.partition(), leader.term());
         let goal = self.goal(leader, shape).await;
+        // Told of this goal, the host would end the swap at once, by a handover with no drain.
+        if let Some(heirs) = heirs_of_an_unwanted_swap(&leader.state().members, &goal, me) {
+            return self.leave(leader, heirs, insistence).await;
+        }
         // Even a goal that will be refused, since a swap that has begun needs one to end.
         self.tell(Event::Reshape { partition, term, goal: Box::new(goal.clone()) });
         while self.env.now() < deadline {
@@ -191,20 +195,30 @@ impl Cluster {
                 if goal.contains(&me) && lead.is_none_or(|lead| lead == me) {
                     return Reply::Reached;
                 }
-                if must_wait(leader, insistence) {
-                    self.env.sleep(DRAIN_RETRY).await;
-                    return Reply::Underway;
-                }
                 let heirs = lead.map_or_else(|| goal.clone(), |lead| vec![lead]);
-                let heirs = self.ready_heirs(leader, heirs).await;
-                if !heirs.is_empty() {
-                    self.try_to_hand_over(leader, heirs, insistence).await;
-                }
-                return Reply::Underway;
+                return self.leave(leader, heirs, insistence).await;
             }
             if self.env.timeout(POLL_INTERVAL, leader.deposed()).await.is_ok() {
                 break;
             }
+        }
+        Reply::Underway
+    }
+
+    /// Makes one attempt to pass the lead to one of `heirs`.
+    async fn leave(
+        &self,
+        leader: &Arc<Leader>,
+        heirs: Vec<NodeId>,
+        insistence: Insistence,
+    ) -> Reply {
+        if must_wait(leader, insistence) {
+            self.env.sleep(DRAIN_RETRY).await;
+            return Reply::Underway;
+        }
+        let heirs = self.ready_heirs(leader, heirs).await;
+        if !heirs.is_empty() {
+            self.try_to_hand_over(leader, heirs, insistence).await;
         }
         Reply::Underway
     }
@@ -264,6 +278,20 @@ impl Cluster {
             leader.await_lull(patience).await;
         }
     }
+}
+
+/// The other voters, if `leader` is being swapped out and they are no longer the goal. A swap cannot
+/// be called off, and only an heir can end it.
+fn heirs_of_an_unwanted_swap(
+    members: &Members,
+    goal: &Goal,
+    leader: NodeId,
+) -> Option<Vec<NodeId>> {
+    members.swap.filter(|swap| swap.leaving == leader)?;
+    let others = Vec::from_iter(members.voters.iter().copied().filter(|&it| it != leader));
+    let is_wanted =
+        others.len() == goal.voters.len() && goal.voters.iter().all(|it| others.contains(it));
+    (!is_wanted).then_some(others)
 }
 
 /// A large transaction outlasts any drain, and may have begun after the move was planned.

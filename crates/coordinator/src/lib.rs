@@ -69,6 +69,8 @@ pub use tenant::{Begun, Detour, TenantTransaction};
 
 /// How long a request looks for a partition's leader.
 const SEARCH_MAX: Duration = Duration::from_secs(5);
+/// Before a question is put again, if its leader has handed over without answering it.
+const HEIR_PAUSE: Duration = Duration::from_millis(2);
 
 /// One node's part in all transactions across partitions.
 pub struct Coordinator {
@@ -137,7 +139,18 @@ impl Coordinator {
         partition: PartitionId,
         request: &Request,
     ) -> kv::Result<T> {
-        self.locate(partition, &[], request, SEARCH_MAX).await.map_err(|_| kv::Error::LeaderLost)?.1
+        let give_up = self.env.now() + SEARCH_MAX;
+        loop {
+            let located = self.locate(partition, &[], request, SEARCH_MAX).await;
+            match located.map_err(|_| kv::Error::LeaderLost)?.1 {
+                Err(kv::Error::LeaderLost)
+                    if request.is_of_a_reader() && self.env.now() < give_up =>
+                {
+                    self.env.sleep(HEIR_PAUSE).await;
+                }
+                answer => return answer,
+            }
+        }
     }
 
     /// Asks the node at which a transaction has joined the partition.

@@ -292,7 +292,8 @@ impl Op {
         ceilings: &Ceilings,
     ) -> kv::Result<Answer> {
         let done = |()| Answer::Done;
-        if self.glances() {
+        // No commit changes a snapshot, and its leader may have handed over.
+        if self.glances() && !at.reads_one_view() {
             at.leader().await_rows().await?;
         }
         match self {

@@ -74,6 +74,14 @@ pub(crate) enum Request {
     Throttle(Duration),
 }
 
+impl Request {
+    /// Whether a reader needs it outside its view. No drain waits for that, and it changes nothing,
+    /// so it is asked again of the heir.
+    pub fn is_of_a_reader(&self) -> bool {
+        matches!(self, Request::SequenceState(_) | Request::StatusOf(_))
+    }
+}
+
 /// Ops for a transaction's part here.
 ///
 /// Where the two nodes hold replicas of each other's partition, each is the other's *witness*: it
@@ -306,6 +314,7 @@ impl Coordinator {
         let node = caller.node;
         if let Some(Join { account, version, age }) = join {
             site.leader.await_wave(age).await;
+            let joined = site.leader.join(owner, account, version).await;
             if site.leader.is_deposed() {
                 return Ok(Worked {
                     answer: Answer::Departed,
@@ -314,7 +323,7 @@ impl Coordinator {
                     has_waited: false,
                 });
             }
-            let mut transaction = site.leader.join(owner, account, version).await?;
+            let mut transaction = joined?;
             transaction.tether(self.nudge_guest(&site.leader, node, owner))?;
             // A call from this node runs inside its anchor's step, which is paced already. Paced twice,
             // the step could wait for a turn that had been given to this call, which only it can run.

@@ -118,6 +118,10 @@ impl Leader {
         let mut give_up = None;
         let (transaction, layout) = self
             .until(|shared| {
+                // It was let in before the drain began.
+                if shared.drain.is_closed {
+                    return None;
+                }
                 if shared.harbour.fence.is_some() {
                     let now = self.env.now();
                     return (now >= *give_up.get_or_insert(now + STUCK_AFTER))

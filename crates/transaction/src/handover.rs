@@ -82,8 +82,8 @@ pub(crate) struct Drain {
     since: Moment,
     /// An operator's move and the node's own stop may come at once.
     pub askers: u32,
-    /// The handover is about to happen, and would take with it whatever joined now.
-    is_closed: bool,
+    /// The handover is about to happen, and would take with it whatever began or joined now.
+    pub is_closed: bool,
     /// They have only read here, and will not give way, since they write at other partitions.
     writers_elsewhere: BTreeSet<Owner>,
     given_up: u32,

@@ -299,6 +299,7 @@ impl Leader {
         account: Option<Account>,
     ) -> kv::Result<LocalTransaction> {
         let open = |shared: &mut Shared| match version {
+            _ if owner.is_some() && shared.drain.is_closed => None,
             // The change may have been applied at the anchor, and be on its way here.
             Some(version) if version > shared.layout.version && shared.harbour.fence.is_some() => {
                 None

@@ -246,6 +246,11 @@ impl LocalTransaction {
         Ok(())
     }
 
+    /// Whether it has taken up the one view that it reads from now on.
+    pub fn reads_one_view(&self) -> bool {
+        matches!(self.mode, Mode::GaveWay(_) | Mode::ReadOnly(_))
+    }
+
     pub fn account(&self) -> Option<Account> {
         self.account
     }

@@ -227,7 +227,8 @@ impl Replica {
     }
 
     /// Whether this leader is being swapped out, toward voters that are no longer the goal. The
-    /// layer above hands over only on reaching the goal, and the swap must end before that.
+    /// swap must end first. The layer above drains and hands over instead of setting such a goal,
+    /// unless the swap had yet to be applied when it looked.
     fn blocks_swap(&self, me: NodeId) -> bool {
         let Members { voters, swap, .. } = self.members();
         let is_reached = |Goal { voters: goal, .. }: &Goal| {

@@ -17,6 +17,7 @@ mod handovers;
 mod inside;
 mod moves;
 mod packets;
+mod readers;
 mod snapshots;
 mod undoing;
 mod unlocked;

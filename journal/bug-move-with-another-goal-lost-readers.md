@@ -1,0 +1,13 @@
+# A move that was given another goal handed over without a drain
+
+**How it showed.** In a run of the promise check with only moves, drains and splits, a reader of 0.19 s got 40001. Its leader was being moved off its node, and another of the partition's nodes had just been drained.
+The log has the handover, to a node that the move had not named, 7 ms before the error.
+
+**Cause.** A leader that is swapped out hands over after a drain, once the other voters are the goal. If the goal changed meanwhile, they never would be, so the replica handed over by itself at its next tick (`blocks_swap`). All open transactions were lost.
+
+**Fix.** Such a goal is not passed on. The leader drains and hands over to any of the other voters, as in every move, and its heir pursues the new goal.
+The replica still hands over by itself if the goal changes within the one round in which the swap is logged.
+
+**Test.** `a_leader_whose_move_is_given_another_goal_has_its_readers_give_way`.
+
+**Cost.** Such a move now waits for open writers as any other does, for up to about 8 s. Not measured.

@@ -100,6 +100,12 @@ impl Budget {
         }
     }
 
+    /// Lets it grow by as little as if it had just been refused. This is for a session whose
+    /// transaction was, since only a further statement of the session can give that memory back.
+    pub fn note_refusal(&self) {
+        self.0.refused_at_bytes.store(self.0.bytes.load(Relaxed), Relaxed);
+    }
+
     pub(crate) fn alert(&self, alert: u8) {
         self.0.alerts.fetch_or(alert, SeqCst);
         self.0.waker.wake();

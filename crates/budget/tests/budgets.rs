@@ -108,6 +108,22 @@ fn the_largest_of_the_largest_tenant_is_evicted_and_no_more_than_needed() {
 }
 
 #[test]
+fn a_session_whose_transaction_was_refused_may_still_grow_a_little() {
+    let node = NodeMemory::new(100 * MIB as u64);
+    let (session, transaction) = (open(&node, 1), open(&node, 1));
+    let _statements = session.charge(|| block(2 * MIB));
+    let mut cursors = Vec::new();
+    grab(&transaction, &mut cursors);
+    session.note_refusal();
+    session.charge(|| {
+        let _rollback = block(40 << 10);
+        assert_eq!(check(), Ok(()));
+        let _more = block(40 << 10);
+        assert!(matches!(check(), Err(Stop::OutOfMemory { .. })));
+    });
+}
+
+#[test]
 fn one_that_is_about_to_be_refused_is_not_evicted() {
     let node = NodeMemory::new(100 * MIB as u64);
     let budget = open(&node, 1);

@@ -255,6 +255,9 @@ impl Session {
             let is_in_doubt = error.state == SqlState::STATEMENT_COMPLETION_UNKNOWN;
             return Err(if is_in_doubt { error } else { rookery_budget::Stop::Evicted.into() });
         }
+        if error.state == SqlState::OUT_OF_MEMORY {
+            self.share.budget().note_refusal();
+        }
         self.gateway.note_error(&self.database, &error);
         self.recorder.record_abort(&mut error, "");
         self.unvouched_parse = None;

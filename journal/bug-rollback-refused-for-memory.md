@@ -1,0 +1,13 @@
+# The `ROLLBACK` that would have freed a transaction's memory was refused for lack of it
+
+**How it showed.** `memory_of_every_kind_is_refused_and_the_session_goes_on` failed once in some twenty runs on a busy machine. Cursors had filled the tenant's share, and `ROLLBACK TO` then got 53200 as well.
+A second try would have worked. With a neighbour that took a few megabytes between the two statements, it happened about one time in four.
+
+**Cause.** A budget that has been refused may grow a little, so that it can give memory back. But cursors count against the transaction's budget, and the next statement is read and parsed on the session's.
+If that held over 1 MiB too, and the tenant was still beyond its share, the session was refused in its turn.
+
+**Fix.** After any 53200 a session may grow by as little as if it had been refused itself.
+
+**Test.** `a_session_whose_transaction_was_refused_may_still_grow_a_little` has the rule. That the gateway applies it shows only by chance, in the test above, since a share follows the size of the process.
+
+**Cost.** Such a session may take 64 KiB more before it is refused. Nothing that is stored or sent changes.

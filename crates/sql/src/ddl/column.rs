@@ -256,12 +256,10 @@ pub fn admit_collation(name: &[Node]) -> Result<Option<String>> {
     }
 }
 
-/// Than the default one.
-pub fn has_other_collation(column: &Column) -> bool {
-    match column.collation.as_deref() {
-        Some(name) => name != "default",
-        None => Collation::of_type(column.ty).is_c(),
-    }
+/// The one that the column names, or else that of its type.
+pub fn collation_name(column: &Column) -> &str {
+    let of_type = if Collation::of_type(column.ty).is_c() { "C" } else { "default" };
+    column.collation.as_deref().unwrap_or(of_type)
 }
 
 pub fn collation_of(definition: &ast::ColumnDef, ty: Type) -> Result<Option<String>> {

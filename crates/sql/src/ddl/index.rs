@@ -7,7 +7,7 @@ use rookery_syntax::ast::{self, Node, NodeEnum, SortByDir, SortByNulls};
 use rookery_value::{Error, Result, SqlState, Type};
 
 use super::Sequel;
-use super::column::{admit_collation, has_other_collation};
+use super::column::{admit_collation, collation_name};
 use super::constraint::admit_one_more;
 use super::editor::Editor;
 use super::formula::{parse_expression, require_immutable};
@@ -123,7 +123,7 @@ impl Editor<'_, '_> {
         }
         // "default" goes without saying, unless the column has another.
         let overrides = !collation.is_empty()
-            && matches!(source, PartSource::Column(id) if has_other_collation(table.column(id)));
+            && matches!(source, PartSource::Column(id) if collation_name(table.column(id)) != "default");
         let collation = admit_collation(collation)?.or(overrides.then(|| "default".to_owned()));
         let descending = element.ordering() == SortByDir::SortbyDesc;
         let nulls_first = match element.nulls_ordering() {

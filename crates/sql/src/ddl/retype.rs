@@ -11,14 +11,14 @@ use rookery_kv::ColumnId;
 use rookery_syntax::ast::{self, Node, NodeEnum};
 use rookery_value::{Error, Result, SqlState, Type, Typmod};
 
-use super::column::{admit_column_type, collation_of, require_identity_type};
+use super::column::{admit_column_type, collation_name, collation_of, require_identity_type};
 use super::constraint::admit_types;
 use super::dependency::Object;
 use super::editor::Editor;
 use super::formula::parse_expression;
 use super::index::require_ordered;
 use super::job::{Fill, Job, Task};
-use crate::bind::Clause;
+use crate::bind::{Clause, require_collatable};
 use crate::catalog::{Column, ColumnDefault, Formula, Oid, PartSource, Table};
 use crate::expr::Expr;
 use crate::system::spelling;
@@ -128,6 +128,12 @@ impl Editor<'_, '_> {
             *formula = self.check_condition(&table, &node)?;
         }
         for index in &mut new.indexes {
+            for part in &mut index.parts {
+                if let Some(id) = part.column().filter(|id| columns.contains(id)) {
+                    let named = part.collation.take();
+                    part.collation = kept_collation(named, old.column(id), table.column(id))?;
+                }
+            }
             let parts = index.parts.iter_mut().filter_map(|part| match &mut part.source {
                 PartSource::Expression(formula) => Some(formula),
                 PartSource::Column(_) => None,
@@ -211,4 +217,11 @@ fn uncastable(error: Error, what: &str, column: &Column) -> Error {
         "" => error.with_hint(format!("You might need to specify \"USING {name}::{ty}\".")),
         _ => error,
     }
+}
+
+/// An index follows its column's collation unless it has named another, which must suit the new type.
+fn kept_collation(named: Option<String>, old: &Column, new: &Column) -> Result<Option<String>> {
+    let Some(name) = named.filter(|name| name != collation_name(old)) else { return Ok(None) };
+    require_collatable(new.ty)?;
+    Ok((name != collation_name(new)).then_some(name))
 }

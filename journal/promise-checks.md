@@ -545,3 +545,11 @@ Apart from the errors that the clients provoke, and lost connections, there were
 No log has a panic. Four nodes stopped by themselves, in five faults of a full disk, and no other line is an error. Another 89 orders ended in an error, which the check allows; 47 of them because the database had a move under way.
 
 **Not checked:** as at 03bfeef, and all that is later than 3239a77. The README's known issues stay open: this check did not show them.
+
+## The clients and the suites at 992a1f4a
+They ran once, side by side, at a load average of about 90. `scripts/clients` passed 30 of 30. **`scripts/suites` failed:** SQLAlchemy's scored 1,506 on the split tenant, and not 1,519.
+Every other score was as in [compatibility.md](../docs/compatibility.md). One `DROP VIEW` in a teardown got 40001, and the twelve other failures follow from the view and the table that it left.
+
+That teardown closes a connection with a temporary table, and on another asks the catalog for that table and then drops the view. If the closed session is cleaned up between those two, the drop gets 40001.
+That this is what happened is inferred from the suite's code. With the order forced, it does so every time, whole and split, on 371472b and f7406d8 too. It is a
+[known issue](../tests/known-issues/sessions/end_of_a_session_aborts_a_reader_of_the_catalog.py). One more run of that suite on a split tenant scored 1,519, at 992a1f4a and at f7406d8.

@@ -60,7 +60,7 @@ impl Backend {
         };
         // The rows were within their size, but those that lose their key are given a longer one.
         account.quota.size_bytes = account.quota.size_bytes.saturating_mul(2);
-        let mut outcome = Ok(());
+        let mut kept = Vec::new();
         for Leftover { name, permanent_name } in &schemas {
             let discard = self.step_in(name, "DISCARD TEMP");
             if let Err(error) = self.commit_step(leader, caller, account, discard).await? {
@@ -68,10 +68,10 @@ impl Backend {
                 self.commit_step(leader, caller, account, self.step_in(name, &rename))
                     .await?
                     .ok()?;
-                outcome = Err(format!("{permanent_name}: {}", error.message));
+                kept.push(format!("{permanent_name}: {}", error.message));
             }
         }
-        Some(outcome)
+        Some(if kept.is_empty() { Ok(()) } else { Err(kept.join("; ")) })
     }
 
     /// `None` means that it should be tried again.

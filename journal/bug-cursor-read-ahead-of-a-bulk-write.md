@@ -18,3 +18,7 @@ catalog was looked at and not built, since that catalog would have to be put bac
 
 **Cost.** A bulk write beside such a cursor also writes its images to disk, where they count among the tenant's temporary files. The cursor then passes over the new rows, one at a time if it locks rows and is fetched so. A read by key may
 read a block of each run. If there is no room for them, a statement that leaves over 128 MiB of images makes the cursor fail with 54000, now even if it was expected to be large. A transaction with a span holds up to 512 more locks for each index. No format or protocol changed. Speed was not measured.
+
+**Attacked.** An independent review compared 28 random transactions with PostgreSQL 15, whole and split. They had several cursors open, in both directions, through a secondary index, joins and subqueries, across bulk writes of wide and of narrow rows,
+changes of keys and rollbacks to savepoints. It also ended 130 bulk writes by a timeout at random moments, and filled the tenant's temporary files. No cursor gave a wrong row.
+With the files full, a cursor was read ahead in the middle of a `COPY` whose rows still lacked their parent, and gave the right rows. No test reaches that any more, since it now takes 1 GiB of images or no room.

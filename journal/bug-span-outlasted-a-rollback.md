@@ -15,4 +15,9 @@ their neighbours takes memory for each, and the lock table cannot spill. To wait
 **Test.** `a_rollback_to_a_savepoint_undoes_a_span_of_locks_however_many_came_before` on real processes, `a_rollback_leaves_the_claims_of_its_savepoint_however_many`, `many_savepoints_take_one_span_each_and_none_keeps_a_later_claim`.
 
 **Cost.** Under savepoints a transaction's locks can take twice the memory. A bulk load after a savepoint takes up to 65,536 locks on keys before its span stretches again. A rollback past a span sorts the owner's locks under the leader's mutex.
-No format or protocol changed. Speed was not measured.
+A transaction that stands just short of a span makes and undoes one with each row that it rolls back: 77 ms each with 65,535 keys, against 0.7 ms before, on a busy machine. No format or protocol changed.
+
+**Attacked.** An independent review read the lock table against its invariants, and ran a copy of it with small limits against a list of what was read and written. That took 20,000 random histories with nested and released savepoints,
+stale keys, downgrades, waits for a span, table locks and a second owner. No read and no standing write lost its lock, nothing panicked, and each of four planted faults was caught. That model is not kept, since it needs the limits changed.
+On real processes, whole and split, a second session tried 2,700 sampled rows after 44 such histories with up to 70,000 keys or 2,300 ranges at a time, and was held up by all. Loans, prepared commits and handovers were only read.
+It found no bug, and measured the 77 ms above.

@@ -1,7 +1,8 @@
 # The `ROLLBACK` that would have freed a transaction's memory was refused for lack of it
 
-**How it showed.** `memory_of_every_kind_is_refused_and_the_session_goes_on` failed once in some twenty runs on a busy machine. Cursors had filled the tenant's share, and `ROLLBACK TO` then got 53200 as well.
-A second try would have worked. With a neighbour that took a few megabytes between the two statements, it happened about one time in four.
+**How it showed.** `memory_of_every_kind_is_refused_and_the_session_goes_on` failed once in 29 runs on a busy machine. Cursors had filled the tenant's share, and `ROLLBACK TO` then got 53200 as well.
+A second try would have worked. With a neighbour that asked for 8 MB between the two statements, it happened 20 times in 112, and not once in 104 after the fix.
+Both before and after, that neighbour filled the node about ten times, and had the transaction evicted, as [is documented](../docs/shares.md).
 
 **Cause.** A budget that has been refused may grow a little, so that it can give memory back. But cursors count against the transaction's budget, and the next statement is read and parsed on the session's.
 If that held over 1 MiB too, and the tenant was still beyond its share, the session was refused in its turn.

@@ -9,3 +9,5 @@
 **Test.** `a_reader_that_is_expected_to_write_looks_ahead_at_former_leaders`.
 
 **Cost.** None.
+
+**Attacked.** An independent review read it: such a read takes the kept view whether or not it waits, and is confirmed as before. In [its runs](bug-reader-lost-with-a-later-leadership.md), readers and writers shared a query of two rows in no fixed order, and no sum or transfer was wrong.

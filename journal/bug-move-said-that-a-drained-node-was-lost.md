@@ -9,3 +9,5 @@
 **Test.** `a_move_that_ends_elsewhere_does_not_claim_that_its_node_was_lost`, of the words alone.
 
 **Cost.** None.
+
+**Attacked.** An independent review read it: the condition is unchanged. It saw the new words twice, among moves and drains on real processes.

@@ -11,3 +11,6 @@ The replica still hands over by itself if the goal changes within the one round 
 **Test.** `a_leader_whose_move_is_given_another_goal_has_its_readers_give_way`.
 
 **Cost.** Such a move now waits for open writers as any other does, for up to about 8 s. Not measured.
+
+**Attacked.** An independent review looked for a swap that never ends. On real processes an open writer held a move up, and then its new node or one of its old ones was drained, or killed and forgotten. Each move ended within 11 s, and no other write waited over 0.25 s.
+If the new node is only killed or paused, the move was still waiting after 45 s, with the database served, as on 3239a77.

@@ -9,3 +9,5 @@
 **Test.** `a_reader_asks_about_sequences_and_outcomes_while_leaders_hand_over`.
 
 **Cost.** If the leader is really lost, and no heir is found, the error can come up to 5 s later. Not measured.
+
+**Attacked.** An independent review read it: each try is confirmed by the leader that answers it. In [its runs](bug-reader-lost-with-a-later-leadership.md) every reader asked for a sequence's `last_value` and for the status of an acknowledged commit, and no answer was stale.

@@ -12,3 +12,8 @@ The check's logs do not name handovers, so which of the five its own reader met 
 [a look ahead](bug-look-ahead-needed-the-leader.md), [a late beginning](bug-transaction-began-after-the-drain.md) and [a question about a sequence](bug-reader-lost-while-asking-about-a-sequence.md).
 
 **Cost.** One more reference count for each step. Not measured.
+
+**Attacked.** An independent review read all five fixes for a view that is unconfirmed, stale or torn, a step run twice and a wait without end, and found none. The driver, rerun whole and split, lost none of 4,266 readers in 296 moves.
+On five real nodes, whole and in three partitions, readers then checked a bank's sum, repeated reads and writes acknowledged through other nodes, and the transfers were checked against a ledger.
+In 343 moves, with drains, none of 4,232 readers was lost or wrong. 3239a77 lost 67 in a minute of that, though on a busier machine. With leaders also paused for 1 to 4 s, 19 times, readers were lost but none was wrong.
+Fresh seeds of `kv` (250), `split` (500) and `sql` (100) passed.

@@ -10,3 +10,5 @@ when the drain had found nothing left, be answered while the leader was being co
 **Test.** `no_transaction_begins_or_joins_between_the_end_of_a_drain_and_its_handover`.
 
 **Cost.** Such a transaction waits as long as those at the door. Not measured.
+
+**Attacked.** An independent review read it: the wait ends when the leader is deposed or the last drain is given up, and a join is sent again only before any of its ops has run. [Its runs](bug-reader-lost-with-a-later-leadership.md) had no hang, but nothing in them aimed at this moment.

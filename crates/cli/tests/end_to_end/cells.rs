@@ -240,13 +240,17 @@ fn databases_are_created_and_listed_once_the_first_cell_is_lost_and_forgotten() 
 
 #[test]
 fn a_first_cell_that_was_forgotten_and_is_back_alone_obeys_no_revoked_token_and_issues_none() {
-    let cluster = Cluster::start_with("--nodes 6 --cell-nodes 3");
-    let [first, other] = [0, 1].map(|cell| nodes_in(&cluster, cell));
+    let cluster = Cluster::start_with("--nodes 3 --cell-nodes 3");
+    cluster.create("shop");
+    cluster.run("local add --nodes 3");
+    let (first, other) = ([0, 1, 2], [3, 4, 5]);
     let succeeds =
         |node, words: &str| through(&cluster, node, words).output().unwrap().status.success();
-    cluster.create("shop");
-    cluster.run("db move shop --cell 0 --wait");
     let issued = cluster.json("token create --operator");
+    eventually("the token to be obeyed in the other cell", || {
+        let (status, _) = cluster.get(other[0], "/v1/tokens", issued["token"].as_str());
+        (status == 200).then_some(())
+    });
     let thief = || {
         let mut command = through(&cluster, first[0], "db drop shop");
         command.env("ROOKERY_TOKEN", text(&issued["token"])).output().unwrap()
@@ -264,7 +268,7 @@ fn a_first_cell_that_was_forgotten_and_is_back_alone_obeys_no_revoked_token_and_
         scope.spawn(|| assert!(!thief().status.success(), "a revoked token dropped a database"));
         assert!(!succeeds(first[0], "token create --operator"), "a token was issued");
     });
-    success(&mut through(&cluster, first[0], "db show shop"));
+    eventually("the database", || succeeds(first[0], "db show shop").then_some(()));
 }
 
 #[test]

@@ -17,3 +17,12 @@ It kept the database under another name, so two cells had it. A cell that return
 and `a_database_that_a_lost_cell_had_yet_to_offer_keeps_its_name_and_can_be_sent_again`.
 
 **Cost.** Once any cell has returned, each passage takes two more round trips, and each directory has one more row, of a kind that existed. A cell that returns also waits for one that is forgotten but not yet given up. Not measured.
+
+**Attacked.** An independent review lost *both* cells of a passage in the simulator, at five moments and in three directions, forgot them, and started them together or 3 s apart, with the name taken or free.
+Of 78 runs that got so far, 21 failed, and all three ways are open. Each cell that returns consults only those that are listed, so two that return at once pass over each other.
+- In nine, the new cell renamed the database and its passage never ended. Real processes show that, on 3239a77c too, and also when the cells return in turn ([a script](../tests/known-issues/control/renamed_database_never_ends_its_passage.py)).
+- In four, the old cell was listed with its offer still open, and the new one then took it under a name that was another's. The list showed only the older of the two.
+- In eight, all with the former root at one end, the database was listed under two names. Dropping one would presumably erase the rows of both, which was not tried.
+
+Eleven tries on real processes showed neither of the last two, and the simulator's runs were not repeated on 3239a77c. Keeping a cell unlisted while it has a passage to an unlisted one cured the second, but brought the third between any two cells, and was undone.
+The root would have to let one cell return at a time, and cope with that one's being lost again.

@@ -669,6 +669,4 @@ These were seen, and have not been reproduced, so they have no test:
 These have no test yet:
 - **A planned handover may still lose a reader in four narrow races,** all found by reading. A move's goal changes [within the round in which its swap is logged](bug-move-with-another-goal-lost-readers.md). Or a task is held up for the whole of a drain:
   between joining a partition and `tether`, within `await_schema`, or between the confirmation of a sequence's state and the end of `reconfirm`.
-- **A cell that is lost between giving a database up and offering it makes that offer when it returns.** The name may have been taken by then, or an earlier cell may have taken the database back. This was found by reading.
-- **A node that missed the end of a move under e1f23b6 is refused at the upgrade,** and must come back on an empty disk. It loses nothing. The repository has no such disk to test with.
-- **A few statements are accepted that PostgreSQL refuses, and the catalog does not show some options and collations** ([the first](bug-what-the-scripts-of-15-20-found.md), [the second](bug-default-collation-of-a-name.md)).
+- **Two forgotten cells that return at once, with a passage between them, can give a database two cells, or two databases one name.** [The simulator showed both](bug-lost-cell-made-its-offer-late.md), and real processes did not.

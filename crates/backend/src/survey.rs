@@ -5,7 +5,7 @@
 //! others. This file has the messages, and puts the answers together.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rookery_kv::IndexId;
@@ -138,6 +138,24 @@ impl Survey<'_> {
         }
         let found = (Activity { sessions, locks, waits }, nodes);
         Ok(Surveyed { found, is_partial: answers.is_partial })
+    }
+
+    /// Every session's open transaction, with whether the session `pid` waits for it.
+    pub async fn blockers(
+        self,
+        pid: i32,
+        partitions: Vec<PartitionId>,
+    ) -> Result<BTreeMap<Owner, bool>> {
+        let (mut locks, mut pids) = (Vec::new(), BTreeMap::new());
+        let answers = self.ask(SurveyQuestion::Activity(partitions)).await?;
+        for (_, found) in answers.decode::<NodeActivity>() {
+            locks.extend(found.locks);
+            pids.extend(found.pids);
+        }
+        let own = locks.into_iter().filter(|lock| pids.get(&lock.owner) == Some(&pid));
+        let awaited = BTreeSet::from_iter(own.filter_map(|lock| lock.wait).flat_map(|it| it.1));
+        pids.retain(|_, other| *other != pid);
+        Ok(pids.into_keys().map(|owner| (owner, awaited.contains(&owner))).collect())
     }
 
     pub(crate) async fn statements(self) -> Result<Surveyed<Vec<StatementStatistics>>> {

@@ -4,36 +4,35 @@
 //! to a timeout. An attempt that fails does not say who was in its way, so a survey looks while it
 //! waits. One that comes too early or too late finds nobody, which only puts the timeout off.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rookery_backend::survey::{Survey, Surveyor};
-use rookery_runtime::{Moment, UnixMicros};
+use rookery_runtime::Moment;
+use rookery_transaction::Owner;
 use rookery_value::{Error, Result, SqlState};
 
 use crate::session::Session;
-
-/// A transaction, by its session's process id and its start.
-type Blocker = (i32, UnixMicros);
 
 /// What one survey found of a wait.
 pub struct Sighting {
     /// When the survey was asked for, and when it was answered.
     span: (Moment, Moment),
-    blockers: Vec<Blocker>,
-    open: BTreeSet<Blocker>,
+    /// Whether each open transaction is in the way. Its start would not tell it from the others
+    /// that came in the same query, so it goes by its locks' owner.
+    open: BTreeMap<Owner, bool>,
 }
 
 /// Since when each open transaction is known to have been in the way.
 #[derive(Default)]
-pub struct Blockers(BTreeMap<Blocker, Moment>);
+pub struct Blockers(BTreeMap<Owner, Moment>);
 
 impl Blockers {
     /// Fails if one that is in the way now was so `lock_timeout` ago.
     pub fn note(&mut self, sighting: Sighting, lock_timeout: Duration) -> Result<()> {
-        let Sighting { span: (asked, answered), blockers, open } = sighting;
-        self.0.retain(|blocker, _| open.contains(blocker));
-        for blocker in blockers {
+        let Sighting { span: (asked, answered), open } = sighting;
+        self.0.retain(|blocker, _| open.contains_key(blocker));
+        for (blocker, _) in open.into_iter().filter(|&(_, blocks)| blocks) {
             if asked >= *self.0.entry(blocker).or_insert(answered) + lock_timeout {
                 let message = "canceling statement due to lock timeout";
                 return Err(Error::new(SqlState::LOCK_NOT_AVAILABLE, message));
@@ -57,14 +56,9 @@ impl Session {
             gateway.env.sleep(delay).await;
             let (network, asked) = (&**gateway.cluster.network(), gateway.env.now());
             let survey = Survey { network, tenant, surveyor: Surveyor::Sql };
-            let (activity, _) = survey.activity(partitions).await.ok()?.found;
-            let pids = &activity.waits.get(&pid)?.blockers;
-            let sessions = activity.sessions.iter();
-            let open = BTreeSet::from_iter(
-                sessions.filter_map(|it| Some((it.pid, it.transaction_start?))),
-            );
-            let blockers = open.iter().copied().filter(|(pid, _)| pids.contains(pid)).collect();
-            Some(Sighting { span: (asked, gateway.env.now()), blockers, open })
+            let open = survey.blockers(pid, partitions).await.ok()?;
+            let has_found_wait = open.values().any(|&blocks| blocks);
+            has_found_wait.then(|| Sighting { span: (asked, gateway.env.now()), open })
         }
     }
 }

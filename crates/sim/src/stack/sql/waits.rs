@@ -591,6 +591,33 @@ fn short_transactions_do_not_add_up_to_the_lock_timeout_of_an_index() {
     });
 }
 
+/// They all have the query's arrival for their start.
+#[test]
+fn transactions_of_one_query_do_not_add_up_to_the_lock_timeout_of_an_index() {
+    for end in ["COMMIT; BEGIN", "COMMIT AND CHAIN"] {
+        play(|it| async move {
+            let write = async |id: usize| {
+                let writer = it.log_in(id).await;
+                it.rest(300 * id as u64).await;
+                let one =
+                    format!("UPDATE t SET v = v + 1 WHERE id = {id}; SELECT pg_sleep(0.7); {end};");
+                let query = format!("BEGIN; {} COMMIT", one.repeat(8));
+                assert_eq!(it.within(20, &writer, &query).await, "ok");
+            };
+            let index = async {
+                let indexer = it.log_in(0).await;
+                indexer.batch_execute("SET lock_timeout = '1s'").await.unwrap();
+                it.rest(700).await;
+                let began = it.fleet.outside.now();
+                let state = it.within(20, &indexer, "CREATE INDEX CONCURRENTLY ON t (v)").await;
+                assert_eq!(state, "ok", "{end}");
+                assert!(it.fleet.outside.now() - began > Duration::from_secs(3));
+            };
+            join!(write(1), write(2), index);
+        });
+    }
+}
+
 /// A client would retry 40001, and `IF NOT EXISTS` would then take the invalid index for a good one.
 #[test]
 fn an_index_that_is_left_half_built_is_not_reported_as_rolled_back() {

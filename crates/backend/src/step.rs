@@ -216,9 +216,12 @@ impl Backend {
             Ok(ran) => ran,
             Err(reply) => return encoded(&reply),
         };
-        if let Some(size_bytes) = keeper.leader.resizes.since(resizes) {
-            open.kv.set_size(size_bytes);
-        }
+        let heed_resize = |open: &mut Open| {
+            if let Some(size_bytes) = keeper.leader.resizes.since(resizes) {
+                open.kv.set_size(size_bytes);
+            }
+        };
+        heed_resize(&mut open);
         reply.effects.has_run_statement = open.has_run_statement;
         let budget = open.budget.clone();
         let then = if reply.effects.finished.len() == following { then } else { Then::Stay };
@@ -240,6 +243,8 @@ impl Backend {
                     Box::pin(self.roll_back(open)).await;
                     return encoded(&Reply::failure(error));
                 }
+                // A resize that comes later than this waits for the commit, which is inside the gate.
+                heed_resize(open.as_mut());
                 *is_committing = true;
                 // Boxed, since it would otherwise be most of the future of every step.
                 let mut commit = Box::pin(self.commit(open, ticket.filter(|_| writes), wire));

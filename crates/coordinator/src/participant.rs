@@ -217,7 +217,7 @@ impl Services {
             Request::Resized(size_bytes) => {
                 leader.resizes.note(size_bytes);
                 // The count that follows must have the commits that the former size let in.
-                reply(leader.await_proposed().await)
+                reply(leader.await_commits().await)
             }
             Request::Contention(ask) => ask.answer(&leader).await,
             Request::Throttle(delay) => {

@@ -30,10 +30,13 @@ impl Growth {
         Growth { size_bytes, bytes: 0, saved: Vec::new(), room_bytes: None }
     }
 
-    pub fn set_size(&mut self, size_bytes: u64) {
-        if self.size_bytes.is_some_and(|it| it != size_bytes) {
+    /// Returns whether that is a change.
+    pub fn set_size(&mut self, size_bytes: u64) -> bool {
+        let is_new = self.size_bytes.is_some_and(|it| it != size_bytes);
+        if is_new {
             (self.size_bytes, self.room_bytes) = (Some(size_bytes), None);
         }
+        is_new
     }
 
     pub fn free(&mut self, index: IndexId, bytes: i64) {

@@ -246,6 +246,13 @@ impl SplitTransaction {
         Ok((party, &mut self.router))
     }
 
+    /// Its growth is judged as it passes the gate, and it may already have done so by the former size.
+    pub fn set_size(&mut self, size_bytes: u64) {
+        if self.growth.set_size(size_bytes) {
+            self.has_passed_gate = false;
+        }
+    }
+
     pub async fn pass_gate(&mut self) -> kv::Result<()> {
         if !self.has_passed_gate {
             self.growth.check(&self.coordinator, &self.site).await?;

@@ -109,7 +109,7 @@ impl TenantTransaction {
     pub fn set_size(&mut self, size_bytes: u64) {
         match &mut self.0 {
             Kind::Whole(whole) => whole.set_size(size_bytes),
-            Kind::Split(split) => split.growth.set_size(size_bytes),
+            Kind::Split(split) => split.set_size(size_bytes),
         }
     }
 

@@ -140,6 +140,16 @@ impl Leader {
             Anchorage { leader: self.clone(), owner: transaction.owner(), layout, has_left: false };
         Ok((transaction, anchorage))
     }
+
+    /// Returns once the commits that are inside the gate now are applied everywhere, or have failed.
+    pub async fn await_commits(&self) -> kv::Result<()> {
+        let mut inside = self.lock()?.harbour.anchored.clone();
+        let have_left = |shared: &mut Shared| {
+            inside.retain(|owner, was| *was && shared.harbour.anchored.get(owner) == Some(&true));
+            inside.is_empty().then_some(())
+        };
+        self.until(have_left).await
+    }
 }
 
 impl Anchorage {

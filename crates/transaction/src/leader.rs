@@ -376,15 +376,6 @@ impl Leader {
         self.lock().map(|shared| (shared.state.clone(), shared.layout.clone()))
     }
 
-    /// Returns once all that has been proposed so far is applied.
-    pub async fn await_proposed(&self) -> kv::Result<()> {
-        if self.lock()?.in_flight.is_empty() {
-            return Ok(());
-        }
-        let barrier = self.propose(&Command::Commit(Commit::default()), Sequel::Nothing)?;
-        barrier.await.map_err(|_| kv::Error::LeaderLost)
-    }
-
     /// Counts a commit that logs nothing.
     pub fn count(&self, tally: Tally) {
         self.shared().uncounted += tally;

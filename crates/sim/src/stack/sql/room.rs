@@ -12,7 +12,9 @@ use rookery_control::api::{
 };
 use rookery_control::{Control, Result};
 use rookery_layout::PartitionId;
+use rookery_runtime::Env;
 use rookery_storage::{Room, Store};
+use rookery_transaction::Leader;
 
 use super::{SqlSession, SqlStack, Tenant, name};
 use crate::fleet::Fleet;
@@ -115,6 +117,23 @@ impl Scene {
     async fn resize(&self, scope: Scope, size_bytes: u64) -> Result<Database> {
         let order = ResizeDatabase { size_bytes: Some(size_bytes), tps: None };
         self.call(move |it| async move { it.resize_database(&scope, &name(1), order).await }).await
+    }
+
+    /// Has every awake leader of a database's partition keep what `take` returns, for [`REST`].
+    fn at_each_leader<T: Send, F: Future<Output = T> + Send + 'static>(
+        &self,
+        take: impl Fn(Arc<Leader>) -> F,
+    ) {
+        for node in self.fleet.machines().filter_map(|machine| self.fleet.node(machine)) {
+            let leaders = node.cluster.leaders().into_iter();
+            for leader in leaders.filter(|leader| !leader.partition().is_directory()) {
+                let (process, taking) = (node.process.clone(), take(leader));
+                node.process.clone().run(async move {
+                    let _kept = taking.await;
+                    process.sleep(REST).await;
+                });
+            }
+        }
     }
 
     async fn back_up(&self) {
@@ -379,6 +398,49 @@ fn a_commit_and_a_shrinking_that_leaves_it_no_room_do_not_both_succeed() {
             session.run_script("DELETE FROM t").await.unwrap();
         }
         assert!(ends[0] && !ends[ends.len() - 1], "the race was missed: {ends:?}");
+    });
+}
+
+/// A snapshot keeps the gate closed, so neither count of the shrinking has the commit.
+#[test]
+fn a_commit_that_waits_at_the_gate_is_judged_by_a_size_that_came_meanwhile() {
+    for partitions in [1, 2] {
+        play(async move |scene| {
+            let mut session = scene.create(1, 10 * MB, partitions).await;
+            for (size_bytes, state) in [(MB, "ok"), (MB / 7, "53100")] {
+                assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
+                scene.at_each_leader(|leader| async move {
+                    let mut reader = leader.begin(None).unwrap();
+                    assert!(reader.close_gate(REST).await.unwrap());
+                    reader
+                });
+                scene.fleet.outside.sleep(REST / 10).await;
+                let resize = async {
+                    scene.fleet.outside.sleep(REST / 10).await;
+                    scene.resize(ann(), size_bytes).await.unwrap();
+                };
+                assert_eq!(join(session.state_after("COMMIT"), resize).await.0, state);
+                assert!(scene.used_bytes(1).await <= size_bytes, "in {partitions}");
+            }
+        });
+    }
+}
+
+/// Across partitions, a commit that has been judged may not have reached any log yet.
+#[test]
+fn a_shrinking_waits_for_a_commit_that_has_passed_the_gate() {
+    play(async |scene| {
+        scene.create(1, 10 * MB, 2).await.run_script(&add(10)).await.unwrap();
+        let began = scene.fleet.outside.now();
+        scene.at_each_leader(|leader| async move {
+            let (transaction, anchorage) = leader.anchor(None).await.unwrap();
+            anchorage.pass_gate().await.unwrap();
+            (transaction, anchorage)
+        });
+        scene.fleet.outside.sleep(REST / 10).await;
+        scene.resize(ann(), MB).await.unwrap();
+        // A machine's clock may run fast.
+        assert!(scene.fleet.outside.now() - began > REST / 2);
     });
 }
 

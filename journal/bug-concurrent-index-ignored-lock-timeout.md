@@ -11,3 +11,8 @@ To wait in the queue for `lock_timeout` would have been simpler, but would stop 
 **Test.** `an_index_is_given_up_once_one_transaction_has_been_in_its_way_for_lock_timeout`, whole and split, and `short_transactions_do_not_add_up_to_the_lock_timeout_of_an_index`.
 
 **Cost.** Up to five surveys a second while such a statement is held up, which count against the tenant's own. The error comes about half a second late, and later if surveys are slow. No format or protocol changes. Not measured.
+
+**Attacked.** An independent review reran the script three times, and compared twelve kinds of holder with PostgreSQL 15 on real processes, whole and split. With a third node paused, 55P03 still came, and a cancel request took effect at once.
+It found a false 55P03, which the fix had brought: short transactions that were sent in one query have one start, and so were taken for one long one. They are now told apart by the owner of their locks
+(`transactions_of_one_query_do_not_add_up_to_the_lock_timeout_of_an_index`, which failed before). Behind a transaction that has only read, the index is built where PostgreSQL, at `SERIALIZABLE`, gives 55P03.
+The test that replaced the script is stricter: it has the same limits, and demands 55P03 within a second of them.

@@ -5,8 +5,11 @@ A commit and a customer's shrinking both succeeded, and the database then held m
 
 **Cause.** The commit had been judged by the former size and proposed. [The second count](bug-commit-raced-a-shrinking.md) read what the leader had applied, which lacked it.
 
-**Fix.** A leader that is told of a new size answers only once it has applied all that it had proposed by then (`Leader::await_proposed`).
+**Fix.** A leader that is told of a new size answers only once the commits that were inside its gate by then are applied everywhere (`Leader::await_commits`). A commit looks for a new size again once it is inside.
 
-**Test.** That one, unchanged.
+**Test.** That one, unchanged, `a_commit_that_waits_at_the_gate_is_judged_by_a_size_that_came_meanwhile` and `a_shrinking_waits_for_a_commit_that_has_passed_the_gate`.
 
-**Cost.** A resize logs one empty entry in each partition that has a commit in flight, and waits for it.
+**Cost.** A resize waits for the commits in flight, for at most 3 s. Not measured.
+
+**Attacked.** The first fix waited only for what the leader had proposed. An independent review showed in the simulator, whole and split, that a commit which waited at a gate that a snapshot had closed was still judged by the former size,
+and both succeeded. Nor did a resize wait for a commit that had passed the gate and had yet to reach a log. Both are fixed as above, and each test failed without its part. A leader that a resize cannot reach in 3 s is still not waited for.

@@ -10,3 +10,6 @@ listed it among four replicas. A moment later it listed three. The node really w
 **Test.** `a_node_that_has_let_go_of_its_replica_is_not_shown_to_hold_it`.
 
 **Cost.** A report waits for the leader's disk just after a change of members, and makes one more call to the node's own replication task. Not measured.
+
+**Attacked.** An independent review reran the drain on real processes 48 times, at a load of about 100 on 32 cores, and the node was never listed. Without the fix that script had failed once in 48 runs, so this says little.
+By reading, the wait ends: a leader applies every committed change of members at once, and one that stops serving is deposed. A leader whose disk stalls just after such a change now gives no report until it goes on.

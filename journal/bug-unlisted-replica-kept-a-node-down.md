@@ -10,8 +10,12 @@ And only partitions that a record lists were salvaged, so it waited for its majo
 A node no longer waits for a partition that no record lists to be given three replicas, since nobody would.
 
 **Left open.** The replica stays, and a drain of its node does not end ([test](../tests/known-issues/replicas/dropped_replica_outlasts_a_salvage.py)). To erase it, the directory would need a record of every drop, for ever.
-In a fleet of several cells the node still waits if another cell cannot disown the partition, because the database has been there or that cell's directory has lost commits. That was found by reading.
+In a fleet of several cells the node still waits if another cell cannot disown the partition, because that cell's directory has lost commits ([test](../tests/known-issues/replicas/dropped_replica_keeps_its_node_waiting_for_another_cell.py)). The database might then live there, so to go on would not be safe.
 
 **Test.** `a_replica_that_no_record_lists_does_not_keep_the_last_node_from_being_up`.
 
 **Cost.** None, but for a salvage that may be logged of a partition that no database has.
+
+**Attacked.** An independent review reran the first case three times on real processes, and the node was `up` in a second. It had a node miss its database's whole move to another cell, and then emptied and forgot the rest of its own cell:
+whole, split, and with a majority of the other cell paused. Only the directory went on alone, and every node read every row. By reading, a mirror that is behind and a directory that recovers do not get past the rules for a listed partition.
+The node also came up after the drop of a database that had moved in, or out and back, whose replica was erased. It reproduced the wait for another cell, above. In both open cases, emptying the node's disk ended it, and another database kept its rows.

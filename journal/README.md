@@ -57,6 +57,8 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [An offer that was held up gave a database two cells](bug-late-offer-gave-two-cells.md)
 - [A database was taken back with a list of partitions that was out of date](bug-taken-back-with-old-partitions.md)
 - [A cell that had come back still counted as forgotten](bug-returned-cell-stayed-forgotten.md)
+- [An enum that a restore had to keep was lost by the next one, with its columns](bug-enum-that-a-restore-kept-was-lost-by-the-next.md)
+- [A cell that was lost before it had offered a database made that offer when it returned](bug-lost-cell-made-its-offer-late.md)
 
 ## Another's rows, and credentials that had ended
 - [A new database opened on another customer's rows](bug-partition-id-drawn-twice.md)
@@ -67,6 +69,7 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [Some nodes served a database that was suspended](bug-suspension-is-missed.md)
 - [A node that could not know of a revocation let the token read names and figures](bug-revoked-token-read-at-a-cut-off-node.md)
 - [A token that a former root had revoked worked again](bug-former-root-lost-a-revocation.md)
+- [A former root obeyed a token that its heir had revoked, and acknowledged changes that were undone](bug-former-root-obeyed-a-revoked-token.md)
 
 ## Nodes that ended, or passed their memory or disk
 - [A panic outside a statement's guard ended the node, and then the next leader](bug-panics-outside-the-guard.md)
@@ -94,6 +97,7 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [An unreadable sector was never repaired](bug-unreadable-sector.md)
 - [A move held a very large row in memory several times over](bug-move-held-whole-rows.md)
 - [A customer's shrinking was not counted again if its node crashed](bug-second-count-was-lost.md)
+- [The count after a shrinking missed a commit that was still in the log](bug-count-missed-a-commit-in-flight.md)
 
 ## Wrong answers
 - [SKIP LOCKED gave rows that had changed since it picked them](bug-skip-locked-stale-rows.md)
@@ -165,6 +169,10 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [Three answers that the regression scripts of PostgreSQL 15.20 found](bug-what-the-scripts-of-15-20-found.md)
 - [An undone span stopped guarding what was read, if `LOCK TABLE` came after it](bug-undone-span-lost-its-reads.md)
 - [A cursor that was read ahead under a savepoint gave rows that it no longer claimed](bug-read-ahead-claims-were-undone.md)
+- [A span of locks outlasted a rollback to a savepoint](bug-span-outlasted-a-rollback.md)
+- [A cursor was read ahead of a bulk write](bug-cursor-read-ahead-of-a-bulk-write.md)
+- [`db show` listed a node whose drain had ended](bug-show-lagged-a-removal.md)
+- [A few faulty statements were accepted, and the catalog misnamed some collations](bug-options-and-collations-unlike-postgresql.md)
 
 ## Waits that did not end, or ended too late
 - [A split never ended under steady writes, or while a table was reloaded](bug-split-never-ended.md)
@@ -207,6 +215,8 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [A commit at a closed gate could not be stopped, and a throttled writer ignored `lock_timeout`](bug-closed-gate-heeded-no-timeout.md)
 - [A write that had not begun to commit waited 30 s for its outcome](bug-lone-write-heeded-no-timeout.md)
 - [A large statement waited behind all of another database's, and past its timeout](bug-large-statement-waited-for-a-neighbours.md)
+- [A replica that no record listed kept its node from being `up` for good](bug-unlisted-replica-kept-a-node-down.md)
+- [`CREATE INDEX CONCURRENTLY` ignored `lock_timeout`](bug-concurrent-index-ignored-lock-timeout.md)
 
 ## Needless or untrue errors, and other promises
 - [Moving a leader of a split database aborted short readers](bug-drain-aborted-readers.md)
@@ -244,3 +254,11 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [A writer that read its row back aborted the transaction behind it](bug-reread-aborts-the-one-behind.md)
 - [A bulk copy of wide rows slowed writers that could not keep it from ending](bug-bulk-copy-of-wide-rows-stalled.md)
 - [A handover lost a reader if the followers were slow for a tenth of a second](bug-handover-outran-its-confirmation.md)
+- [A reader was lost when a later leadership of its node ended](bug-reader-lost-with-a-later-leadership.md)
+- [A move that was given another goal handed over without a drain](bug-move-with-another-goal-lost-readers.md)
+- [A reader that was expected to write failed at its former leader](bug-look-ahead-needed-the-leader.md)
+- [A transaction could begin after the drain had ended](bug-transaction-began-after-the-drain.md)
+- [A reader was lost if a leader handed over while it was asked about a sequence](bug-reader-lost-while-asking-about-a-sequence.md)
+- [A node that was told to stop lost short readers whose clients were at other nodes](bug-stopping-node-lost-a-short-reader.md)
+- [The `ROLLBACK` that would have freed a transaction's memory was refused for lack of it](bug-rollback-refused-for-memory.md)
+- [`db move --wait` said that a node was lost when it had been drained](bug-move-said-that-a-drained-node-was-lost.md)

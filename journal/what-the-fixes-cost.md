@@ -21,6 +21,7 @@ What is slower only in certain work, and was not measured unless it says so:
 - A write outside a block holds its locks for one more round trip, [if its session has a `statement_timeout`](bug-lone-write-heeded-no-timeout.md). `ROLLBACK TO` [takes one or two](bug-undone-locks-stayed.md).
 - `SKIP LOCKED` [reads its search again](bug-skip-locked-phantoms.md) for later statements and the commit. In one trial, producers made about half as many jobs.
 - A move that falls behind [delays all its tenant's writers](bug-split-never-ended.md) until it ends, also [in its first copy](bug-bulk-copy-chased-new-rows.md). Large rows go [a megabyte at a time](bug-move-held-whole-rows.md).
+- A bulk write beside a locking cursor [writes its before-images to disk](bug-cursor-read-ahead-of-a-bulk-write.md). Under savepoints, locks [can take twice the memory](bug-span-outlasted-a-rollback.md).
 - A `WITH` query that is named twice [gets no conditions from outside](bug-with-twice.md). The groups of a regular expression [are found more slowly](bug-regular-expressions-matched-other-text.md).
 - Each change by an operator takes [a round trip](bug-abandoned-orders.md) and [two flushes](bug-audit-log-was-not-flushed.md) more.
 
@@ -33,11 +34,14 @@ What is slower only in certain work, and was not measured unless it says so:
 | a disk is damaged | it is rebuilt only [once its peers have read their stores](bug-rot-empties-the-cluster.md) |
 | a partition has no leader | retiring a password, suspending and resuming [get 503](bug-cut-off-node-accepts-a-retired-password.md) |
 | the root or a node's directory is down | an issued token [opens only that node's status and metrics](bug-revoked-token-read-at-a-cut-off-node.md); the token of `rookery init` and SQL go on |
+| no node of any other cell answers | in the root's cell too, [issued tokens get 503](bug-former-root-obeyed-a-revoked-token.md), and so do changes of tokens, quotas and suspensions; the token of `rookery init` and SQL go on |
 | another cell's directory is down | a database that has lost two disks [waits](bug-salvage-passes-a-silent-cell.md) |
 | two calls change one database at once | the earlier [may get 503](bug-late-call-overtakes.md); the command sends it again |
 | one replica's disk is down to its reserve | its partitions' [growth gets 53100](bug-one-tenant-fills-the-disks.md), and up to 2 GiB of a large disk cannot hold rows |
 | all of a cell's machines reboot at once, or it is upgraded from format 1 or 2 | every database is backed up anew, and [the earlier backups stay](bug-copy-removes-its-originals-backups.md) until `fleet backups --adopt` |
 | a transaction waits behind one that idles | some waits that used to end well [now end in 40001](bug-idle-writer-holds-what-it-searched.md), after 15 to 60 s |
+| a node with a long reader is told to stop | it [takes 1 to 2 s longer](bug-stopping-node-lost-a-short-reader.md) |
+| temporary files have no room | a locking cursor [can get 54000](bug-cursor-read-ahead-of-a-bulk-write.md) after a write of over 128 MiB |
 | a panic may have broken what tenants share | [the node ends](bug-panics-outside-the-guard.md), where it used to go on |
 
 ## Formats

@@ -669,4 +669,3 @@ These were seen, and have not been reproduced, so they have no test:
 These have no test yet:
 - **A planned handover may still lose a reader in four narrow races,** all found by reading. A move's goal changes [within the round in which its swap is logged](bug-move-with-another-goal-lost-readers.md). Or a task is held up for the whole of a drain:
   between joining a partition and `tether`, within `await_schema`, or between the confirmation of a sequence's state and the end of `reconfirm`.
-- **Two forgotten cells that return at once, with a passage between them, can give a database two cells, or two databases one name.** [The simulator showed both](bug-lost-cell-made-its-offer-late.md), and real processes did not.

@@ -1368,3 +1368,78 @@ fn a_database_that_is_taken_back_keeps_the_partitions_that_it_was_given_in_the_l
         });
     }
 }
+
+/// Loses both cells of a passage, before the offer is read or else that many milliseconds into it.
+/// Returns their machines once the third cell has given both up.
+async fn lose_both_cells(scene: &Scene, cells: [u16; 2], millis: Option<u64>) -> [Vec<usize>; 2] {
+    let (fleet, [from, to]) = (&*scene.fleet, cells.map(CellId));
+    let (lost, seen) = ([from, to].map(|it| fleet.machines_in(it)), Arc::new(Mutex::default()));
+    scene.send_to(from).await;
+    fleet.outside.sleep(REST).await;
+    for &machine in lost[1].iter().filter(|_| millis.is_none()) {
+        let hold = |service| Arc::new(HeldOffers { service, seen: Arc::clone(&seen) }) as _;
+        fleet.wires.wrap_service(machine, ServiceId::Cell, hold);
+    }
+    scene.begin_passage(to).await;
+    fleet.outside.sleep(millis.map_or(REST, Duration::from_millis)).await;
+    let all = lost.concat();
+    all.iter().for_each(|&machine| fleet.crash(machine));
+    all.iter().for_each(|&machine| fleet.redundancy.set_forgotten(fleet.id(machine), true));
+    fleet.outside.sleep(REST).await;
+    let asked = fleet.machines().find(|it| !all.contains(it)).unwrap();
+    // Neither of a root and another cell is given up until both are forgotten, and then their nodes are unknown.
+    for machine in all.repeat(2) {
+        _ = scene.at(asked, async move |it| it.forget(&machine.to_string()).await).await;
+    }
+    assert!(scene.list().await.is_empty());
+    lost
+}
+
+async fn bring_back(fleet: &Fleet, cells: [Vec<usize>; 2], gap: Duration) {
+    for machines in cells {
+        machines.iter().for_each(|&machine| fleet.start(machine));
+        fleet.outside.sleep(gap).await;
+    }
+    fleet.outside.sleep(REST * 10).await;
+}
+
+/// The tests of open bugs end with the first run that shows theirs.
+const OPEN_BUG_SEEDS: u64 = 16;
+
+/// An open bug: see the README's known issues.
+#[test]
+#[should_panic(expected = "two databases have one name")]
+fn two_lost_cells_that_return_at_once_give_no_two_databases_one_name() {
+    for seed in 0..OPEN_BUG_SEEDS {
+        play_seed(seed, (9, 3), async |scene: Scene| {
+            let lost = lose_both_cells(&scene, [1, 2], None).await;
+            scene.create(name(0).leak(), b"again").await.unwrap();
+            bring_back(&scene.fleet, lost, Duration::ZERO).await;
+            let mut ids = BTreeSet::new();
+            for machine in scene.fleet.machines() {
+                let show =
+                    async |it: Arc<Control>| it.show_database(&Scope::Operator, &name(0)).await;
+                ids.extend(scene.at(machine, show).await.map(|it| it.database.id));
+            }
+            assert!(ids.len() <= 1, "two databases have one name: {ids:?}");
+        });
+    }
+}
+
+/// An open bug: see the README's known issues.
+#[test]
+#[should_panic(expected = "one database has two names")]
+fn two_lost_cells_that_return_at_once_give_no_database_two_names() {
+    for seed in 0..OPEN_BUG_SEEDS {
+        for gap in [3, 2, 4, 1, 5].map(Duration::from_secs) {
+            play_seed(seed, (9, 3), async move |scene: Scene| {
+                // The former root is the second to return.
+                let lost = lose_both_cells(&scene, [1, 0], Some(200)).await;
+                bring_back(&scene.fleet, lost, gap).await;
+                let listed = scene.list().await;
+                let ids = BTreeSet::from_iter(listed.iter().map(|it| &it.id));
+                assert_eq!(ids.len(), listed.len(), "one database has two names: {listed:?}");
+            });
+        }
+    }
+}

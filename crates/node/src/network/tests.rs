@@ -4,22 +4,24 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use futures::executor::block_on;
 use futures::future::{BoxFuture, join_all, select};
 use parking_lot::Mutex;
-use rookery_guard::{Keyring, Secret};
+use rookery_guard::{Keyring, PADDING_BYTES, Secret};
 use rookery_runtime::ServiceId::{Agent, Backend};
 use rookery_runtime::format::{self, Format, Formats};
 use rookery_runtime::{
     CallError, Caller, CellId, Env, Link, Moment, Network, NodeId, NodeInfo, Service, UnixMicros,
 };
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::Notify;
 
+use super::frame::{Flow, Inbox, Kind, Outbox};
+use super::peer::Peer;
 use super::{Addresses, TcpNetwork, handshake, secure};
 use crate::affiliation::Affiliation;
 use crate::env::ServerEnv;
@@ -341,6 +343,43 @@ fn a_link_whose_path_has_narrowed_is_given_up_once_a_detour_is_asked_for_along_i
         eventually(|| end.runtime.block_on(ask()).is_ok());
         eventually(|| link.get().unwrap().link.is_broken());
     }
+}
+
+/// That is how a probe tries the way back. The node does not know of this link, so no timer ends it.
+#[test]
+fn a_pong_repeats_its_ping() {
+    let Node { network, runtime, .. } = &Node::start(1, &[]);
+    runtime.block_on(async {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let ends = [caller, listener.accept().await.unwrap().0];
+        let [caller, called] = ends.map(|it| Latency::default().to_node(it));
+        let (caller, called) = tokio::join!(
+            secure::connect(caller, network.keyring.current()),
+            secure::accept(called, &network.keyring)
+        );
+        let (mut caller, called) = (caller.unwrap().unwrap().stream, called.unwrap().stream);
+        let probe = Bytes::from(vec![0; PADDING_BYTES]);
+        let ask = async {
+            let (mut outbox, mut output) = (Outbox::default(), Vec::new());
+            outbox.push(Kind::Ping, probe.clone(), Flow(None), None);
+            outbox.take_turn(&mut output);
+            caller.write_all(&output).await.unwrap();
+            caller.flush().await.unwrap();
+            let (mut inbox, mut input) = (Inbox::default(), BytesMut::new());
+            loop {
+                assert_ne!(caller.read_buf(&mut input).await.unwrap(), 0);
+                if let Some((kind, body)) = inbox.next(&mut input).unwrap() {
+                    return (kind, body.len());
+                }
+            }
+        };
+        let peer = Arc::new(Peer::new(NodeInfo { id: NodeId(2), ..network.info.read().clone() }));
+        tokio::select! {
+            answer = ask => assert_eq!(answer, (Kind::Pong, PADDING_BYTES)),
+            error = peer.run(network, called) => panic!("{error}"),
+        }
+    });
 }
 
 #[test]

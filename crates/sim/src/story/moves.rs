@@ -243,6 +243,29 @@ fn a_move_leaves_large_rows_with_just_their_pieces_though_they_keep_changing() {
     });
 }
 
+/// OVERFLOW-5. The writer stays open until a row has been copied, and holds up the handover.
+#[test]
+fn a_move_leaves_no_pieces_of_rows_that_shrank_after_they_were_copied() {
+    const DOCS: &str = "CREATE TABLE docs (id int PRIMARY KEY, doc text);
+        INSERT INTO docs SELECT generate_series(0, 11), repeat('x', 500000)";
+    once((Workload::Sql, 0), async |fleet| {
+        let (mut session, home) = (connect(&fleet, 3, DOCS).await, leader(&fleet, 0).await);
+        session.run_script("BEGIN; UPDATE docs SET doc = 'x'").await.unwrap();
+        let shrinking = async {
+            let has_copy =
+                || home.state().sizes.iter().any(|it| it.0.is_shadow() && it.1.bytes > 500_000);
+            await_that(&fleet, has_copy).await;
+            session.run_script("COMMIT").await.unwrap();
+        };
+        join(split(&fleet, Cut::by_row(vec![0, 1])), shrinking).await;
+        let home = leader(&fleet, 0).await;
+        let stored = fleet.moved_keys(fleet.leader_of(home.partition()).unwrap().0, &home);
+        let pieces = stored.iter().filter(|it| it.0.is_overflow()).map(|it| it.1).sum::<usize>();
+        assert_eq!((session.count("docs WHERE doc = 'x'").await, pieces), (Some(12), 0));
+        session.run_script("DROP TABLE docs").await.unwrap();
+    });
+}
+
 /// THROTTLE-2.
 #[test]
 fn a_writer_that_a_move_slows_heeds_its_lock_timeout() {

@@ -396,6 +396,18 @@ fn a_query_that_loses_its_leader_for_good_has_no_unknown_outcome() {
     });
 }
 
+/// No leader says that it takes long, so a ticket could not be settled by refusing consent.
+#[test]
+fn a_query_whose_leader_never_answers_has_no_unknown_outcome() {
+    play(async |it| {
+        let (outsider, doomed) = it.outsider_and_majority().await;
+        let client = it.log_in(outsider).await;
+        it.lose_unnoticed(&client, doomed).await;
+        let query = "/* report */ WITH a AS (TABLE t) SELECT FROM a";
+        assert_eq!(it.within(15, &client, query).await, "40001");
+    });
+}
+
 #[test]
 fn a_lone_write_that_has_waited_long_for_a_lock_has_no_unknown_outcome() {
     play(async |it| {

@@ -553,3 +553,38 @@ Every other score was as in [compatibility.md](../docs/compatibility.md). One `D
 That teardown closes a connection with a temporary table, and on another asks the catalog for that table and then drops the view. If the closed session is cleaned up between those two, the drop gets 40001.
 That this is what happened is inferred from the suite's code. With the order forced, it does so every time, whole and split, on 371472b and f7406d8 too. It is a
 [known issue](../tests/known-issues/sessions/end_of_a_session_aborts_a_reader_of_the_catalog.py). One more run of that suite on a split tenant scored 1,519, at 992a1f4a and at f7406d8.
+
+## The check at d6e1c5da
+The same black-box check, against [the same list](../docs/promises-at-371472b.md), was run once at full length, with new seeds, by someone who wrote none of the code.
+**All four clusters passed, no commit was lost and no answer was wrong. But the record shows a broken promise that the check excused: a move to another cell aborts readers (P37).** It was then reproduced with no fault.
+There were 1,517,740 transactions and 1,110 faults and orders. The load average was 27 to 85 on 32 cores, with a median of 57.
+
+| cluster | seed | load for | faults and orders | transactions (committed) | backups judged | outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 nodes | 951723 | 847 s | 219 | 374,553 (344,929) | 38 | passed |
+| 6 nodes in 3 zones, with the autopilot and slow disks | 951724 | 847 s | 253 | 285,825 (264,090) | 38 | passed |
+| 12 nodes in 2 cells | 951725 | 846 s | 247 | 407,116 (376,979) | 38 | passed |
+| 5 nodes, with moves and no crash | 951726 | 842 s | 391 | 450,246 (420,816) | 80 | passed |
+| afterwards: 12 nodes in 2 cells, with `move-cell` alone | 951727 | 150 s | 27 | 70,290 (66,304) | | **failed:** `reader-aborted` (14) |
+
+Neither failure of 3239a77 showed. All were `up` after both faults of `wipe-two-forget`, and the cluster with no crash lost none of 55,780 readers, in 79 drains. Each had come only once, so that is weak evidence.
+
+**`reader-aborted`: readers get 40001, "the transaction was lost in a failover", when their database moves to another cell.** On the cluster with cells, 4 of 17 such moves lost six readers. Three of those began and ended while all nodes were `up`.
+The check excuses a reader during any fault and for 5 s after it, and its cluster with no crash has one cell, so it hardly ever judges this. With no fault, 8 of 27 moves lost readers.
+It needs no load. On six idle nodes in three zones and two cells, `BEGIN`, `SELECT`, `db move --cell 1 --wait` and `SELECT` gave it in the first move of 6 of 9 new clusters, and in none of 13 later moves.
+
+The log of such a move shows the leader being swapped out first, and handing over 66 ms later, with two replicas still to move. The rest is from reading. `Goal::next_change` invites only a node that is alive, which a node of another cell is not until it has been heard.
+If the first is in the leader's zone, only the leader can make way for it. The other voters are then not the goal, so `blocks_swap` hands over at the next tick, with no drain. `approach` looks for such a swap only before its loop.
+This is a sibling of [the move with another goal](bug-move-with-another-goal-lost-readers.md). That all 14 readers of the loaded run were lost in this way was not shown.
+
+**Other readers that the check excused.** Two were lost 0.8 s after a cut link had healed, as its detour was closed for being "no longer needed", though no node failed. A link that breaks loses readers too, which [compatibility.md](../docs/compatibility.md) does not say.
+One got "the database's rows have moved" at a node whose cut of 16 s had healed 0.4 s before. **That is not explained.**
+
+**Known issues that showed.** On the cluster with no crash, 45 writers were told of a failover, each during a drain or a move of its database (P44). On two other clusters, four sessions that take advisory locks were ended outside any fault; which move ended each was not traced.
+
+**Within the limits.** No busy tenant went more than 17.1 s without a commit (2.3 s with no crash), and every node was `up` within 13 s. The longest transaction other than a reader took 17 s, during `restart-while-away`.
+Apart from the errors that the clients provoke, and lost connections, there were 3,619 of 40001, 51 of 40P01 and 40 of 40003, none of the last on the cluster with no crash. Every outcome that was asked for at the end was settled.
+No log has a panic. Six nodes stopped by themselves, one in each fault of a full disk, and no other line is an error. Another 90 orders ended in an error, which the check allows; 53 of them because the database had a move under way.
+On the cluster with no crash, 12 requests outlasted a client's patience of 3 s (17 at 3239a77), and one of the flooder's transactions took 8 s. Those were not looked into.
+
+**Not checked:** as at 03bfeef, and all that is later than d6e1c5da. The check does not aim at the README's other known issues.

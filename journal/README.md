@@ -70,6 +70,7 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [A node that could not know of a revocation let the token read names and figures](bug-revoked-token-read-at-a-cut-off-node.md)
 - [A token that a former root had revoked worked again](bug-former-root-lost-a-revocation.md)
 - [A former root obeyed a token that its heir had revoked, and acknowledged changes that were undone](bug-former-root-obeyed-a-revoked-token.md)
+- [A revoked token dropped a database where a former root had a witness that knew no better](bug-revoked-token-dropped-a-database.md)
 
 ## Nodes that ended, or passed their memory or disk
 - [A panic outside a statement's guard ended the node, and then the next leader](bug-panics-outside-the-guard.md)

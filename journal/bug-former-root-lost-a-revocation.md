@@ -17,3 +17,15 @@ Other fleet-wide changes [are now refused](bug-former-root-obeyed-a-revoked-toke
 
 **Attacked.** An independent review read the fix. On real processes a former root revoked an operator's token and a customer's while it was alone, and was killed before the cells met. Within three seconds of the start both cells refused those two,
 and one that the heir had revoked, and took a fourth. Until then the heir took the first two. It found the converse open: a former root that is alone [obeys a token that its heir has revoked](bug-revoked-token-read-at-a-cut-off-node.md).
+
+## Why the heir cannot be kept from obeying
+Take two cells, and three runs.
+
+1. The second cell is down. The first restarts, and is told to revoke a token, with that of `rookery init`. [It is promised](../docs/cells.md#when-something-is-down) that this goes on.
+2. The first cell is down, and is forgotten. The second succeeds it, restarts, and is shown the token. It must obey, since the fleet goes on, and a token is then as that cell last heard.
+3. As 2, but while the second is down for its restart, the first runs for a while, and is told to revoke the token.
+
+The first cell has the same disks and gets the same messages in 3 as in 1, so it acknowledges the revocation. The second has the same in 3 as in 2, so it obeys the token.
+No message passes between them in any of the three, so no protocol changes that, and no run is limited in time, so no lease does.
+One of the two promises would have to go: either a root that hears no other cell answers a revocation with 503, or a succession revokes every token.
+The two tests above demand the first promise, and `another_cell_becomes_the_root_once_the_first_is_forgotten_and_takes_that_back_if_it_returns` the second.

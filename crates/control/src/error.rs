@@ -97,6 +97,14 @@ impl Error {
         )
     }
 
+    pub(crate) fn possible_heir(cell: CellId) -> Error {
+        Error::Unavailable(format!(
+            "the directory of cell {cell} does not answer, so this node cannot tell whether the token \
+             has been revoked there; try again, or use the token of `rookery init`, and run \
+             `rookery fleet forget` for the nodes that are gone for good"
+        ))
+    }
+
     pub(crate) fn no_directory() -> Error {
         Error::Unavailable(
             "the directory does not answer: see `rookery fleet status`, or run `rookery init` if \

@@ -1,12 +1,12 @@
 #!/usr/bin/python3
-"""A first cell that was forgotten, and comes back while it reaches only a node that missed that, obeys a token that was revoked meanwhile.
+"""A first cell that was forgotten, and comes back while it reaches only a node that missed that, lets a token read that was revoked meanwhile.
 
 Promise: docs/security.md: a token works on no node once it is revoked.
 
 Trigger: a node of the second cell is paused while all nodes of the first are forgotten and a token is revoked. Its two peers go down, and it and the first cell come back.
 
-Cause: any node answers for a cell whose directory is down (HEIR-5 in control/src/directory/root/succession.rs), and this one knows of no heir.
-To ask for the directory's word would stop all issued tokens and suspensions whenever the second cell's directory is down.
+Cause: for a read, any node answers for a cell whose directory is down (HEIR-5 in control/src/directory/root/succession.rs), and this one knows of no heir.
+To ask for the directory's word, as a change does (HEIR-6), would stop even `fleet status` whenever the second cell's directory is down.
 """
 import signal, sys
 from concurrent.futures import ThreadPoolExecutor
@@ -34,5 +34,5 @@ with Cluster("--nodes", 6, "--cell-nodes", 3, "--node-cores", 1) as c:
     c.env["ROOKERY_API"] = nodes[first[0]]["api"]
     c("token", "list")  # its mirror may have to catch up before it knows the token
     c.env["ROOKERY_TOKEN"] = issued["token"]
-    dropped = c("db", "drop", "shop", check=False)
-    verdict(not dropped.startswith("[exit"), f"the revoked token's drop gave {dropped!r}")
+    shown = c("db", "show", "shop", check=False)
+    verdict(not shown.startswith("[exit"), f"the revoked token was shown {shown!r}")

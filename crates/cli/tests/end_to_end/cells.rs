@@ -10,7 +10,7 @@ use rustix::process::{Signal, kill_process};
 use serde_json::Value;
 
 use crate::faults::shop;
-use crate::harness::{Cluster, connect, eventually, pid, refusal, sql, success, text};
+use crate::harness::{Cluster, connect, deliver, eventually, pid, refusal, sql, success, text};
 use crate::protocol::CANCEL_REQUEST;
 use crate::wire::Wire;
 
@@ -269,6 +269,75 @@ fn a_first_cell_that_was_forgotten_and_is_back_alone_obeys_no_revoked_token_and_
         assert!(!succeeds(first[0], "token create --operator"), "a token was issued");
     });
     eventually("the database", || succeeds(first[0], "db show shop").then_some(()));
+}
+
+/// The `lost` nodes, which are down, are forgotten through `heir`, and the token is revoked there.
+fn revoke_at_heir(cluster: &Cluster, heir: usize, lost: &[&[usize]], issued: &Value) {
+    eventually("an heir", || {
+        lost.iter().for_each(|nodes| forget_all(cluster, heir, nodes));
+        through(cluster, heir, "token list").output().unwrap().status.success().then_some(())
+    });
+    success(&mut through(cluster, heir, &format!("token revoke {}", text(&issued["id"]))));
+}
+
+/// At each of `nodes` at once, when its directory and the former root are back.
+fn check_no_drop(cluster: &Cluster, nodes: &[usize], issued: &Value) {
+    let succeeds = |node, words| through(cluster, node, words).output().unwrap().status.success();
+    for &node in nodes {
+        eventually("the former root", || succeeds(node, "token list").then_some(()));
+    }
+    let thieves = Vec::from_iter(nodes.iter().map(|&node| through(cluster, node, "db drop shop")));
+    thread::scope(|scope| {
+        for mut thief in thieves {
+            thief.env("ROOKERY_TOKEN", text(&issued["token"]));
+            scope.spawn(move || assert!(!thief.output().unwrap().status.success(), "{thief:?}"));
+        }
+    });
+    eventually("the database", || succeeds(nodes[0], "db show shop").then_some(()));
+}
+
+#[test]
+fn a_revoked_token_drops_no_database_of_two_cells_that_were_forgotten_and_are_back_together() {
+    let cluster = Cluster::start_with("--nodes 9 --zones 3 --cell-nodes 3");
+    let [first, second, third] = [0, 1, 2].map(|cell| nodes_in(&cluster, cell));
+    cluster.create("shop");
+    cluster.run("db move shop --cell 0 --wait");
+    let issued = cluster.json("token create --operator");
+    eventually("the token to be obeyed in every cell", || {
+        let status = |node| cluster.get(node, "/v1/tokens", issued["token"].as_str()).0;
+        (status(second[0]) == 200 && status(third[0]) == 200).then_some(())
+    });
+    first.iter().chain(&second).for_each(|&node| cluster.kill(node));
+    // The root is succeeded only once the other silent cell is forgotten.
+    let lost = [&second[..], &first[1..]].concat();
+    revoke_at_heir(&cluster, third[0], &[&lost, &first[..1]], &issued);
+    third.iter().for_each(|&node| cluster.kill(node));
+    first.iter().chain(&second).for_each(|&node| cluster.restart(node));
+    check_no_drop(&cluster, &[first[0], second[0]], &issued);
+}
+
+#[test]
+fn a_revoked_token_drops_no_database_of_a_former_root_that_meets_only_a_node_that_was_paused() {
+    let cluster = Cluster::start_with("--nodes 3 --cell-nodes 3");
+    cluster.create("shop");
+    cluster.run("local add --nodes 3");
+    let (first, absent, heirs) = ([0, 1, 2], 3, [4, 5]);
+    let issued = cluster.json("token create --operator");
+    // Two nodes are a majority only of a directory that has all its replicas.
+    [absent, heirs[0], heirs[1]].into_iter().for_each(|node| cluster.await_up(node));
+    eventually("the token to be obeyed in the other cell", || {
+        (cluster.get(heirs[0], "/v1/tokens", issued["token"].as_str()).0 == 200).then_some(())
+    });
+    let paused = pid(&cluster.node(absent)).unwrap();
+    first.iter().for_each(|&node| cluster.kill(node));
+    deliver(paused, Signal::STOP);
+    // Its links are given up, so that no news waits in them.
+    thread::sleep(Duration::from_secs(3));
+    revoke_at_heir(&cluster, heirs[0], &[&first], &issued);
+    heirs.iter().for_each(|&node| cluster.kill(node));
+    deliver(paused, Signal::CONT);
+    first.iter().for_each(|&node| cluster.restart(node));
+    check_no_drop(&cluster, &first[..1], &issued);
 }
 
 #[test]

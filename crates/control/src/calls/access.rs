@@ -134,6 +134,20 @@ impl Control {
         Ok(self.token_hash(bearer.token).is_some())
     }
 
+    /// The same for a call that changes anything, which must be sure of the root (HEIR-6).
+    pub async fn may_still_change(&self, bearer: &Bearer, patience: Duration) -> Result<bool> {
+        let (env, began) = (self.cluster.env(), self.cluster.env().now());
+        // An heir that the mirror hears of later has not been asked about the token.
+        let succession = self.mirror.read().succession;
+        if !self.is_still_valid(bearer, patience).await? {
+            return Ok(false);
+        } else if bearer.is_revocable {
+            let patience = patience.saturating_sub(env.now() - began);
+            self.agent.rule_out_heirs(succession, patience).await?;
+        }
+        Ok(self.token_hash(bearer.token).is_some())
+    }
+
     /// When it returns, the token works on every node that answers.
     pub async fn issue_token(&self, scope: &Scope, order: IssueToken) -> Result<IssuedToken> {
         let IssueToken { customer, operator, read_only, label } = order;

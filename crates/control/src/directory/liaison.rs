@@ -35,6 +35,11 @@ impl Edition {
         Edition { succession, version: Version(u64::MAX) }
     }
 
+    /// No feed gets that far either, but no node answers for its directory when it is asked about this one.
+    pub(super) fn last_but_one_of(succession: Succession) -> Edition {
+        Edition { succession, version: Version(u64::MAX - 1) }
+    }
+
     pub(super) fn as_last_of(self) -> Option<Succession> {
         (self == Edition::last_of(self.succession)).then_some(self.succession)
     }

@@ -123,7 +123,7 @@ async fn serve(
             return Ok((StatusCode::PAYLOAD_TOO_LARGE, Json(Failure { error })).into_response());
         };
         entry.details = details(&body);
-        if !control.is_still_valid(bearer, CHANGE_PATIENCE).await? {
+        if !control.may_still_change(bearer, CHANGE_PATIENCE).await? {
             return Ok(unauthorized());
         }
         // The caller may hang up, or this node die, with the change made and no answer to record.

@@ -9,6 +9,9 @@
 //! HEIR-5. Until then it takes itself for the root, whether it was down, paused or cut off. So a node of the
 //!     root's cell obeys an issued token, or changes a fleet-wide record, only once another cell has said that
 //!     it knows of no heir. That cell's directory says so, or else any of its nodes.
+//! HEIR-6. That cell may have been forgotten too, and that node may have been away. Only the heir's own directory is
+//!     sure to know, and any cell may be the heir. So an issued token changes nothing, at any node, until the
+//!     directory of every listed cell has said that it knows of no heir.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -76,6 +79,22 @@ impl Agent {
             }
         }
         Err(Error::unconfirmed_root())
+    }
+
+    /// HEIR-6. The mirror must have caught up with that root, so that it lists every cell.
+    pub async fn rule_out_heirs(&self, of: Succession, patience: Duration) -> Result<()> {
+        if self.is_alone() {
+            return Ok(());
+        }
+        let request = Request::News(Edition::last_but_one_of(of));
+        let ask = async |cell| {
+            let news = self.ask_directory::<Option<News>>(cell, &request, patience).await;
+            match news.map_err(|_| Error::possible_heir(cell))? {
+                None => Ok(()),
+                Some(_) => Err(Error::Unavailable(Error::former_root().to_string())),
+            }
+        };
+        try_join_all(self.cells().into_iter().map(&ask)).await.map(drop)
     }
 
     /// HEIR-5. What a node whose directory does not answer says of the heirs of that root.

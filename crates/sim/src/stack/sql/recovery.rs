@@ -1113,7 +1113,7 @@ impl Scene {
         self.at(machine, async |it| it.issue_token(&Scope::Operator, order).await).await
     }
 
-    /// As the API decides before it carries out a call.
+    /// As the API decides before it carries out a call. For one that changes anything it then goes on to `lets_change`.
     async fn obeys(&self, machine: usize, token: &IssuedToken) -> Result<bool, Error> {
         let token = token.token.clone();
         let check = async move |it: Arc<Control>| match it.recognize(&token) {
@@ -1122,6 +1122,109 @@ impl Scene {
         };
         self.at(machine, check).await
     }
+
+    async fn lets_change(&self, machine: usize, token: &IssuedToken) -> Result<bool, Error> {
+        let token = token.token.clone();
+        let check = async move |it: Arc<Control>| match it.recognize(&token) {
+            Some(bearer) => it.may_still_change(&bearer, REST).await,
+            None => Ok(false),
+        };
+        self.at(machine, check).await
+    }
+
+    /// Cuts the wires between `some` machines and all the others, or mends them.
+    fn set_apart(&self, some: &[usize], is_apart: bool) {
+        for other in self.fleet.machines().filter(|it| !some.contains(it)) {
+            for (from, to) in some.iter().flat_map(|&it| [(it, other), (other, it)]) {
+                if is_apart {
+                    self.fleet.wires.cut(from, to)
+                } else {
+                    self.fleet.wires.mend(from, to)
+                }
+            }
+        }
+    }
+
+    /// The `absent` machines miss that the `lost` ones are forgotten, and a token revoked. Then they meet only each other.
+    async fn check_revocation_missed_by(&self, absent: &[usize], lost: &[usize], is_down: bool) {
+        let fleet = &*self.fleet;
+        let heir = fleet.machines().find(|it| !absent.contains(it)).unwrap();
+        let kept = self.issue_token_at(heir).await.unwrap();
+        let revoked = self.issue_token_at(heir).await.unwrap();
+        fleet.outside.sleep(REST).await;
+        self.set_apart(absent, true);
+        lost.iter().filter(|_| is_down).for_each(|&machine| fleet.crash(machine));
+        fleet.outside.sleep(REST).await;
+        for machine in lost.iter().copied() {
+            fleet.redundancy.set_forgotten(fleet.id(machine), true);
+            // A cell cannot be given up while the root is silent. The root's heir gives up all that are forgotten.
+            _ = self.at(heir, async move |it| it.forget(&machine.to_string()).await).await;
+        }
+        let id = revoked.about.id.clone();
+        self.at(heir, async move |it| it.revoke_token(&Scope::Operator, &id).await).await.unwrap();
+        assert_eq!(self.lets_change(heir, &kept).await, Ok(true));
+        lost.iter().filter(|_| is_down).for_each(|&machine| fleet.start(machine));
+        fleet.outside.sleep(REST).await;
+        for &machine in absent {
+            assert_ne!(self.lets_change(machine, &revoked).await, Ok(true), "at {machine}");
+        }
+
+        self.set_apart(absent, false);
+        fleet.outside.sleep(REST * 10).await;
+        for machine in fleet.machines() {
+            assert_eq!(self.lets_change(machine, &kept).await, Ok(true));
+            assert_eq!(self.lets_change(machine, &revoked).await, Ok(false));
+        }
+    }
+}
+
+#[test]
+fn a_revoked_token_changes_nothing_in_two_cells_that_were_forgotten_together() {
+    for (other, is_down) in [(1, true), (1, false), (2, true), (2, false)] {
+        play((9, 3), async move |scene: Scene| {
+            let lost = [other, 0].map(|cell| scene.fleet.machines_in(CellId(cell))).concat();
+            scene.check_revocation_missed_by(&lost, &lost, is_down).await;
+        });
+    }
+}
+
+#[test]
+fn a_revoked_token_changes_nothing_at_a_former_root_that_reaches_only_a_node_that_missed_its_heir()
+{
+    for is_down in [true, false] {
+        play((6, 3), async move |scene: Scene| {
+            let [lost, heirs] = [0, 1].map(|cell| scene.fleet.machines_in(CellId(cell)));
+            let absent = [&lost[..], &heirs[..1]].concat();
+            scene.check_revocation_missed_by(&absent, &lost, is_down).await;
+        });
+    }
+}
+
+#[test]
+fn an_issued_token_reads_while_a_cell_is_down_and_changes_things_once_that_is_forgotten() {
+    play((9, 3), async |scene: Scene| {
+        let fleet = &*scene.fleet;
+        let [root, second, third] = [0, 1, 2].map(|cell| fleet.machines_in(CellId(cell)));
+        let token = scene.issue_token_at(root[0]).await.unwrap();
+        [root[2], second[2], third[2]].into_iter().for_each(|machine| fleet.crash(machine));
+        fleet.outside.sleep(REST).await;
+        for machine in [root[0], second[0], third[0]] {
+            assert_eq!(scene.lets_change(machine, &token).await, Ok(true));
+        }
+
+        third[..2].iter().for_each(|&machine| fleet.crash(machine));
+        for machine in [root[0], second[0]] {
+            assert_eq!(scene.obeys(machine, &token).await, Ok(true));
+            let refusal = scene.lets_change(machine, &token).await.unwrap_err();
+            assert!(refusal.to_string().contains("cell 2 does not answer"), "{refusal}");
+        }
+        for &machine in &third {
+            scene.forget(machine).await;
+        }
+        for machine in [root[0], second[0]] {
+            assert_eq!(scene.lets_change(machine, &token).await, Ok(true));
+        }
+    });
 }
 
 #[test]

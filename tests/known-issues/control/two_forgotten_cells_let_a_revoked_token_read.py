@@ -1,12 +1,12 @@
 #!/usr/bin/python3
-"""The first cell and another, which were both forgotten and come back while they reach no third, obey a token that was revoked meanwhile.
+"""The first cell and another, which were both forgotten and come back while they reach no third, let a token read that was revoked meanwhile.
 
 Promise: docs/security.md: a token works on no node once it is revoked.
 
 Trigger: all nodes of two of three cells are forgotten, a token is revoked, and they start again while the third is down.
 
-Cause: one other cell's word that it knows of no heir is enough for a root (HEIR-5 in control/src/directory/root/succession.rs), and
-this one knows of none. To ask for every cell's would stop all issued tokens whenever any cell is down.
+Cause: for a read, one other cell's word that it knows of no heir is enough for a root (HEIR-5 in control/src/directory/root/succession.rs), and
+this one knows of none. To ask for every cell's, as a change does (HEIR-6), would stop even `fleet status` whenever any cell is down.
 """
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -30,6 +30,8 @@ with Cluster("--nodes", 9, "--zones", 3, "--cell-nodes", 3, "--node-cores", 1) a
     c("token", "revoke", issued["id"])
     c.kill(*third)
     c.start(*first, *second)
-    c.env.update(ROOKERY_API=nodes[first[0]]["api"], ROOKERY_TOKEN=issued["token"])
-    dropped = c("db", "drop", "shop", check=False)
-    verdict(not dropped.startswith("[exit"), f"the revoked token's drop gave {dropped!r}")
+    c.env["ROOKERY_API"] = nodes[first[0]]["api"]
+    c("token", "list")  # its mirror may have to catch up before it knows the token
+    c.env["ROOKERY_TOKEN"] = issued["token"]
+    shown = c("db", "show", "shop", check=False)
+    verdict(not shown.startswith("[exit"), f"the revoked token was shown {shown!r}")

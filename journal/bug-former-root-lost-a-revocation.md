@@ -29,3 +29,4 @@ The first cell has the same disks and gets the same messages in 3 as in 1, so it
 No message passes between them in any of the three, so no protocol changes that, and no run is limited in time, so no lease does.
 One of the two promises would have to go: either a root that hears no other cell answers a revocation with 503, or a succession revokes every token.
 The two tests above demand the first promise, and `another_cell_becomes_the_root_once_the_first_is_forgotten_and_takes_that_back_if_it_returns` the second.
+The 503 was tried, and those two then fail.

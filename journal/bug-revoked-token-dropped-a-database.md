@@ -29,6 +29,6 @@ as [it is promised](../docs/promises.md#cells) that the fleet goes on without an
 They refuse the revoked token's read in the second run only if they refuse a good token's in the first, and likewise a new quota. The same holds for two cells, with all of the second but one node in place of the third.
 
 So no fix is possible for a call that must be answered while a cell is down. [A status](../docs/cells.md#what-is-per-cell) must, and the test that is named under the cost demands it of an issued token and of issuing one, with all but one node of the other cells down.
-Any one kind of read could be closed as changes were, by making it wait for every cell. That was not done.
+To ask every directory for reads too was tried, and that test then fails. A single kind of read, such as that of sessions, could be made to wait so. That was not done.
 
 Nor is a fix possible for a former root at which an operator forgets the heir's cell too. Each side has then been told to go on without the other.

@@ -257,6 +257,7 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [A handover lost a reader if the followers were slow for a tenth of a second](bug-handover-outran-its-confirmation.md)
 - [A reader was lost when a later leadership of its node ended](bug-reader-lost-with-a-later-leadership.md)
 - [A move that was given another goal handed over without a drain](bug-move-with-another-goal-lost-readers.md)
+- [A leader that was replaced before its followers handed over without a drain](bug-leader-that-went-first-lost-readers.md)
 - [A reader that was expected to write failed at its former leader](bug-look-ahead-needed-the-leader.md)
 - [A transaction could begin after the drain had ended](bug-transaction-began-after-the-drain.md)
 - [A reader was lost if a leader handed over while it was asked about a sequence](bug-reader-lost-while-asking-about-a-sequence.md)

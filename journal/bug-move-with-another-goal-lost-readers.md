@@ -6,7 +6,7 @@ The log has the handover, to a node that the move had not named, 7 ms before the
 **Cause.** A leader that is swapped out hands over after a drain, once the other voters are the goal. If the goal changed meanwhile, they never would be, so the replica handed over by itself at its next tick (`blocks_swap`). All open transactions were lost.
 
 **Fix.** Such a goal is not passed on. The leader drains and hands over to any of the other voters, as in every move, and its heir pursues the new goal.
-The replica still hands over by itself if the goal changes within the one round in which the swap is logged.
+The replica still handed over by itself if the goal changed within the one round in which the swap was logged, [until that was taken out](bug-leader-that-went-first-lost-readers.md), and such a goal is now passed on.
 
 **Test.** `a_leader_whose_move_is_given_another_goal_has_its_readers_give_way`.
 

@@ -667,5 +667,5 @@ These were seen, and have not been reproduced, so they have no test:
 - **Redmine with 32 writers gets a few 40001 in the first visits to a new database.** One run of 300 visits did not end within its time; six of about 100 have since ended.
 
 These have no test yet:
-- **A planned handover may still lose a reader in four narrow races,** all found by reading. A move's goal changes [within the round in which its swap is logged](bug-move-with-another-goal-lost-readers.md). Or a task is held up for the whole of a drain:
+- **A planned handover may still lose a reader in three narrow races,** all found by reading. A task is held up for the whole of a drain:
   between joining a partition and `tether`, within `await_schema`, or between the confirmation of a sequence's state and the end of `reconfirm`.

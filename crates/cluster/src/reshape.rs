@@ -178,14 +178,14 @@ impl Cluster {
         let (me, deadline) = (self.network.me(), self.env.now() + WAIT_MAX);
         let (partition, term) = (leader.partition(), leader.term());
         let goal = self.goal(leader, shape).await;
-        // Told of this goal, the host would end the swap at once, by a handover with no drain.
-        if let Some(heirs) = heirs_of_an_unwanted_swap(&leader.state().members, &goal, me) {
-            return self.leave(leader, heirs, insistence).await;
-        }
         // Even a goal that will be refused, since a swap that has begun needs one to end.
         self.tell(Event::Reshape { partition, term, goal: Box::new(goal.clone()) });
         while self.env.now() < deadline {
-            let Members { voters, learners, swap, .. } = leader.state().members.clone();
+            let members = leader.state().members.clone();
+            if let Some(heirs) = heirs_of_an_unwanted_swap(&members, &goal, me) {
+                return self.leave(leader, heirs, insistence).await;
+            }
+            let Members { voters, learners, swap, .. } = members;
             if let (Err(reason), None) = (goal.check(&voters), swap) {
                 return Reply::Refused { reason, voters };
             }
@@ -280,8 +280,8 @@ impl Cluster {
     }
 }
 
-/// The other voters, if `leader` is being swapped out and they are no longer the goal. A swap cannot
-/// be called off, and only an heir can end it.
+/// The other voters, if `leader` is being swapped out and they are not the goal: that has changed, or
+/// the zones had the leader go before the others. A swap cannot be called off, and only an heir can end it.
 fn heirs_of_an_unwanted_swap(
     members: &Members,
     goal: &Goal,

@@ -17,7 +17,7 @@ use super::Replica;
 use super::confirming::Rounds;
 use crate::outside::Outside;
 use crate::peers::Incarnation;
-use crate::{Effect, Goal, MemberChange, Members, Progress};
+use crate::{Effect, Goal, MemberChange, Progress};
 
 /// A learner this close to the end of the log can be promoted without stalling commits.
 const PROMOTION_LAG_ENTRIES_MAX: u64 = 1024;
@@ -226,18 +226,6 @@ impl Replica {
         }
     }
 
-    /// Whether this leader is being swapped out, toward voters that are no longer the goal. The
-    /// swap must end first. The layer above drains and hands over instead of setting such a goal,
-    /// unless the swap had yet to be applied when it looked.
-    fn blocks_swap(&self, me: NodeId) -> bool {
-        let Members { voters, swap, .. } = self.members();
-        let is_reached = |Goal { voters: goal, .. }: &Goal| {
-            goal.len() + 1 == voters.len() && goal.iter().all(|it| *it != me && voters.contains(it))
-        };
-        let goal = self.leadership.as_ref().and_then(|leadership| leadership.goal.as_deref());
-        swap.is_some_and(|swap| swap.leaving == me) && goal.is_some_and(|goal| !is_reached(goal))
-    }
-
     fn is_unanswered(&mut self, now: Moment) -> bool {
         let (last, committed) = (self.last().index, self.raft.raft.raft_log.committed);
         let Some(Leadership { rounds, unanswered, .. }) = self.serving(self.term()) else {
@@ -275,10 +263,6 @@ impl Replica {
         {
             self.step_down(out);
             return false;
-        }
-        if phase == Phase::Serving && self.blocks_swap(out.me) {
-            self.hand_over(&[], out);
-            return true;
         }
         let (last, committed) = (self.last().index, self.raft.raft.raft_log.committed);
         let lagging = self.followers().any(|(node, progress)| {

@@ -506,7 +506,8 @@ impl World {
         let is_last_to_go = !goal.contains(&me)
             && goal.iter().all(|node| members.voters.contains(node))
             && members.all().all(|node| node == me || goal.contains(&node));
-        let event = match is_last_to_go {
+        let is_swapped_out = members.swap.is_some_and(|swap| swap.leaving == me);
+        let event = match is_last_to_go || is_swapped_out {
             true => Event::HandOver { partition, heirs: goal },
             false => Event::Reshape {
                 partition,

@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rookery_cluster::Zones;
 use rookery_control::api::ChangeCell;
 use rookery_control::{Control, directory_of};
+use rookery_kv::{Access, IndexId, Sees, Transaction};
 use rookery_layout::PartitionId;
 use rookery_runtime::{CellId, NodeId};
 
@@ -238,4 +240,31 @@ fn orders_to_drain_take_effect_as_they_arrived() {
 #[test]
 fn a_drain_that_would_keep_another_from_ending_is_refused() {
     play(MACHINES, Trial::drain_a_whole_zone);
+}
+
+/// The one new node that is up is in the leader's zone, so the leader must be the first to make way.
+#[test]
+fn a_leader_that_is_replaced_before_its_followers_has_its_readers_give_way() {
+    const APART: PartitionId = PartitionId(99);
+    play(MACHINES, async |Trial { fleet, .. }| {
+        let goal = [3, 4, 2].map(|machine| fleet.id(machine));
+        fleet.crash(4);
+        fleet.outside.sleep(Duration::from_secs(5)).await;
+        let voters = [0, 1, 2].map(|machine| fleet.id(machine));
+        let zones = Zones { of: fleet.redundancy.zones(), ..Zones::default() };
+        let create = async move |node: Node| {
+            node.cluster.create(APART, &voters, &zones, Duration::from_secs(1)).await
+        };
+        assert_eq!(fleet.on(0, create).await, Some(Ok(())));
+        let (machine, leader) = fleet.leader_of(APART).unwrap();
+        assert_eq!(machine, 0);
+        let (mut reader, anchorage) = leader.anchor(None).await.unwrap();
+        reader.moor(anchorage);
+        let index = IndexId::FIRST_USER;
+        assert_eq!(reader.get(index, b"k", Access::EXISTS, Sees::Everything).await, Ok(None));
+        fleet.order_late(2, APART, goal.into()).await;
+        assert!(leader.is_deposed());
+        assert_eq!(reader.get(index, b"j", Access::EXISTS, Sees::Everything).await, Ok(None));
+        assert_eq!(reader.commit(None).await, Ok(()));
+    });
 }

@@ -19,20 +19,14 @@ and `a_database_that_a_lost_cell_had_yet_to_offer_keeps_its_name_and_can_be_sent
 **Cost.** Once any cell has returned, each passage takes two more round trips, and each directory has one more row, of a kind that existed. A cell that returns also waits for one that is forgotten but not yet given up. Not measured.
 
 **Attacked.** An independent review lost *both* cells of a passage in the simulator, at five moments and in three directions, forgot them, and started them together or 3 s apart, with the name taken or free.
-Of 78 runs that got so far, 21 failed, and all three ways are open. Each cell that returns consults only those that are listed, so two that return at once pass over each other.
-- In nine, the new cell renamed the database and its passage never ended. Real processes show that, on 3239a77c too, and also when the cells return in turn ([a script](../tests/known-issues/control/renamed_database_never_ends_its_passage.py)).
+Of 78 runs that got so far, 21 failed, in three ways. Each cell that returns consults only those that are listed, so two that returned at once passed over each other.
+- In nine, the new cell renamed the database and its passage never ended. Real processes showed that, on 3239a77c too, and also when the cells returned in turn.
 - In four, the old cell was listed with its offer still open, and the new one then took it under a name that was another's. The list showed only the older of the two.
 - In eight, all with the former root at one end, the database was listed under two names.
 
 Eleven tries on real processes showed neither of the last two, and the simulator's runs were not repeated on 3239a77c. Keeping a cell unlisted while it has a passage to an unlisted one cured the second, but brought the third between any two cells, and was undone.
 The root would have to let one cell return at a time, and cope with that one's being lost again.
 
-The last two have simulator tests that are expected to fail. Each ends with the first run that shows its bug.
-- `two_lost_cells_that_return_at_once_give_no_two_databases_one_name`: the offer is unread, the name is taken, and the cells start together. It showed with 16 of 16 seeds.
-- `two_lost_cells_that_return_at_once_give_no_database_two_names`: the cells are lost 200 ms into the passage, the name stays free, and the former root starts second. In either direction it showed with 8 of 8 seeds
-  at a gap of 3 s, with one at 1 s, and with none at 0, 10 or 60 s.
+That [has since been done](bug-two-cells-returned-at-once.md), and all three are fixed.
 
-**Dropping one of the two names can lose the database.** Six runs were each played twice, to drop either name. In all six, one drop left the other name with all its rows. The other drop succeeded too, and 200 s later
-no node had a replica of the database, though its other name was still listed. The fatal name was the original in three runs, and the new one in three. In five, the other name had answered that it had no leader even before.
-
-This fix caused neither. With LOSS-8 and the wait for every listed cell switched off, the two names showed as often at each gap (18 of 80 runs), and the shared name with all 16 seeds, and in two more cases.
+This fix caused neither of the last two. With LOSS-8 and the wait for every listed cell switched off, the two names showed as often at each gap (18 of 80 runs), and the shared name with all 16 seeds, and in two more cases.

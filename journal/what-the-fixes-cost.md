@@ -35,6 +35,7 @@ What is slower only in certain work, and was not measured unless it says so:
 | a partition has no leader | retiring a password, suspending and resuming [get 503](bug-cut-off-node-accepts-a-retired-password.md) |
 | the root or a node's directory is down | an issued token [opens only that node's status and metrics](bug-revoked-token-read-at-a-cut-off-node.md); the token of `rookery init` and SQL go on |
 | no node of any other cell answers | in the root's cell too, [issued tokens get 503](bug-former-root-obeyed-a-revoked-token.md), and so do changes of tokens, quotas and suspensions; the token of `rookery init` and SQL go on |
+| several forgotten cells come back at once | they are [listed one at a time](bug-two-cells-returned-at-once.md); one that fails in its turn keeps the others waiting for 10 s, or up to 11 minutes after many turns have failed |
 | another cell's directory is down | a database that has lost two disks [waits](bug-salvage-passes-a-silent-cell.md) |
 | two calls change one database at once | the earlier [may get 503](bug-late-call-overtakes.md); the command sends it again |
 | one replica's disk is down to its reserve | its partitions' [growth gets 53100](bug-one-tenant-fills-the-disks.md), and up to 2 GiB of a large disk cannot hold rows |

@@ -63,6 +63,9 @@ impl Office {
                 if let Err(error) = self.review_departures().await {
                     tracing::debug!(%error, "could not learn which tenants have left");
                 }
+                if let Err(error) = self.end_arrivals_after_return().await {
+                    tracing::debug!(%error, "could not end a passage");
+                }
             }
             self.cluster().env().sleep(REPORT_PAUSE).await;
         }

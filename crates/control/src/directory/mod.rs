@@ -204,6 +204,7 @@ impl Request {
             | Request::Vouch { .. }
             | Request::GiveUpCell(_)
             | Request::Succeed(_)
+            | Request::Root(RootRequest::Return { .. })
             | Request::Salvaged { .. } => true,
             Request::Changes { .. }
             | Request::AwaitNews { .. }
@@ -347,6 +348,8 @@ pub struct Directory {
     recovered_in: tokio::sync::Mutex<u64>,
     /// Held while fleet-wide records are copied.
     copying: tokio::sync::Mutex<()>,
+    /// Owned in the cell's turn to return, and shared while the steward ends a passage alone (LOSS-10).
+    rejoining: tokio::sync::RwLock<()>,
     /// Held for the whole of an order to drain, so that orders take effect as they arrived.
     drain_order: tokio::sync::Mutex<()>,
     /// Replicas that were just placed on each node, and that the mirror may not count yet.
@@ -385,6 +388,7 @@ impl Directory {
             root: Mutex::default(),
             recovered_in: Default::default(),
             copying: Default::default(),
+            rejoining: Default::default(),
             drain_order: Default::default(),
             reserved,
             block: Default::default(),

@@ -158,9 +158,11 @@ impl Office {
     pub(super) async fn see_off(self, record: Arc<TenantRecord>) -> Result<()> {
         let Some(Passage::Leaving { to, offer }) = record.passage.as_deref() else { return Ok(()) };
         let (agent, name) = (self.agent(), record.name.to_string());
-        if agent.is_given_up(to.cell).await? {
+        let no_turn = self.directory.rejoining.read().await;
+        if self.outlives(to.cell).await? {
             return self.call_off_passage(&record).await;
         }
+        drop(no_turn);
         self.make_offer(&record, to.cell).await?;
         let (mut is_deeded, mut pause) = (false, PAUSE_MIN);
         loop {

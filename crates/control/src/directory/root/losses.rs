@@ -14,14 +14,22 @@
 //! LOSS-7. It has the root revoke the tokens that it has lately seen revoked, since it may have been the root.
 //! LOSS-8. No cell takes a tenant from one that is given up, since the name or the tenant may be another's by now.
 //!     The one that is back takes such a tenant back. The others then do as in LOSS-6, for its former offers.
+//! LOSS-9. Cells return one at a time, since each consults only those that are listed. A cell's *turn* begins in a
+//!     commit that gives up again any other that is returning, and ends in the commit that lists it. Both are
+//!     orders, so neither comes late. How long a turn may last decides only who has to begin again.
+//! LOSS-10. In its turn a cell takes back what was leaving for one that is not listed. Until it is listed
+//!     itself, its steward ends no passage as in LOSS-3, since the other end may be returning without consulting it.
+//! LOSS-11. A cell that was away may have closed its file while the other still counts the tenant as arriving.
+//!     So after a return that one ends the passage alone, once it has the replicas and the deed (C3).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_kv::IndexId;
 use rookery_layout::TenantId;
-use rookery_runtime::CellId;
+use rookery_runtime::{CellId, Moment};
 use serde::{Deserialize, Serialize};
 
 use super::RootRequest;
@@ -29,17 +37,52 @@ use crate::calls::NAME_BYTES_MAX;
 use crate::cells::{Errand, Sighting};
 use crate::directory::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS, Single};
 use crate::directory::{Office, Request};
-use crate::record::{Change, PartitionRecord, Subject, TenantRecord};
+use crate::record::{CellRecord, Change, PartitionRecord, Subject, TenantRecord};
 use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
 
 /// From a cell that is not listed to its [`Loss`].
 const LOSSES: IndexId = IndexId(SUBJECTS.0 + 64);
 
+/// How long a cell that returns keeps others waiting, since it may have been lost again. That doubles
+/// between these with each turn that is cut short, so that cells with many tenants do not undo each other's work for good.
+const TURN_MIN: Duration = Duration::from_secs(10);
+const TURN_MAX: Duration = Duration::from_secs(640);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Loss {
     GivenUp,
     Returning,
+}
+
+/// LOSS-9. What the root's leader keeps in memory. If that is lost, a cell only has to begin again.
+#[derive(Default)]
+pub struct Returns {
+    /// What each cell that is given up last said of itself.
+    pub(super) refused: BTreeMap<CellId, CellRecord>,
+    turn: Option<Turn>,
+}
+
+struct Turn {
+    cell: CellId,
+    began_at: Moment,
+    length: Duration,
+}
+
+impl Returns {
+    /// A cell that tries again gains no time by it, or one that always fails would keep the others out.
+    fn take_turn(&mut self, now: Moment, cell: CellId) -> Result<()> {
+        let length = match &self.turn {
+            Some(turn) if turn.cell == cell => return Ok(()),
+            Some(turn) if now - turn.began_at < turn.length => {
+                return Err(Error::Unavailable(format!("cell {} returns first", turn.cell)));
+            }
+            Some(turn) => TURN_MAX.min(turn.length * 2),
+            None => TURN_MIN,
+        };
+        self.turn = Some(Turn { cell, began_at: now, length });
+        Ok(())
+    }
 }
 
 impl Rows {
@@ -97,20 +140,47 @@ impl Office {
         rows.conclude(Ok(loss.is_some())).await
     }
 
-    pub(super) async fn hear_return(&self, cell: CellId, has_renamed: bool) -> Result<()> {
-        let (mut rows, key) = (Rows::locking(&self.leader).await?, cell.0.to_be_bytes());
-        let next = match (rows.get(LOSSES, &key, EXCLUSIVE).await?, has_renamed) {
-            (Some(Loss::GivenUp), false) => Some(Loss::Returning),
-            (Some(Loss::Returning), true) => None,
-            (present, _) => present,
-        };
-        rows.set_loss(cell, next).await?;
+    /// LOSS-9.
+    pub(super) async fn begin_return(&self, cell: CellId) -> Result<()> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        if rows.get::<Loss>(LOSSES, &cell.0.to_be_bytes(), EXCLUSIVE).await?.is_none() {
+            return rows.conclude(Err(Error::Refused(format!("cell {cell} is listed")))).await;
+        }
+        self.directory.root.lock().returns.take_turn(self.cluster().env().now(), cell)?;
+        let last: u16 = rows.single(Single::LastCell).await?.unwrap_or_default();
+        for other in (0..=last).map(CellId) {
+            if rows.loss(other).await? == Some(Loss::Returning) {
+                rows.set_loss(other, Some(Loss::GivenUp)).await?;
+            }
+        }
+        rows.set_loss(cell, Some(Loss::Returning)).await?;
         rows.commit().await
+    }
+
+    /// LOSS-9. A cell that has lost its turn learns that from its next report.
+    pub(super) async fn end_return(&self, cell: CellId) -> Result<()> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let loss = rows.get(LOSSES, &cell.0.to_be_bytes(), EXCLUSIVE).await?;
+        let reported = self.directory.root.lock().returns.refused.get(&cell).cloned();
+        let Some(record) = reported.filter(|_| loss == Some(Loss::Returning)) else {
+            return rows.conclude(Ok(())).await;
+        };
+        rows.set_loss(cell, None).await?;
+        rows.publish(&self.directory.feed, Change::Cell(record)).await?;
+        let returns = &mut self.directory.root.lock().returns;
+        returns.refused.remove(&cell);
+        returns.turn.take_if(|turn| turn.cell == cell);
+        Ok(())
     }
 }
 
 /// The part of the cell at the other end of a passage.
 impl Office {
+    /// LOSS-3, LOSS-10. Whether it is for this cell to end a passage with the `other`. Hold `rejoining` until it has.
+    pub(in crate::directory) async fn outlives(&self, other: CellId) -> Result<bool> {
+        Ok(self.agent().is_given_up(other).await? && self.is_listed())
+    }
+
     /// LOSS-3. The tenant may have arrived, and gone on to a third cell, before this one heard of that.
     pub(in crate::directory) async fn call_off_passage(&self, left: &TenantRecord) -> Result<()> {
         let agent = self.agent();
@@ -140,13 +210,36 @@ impl Office {
 
     /// LOSS-3. Does nothing while the old cell may yet end the passage, or a visitor holds a replica.
     pub(in crate::directory) async fn end_arrival(self, seen: Arc<TenantRecord>) -> Result<()> {
+        let _no_turn = self.directory.rejoining.read().await;
         let from = seen.arriving_from().expect("it is arriving");
-        if seen.is_on_visitors() || !self.agent().is_given_up(from).await? {
+        if seen.is_on_visitors() || !self.outlives(from).await? {
             return Err(Error::busy(&seen.name));
         }
         let (rows, record) = self.lock_tenant(&seen.name, |it| *it == *seen).await?;
         let moves_done = record.moves_done + 1;
         self.resettle(rows, TenantRecord { passage: None, moves_done, ..record }).await
+    }
+
+    /// LOSS-11.
+    pub(in crate::directory) async fn end_arrivals_after_return(&self) -> Result<()> {
+        let mut arrived = Vec::from_iter(self.agent().mirror.read().passages.values().cloned());
+        arrived.retain(|it| it.arriving_from().is_some() && !it.is_on_visitors());
+        if arrived.is_empty()
+            || Rows::snapshot(&self.leader)?.single::<()>(Single::HasReturned).await?.is_none()
+        {
+            return Ok(());
+        }
+        for seen in arrived {
+            let (mut rows, record) = self.lock_tenant(&seen.name, |it| *it == *seen).await?;
+            match self.claim(&mut rows, &record.name).await {
+                Err(Error::Moved(_)) => continue,
+                claimed => claimed?,
+            }
+            let moves_done = record.moves_done + 1;
+            let settled = TenantRecord { passage: None, moves_done, ..record };
+            rows.publish(&self.directory.feed, Change::Tenant(settled)).await?;
+        }
+        Ok(())
     }
 
     /// LOSS-4. Returns those of `tenants` that this cell has, once none is on its way to the `returner`.
@@ -215,9 +308,13 @@ impl Office {
     /// LOSS-2.
     pub(in crate::directory) async fn rejoin(&self) -> Result<()> {
         let (agent, cell) = (self.agent(), self.cell());
-        agent.ask_root::<()>(RootRequest::Return { cell, has_renamed: false }, PATIENCE).await?;
+        // Revocations, the root's and this cell's, do not wait for a turn.
         self.seek_news(vec![agent.root()]).await.into_iter().collect::<Result<()>>()?;
         self.repeat_revocations().await?;
+        let _no_steward = self.directory.rejoining.write().await;
+        agent.ask_root::<()>(RootRequest::Return { cell, has_renamed: false }, PATIENCE).await?;
+        // LOSS-9. No cell comes back from now on, unless this one loses its turn.
+        self.seek_news(vec![agent.root()]).await.into_iter().collect::<Result<()>>()?;
         self.let_go().await?;
         // LOSS-6. No former offer stands now. Any that is being taken is then let go.
         self.note_return().await?;
@@ -241,8 +338,11 @@ impl Office {
 
     /// LOSS-7. A former root hears no report from its heir, and is not listed once it has copied the heir's records.
     pub(in crate::directory) fn may_have_to_rejoin(&self) -> bool {
-        let is_listed = || self.agent().mirror.read().cells.contains_key(&self.cell());
-        !self.silent_cells().is_empty() || !self.agent().is_alone() && !is_listed()
+        !self.silent_cells().is_empty() || !self.agent().is_alone() && !self.is_listed()
+    }
+
+    fn is_listed(&self) -> bool {
+        self.agent().mirror.read().cells.contains_key(&self.cell())
     }
 
     /// LOSS-6. The commit waits for any offer that is being taken.
@@ -257,8 +357,9 @@ impl Office {
         let agent = self.agent();
         for left in agent.mirror.departures() {
             let to = left.leaving_for().expect("it is leaving");
-            // The passage ends as in LOSS-3.
+            // LOSS-10.
             if !agent.cells().contains(&to) {
+                self.call_off_passage(&left).await?;
                 continue;
             }
             match self.make_offer(&left, to).await {
@@ -329,5 +430,22 @@ impl Office {
         tracing::warn!(name = &*former, "{details}");
         self.agent().note_in_audit_log("RENAME", &former, details).await;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cell_that_never_ends_its_turn_loses_it_and_the_next_is_given_longer() {
+        let mut returns = Returns::default();
+        let mut has_turn = |cell, seconds| {
+            returns.take_turn(Moment(Duration::from_secs(seconds)), CellId(cell)).is_ok()
+        };
+        assert!(has_turn(1, 0) && !has_turn(2, 0));
+        assert!(has_turn(1, 9) && !has_turn(2, 9));
+        assert!(has_turn(2, 10) && !has_turn(1, 29));
+        assert!(has_turn(1, 30));
     }
 }

@@ -52,7 +52,7 @@ pub enum RootRequest {
     /// `Option<News>`, unless the records are those of `copied`.
     /// It is refused if the cell has been given up.
     Report { cell: CellRecord, standing: Standing, copied: Edition },
-    /// `()`. A cell that was given up is back (LOSS-2).
+    /// `()`. A cell that was given up is back (LOSS-2), and begins or ends its turn (LOSS-9).
     Return { cell: CellId, has_renamed: bool },
     /// `bool`: whether that cell has been, and is not listed again yet.
     IsGivenUp(CellId),
@@ -72,6 +72,7 @@ pub struct Standing {
 pub struct Root {
     standings: BTreeMap<CellId, (Moment, Standing)>,
     queue: admission::Queue,
+    returns: losses::Returns,
 }
 
 impl Root {
@@ -102,9 +103,10 @@ impl Office {
             RootRequest::Deed(name) => reply(self.deed(&name).await),
             RootRequest::Convey(conveyance) => reply(self.convey(&conveyance).await),
             RootRequest::Assign(name) => reply(self.assign(&name).await),
-            RootRequest::Return { cell, has_renamed } => {
-                reply(self.hear_return(cell, has_renamed).await)
+            RootRequest::Return { cell, has_renamed: false } => {
+                reply(self.begin_return(cell).await)
             }
+            RootRequest::Return { cell, has_renamed: true } => reply(self.end_return(cell).await),
             RootRequest::IsGivenUp(cell) => reply(self.has_given_up(cell).await),
             RootRequest::Vacancies => reply(Ok(self.vacancies())),
             RootRequest::Report { cell, standing, copied } => {
@@ -179,6 +181,7 @@ impl Office {
         if self.agent().mirror.read().cells.get(&cell.id) != Some(&cell) {
             let mut rows = Rows::locking(&self.leader).await?;
             if rows.loss(id).await?.is_some() {
+                self.directory.root.lock().returns.refused.insert(id, cell);
                 return rows
                     .conclude(Err(Error::Refused(format!("cell {id} has been given up"))))
                     .await;

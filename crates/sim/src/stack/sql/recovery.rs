@@ -1403,43 +1403,155 @@ async fn bring_back(fleet: &Fleet, cells: [Vec<usize>; 2], gap: Duration) {
     fleet.outside.sleep(REST * 10).await;
 }
 
-/// The tests of open bugs end with the first run that shows theirs.
-const OPEN_BUG_SEEDS: u64 = 16;
+/// How both cells of a passage are lost, and come back.
+#[derive(Clone, Copy, Debug)]
+struct DoubleLoss {
+    cells: [u16; 2],
+    millis: Option<u64>,
+    is_name_taken: bool,
+    is_new_cell_first: bool,
+}
 
-/// An open bug: see the README's known issues.
-#[test]
-#[should_panic(expected = "two databases have one name")]
-fn two_lost_cells_that_return_at_once_give_no_two_databases_one_name() {
-    for seed in 0..OPEN_BUG_SEEDS {
-        play_seed(seed, (9, 3), async |scene: Scene| {
-            let lost = lose_both_cells(&scene, [1, 2], None).await;
-            scene.create(name(0).leak(), b"again").await.unwrap();
-            bring_back(&scene.fleet, lost, Duration::ZERO).await;
-            let mut ids = BTreeSet::new();
-            for machine in scene.fleet.machines() {
-                let show =
-                    async |it: Arc<Control>| it.show_database(&Scope::Operator, &name(0)).await;
-                ids.extend(scene.at(machine, show).await.map(|it| it.database.id));
+impl DoubleLoss {
+    fn all() -> Vec<DoubleLoss> {
+        let mut all = Vec::new();
+        for cells in [[1, 2], [1, 0], [0, 1]] {
+            for millis in [None, Some(20), Some(200), Some(500)] {
+                for is_name_taken in [false, true] {
+                    let loss = |is_new_cell_first| DoubleLoss {
+                        cells,
+                        millis,
+                        is_name_taken,
+                        is_new_cell_first,
+                    };
+                    all.extend([false, true].map(loss));
+                }
             }
-            assert!(ids.len() <= 1, "two databases have one name: {ids:?}");
+        }
+        all
+    }
+
+    /// `come_back` is given the machines of both cells, in the order of their return.
+    fn play<F: Future<Output = ()> + Send>(
+        self,
+        seed: u64,
+        machines: usize,
+        come_back: impl FnOnce(Arc<Scene>, [Vec<usize>; 2]) -> F + Send + 'static,
+    ) {
+        println!("seed {seed}: {self:?}");
+        play_seed(seed, (machines, 3), async move |scene: Scene| {
+            let id = scene.list().await.remove(0).id;
+            let mut lost = lose_both_cells(&scene, self.cells, self.millis).await;
+            lost.rotate_left(usize::from(self.is_new_cell_first));
+            let mut names = vec![name(0)];
+            if self.is_name_taken {
+                scene.create(name(0).leak(), b"again").await.unwrap();
+                names.push(format!("{}-{id}", name(0)));
+            }
+            let scene = Arc::new(scene);
+            come_back(scene.clone(), lost).await;
+            scene.check_returned(&names).await;
+        });
+    }
+
+    fn play_with_gap(self, seed: u64, gap: Duration) {
+        self.play(seed, 9, async move |scene: Arc<Scene>, lost| {
+            bring_back(&scene.fleet, lost, gap).await
+        });
+    }
+
+    /// No turn can end while a fourth cell is silent. The first to return may be lost again meanwhile.
+    fn play_with_long_turns(self, seed: u64, is_lost_again: bool) {
+        self.play(seed, 12, async move |scene: Arc<Scene>, [first, second]: [Vec<usize>; 2]| {
+            let fleet = &*scene.fleet;
+            let silent = fleet.machines_in(CellId(3));
+            silent.iter().for_each(|&machine| fleet.crash(machine));
+            first.iter().for_each(|&machine| fleet.start(machine));
+            fleet.outside.sleep(REST * 2).await;
+            if is_lost_again {
+                first.iter().for_each(|&machine| fleet.crash(machine));
+                let asked = silent[0];
+                bring_back(fleet, [silent, second], Duration::ZERO).await;
+                let status = scene.at(asked, async |it| it.fleet_status().await).await;
+                let listed = BTreeSet::from_iter(status.nodes.iter().filter_map(|it| it.cell));
+                assert_eq!(listed.len(), 3, "the second is back: {listed:?}");
+                run::start(fleet).await;
+                fleet.outside.sleep(REST * 10).await;
+            } else {
+                bring_back(fleet, [second, silent], REST * 7).await;
+            }
         });
     }
 }
 
-/// An open bug: see the README's known issues.
-#[test]
-#[should_panic(expected = "one database has two names")]
-fn two_lost_cells_that_return_at_once_give_no_database_two_names() {
-    for seed in 0..OPEN_BUG_SEEDS {
-        for gap in [3, 2, 4, 1, 5].map(Duration::from_secs) {
-            play_seed(seed, (9, 3), async move |scene: Scene| {
-                // The former root is the second to return.
-                let lost = lose_both_cells(&scene, [1, 0], Some(200)).await;
-                bring_back(&scene.fleet, lost, gap).await;
-                let listed = scene.list().await;
-                let ids = BTreeSet::from_iter(listed.iter().map(|it| &it.id));
-                assert_eq!(ids.len(), listed.len(), "one database has two names: {listed:?}");
-            });
+impl Scene {
+    /// A machine of the one cell that answers for that name, which has the database that is listed, at rest.
+    async fn sole_keeper(&self, name: &str) -> usize {
+        let listed = self.list().await.into_iter().find(|it| it.name == name).unwrap();
+        let mut keepers = Vec::new();
+        for machine in self.fleet.machines() {
+            let name = name.to_owned();
+            let show =
+                async move |it: Arc<Control>| it.show_database(&Scope::Operator, &name).await;
+            if let Ok(shown) = self.at(machine, show).await {
+                assert_eq!(shown.database.id, listed.id, "two databases have one name");
+                assert_eq!(shown.database.moves_running, 0, "its passage has not ended");
+                keepers.push(machine);
+            }
         }
+        assert_eq!(keepers.len(), 3, "one cell must have it: {keepers:?}");
+        keepers[0]
+    }
+
+    /// The last of `names` is that of the database with the rows, which must be free to change cells.
+    async fn check_returned(&self, names: &[String]) {
+        assert_eq!(self.names().await, names);
+        self.sole_keeper(&names[0]).await;
+        let (name, mut credentials) = (names.last().unwrap(), self.stack.listing.credentials(0));
+        credentials.dbname(name);
+        for cell in [0, 1] {
+            let (keeper, name) = (self.sole_keeper(name).await, name.clone());
+            let client = self.stack.listing.log_in(&self.fleet, &credentials, keeper).await;
+            assert_eq!(client.unwrap().execute("SELECT * FROM kept", &[]).await.unwrap(), ROWS);
+            let send =
+                async move |it: Arc<Control>| it.change_cell(&name, ChangeCell { cell }).await;
+            self.at(keeper, send).await.unwrap();
+            self.fleet.outside.sleep(REST * 2).await;
+        }
+        self.sole_keeper(name).await;
+    }
+}
+
+/// The cells start together or that many seconds apart.
+fn play_double_losses(is_name_taken: bool, gaps: &[u64]) {
+    let losses = DoubleLoss::all().into_iter().filter(|it| it.is_name_taken == is_name_taken);
+    for (seed, (loss, &gap)) in
+        (0..).zip(losses.flat_map(|it| gaps.iter().map(move |gap| (it, gap))))
+    {
+        loss.play_with_gap(seed, Duration::from_secs(gap));
+    }
+}
+
+#[test]
+fn two_lost_cells_that_return_at_once_give_no_two_databases_one_name() {
+    play_double_losses(true, &[0, 1, 3]);
+}
+
+#[test]
+fn two_lost_cells_that_return_at_once_give_no_database_two_names() {
+    play_double_losses(false, &[0, 1, 3]);
+}
+
+#[test]
+fn the_passage_of_a_database_that_is_renamed_ends_though_both_its_cells_were_lost() {
+    play_double_losses(true, &[20]);
+}
+
+#[test]
+fn a_cell_that_is_slow_to_return_or_is_lost_again_meanwhile_keeps_no_other_out() {
+    for (seed, loss) in (0..).zip(DoubleLoss::all().into_iter().filter(|it| it.millis == Some(200)))
+    {
+        loss.play_with_long_turns(seed, false);
+        loss.play_with_long_turns(seed, true);
     }
 }

@@ -1,0 +1,25 @@
+# Two lost cells that returned at once gave a database two names
+
+**How it showed.** In the simulator, when [a review](bug-lost-cell-made-its-offer-late.md) lost and forgot both cells of a passage, and started them again within seconds of each other. The database was listed under two names,
+and a drop of one could erase the rows of both. Or, if its name had been taken, two databases had that name. Real processes showed a third way, even with the cells started in turn: a database that was renamed counted as moving for good.
+
+**Cause.** A cell that returns consults those that are listed, and is then listed itself. Two that did so at once passed over each other, and each kept the database. The old cell could also be listed while its offer was still open,
+and the new one then took it without a claim to the name. And only the old cell ended a passage, which it asked about by the name that it knew.
+
+**Fix.** The rules are LOSS-9 to LOSS-11 in `control/src/directory/root/losses.rs`.
+- The root lets one cell return at a time. The commit that begins a turn gives up again any other cell that is returning, and the commit that ends it lists the cell. So of any two, the second consults the first.
+  Both requests are now orders, so a copy that was held up does nothing. A turn can be taken over after 10 s, since its cell may be lost again. No clock decides more than who has to begin again.
+- In its turn a cell takes back what was leaving for a cell that is not listed. Its steward ends no passage alone until it is listed.
+- Once any cell has returned, the new cell ends a passage itself when it has all the replicas and the name's deed.
+
+**What is open.** The request that ends a turn does not say which turn. A leader of the returning cell's directory that stood still just before sending it could end a later turn too early, which its successor had begun after another cell had one.
+That was found by reading, and not reproduced. To name the turn would change a message. A database that an earlier build has already listed twice stays so.
+
+**Test.** `two_lost_cells_that_return_at_once_give_no_database_two_names`, `two_lost_cells_that_return_at_once_give_no_two_databases_one_name` and `the_passage_of_a_database_that_is_renamed_ends_though_both_its_cells_were_lost`
+lose the cells at four moments and in three directions, and start either first. `a_cell_that_is_slow_to_return_or_is_lost_again_meanwhile_keeps_no_other_out` has turns taken over.
+Each checks the names, that one cell answers for each, the rows, and that the database can change cells again.
+
+Another 1,920 runs passed, with gaps of up to 20 s, most with other seeds and moments, and some with a cell lost again or single nodes crashed during the return. On real processes, the script that showed the endless passage did so twice without the fix, and in neither of two runs with it.
+
+**Cost.** Cells that return at once wait for each other. One that fails in its turn keeps the others out for 10 s. That doubles with each turn that is taken over, up to 640 s, until a cell is listed.
+A return takes three more round trips, and after one a passage may take one more. No type that is stored or sent has changed. Not measured.

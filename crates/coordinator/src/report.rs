@@ -91,15 +91,18 @@ impl Coordinator {
         Some(Report { layout, partitions })
     }
 
-    /// Tells a partition's leader of its tenant's new size, if it can be reached within `patience`.
+    /// Tells a partition's leader of its tenant's new size. Returns whether, within `patience`, it has
+    /// answered that the commits which the former size let in are over.
     pub async fn note_size(
         &self,
         partition: PartitionId,
         hints: &[NodeId],
         size_bytes: u64,
         patience: Duration,
-    ) {
-        self.insist::<()>(partition, hints, &Request::Resized(size_bytes), patience).await;
+    ) -> bool {
+        let request = Request::Resized(size_bytes);
+        let answer = self.insist::<()>(partition, hints, &request, patience);
+        matches!(self.env.timeout(patience, answer).await, Ok(Some(_)))
     }
 
     /// The counters to report for a tenant: as `known`, but none lower than was reported before.

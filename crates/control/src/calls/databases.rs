@@ -212,7 +212,7 @@ impl Control {
         let smaller = resize.size_bytes.filter(|&it| it < record.quota.size_bytes);
         let Some(size_bytes) = smaller.filter(|_| *scope != Scope::Operator) else {
             let check = self.quota_check(scope).await?;
-            return Ok(summary(&self.order_resize(&record, resize, check).await?));
+            return Ok(summary(&self.order_resize(&record, resize, check).await?.0));
         };
         self.check_shrinking(&record, size_bytes).await?;
         let (check, control, call) =
@@ -230,17 +230,18 @@ impl Control {
         Ok(summary(&outcome.await.map_err(|_| Error::no_directory())??))
     }
 
+    /// Gives the new record, and what [`announce_size`] said.
     async fn order_resize(
         &self,
         record: &TenantRecord,
         resize: ResizeDatabase,
         check: Option<QuotaCheck>,
-    ) -> Result<TenantRecord> {
+    ) -> Result<(TenantRecord, Result<()>)> {
         let request =
             Request::Resize { name: record.name.to_string(), id: record.id, resize, check };
         let resized = self.order(&request).await?;
-        announce_size(&self.agent, &self.coordinator, &resized).await;
-        Ok(resized)
+        let announced = announce_size(&self.agent, &self.coordinator, &resized).await;
+        Ok((resized, announced))
     }
 
     /// Commits go on until their nodes hear of the new size, so it is taken back if they have passed it.
@@ -249,11 +250,11 @@ impl Control {
         &self,
         former: &TenantRecord,
         size_bytes: u64,
-        ordered: Result<TenantRecord>,
+        ordered: Result<(TenantRecord, Result<()>)>,
     ) -> Result<TenantRecord> {
-        let resized = ordered?;
+        let (resized, announced) = ordered?;
         let keep = Request::KeepSize { name: resized.name.to_string(), id: resized.id, size_bytes };
-        let refusal = match self.check_shrinking(&resized, size_bytes).await {
+        let refusal = match self.check_shrinking(&resized, size_bytes).await.and(announced) {
             Ok(()) if self.order(&keep).await? => return Ok(resized),
             Ok(()) => {
                 let reason = "the database's size was changed again meanwhile; try again";
@@ -361,14 +362,23 @@ impl Control {
 }
 
 /// To the nodes, and then to the partitions, since a statement that is running may commit without another word from its gateway.
-pub async fn announce_size(agent: &Agent, coordinator: &Arc<Coordinator>, record: &TenantRecord) {
+/// After an error a count may still miss commits that the former size let in.
+pub async fn announce_size(
+    agent: &Agent,
+    coordinator: &Arc<Coordinator>,
+    record: &TenantRecord,
+) -> Result<()> {
     agent.ask_all::<()>(&agent::Request::CatchUp, REPORT_PATIENCE).await;
     let size_bytes = record.quota.size_bytes;
     let tell = async |partition: &PartitionRecord| {
         let hints = Vec::from_iter(partition.holders());
-        coordinator.note_size(partition.id, &hints, size_bytes, REPORT_PATIENCE).await;
+        coordinator.note_size(partition.id, &hints, size_bytes, REPORT_PATIENCE).await
     };
-    join_all(record.partitions.iter().map(&tell)).await;
+    if join_all(record.partitions.iter().map(&tell)).await.contains(&false) {
+        let reason = "the database cannot be counted while its commits are held up; try again";
+        return Err(Error::Unavailable(reason.into()));
+    }
+    Ok(())
 }
 
 pub fn summary(record: &TenantRecord) -> Database {

@@ -92,7 +92,7 @@ impl Office {
         let seen = agent.mirror.tenant(&shrinking.name).filter(|it| it.id == shrinking.id);
         let has_outgrown = match seen {
             Some(seen) => {
-                announce_size(agent, coordinator, &seen).await;
+                announce_size(agent, coordinator, &seen).await?;
                 self.count_bytes(&seen).await? > seen.quota.size_bytes
             }
             None => false,
@@ -108,7 +108,8 @@ impl Office {
         self.book(&mut rows, &record).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
         tracing::info!(name = &*record.name, "a database outgrew its new size, and keeps the old");
-        announce_size(agent, coordinator, &record).await;
+        // No count follows this one.
+        _ = announce_size(agent, coordinator, &record).await;
         Ok(())
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, pending};
 use rookery_control::Scope::{self, Operator};
 use rookery_control::api::{
     BackupSchedule, CreateDatabase, CreatedDatabase, Cut, Database, OrderBackup, ResizeDatabase,
@@ -441,6 +441,26 @@ fn a_shrinking_waits_for_a_commit_that_has_passed_the_gate() {
         scene.resize(ann(), MB).await.unwrap();
         // A machine's clock may run fast.
         assert!(scene.fleet.outside.now() - began > REST / 2);
+    });
+}
+
+/// So a commit stays while one of its other partitions has no leader.
+#[test]
+fn a_commit_that_never_leaves_the_gate_holds_up_no_resize_and_lets_no_shrinking_stand() {
+    play(async |scene| {
+        scene.create(1, 10 * MB, 2).await.run_script(&add(10)).await.unwrap();
+        scene.at_each_leader(|leader| async move {
+            let (_transaction, anchorage) = leader.anchor(None).await.unwrap();
+            anchorage.pass_gate().await.unwrap();
+            pending::<()>().await;
+        });
+        scene.fleet.outside.sleep(REST / 10).await;
+        let began = scene.fleet.outside.now();
+        scene.resize(ann(), 20 * MB).await.unwrap();
+        assert!(scene.fleet.outside.now() - began < Duration::from_secs(5));
+        let refusal = scene.resize(ann(), MB).await.unwrap_err();
+        assert!(refusal.to_string().contains("its commits are held up"), "{refusal}");
+        assert_eq!(scene.settle(1).await.size_bytes, 20 * MB);
     });
 }
 

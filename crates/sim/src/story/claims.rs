@@ -287,9 +287,9 @@ fn a_cursor_that_was_read_ahead_under_a_savepoint_gives_no_row_unclaimed() {
 fn skip_locked_gives_the_rows_of_a_span_that_was_undone() {
     whole_and_split(async |fleet| {
         let lock = |id| format!("SELECT FROM jobs WHERE id >= {id} AND id < {id} + 1 FOR UPDATE;");
-        // The first locks stay out of the span, so it covers the jobs only if they come last.
-        let ids = 2..=300;
-        for locks in [String::from_iter(ids.clone().map(lock)), ids.rev().map(lock).collect()] {
+        // A span has neither the first 128 locks nor those after the 256th, so the jobs must also come between.
+        for first in [2, 150] {
+            let locks = String::from_iter((first..=300).chain(2..first).map(lock));
             let holding =
                 format!("DELETE FROM jobs WHERE id = 1; SAVEPOINT s; {locks} ROLLBACK TO s");
             assert_given(&fleet, &[(&holding, 19)]).await;

@@ -217,6 +217,7 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [A large statement waited behind all of another database's, and past its timeout](bug-large-statement-waited-for-a-neighbours.md)
 - [A replica that no record listed kept its node from being `up` for good](bug-unlisted-replica-kept-a-node-down.md)
 - [`CREATE INDEX CONCURRENTLY` ignored `lock_timeout`](bug-concurrent-index-ignored-lock-timeout.md)
+- [A resize waited without limit for a commit that was stuck](bug-resize-waited-for-a-stuck-commit.md)
 
 ## Needless or untrue errors, and other promises
 - [Moving a leader of a split database aborted short readers](bug-drain-aborted-readers.md)

@@ -16,3 +16,7 @@ To wait in the queue for `lock_timeout` would have been simpler, but would stop 
 It found a false 55P03, which the fix had brought: short transactions that were sent in one query have one start, and so were taken for one long one. They are now told apart by the owner of their locks
 (`transactions_of_one_query_do_not_add_up_to_the_lock_timeout_of_an_index`, which failed before). Behind a transaction that has only read, the index is built where PostgreSQL, at `SERIALIZABLE`, gives 55P03.
 The test that replaced the script is stricter: it has the same limits, and demands 55P03 within a second of them.
+
+A second independent review attacked the telling apart, on real processes, whole and in three partitions, and found nothing. Behind short transactions the index was built: in one query with `COMMIT; BEGIN`, either `AND CHAIN` or an advisory lock,
+in a pipeline, and outside a block. Behind a long one 55P03 came after 1.3 to 1.4 s: whether it idled, kept writing, kept rolling back to a savepoint, was one statement, was the second of its query, or stood among short ones.
+Each case ran once, with no fault. Both tests of short transactions fail with the fix taken out.

@@ -12,4 +12,9 @@ A commit and a customer's shrinking both succeeded, and the database then held m
 **Cost.** A resize waits for the commits in flight, for at most 3 s. Not measured.
 
 **Attacked.** The first fix waited only for what the leader had proposed. An independent review showed in the simulator, whole and split, that a commit which waited at a gate that a snapshot had closed was still judged by the former size,
-and both succeeded. Nor did a resize wait for a commit that had passed the gate and had yet to reach a log. Both are fixed as above, and each test failed without its part. A leader that a resize cannot reach in 3 s is still not waited for.
+and both succeeded. Nor did a resize wait for a commit that had passed the gate and had yet to reach a log. Both are fixed as above, and each test failed without its part.
+
+A second independent review read those two parts for deadlocks, and found none: the second look at the size takes no lock, and its count gives up after half a second. **But the wait had no limit,** and a shrinking could stand though a leader had not been reached.
+Both are [fixed](bug-resize-waited-for-a-stuck-commit.md). On real processes, before that fix, a customer shrank a database to about what it held and enlarged it again, over and over, for a minute whole and a minute in three partitions,
+beside six writers and two readers, while 14 nodes were killed. Of 319 shrinkings 259 stood. None of 18,548 acknowledged commits was lost, no refused one was applied, every sum was right, and no resize took over 0.4 s.
+That run did not compare the bytes with the size. By reading, a step that left its gateway with the former size, and reaches its leader only after the whole resize, is still judged by that size. That was not reproduced.

@@ -12,3 +12,7 @@ If that held over 1 MiB too, and the tenant was still beyond its share, the sess
 **Test.** `a_session_whose_transaction_was_refused_may_still_grow_a_little` has the rule. That the gateway applies it shows only by chance, in the test above, since a share follows the size of the process.
 
 **Cost.** Such a session may take 64 KiB more before it is refused. Nothing that is stored or sent changes.
+
+**Attacked.** An independent review found no bug. The test fails with `note_refusal` emptied, and passed 200 times with it. It is not in `tests/mended-bugs`, since it needs a binary with the real allocator, which `make regressions` does not run.
+On a node of 160 MiB, a session alternated refusals and small `PREPARE`s, so as to keep each 64 KiB. It was evicted in the end, with the gateway's part of the fix and without it. The node peaked at 163 to 166 MiB either way, and another database was always answered.
+After cursors had been refused, `ROLLBACK`, `ROLLBACK TO` or `COMMIT` worked 140 times of 140. But the 100 of those that were repeated without the gateway's part worked too, so this review did not reproduce the bug, and **no test is sure to notice the loss of that part.**

@@ -553,3 +553,18 @@ Every other score was as in [compatibility.md](../docs/compatibility.md). One `D
 That teardown closes a connection with a temporary table, and on another asks the catalog for that table and then drops the view. If the closed session is cleaned up between those two, the drop gets 40001.
 That this is what happened is inferred from the suite's code. With the order forced, it does so every time, whole and split, on 371472b and f7406d8 too. It is a
 [known issue](../tests/known-issues/sessions/end_of_a_session_aborts_a_reader_of_the_catalog.py). One more run of that suite on a split tenant scored 1,519, at 992a1f4a and at f7406d8.
+
+## Tests that failed by chance, and whether they are still as strict
+Judged by someone who wrote none of the changes. The counts of failures are those of the commits' messages.
+
+| change | what failed, and why | verdict |
+| --- | --- | --- |
+| 3f0da439, the node's tests | A data directory was still locked in 3 runs of 30: a child that another test had forked held its files | As strict. Only which tests run together has changed |
+| bb984931, pauses | SIGSTOP takes a moment, so a node could still write to a disk that was being copied, or answer | As strict, and the fault is now sure to have begun. Two tests in `cells.rs` still send the signal without waiting, and neither needs to |
+| bb984931, the busy port | A child could keep the port of the round before, which was then the one named | As strict: the same three ports and checks, in another order |
+| 7f85345d, four tests of moves | The move had ended before its fault, in 2 runs of 17 and in 1 | As strict: an open write holds back only the handover. In four trials with it and four without, the drop came with 2 of 40,001 rows copied. On a slow machine a fault may now meet a move that waits, where it met none |
+| 19c396f7, pgbench | Logins used up the one second, so a run had no transaction | Stricter: the same 64 clients, nine runs and checks of the balances, and all 3,200 transactions of each run are demanded |
+| d1283957, the former root | The token had not reached the other cell before the kill, and the last look could find no leader | As strict: it still fails with either half of its fix taken out. A database that was dropped would not come back, so to repeat the last look hides nothing |
+| d6e1c5da, four tests | Not chance: each passed without its fix | Stricter, since no assertion went. Three now fail without their fixes. **The fourth still passed, and is now mended:** `skip_locked_gives_the_rows_of_a_span_that_was_undone` locked its jobs first or last, and a span covers neither. It now fails without its fix |
+
+On a busy machine the node's tests then passed ten times of ten, and pgbench's three of three. The four tests of moves, those of the busy port and the former root, and three that pause a node passed five times of five.

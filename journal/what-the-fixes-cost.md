@@ -35,6 +35,7 @@ What is slower only in certain work, and was not measured unless it says so:
 | a partition has no leader | retiring a password, suspending and resuming [get 503](bug-cut-off-node-accepts-a-retired-password.md) |
 | the root or a node's directory is down | an issued token [opens only that node's status and metrics](bug-revoked-token-read-at-a-cut-off-node.md); the token of `rookery init` and SQL go on |
 | no node of any other cell answers | in the root's cell too, [issued tokens get 503](bug-former-root-obeyed-a-revoked-token.md), and so do changes of tokens, quotas and suspensions; the token of `rookery init` and SQL go on |
+| a commit takes over 3 s, or a leader does not answer in that time | a resize takes those 3 s, and a customer's shrinking [gets 503](bug-resize-waited-for-a-stuck-commit.md) |
 | another cell's directory is down | a database that has lost two disks [waits](bug-salvage-passes-a-silent-cell.md) |
 | two calls change one database at once | the earlier [may get 503](bug-late-call-overtakes.md); the command sends it again |
 | one replica's disk is down to its reserve | its partitions' [growth gets 53100](bug-one-tenant-fills-the-disks.md), and up to 2 GiB of a large disk cannot hold rows |

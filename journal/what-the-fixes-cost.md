@@ -3,19 +3,18 @@
 A right answer outranks a quick one, so every fix was kept whatever it cost. This has the larger costs. Each [bug's file](README.md) has its own.
 
 ## Speed
-371472b and f7406d8 ran in turn on an otherwise idle machine of 32 cores, with a round trip of 1 ms and a flush of 2 ms:
+371472b and d6e1c5d ran in turn, three times each, on an otherwise idle machine of 32 cores, with a round trip of 1 ms and a flush of 2 ms:
 
-    rookery-bench race --dir /dev/shm/race --sides rookery --workloads select-only,simple-update,tpcb-like,tpcc --runs 1 --seconds 15 --trial-seconds 0
+    rookery-bench race --dir /dev/shm/race --sides rookery --workloads select-only,tpcb-like,tpcc --runs 1 --seconds 15 --trial-seconds 0
 
-| workload | clients | tps at 371472b, three runs | at f7406d8, two runs | CPU for a commit, µs, at 371472b | at f7406d8 |
+| workload | clients | tps at 371472b | at d6e1c5d | CPU for a commit, µs, at 371472b | at d6e1c5d |
 | --- | --- | --- | --- | --- | --- |
-| select-only | 128 | 30,991, 31,078, 29,986 | 30,150, 29,271 | 149, 151, 169 | 161, 173 |
-| simple-update | 128 | 6,485, 6,398, 6,421 | 6,139, 6,311 | 584, 609, 596 | 714, 650 |
-| tpcb-like | 128 | 4,733, 4,739, 4,828 | 4,747, 4,724 | 954, 941, 890 | 992, 972 |
-| TPC-C | 32 | 570, 515, 539 | 489, 499 | 3,593, 4,593, 4,026 | 4,203, 4,443 |
+| select-only | 128 | 29,231, 27,573, 27,694 | 27,141, 28,812, 24,890 | 173, 201, 196 | 207, 181, 223 |
+| tpcb-like | 128 | 4,689, 4,730, 4,492 | 4,391, 4,667, 4,339 | 950, 899, 1,057 | 1,142, 981, 1,177 |
+| TPC-C | 32 | 537, 546, 539 | 519, 494, 496 | 4,600, 3,999, 3,874 | 4,574, 4,530, 4,380 |
 
-That is 0 to 4% less for pgbench, 8% less for TPC-C, and 4 to 14% more CPU. The number of clients was fixed, so the cores were not full, and the peaks may have fallen by as much as the CPU rose.
-The third run of f7406d8 was cut off by a limit of 400 s, where the others took from 354 to 391 s. **The fixes of format 4 came later, and are not in these figures.**
+By the medians that is 2%, 6% and 8% less, for 6%, 20% and 13% more CPU. Only for TPC-C's rate do the ranges not overlap. The number of clients was fixed, so the cores were not full, and the peaks may have fallen by as much as the CPU rose.
+A like comparison at f7406d8 gave 0 to 4% less for pgbench, simple-update included, and 8% less for TPC-C. The fixes after d6e1c5d change moves and the control plane, and are not in these figures.
 
 What is slower only in certain work, and was not measured unless it says so:
 - A write outside a block holds its locks for one more round trip, [if its session has a `statement_timeout`](bug-lone-write-heeded-no-timeout.md). `ROLLBACK TO` [takes one or two](bug-undone-locks-stayed.md).

@@ -220,12 +220,9 @@ impl Control {
         let (sender, outcome) = oneshot::channel();
         // On a task of its own, so that a caller cannot avoid the second count by leaving.
         self.cluster.env().spawn(async move {
-            let order = control.order_resize(&record, resize, check);
-            let ordered = match call {
-                Some(call) => call.scope(order).await,
-                None => order.await,
-            };
-            _ = sender.send(control.confirm_shrinking(&record, size_bytes, ordered).await);
+            let ordered =
+                as_part_of(call.clone(), control.order_resize(&record, resize, check)).await;
+            _ = sender.send(control.confirm_shrinking(call, &record, size_bytes, ordered).await);
         });
         Ok(summary(&outcome.await.map_err(|_| Error::no_directory())??))
     }
@@ -248,6 +245,7 @@ impl Control {
     /// The directory does the same if this is cut short (`directory/shrinking.rs`).
     async fn confirm_shrinking(
         &self,
+        call: Option<Call>,
         former: &TenantRecord,
         size_bytes: u64,
         ordered: Result<(TenantRecord, Result<()>)>,
@@ -264,7 +262,8 @@ impl Control {
         };
         let Quota { size_bytes, tps } = former.quota;
         let back = ResizeDatabase { size_bytes: Some(size_bytes), tps: Some(tps) };
-        self.order_resize(former, back, None).await.and(Err(refusal))
+        // So it undoes no later call (ORDER-5). If it is refused, the steward's count decides.
+        as_part_of(call, self.order_resize(former, back, None)).await.and(Err(refusal))
     }
 
     /// A quota adds up sizes, so a customer may not declare one below what the database holds.
@@ -358,6 +357,13 @@ impl Control {
     /// Only hurries what the feed would do anyway, so failures do not matter.
     pub(crate) async fn tell_all(&self, request: agent::Request) {
         self.agent.ask_all::<()>(&request, REPORT_PATIENCE).await;
+    }
+}
+
+async fn as_part_of<T>(call: Option<Call>, work: impl Future<Output = T>) -> T {
+    match call {
+        Some(call) => call.scope(work).await,
+        None => work.await,
     }
 }
 

@@ -4,19 +4,24 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use axum::body::Body;
+use axum::http::{Request, StatusCode, header};
+use bytes::Bytes;
 use futures::future::{join, pending};
 use rookery_control::Scope::{self, Operator};
 use rookery_control::api::{
-    BackupSchedule, CreateDatabase, CreatedDatabase, Cut, Database, OrderBackup, ResizeDatabase,
-    RestoreDatabase, SplitDatabase,
+    BackupSchedule, CreateDatabase, CreatedDatabase, Cut, Database, IssueToken, OrderBackup,
+    ResizeDatabase, RestoreDatabase, SplitDatabase,
 };
-use rookery_control::{Control, Result};
+use rookery_control::{Control, Result, http};
 use rookery_layout::PartitionId;
-use rookery_runtime::Env;
+use rookery_runtime::{Caller, Env, Service, ServiceId};
 use rookery_storage::{Room, Store};
 use rookery_transaction::Leader;
+use tower::ServiceExt;
 
-use super::{SqlSession, SqlStack, Tenant, name};
+use super::{SqlSession, SqlStack, Tenant, name, secret};
 use crate::fleet::Fleet;
 use crate::run;
 use crate::stack::Session;
@@ -117,6 +122,21 @@ impl Scene {
     async fn resize(&self, scope: Scope, size_bytes: u64) -> Result<Database> {
         let order = ResizeDatabase { size_bytes: Some(size_bytes), tps: None };
         self.call(move |it| async move { it.resize_database(&scope, &name(1), order).await }).await
+    }
+
+    async fn resize_over_http(&self, token: &str, field: &str, value: u64) -> StatusCode {
+        let request = Request::patch(format!("/v1/databases/{}", name(1)))
+            .header(header::AUTHORIZATION, format!("Bearer {token}"))
+            .header(header::CONTENT_TYPE, "application/json")
+            .body(Body::from(format!(r#"{{"{field}": {value}}}"#)));
+        let call = |control| http::router(control).oneshot(request.unwrap());
+        self.stack.control(&self.fleet, call).await.unwrap().unwrap().status()
+    }
+
+    async fn token_of_ann(&self) -> String {
+        let order =
+            IssueToken { customer: None, operator: false, read_only: false, label: "".into() };
+        self.call(|it| async move { it.issue_token(&ann(), order).await }).await.unwrap().token
     }
 
     /// Has every awake leader of a database's partition keep what `take` returns, for [`REST`].
@@ -461,6 +481,112 @@ fn a_commit_that_never_leaves_the_gate_holds_up_no_resize_and_lets_no_shrinking_
         let refusal = scene.resize(ann(), MB).await.unwrap_err();
         assert!(refusal.to_string().contains("its commits are held up"), "{refusal}");
         assert_eq!(scene.settle(1).await.size_bytes, 20 * MB);
+    });
+}
+
+#[test]
+fn a_shrinking_that_is_taken_back_undoes_no_later_resize() {
+    play(async |scene| {
+        scene.create(1, 10 * MB, 2).await.run_script(&add(10)).await.unwrap();
+        let (customer, operator) = (scene.token_of_ann().await, secret().operator_token());
+        scene.at_each_leader(|leader| async move {
+            let (_transaction, anchorage) = leader.anchor(None).await.unwrap();
+            anchorage.pass_gate().await.unwrap();
+            pending::<()>().await;
+        });
+        scene.fleet.outside.sleep(REST / 10).await;
+        assert_eq!(
+            scene.resize_over_http(&customer, "size_bytes", MB).await,
+            StatusCode::SERVICE_UNAVAILABLE
+        );
+        assert_eq!(scene.settle(1).await.size_bytes, 10 * MB);
+
+        let later = async {
+            scene.fleet.outside.sleep(REST / 2).await;
+            scene.resize_over_http(&operator, "size_bytes", 50 * MB).await
+        };
+        let answers = join(scene.resize_over_http(&customer, "size_bytes", MB), later).await;
+        assert_eq!(answers, (StatusCode::SERVICE_UNAVAILABLE, StatusCode::OK));
+        assert_eq!(scene.settle(1).await.size_bytes, 50 * MB);
+    });
+}
+
+/// The call's own way back is then refused, since the new rate came later.
+#[test]
+fn a_shrinking_that_was_outgrown_is_taken_back_though_another_call_has_overtaken_it() {
+    play(async |scene| {
+        let mut session = scene.create(1, 10 * MB, 1).await;
+        let (customer, mut raced) = (scene.token_of_ann().await, 0);
+        for step in 0..40 {
+            assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
+            // It keeps the call open for long enough to be overtaken.
+            scene.at_each_leader(|leader| async move {
+                let (transaction, anchorage) = leader.anchor(None).await.unwrap();
+                anchorage.pass_gate().await.unwrap();
+                (transaction, anchorage)
+            });
+            let others = async {
+                scene.fleet.outside.sleep(step * step * Duration::from_micros(50)).await;
+                let is_committed = session.state_after("COMMIT").await == "ok";
+                scene.fleet.outside.sleep(REST / 4).await;
+                assert_eq!(scene.resize_over_http(&customer, "tps", 99).await, StatusCode::OK);
+                is_committed
+            };
+            let (status, is_committed) =
+                join(scene.resize_over_http(&customer, "size_bytes", MB / 100), others).await;
+            raced += usize::from(is_committed && status == StatusCode::SERVICE_UNAVAILABLE);
+            scene.fleet.outside.sleep(REST).await;
+            let settled = scene.settle(1).await;
+            assert_eq!(
+                settled.size_bytes,
+                if is_committed { 10 * MB } else { MB / 100 },
+                "at step {step}"
+            );
+            assert_eq!(settled.tps, 99, "at step {step}");
+            let order = ResizeDatabase { size_bytes: Some(10 * MB), tps: Some(100) };
+            let reset = move |it: Arc<Control>| async move {
+                it.resize_database(&Operator, &name(1), order).await
+            };
+            scene.call(reset).await.unwrap();
+            session.run_script("DELETE FROM t").await.unwrap();
+        }
+        assert!(raced > 0, "the race was missed");
+    });
+}
+
+/// Gets each request only after [`REST`].
+struct Late(Arc<dyn Service>, Arc<Process>);
+
+#[async_trait]
+impl Service for Late {
+    async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
+        self.1.sleep(REST).await;
+        self.0.answer(caller, request).await
+    }
+}
+
+/// An open bug: see the README's known issues.
+#[test]
+#[should_panic(expected = "both succeeded")]
+fn a_commit_that_is_on_its_way_throughout_a_shrinking_is_judged_by_the_new_size() {
+    play(async |scene| {
+        let fleet = &scene.fleet;
+        drop(scene.create(1, 10 * MB, 1).await);
+        let shown = scene.call(|it| async move { it.show_database(&Operator, &name(1)).await });
+        let home = PartitionId(shown.await.unwrap().partitions[0].id);
+        let (leader, _) = fleet.leader_of(home).unwrap();
+        let mut session = SqlSession::new(fleet, &scene.stack.listing, 1);
+        session.enter_by((leader + 1) % MACHINES);
+        assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
+        let process = fleet.node(leader).unwrap().process;
+        fleet.wires.wrap_service(leader, ServiceId::Backend, |it| Arc::new(Late(it, process)));
+        let resize = async {
+            fleet.outside.sleep(REST / 10).await;
+            scene.resize(ann(), MB / 100).await
+        };
+        let (state, resized) = join(session.state_after("COMMIT"), resize).await;
+        let held = scene.used_bytes(1).await;
+        assert!(state != "ok" || resized.is_err(), "both succeeded, and it holds {held} bytes");
     });
 }
 

@@ -220,6 +220,7 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [A replica that no record listed kept its node from being `up` for good](bug-unlisted-replica-kept-a-node-down.md)
 - [`CREATE INDEX CONCURRENTLY` ignored `lock_timeout`](bug-concurrent-index-ignored-lock-timeout.md)
 - [A resize waited without limit for a commit that was stuck](bug-resize-waited-for-a-stuck-commit.md)
+- [A shrinking that was taken back undid a later resize](bug-shrinking-undid-a-later-resize.md)
 
 ## Needless or untrue errors, and other promises
 - [Moving a leader of a split database aborted short readers](bug-drain-aborted-readers.md)

@@ -17,4 +17,7 @@ and both succeeded. Nor did a resize wait for a commit that had passed the gate 
 A second independent review read those two parts for deadlocks, and found none: the second look at the size takes no lock, and its count gives up after half a second. **But the wait had no limit,** and a shrinking could stand though a leader had not been reached.
 Both are [fixed](bug-resize-waited-for-a-stuck-commit.md). On real processes, before that fix, a customer shrank a database to about what it held and enlarged it again, over and over, for a minute whole and a minute in three partitions,
 beside six writers and two readers, while 14 nodes were killed. Of 319 shrinkings 259 stood. None of 18,548 acknowledged commits was lost, no refused one was applied, every sum was right, and no resize took over 0.4 s.
-That run did not compare the bytes with the size. By reading, a step that left its gateway with the former size, and reaches its leader only after the whole resize, is still judged by that size. That was not reproduced.
+That run did not compare the bytes with the size.
+
+**Still open.** A step that left its gateway with the former size, and reaches its leader only after the whole resize, is judged by that size. The simulator shows it with a `COMMIT` that is held up for 2 s:
+`a_commit_that_is_on_its_way_throughout_a_shrinking_is_judged_by_the_new_size`, which is expected to fail. A step does not say how old its size is, so a leader cannot tell it from a larger one that it has missed. No fix was tried.

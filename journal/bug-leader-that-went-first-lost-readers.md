@@ -11,3 +11,10 @@ and the replica ended the swap by handing over at its next tick, with no drain. 
 **Test.** `a_leader_that_is_replaced_before_its_followers_has_its_readers_give_way`. The model's stand-in for that layer now hands over in the same case. Its bounds and its checks are as they were.
 
 **Cost.** Such a move can wait for open writers twice, for up to about 8 s each time. If its order is given up meanwhile, the swap lasts until the next order, as the last swap of a move always did. Not measured.
+
+**Attacked.** An independent review found nothing. By reading, no swap waits for an order that it did not need before: an heir has no goal, so it never ended a swap unasked.
+The case that showed the bug (seed 951727, `move-cell` alone) passed with 19 moves, and another seed with 33 moves, drains and kills. With no load, the reader was lost in six of nine new clusters before the fix, and in none of nine after it.
+Then an open writer held the swap of a leader that went first, and one of these was killed for 12 s: the joiner, a node that had yet to join, the whole new cell with its steward, the leader. Each time the database took writes meanwhile,
+and the move ended within 9 s of the restart. Only the leader's death lost the reader. A move of a directory, a repair after `fleet forget` and a move that spares sessions were only read.
+
+The model's stand-in is as strict as it was: its bounds and checks are the same, and it hands over where `approach` now does. The model does not check that a move ends, nor did it.

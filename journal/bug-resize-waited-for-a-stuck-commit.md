@@ -12,4 +12,6 @@ the former size comes back and the call gets 503. The steward's count is tried a
 
 **Cost.** A customer cannot shrink a database while one of its commits takes over 3 s, or one of its leaders does not answer in that time. A retry works. No format or protocol changes.
 
-**Attacked.** Not yet by anyone but its author.
+**Attacked.** An independent review shrank a database about 200 times on real processes: after it had been idle, and during moves, splits, merges and passages. None was refused, and each size was right.
+**But the way back could undo a later resize,** which [is fixed](bug-shrinking-undid-a-later-resize.md). It also found a further cost. By reading, the partitions that a merge has emptied must answer too, until they are removed two minutes later.
+With two of six nodes down just after a merge, five of six pairs got a shrinking 503, after 6 s, though the one partition that served had its majority.

@@ -7,7 +7,7 @@ Or the first of two cells was forgotten while a node of the second was paused, a
 which may be any one. So the only word that is sure to include the heir's is that of every cell's directory. No majority would do, and no lease: a cell that is down looks like one that has succeeded, for as long as it is down.
 
 **Fix.** Before any node carries out a call that changes anything and bears an issued token, the directory of every listed cell must say that it knows of no heir (HEIR-6 in `control/src/directory/root/succession.rs`).
-The first heir is among them, since a root lists a cell before that has a directory, unless this root has given it up. It asks at every call, so it is the same whether the others were down, paused or cut off.
+The first heir is among them, since a root lists a cell before any node is told that it belongs to it, unless this root has given it up. It asks at every call, so it is the same whether the others were down, paused or cut off.
 
 **Test.** `a_revoked_token_changes_nothing_in_two_cells_that_were_forgotten_together`, `a_revoked_token_changes_nothing_at_a_former_root_that_reaches_only_a_node_that_missed_its_heir`
 and `an_issued_token_reads_while_a_cell_is_down_and_changes_things_once_that_is_forgotten`. On real processes, `a_revoked_token_drops_no_database_of_two_cells_that_were_forgotten_and_are_back_together`
@@ -18,6 +18,12 @@ and an operator's `fleet forget`. Lists, and customers' creates and resizes, wai
 `a_root_obeys_issued_tokens_while_any_node_of_another_cell_answers_and_once_all_are_forgotten` is unchanged, but what it checks of a token is now enough only for a read.
 Speed: each such change takes one more round trip, to all directories at once. Not measured.
 Protocol: no type changed. The question is an existing request, which earlier builds answer in the same way. A node of an earlier build does not ask it.
+
+**Attacked.** An independent review found no way round it: every route that changes anything is behind the check, and a forwarded call is checked again. On nine real nodes an issued token made about 900 changes,
+also with `?cell=N`, while two cells were founded, each node of one was killed and then paused, that cell was forgotten and came back, and the root was succeeded and came back. The check refused none, and none took over 2.3 s.
+Fifteen got 503 because [another of them had overtaken them](bug-late-call-overtakes.md). With a whole cell down, `fleet forget` got 503 with that token, and worked with that of `rookery init`, as the error says.
+The two scripts, as they were before the fix, no longer drop the database, and their tests on real processes demand the same. As they are now, each showed the read in three runs of three. So they are as strict.
+The arguments below hold, but only against what must be answered while a cell is down. The audit log and the sessions need not be, so for those a fix is possible, and has not been made.
 
 ## What is left
 In the same two cases the revoked token can still read through the API: names, figures, the audit log, and sessions with their queries

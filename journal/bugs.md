@@ -669,3 +669,4 @@ These were seen, and have not been reproduced, so they have no test:
 These have no test yet:
 - **A planned handover may still lose a reader in three narrow races,** all found by reading. A task is held up for the whole of a drain:
   between joining a partition and `tether`, within `await_schema`, or between the confirmation of a sequence's state and the end of `reconfirm`.
+- **A shrinking that is sent again before the first has been counted is answered without a count,** and may then be taken back. [That was found by reading](bug-shrinking-undid-a-later-resize.md).

@@ -37,7 +37,7 @@ What is slower only in certain work, and was not measured unless it says so:
 | no node of any other cell answers | in the root's cell too, [issued tokens get 503](bug-former-root-obeyed-a-revoked-token.md), and so do changes of tokens, quotas and suspensions; the token of `rookery init` and SQL go on |
 | any cell's directory is down | in all cells, [changes with an issued token get 503](bug-revoked-token-dropped-a-database.md); its reads, the token of `rookery init` and SQL go on |
 | several forgotten cells come back at once | they are [listed one at a time](bug-two-cells-returned-at-once.md); one that fails in its turn keeps the others waiting for 10 s, or up to 11 minutes after many turns have failed |
-| a commit takes over 3 s, or a leader does not answer in that time | a resize takes those 3 s, and a customer's shrinking [gets 503](bug-resize-waited-for-a-stuck-commit.md) |
+| a commit takes over 3 s, or a leader does not answer in that time | a resize takes those 3 s, and a customer's shrinking [gets 503](bug-resize-waited-for-a-stuck-commit.md), also for a partition that a merge has just emptied; if another call overtakes it, it [may stand all the same](bug-shrinking-undid-a-later-resize.md) |
 | another cell's directory is down | a database that has lost two disks [waits](bug-salvage-passes-a-silent-cell.md) |
 | two calls change one database at once | the earlier [may get 503](bug-late-call-overtakes.md); the command sends it again |
 | one replica's disk is down to its reserve | its partitions' [growth gets 53100](bug-one-tenant-fills-the-disks.md), and up to 2 GiB of a large disk cannot hold rows |

@@ -7,7 +7,7 @@ The shrinking then got 503, and the database had its former 10 MB.
 
 **Fix.** That order is now part of the shrinking's call, so the directory refuses it if a later call has changed the database. The steward then counts, as it does after a crash, and takes the shrinking back if the database has outgrown it.
 
-**Test.** `a_shrinking_that_is_taken_back_undoes_no_later_resize`, which failed without the fix, and `a_shrinking_that_was_outgrown_is_taken_back_though_another_call_has_overtaken_it` for the steward's part. It was not run on real processes.
+**Test.** `a_shrinking_that_is_taken_back_undoes_no_later_resize`, which failed without the fix, and `a_shrinking_that_was_outgrown_is_taken_back_though_another_call_has_overtaken_it` for the steward's part. On real processes, with two nodes down to hold the shrinking up, the operator's size was undone before the fix and kept after it.
 
 **Cost.** A shrinking that was overtaken, or whose caller left, can stand though it got 503, if the database fits. No format or protocol changes.
 

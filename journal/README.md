@@ -266,3 +266,4 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [A node that was told to stop lost short readers whose clients were at other nodes](bug-stopping-node-lost-a-short-reader.md)
 - [The `ROLLBACK` that would have freed a transaction's memory was refused for lack of it](bug-rollback-refused-for-memory.md)
 - [`db move --wait` said that a node was lost when it had been drained](bug-move-said-that-a-drained-node-was-lost.md)
+- [A node said that a database had been dropped, though its cell was back](bug-returned-database-stayed-dropped.md)

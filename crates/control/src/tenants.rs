@@ -66,7 +66,8 @@ pub struct Tenants {
 struct Abroad {
     sightings: BTreeMap<String, (Moment, Arc<Sighting>)>,
     renewing: BTreeSet<TenantId>,
-    dropped: BTreeSet<TenantId>,
+    /// Each with the name under which it was missed. One whose cell was given up may be back, and renamed.
+    dropped: BTreeMap<TenantId, String>,
 }
 
 impl Tenants {
@@ -147,9 +148,10 @@ impl Tenants {
     /// What has become of a session's tenant. `None` if it has been dropped.
     pub fn follow(self: &Arc<Self>, known: &Tenant) -> Option<(Tenant, Edition)> {
         let (generation, id) = (self.agent.mirror.generation(), known.account.tenant);
+        let is_dropped = || self.abroad.lock().dropped.get(&id) == Some(&known.name);
         if let Some(tenant) = self.mirrored(&known.name).filter(|it| it.account.tenant == id) {
             return Some((tenant, Edition { generation, until: None }));
-        } else if self.agent.is_alone() || self.abroad.lock().dropped.contains(&id) {
+        } else if self.agent.is_alone() || is_dropped() {
             return None;
         }
         let now = self.agent.cluster.env().now();
@@ -226,12 +228,13 @@ impl Tenants {
         let (began, last_seen) =
             (self.agent.cluster.env().now(), self.sighting(name).map(|(_, seen)| seen));
         let seen = self.agent.search(name, id, last_seen.as_deref(), patience).await?.map(Arc::new);
-        let sightings = &mut self.abroad.lock().sightings;
+        let Abroad { sightings, dropped, .. } = &mut *self.abroad.lock();
         if sightings.get(name).is_some_and(|(at, _)| *at > began) {
             return Ok(seen);
         }
         sightings.remove(name);
         if let Some(seen) = &seen {
+            dropped.remove(&seen.record.id);
             if sightings.len() >= SIGHTINGS_MAX {
                 let mut times = Vec::from_iter(sightings.values().map(|(at, _)| *at));
                 let median = *times.select_nth_unstable(SIGHTINGS_MAX / 2).1;
@@ -258,7 +261,7 @@ impl Tenants {
                 if dropped.len() >= DROPPED_MAX {
                     dropped.pop_first();
                 }
-                dropped.insert(id);
+                dropped.insert(id, name);
             }
         });
     }

@@ -16,7 +16,8 @@
 //!     The one that is back takes such a tenant back. The others then do as in LOSS-6, for its former offers.
 //! LOSS-9. Cells return one at a time, since each consults only those that are listed. A cell's *turn* begins in a
 //!     commit that gives up again any other that is returning, and ends in the commit that lists it. Both are
-//!     orders, so neither comes late. How long a turn may last decides only who has to begin again.
+//!     orders, so neither comes late, and only the node that began a turn ends it. How long a turn may last decides
+//!     only who has to begin again.
 //! LOSS-10. In its turn a cell takes back what was leaving for one that is not listed. Until it is listed
 //!     itself, its steward ends no passage as in LOSS-3, since the other end may be returning without consulting it.
 //! LOSS-11. A cell that was away may have closed its file while the other still counts the tenant as arriving.
@@ -29,7 +30,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use rookery_kv::IndexId;
 use rookery_layout::TenantId;
-use rookery_runtime::{CellId, Moment};
+use rookery_runtime::{CellId, Moment, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::RootRequest;
@@ -61,6 +62,16 @@ pub struct Returns {
     /// What each cell that is given up last said of itself.
     pub(super) refused: BTreeMap<CellId, CellRecord>,
     turn: Option<Turn>,
+    begun_by: BTreeMap<CellId, Sender>,
+}
+
+/// Who has sent an order, and when.
+#[derive(PartialEq, Eq)]
+struct Sender {
+    /// An earlier build does not say.
+    node: Option<NodeId>,
+    /// The root's. Another leader may have let a turn begin between two terms of this one.
+    term: u64,
 }
 
 struct Turn {
@@ -147,6 +158,11 @@ impl Office {
             return rows.conclude(Err(Error::Refused(format!("cell {cell} is listed")))).await;
         }
         self.directory.root.lock().returns.take_turn(self.cluster().env().now(), cell)?;
+        // The commit would let a late copy pass as a repeat, and its sender could then end another's turn.
+        if let Some(order) = &self.leader.order {
+            order.confirm(&mut rows, &Subject::Cell(cell).key()).await?;
+        }
+        self.directory.root.lock().returns.begun_by.insert(cell, self.sender());
         let last: u16 = rows.single(Single::LastCell).await?.unwrap_or_default();
         for other in (0..=last).map(CellId) {
             if rows.loss(other).await? == Some(Loss::Returning) {
@@ -162,15 +178,23 @@ impl Office {
         let mut rows = Rows::locking(&self.leader).await?;
         let loss = rows.get(LOSSES, &cell.0.to_be_bytes(), EXCLUSIVE).await?;
         let reported = self.directory.root.lock().returns.refused.get(&cell).cloned();
-        let Some(record) = reported.filter(|_| loss == Some(Loss::Returning)) else {
+        // A leader that has stood still may not know that its successor has begun a later turn.
+        let is_its_turn =
+            self.directory.root.lock().returns.begun_by.get(&cell) == Some(&self.sender());
+        let Some(record) = reported.filter(|_| is_its_turn && loss == Some(Loss::Returning)) else {
             return rows.conclude(Ok(())).await;
         };
         rows.set_loss(cell, None).await?;
         rows.publish(&self.directory.feed, Change::Cell(record)).await?;
         let returns = &mut self.directory.root.lock().returns;
         returns.refused.remove(&cell);
+        returns.begun_by.remove(&cell);
         returns.turn.take_if(|turn| turn.cell == cell);
         Ok(())
+    }
+
+    fn sender(&self) -> Sender {
+        Sender { node: self.leader.order.as_ref().map(|it| it.node()), term: self.leader.term() }
     }
 }
 

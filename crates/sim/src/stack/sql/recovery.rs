@@ -15,13 +15,14 @@ use rookery_control::{Control, Error, Scope, directory_of};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Scheme};
 use rookery_runtime::{Caller, CellId, Service, ServiceId};
 use rookery_transaction::{Insistence, is_half_moved};
+use tokio::sync::watch;
 use tokio_postgres::Config;
 
 use super::{SqlSession, SqlStack, name, voters_of};
 use crate::fleet::{Fleet, Node};
 use crate::run;
 use crate::stack::Operator;
-use crate::world::{Process, World};
+use crate::world::{Process, Wires, World};
 
 /// Long enough for every mirror to be flushed.
 const REST: Duration = Duration::from_secs(6);
@@ -1656,5 +1657,146 @@ fn a_cell_that_is_slow_to_return_or_is_lost_again_meanwhile_keeps_no_other_out()
     {
         loss.play_with_long_turns(seed, false);
         loss.play_with_long_turns(seed, true);
+    }
+}
+
+/// Counts the claims to the database's name that the root has answered.
+struct CountedClaims {
+    service: Arc<dyn Service>,
+    count: watch::Sender<usize>,
+}
+
+#[async_trait]
+impl Service for CountedClaims {
+    async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
+        /// The place of `Convey` among the root's requests.
+        const CONVEY: u8 = 3;
+        let claim = [&[CONVEY, name(0).len() as u8], name(0).as_bytes()].concat();
+        let is_claim = request.windows(claim.len()).any(|it| it == claim);
+        let reply = self.service.answer(caller, request).await;
+        self.count.send_modify(|count| *count += usize::from(is_claim));
+        reply
+    }
+}
+
+/// The leader of the `first` cell stands still after the last of its `claims`, just before it ends its
+/// turn. It goes on once the `second` has had a turn, and its own successor is in another.
+async fn end_a_turn_late(fleet: &Fleet, claims: usize, [first, second]: [Vec<usize>; 2]) {
+    let (root, (count, mut counted)) = (fleet.machines_in(CellId::FIRST), watch::channel(0));
+    for &machine in &root {
+        let wrap = |service| Arc::new(CountedClaims { service, count: count.clone() }) as _;
+        fleet.wires.wrap_service(machine, ServiceId::Cell, wrap);
+    }
+    first.iter().for_each(|&machine| fleet.start(machine));
+    let claimed = async { counted.wait_for(|&it| it == claims).await.is_ok() };
+    assert!(fleet.outside.timeout(REST * 10, claimed).await.is_ok(), "the name is claimed");
+    let cell = fleet.node(first[0]).unwrap().cluster.network().cell().unwrap();
+    let leader = fleet.leader_of(directory_of(cell)).unwrap().0;
+    let mates = Vec::from_iter(first.into_iter().filter(|&machine| machine != leader));
+    let rewire = |others: &[usize], change: fn(&Wires, usize, usize)| {
+        for (&mate, &other) in mates.iter().flat_map(|it| others.iter().map(move |to| (it, to))) {
+            change(&fleet.wires, mate, other);
+            change(&fleet.wires, other, mate);
+        }
+    };
+    let meanwhile = async {
+        rewire(&[leader], Wires::cut);
+        rewire(&root, Wires::cut);
+        second.iter().for_each(|&machine| fleet.start(machine));
+        fleet.outside.sleep(REST * 5).await;
+        // The successor's turn cannot end while a listed cell is silent.
+        second.iter().for_each(|&machine| fleet.crash(machine));
+        rewire(&root, Wires::mend);
+    };
+    let node = fleet.node(leader).unwrap();
+    tokio::join!(biased; node.process.freeze(REST * 10), meanwhile);
+    // The root's nodes have long closed their connections, and say so.
+    fleet.outside.sleep(Duration::from_millis(1)).await;
+    root.iter().for_each(|&machine| node.cluster.network().sever(fleet.id(machine)));
+    fleet.outside.sleep(REST * 2).await;
+    rewire(&[leader], Wires::mend);
+    run::start(fleet).await;
+    fleet.outside.sleep(REST * 10).await;
+}
+
+#[test]
+fn a_leader_that_stood_still_does_not_end_its_successors_turn_to_return() {
+    for (seed, is_new_cell_first) in (0..8).zip([false, true].into_iter().cycle()) {
+        let (cells, millis) = ([1, 2], Some(200));
+        let loss = DoubleLoss { cells, millis, is_name_taken: false, is_new_cell_first };
+        // The old cell also claims the name as it takes the database back.
+        let claims = if is_new_cell_first { 1 } else { 2 };
+        loss.play(seed, 9, async move |scene: Arc<Scene>, lost| {
+            end_a_turn_late(&scene.fleet, claims, lost).await
+        });
+    }
+}
+
+#[test]
+fn a_node_whose_session_missed_a_database_serves_it_again_once_its_cell_is_back() {
+    for is_name_taken in [false, true] {
+        play((6, 3), async move |scene: Scene| {
+            let (fleet, listing) = (&*scene.fleet, &scene.stack.listing);
+            let (machine, mut credentials) =
+                (fleet.machines_in(CellId::FIRST)[0], listing.credentials(0));
+            scene.send_to(CellId(1)).await;
+            let id = scene.list().await.remove(0).id;
+            fleet.outside.sleep(REST).await;
+            let early = listing.log_in(fleet, &credentials, machine).await.unwrap();
+            let late = listing.log_in(fleet, &credentials, machine).await.unwrap();
+            let lost = scene.lose(CellId(1)).await;
+            if is_name_taken {
+                scene.create(name(0).leak(), b"again").await.unwrap();
+                credentials.dbname(format!("{}-{id}", name(0)));
+            }
+            let read = "SELECT * FROM kept";
+            _ = fleet.outside.timeout(REST, early.execute(read, &[])).await;
+            lost.iter().for_each(|&machine| fleet.start(machine));
+            fleet.outside.sleep(REST * 5).await;
+
+            let client = listing.log_in(fleet, &credentials, machine).await.unwrap();
+            assert_eq!(client.execute(read, &[]).await.unwrap(), ROWS);
+            // A session that misses it under its former name ends no other.
+            _ = late.execute(read, &[]).await;
+            fleet.outside.sleep(REST).await;
+            assert_eq!(client.execute(read, &[]).await.unwrap(), ROWS);
+        });
+    }
+}
+
+/// The two tests that first showed the bugs of cells that return at once, with their seeds and gaps.
+const FIRST_SEEDS: u64 = 16;
+
+#[test]
+fn an_offer_between_two_cells_that_return_at_once_hides_no_newer_database() {
+    for seed in 0..FIRST_SEEDS {
+        play_seed(seed, (9, 3), async |scene: Scene| {
+            let lost = lose_both_cells(&scene, [1, 2], None).await;
+            scene.create(name(0).leak(), b"again").await.unwrap();
+            bring_back(&scene.fleet, lost, Duration::ZERO).await;
+            let mut ids = BTreeSet::new();
+            for machine in scene.fleet.machines() {
+                let show =
+                    async |it: Arc<Control>| it.show_database(&Scope::Operator, &name(0)).await;
+                ids.extend(scene.at(machine, show).await.map(|it| it.database.id));
+            }
+            assert!(ids.len() <= 1, "two databases have one name: {ids:?}");
+        });
+    }
+}
+
+#[test]
+fn a_former_root_that_returns_just_after_another_cell_lists_no_database_twice() {
+    for seed in 0..FIRST_SEEDS {
+        for gap in [3, 2, 4, 1, 5].map(Duration::from_secs) {
+            play_seed(seed, (9, 3), async move |scene: Scene| {
+                // The former root is the second to return.
+                let lost = lose_both_cells(&scene, [1, 0], Some(200)).await;
+                bring_back(&scene.fleet, lost, gap).await;
+                let listed = scene.list().await;
+                let ids = BTreeSet::from_iter(listed.iter().map(|it| &it.id));
+                assert_eq!(ids.len(), listed.len(), "one database has two names: {listed:?}");
+            });
+        }
     }
 }

@@ -31,6 +31,6 @@ With that mended, 48 runs each passed with the root's leader crashing again and 
 Of 201 with the root lost and succeeded during the returns, 200 passed. In the other the newer database of the name was renamed, and not the older, which is right if it was in the lost root's cell.
 Those runs gave each later passage 30 s. With 12 s, 15 of them failed, and in the two that were traced it was still going on, at about 4 s for each replica.
 
-On real processes, with a writer and before that mending, five runs lost one cell or both of a passage, the root's too, and lost no commit. A sixth showed [an older bug](bug-returned-database-stayed-dropped.md).
+On real processes, with a writer and before that mending, five runs lost one cell or both of a passage, the root's too, and lost no commit. A sixth showed [an older bug](bug-returned-database-stayed-dropped.md). With both mended, four more passed, two of them like that one.
 The two tests that were expected to fail had been given other seeds and fewer gaps. They pass as they were, and are back as `an_offer_between_two_cells_that_return_at_once_hides_no_newer_database` and
 `a_former_root_that_returns_just_after_another_cell_lists_no_database_twice`.

@@ -34,3 +34,7 @@ Those runs gave each later passage 30 s. With 12 s, 15 of them failed, and in th
 On real processes, with a writer and before that mending, five runs lost one cell or both of a passage, the root's too, and lost no commit. A sixth showed [an older bug](bug-returned-database-stayed-dropped.md). With both mended, four more passed, two of them like that one.
 The two tests that were expected to fail had been given other seeds and fewer gaps. They pass as they were, and are back as `an_offer_between_two_cells_that_return_at_once_hides_no_newer_database` and
 `a_former_root_that_returns_just_after_another_cell_lists_no_database_twice`.
+
+**Attacked again,** for the rule that only the node that began a turn ends it. Reading found no way to end another's turn, and none to keep a cell out: an end that is ignored leaves its next report refused, so it begins again.
+On real processes two of three cells were forgotten and started at once, with 16 or 17 of their 18 databases' names taken. Between two renames, so within a turn, all the root's nodes were killed (two runs) or frozen for 4.5 s (two runs).
+Each time every database was listed once within 6 s, and every node read the right row from those that had one. No leader of a returning cell was frozen in these runs.

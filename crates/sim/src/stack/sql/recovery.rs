@@ -1764,6 +1764,28 @@ fn a_node_whose_session_missed_a_database_serves_it_again_once_its_cell_is_back(
     }
 }
 
+/// An open bug: see the README's known issues.
+#[test]
+#[should_panic(expected = "it has only been renamed")]
+fn a_session_is_not_told_that_a_database_which_is_back_under_another_name_was_dropped() {
+    play((6, 3), async |scene: Scene| {
+        let (fleet, listing) = (&*scene.fleet, &scene.stack.listing);
+        let machine = fleet.machines_in(CellId::FIRST)[0];
+        scene.send_to(CellId(1)).await;
+        fleet.outside.sleep(REST).await;
+        let client = listing.log_in(fleet, &listing.credentials(0), machine).await.unwrap();
+        let lost = scene.lose(CellId(1)).await;
+        scene.create(name(0).leak(), b"again").await.unwrap();
+        lost.iter().for_each(|&machine| fleet.start(machine));
+        fleet.outside.sleep(REST * 5).await;
+        for _ in 0..2 {
+            let answer = format!("{:?}", client.execute("SELECT * FROM kept", &[]).await);
+            assert!(!answer.contains("has been dropped"), "it has only been renamed: {answer}");
+            fleet.outside.sleep(REST).await;
+        }
+    });
+}
+
 /// The two tests that first showed the bugs of cells that return at once, with their seeds and gaps.
 const FIRST_SEEDS: u64 = 16;
 

@@ -11,4 +11,14 @@ The shrinking then got 503, and the database had its former 10 MB.
 
 **Cost.** A shrinking that was overtaken, or whose caller left, can stand though it got 503, if the database fits. No format or protocol changes.
 
-**Attacked.** Not yet by anyone but its author. By reading, a shrinking that is sent again before the steward has counted is answered without a count, since the size is no smaller. It is still taken back if the database has outgrown it.
+**Attacked.** An independent review raced shrinkings with commits on five real processes, half of the time with one node paused. The caller waited or hung up, or was overtaken by a new rate, a customer's size or an operator's:
+108 cases before the fix, and 198 each with it and with the correction below. No database was left holding more than its size, and no way back was refused as a repeat. With a node paused,
+an operator's size was undone in 7 of 9 cases before the fix, and in none of 36 after. It did not try several cells, a split database or a crash. It found:
+
+- **The fix gave a wrong answer, now corrected.** A call whose way back was refused got `Retry-After`, which says that nothing was changed, though its size or rate stood. Its node is now asked once more to confirm the call, and so no longer takes it for void.
+  That costs one message. `a_shrinking_that_stands_is_not_answered_as_void` failed without it. On real processes it showed in 34 of 198 cases, and in none afterwards.
+- **Still open: a way back that is prompt undoes a later resize.** ORDER-5 lets an order through that reaches the directory within 20 ms of its call's arrival. An operator's resize, sent up to 12 ms after a shrinking that was then refused,
+  was answered and undone in 13 of 90 cases, both before the fix and after it (`a_shrinking_that_is_taken_back_at_once_undoes_no_later_resize`, expected to fail).
+- **Still open: the steward puts back the size, and not the rate.** So a call that gives both, and is overtaken or hung up on, can be left half made. Before the fix the call's own way back put back both, unless its node had crashed.
+  The rate was checked against the quota, and the caller is told 503 or nothing (`a_shrinking_that_the_steward_takes_back_leaves_no_new_rate`, expected to fail).
+- **As before,** a customer's second resize that stays below the former size can be answered without a count, and is taken back if the database has outgrown it.

@@ -263,7 +263,12 @@ impl Control {
         let Quota { size_bytes, tps } = former.quota;
         let back = ResizeDatabase { size_bytes: Some(size_bytes), tps: Some(tps) };
         // So it undoes no later call (ORDER-5). If it is refused, the steward's count decides.
-        as_part_of(call, self.order_resize(former, back, None)).await.and(Err(refusal))
+        let undone = as_part_of(call.clone(), self.order_resize(former, back, None)).await;
+        if let Some(call) = call.filter(|_| undone.is_err()) {
+            // Its first order took effect, so its node must not take it for void (`OpenCall::is_void`).
+            _ = self.agent.confirm(&call, || None).await;
+        }
+        undone.and(Err(refusal))
     }
 
     /// A quota adds up sizes, so a customer may not declare one below what the database holds.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use axum::body::Body;
-use axum::http::{Request, StatusCode, header};
+use axum::http::{Request, Response, StatusCode, header};
 use bytes::Bytes;
 use futures::future::{join, pending};
 use rookery_control::Scope::{self, Operator};
@@ -125,12 +125,16 @@ impl Scene {
     }
 
     async fn resize_over_http(&self, token: &str, field: &str, value: u64) -> StatusCode {
+        self.answer_to_resize(token, format!(r#"{{"{field}": {value}}}"#)).await.status()
+    }
+
+    async fn answer_to_resize(&self, token: &str, body: String) -> Response<Body> {
         let request = Request::patch(format!("/v1/databases/{}", name(1)))
             .header(header::AUTHORIZATION, format!("Bearer {token}"))
             .header(header::CONTENT_TYPE, "application/json")
-            .body(Body::from(format!(r#"{{"{field}": {value}}}"#)));
+            .body(Body::from(body));
         let call = |control| http::router(control).oneshot(request.unwrap());
-        self.stack.control(&self.fleet, call).await.unwrap().unwrap().status()
+        self.stack.control(&self.fleet, call).await.unwrap().unwrap()
     }
 
     async fn token_of_ann(&self) -> String {
@@ -511,6 +515,30 @@ fn a_shrinking_that_is_taken_back_undoes_no_later_resize() {
     });
 }
 
+/// `Retry-After` says that nothing was changed.
+#[test]
+fn a_shrinking_that_stands_is_not_answered_as_void() {
+    play(async |scene| {
+        drop(scene.create(1, 10 * MB, 1).await);
+        let customer = scene.token_of_ann().await;
+        scene.at_each_leader(|leader| async move {
+            let (_transaction, anchorage) = leader.anchor(None).await.unwrap();
+            anchorage.pass_gate().await.unwrap();
+            pending::<()>().await;
+        });
+        scene.fleet.outside.sleep(REST / 10).await;
+        let later = async {
+            scene.fleet.outside.sleep(REST / 2).await;
+            scene.resize_over_http(&customer, "tps", 99).await
+        };
+        let body = format!(r#"{{"size_bytes": {MB}}}"#);
+        let (answer, later) = join(scene.answer_to_resize(&customer, body), later).await;
+        assert_eq!((answer.status(), later), (StatusCode::SERVICE_UNAVAILABLE, StatusCode::OK));
+        assert_eq!(scene.settle(1).await.size_bytes, MB);
+        assert_eq!(answer.headers().get(header::RETRY_AFTER), None);
+    });
+}
+
 /// The call's own way back is then refused, since the new rate came later.
 #[test]
 fn a_shrinking_that_was_outgrown_is_taken_back_though_another_call_has_overtaken_it() {
@@ -551,6 +579,64 @@ fn a_shrinking_that_was_outgrown_is_taken_back_though_another_call_has_overtaken
             session.run_script("DELETE FROM t").await.unwrap();
         }
         assert!(raced > 0, "the race was missed");
+    });
+}
+
+/// An open bug: see the README's known issues.
+#[test]
+#[should_panic(expected = "was undone")]
+fn a_shrinking_that_is_taken_back_at_once_undoes_no_later_resize() {
+    play(async |scene| {
+        let mut session = scene.create(1, 10 * MB, 1).await;
+        let (customer, operator) = (scene.token_of_ann().await, secret().operator_token());
+        for step in 1..100 {
+            assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
+            let others = async {
+                scene.fleet.outside.sleep(step * Duration::from_micros(100)).await;
+                let later = scene.resize_over_http(&operator, "size_bytes", 50 * MB);
+                join(session.state_after("COMMIT"), later).await.1
+            };
+            let (shrunk, later) =
+                join(scene.resize_over_http(&customer, "size_bytes", MB / 100), others).await;
+            let size_bytes = scene.settle(1).await.size_bytes;
+            if (shrunk, later) == (StatusCode::CONFLICT, StatusCode::OK) {
+                assert_eq!(size_bytes, 50 * MB, "the resize was undone at step {step}");
+            }
+            scene.resize(Operator, 10 * MB).await.unwrap();
+            session.run_script("DELETE FROM t").await.unwrap();
+        }
+    });
+}
+
+/// An open bug: see the README's known issues.
+#[test]
+#[should_panic(expected = "kept its rate")]
+fn a_shrinking_that_the_steward_takes_back_leaves_no_new_rate() {
+    play(async |scene| {
+        let mut session = scene.create(1, 10 * MB, 1).await;
+        let customer = scene.token_of_ann().await;
+        for step in 0..40 {
+            assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
+            scene.at_each_leader(|leader| async move {
+                let (transaction, anchorage) = leader.anchor(None).await.unwrap();
+                anchorage.pass_gate().await.unwrap();
+                (transaction, anchorage)
+            });
+            let others = async {
+                scene.fleet.outside.sleep(step * step * Duration::from_micros(50)).await;
+                session.state_after("COMMIT").await;
+                scene.fleet.outside.sleep(REST / 4).await;
+                scene.resize_over_http(&customer, "size_bytes", MB / 50).await
+            };
+            let body = format!(r#"{{"size_bytes": {}, "tps": 77}}"#, MB / 100);
+            join(scene.answer_to_resize(&customer, body), others).await;
+            scene.fleet.outside.sleep(REST).await;
+            let Database { size_bytes, tps, .. } = scene.settle(1).await;
+            assert_ne!((size_bytes, tps), (10 * MB, 77), "it kept its rate at step {step}");
+            scene.resize(Operator, 10 * MB).await.unwrap();
+            assert_eq!(scene.resize_over_http(&customer, "tps", 100).await, StatusCode::OK);
+            session.run_script("DELETE FROM t").await.unwrap();
+        }
     });
 }
 

@@ -218,7 +218,6 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [A write that had not begun to commit waited 30 s for its outcome](bug-lone-write-heeded-no-timeout.md)
 - [A large statement waited behind all of another database's, and past its timeout](bug-large-statement-waited-for-a-neighbours.md)
 - [A replica that no record listed kept its node from being `up` for good](bug-unlisted-replica-kept-a-node-down.md)
-- [A salvage forgot a drop, and the replica that stayed kept its node from being `up`](bug-salvage-forgot-a-drop.md)
 - [`CREATE INDEX CONCURRENTLY` ignored `lock_timeout`](bug-concurrent-index-ignored-lock-timeout.md)
 - [A resize waited without limit for a commit that was stuck](bug-resize-waited-for-a-stuck-commit.md)
 - [A shrinking that was taken back undid a later resize](bug-shrinking-undid-a-later-resize.md)

@@ -133,8 +133,6 @@ pub struct Agent {
     pub may_hold_alone: AtomicBool,
     /// Its former disks that are no partition's members any more, whatever the records say.
     pub rebuilt: Mutex<BTreeSet<NodeId>>,
-    /// The dropped partitions whose replicas here wait for a silent node (ASIDE-5).
-    pub dropped: Mutex<BTreeSet<PartitionId>>,
     /// The nodes whose mirrors the directory waits for, which this node has salvaged (RECOVER-2).
     pub awaited_mirrors: Mutex<Vec<NodeId>>,
     /// Only for placing replicas. It comes from this node's disk, so it must end no wait (R6).
@@ -227,7 +225,6 @@ impl Agent {
             slow_nodes: Mutex::default(),
             may_hold_alone: true.into(),
             rebuilt: Mutex::default(),
-            dropped: Mutex::default(),
             awaited_mirrors: Mutex::default(),
             forgotten,
             returners,

@@ -80,19 +80,7 @@ impl Agent {
             directory::ask::<()>(&self.cluster, &Request::Register(me), PATIENCE).await?;
         }
         self.destroy_orphans(strangers).await?;
-        self.destroy_dropped(strangers).await;
         self.salvage_unlisted().await
-    }
-
-    /// Tries again those that had to wait. A directory that was salvaged meanwhile can no longer say that
-    /// they were dropped (P3 in `directory/provision.rs`). If it lists one again, that word no longer holds.
-    async fn destroy_dropped(&self, strangers: &[PartitionId]) {
-        let mut dropped = std::mem::take(&mut *self.dropped.lock());
-        if !dropped.is_empty() {
-            let listed = self.listed_partitions();
-            dropped.retain(|it| strangers.contains(it) && !listed.contains(it));
-            self.destroy(Vec::from_iter(dropped)).await;
-        }
     }
 
     /// A replica that the others went on without is set aside first. A directory does not know of that,
@@ -120,9 +108,8 @@ impl Agent {
                 true => self.cluster.judge_drop(partition, others, !silent.is_empty()).await,
                 false => Some(Members::default()),
             };
-            match last {
-                Some(last) => self.cluster.destroy(partition, last),
-                None => _ = self.dropped.lock().insert(partition),
+            if let Some(last) = last {
+                self.cluster.destroy(partition, last);
             }
         }
     }

@@ -3,9 +3,9 @@
 
 Promise: `db drop` frees all that the database held, and a drain ends.
 Trigger: a database is dropped while a node is away, in a cluster where one of its holders was once forgotten, so that its
-other replicas wait for that node (ASIDE-5). Then two nodes of three lose their disks, the third restarts, and the two are forgotten.
+other replicas wait for that node (ASIDE-5). Then two nodes of three lose their disks, and are forgotten.
 Cause: a salvaged directory erases a partition from before only on a record of its removal (P3 in directory/provision.rs),
-and it keeps no such record of the drops before the salvage. The node remembers the drop only in memory.
+and it keeps no such record of the drops before the salvage.
 """
 import shutil, sys, time
 from pathlib import Path
@@ -26,8 +26,7 @@ with Cluster("--nodes", 3) as c:
     time.sleep(3)
     c("db", "drop", "gone")
     time.sleep(1)
-    c.kill(0, 1)  # the last node restarts, and so no longer knows of the drop
-    c("local", "start", "--dir", c.dir, "--node", 1, check=False, timeout=5)
+    c.kill(0)
     for lost in (0, 2):
         shutil.rmtree(nodes[lost]["data_dir"])
         c("local", "start", "--dir", c.dir, "--node", lost, check=False, timeout=5)

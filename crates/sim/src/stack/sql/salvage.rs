@@ -556,19 +556,20 @@ fn the_last_replica_goes_on_though_it_missed_the_whole_of_a_move() {
     }
 }
 
-impl Scene {
-    /// Drops the tenant, and loses all disks but that of machine 1 before that has erased its replica.
-    async fn drop_and_lose_two_disks(&self, restarts_meanwhile: bool) -> PartitionId {
-        let (fleet, stack) = (&*self.fleet, &self.stack);
+/// A directory that has been salvaged cannot tell an earlier drop from a record that it has lost.
+#[test]
+fn a_replica_that_no_record_lists_does_not_keep_the_last_node_from_being_up() {
+    play(3, async |scene: Scene| {
+        let (fleet, stack) = (&*scene.fleet, &scene.stack);
         let dropped = stack.partitions(0)[0];
-        self.run("CREATE TABLE t (a int)").await;
+        scene.run("CREATE TABLE t (a int)").await;
         // A replica that shares its partition with a node that was once forgotten outlasts a drop
         // for as long as any node is silent (ASIDE-5).
         fleet.crash(0);
-        self.forget(0).await;
+        scene.forget(0).await;
         fleet.redundancy.set_forgotten(fleet.id(0), false);
         fleet.start(0);
-        self.repair().await;
+        scene.repair().await;
         fleet.outside.sleep(REST).await;
         fleet.crash(2);
         fleet.outside.sleep(REST).await;
@@ -576,58 +577,25 @@ impl Scene {
         fleet.outside.sleep(REST).await;
         fleet.crash(0);
         assert!(fleet.hosted(1).await.unwrap().contains(&dropped));
-        if restarts_meanwhile {
-            fleet.crash(1);
-            fleet.start(1);
-        }
         fleet.outside.sleep(REST).await;
         for machine in [2, 0] {
-            self.forget(machine).await;
+            scene.forget(machine).await;
         }
         for machine in [2, 0] {
             fleet.wipe(machine);
             fleet.start(machine);
         }
         fleet.outside.sleep(REST * 5).await;
-        dropped
-    }
 
-    async fn await_up(&self, machine: usize) {
         let is_up = async || {
-            let control = self.stack.listing.nodes.lock()[&machine].control.clone();
-            let status = self.fleet.on(machine, |_| async move { control.node_status().await });
+            let control = stack.listing.nodes.lock()[&1].control.clone();
+            let status = fleet.on(1, |_| async move { control.node_status().await });
             status.await?.up.then_some(())
         };
-        self.fleet.insist("be up", is_up).await;
-    }
-}
-
-/// A directory that has been salvaged cannot tell an earlier drop from a record that it has lost.
-#[test]
-fn a_replica_that_no_record_lists_does_not_keep_the_last_node_from_being_up() {
-    for restarts_meanwhile in [false, true] {
-        play(3, async move |scene: Scene| {
-            scene.drop_and_lose_two_disks(restarts_meanwhile).await;
-            scene.await_up(1).await;
-            scene.fleet.crash(1);
-            scene.fleet.start(1);
-            scene.await_up(1).await;
-        });
-    }
-}
-
-/// If it stayed, it would be its partition's only voter, and so would wait for the latest disk.
-#[test]
-fn a_dropped_replica_is_erased_after_a_salvage_and_does_not_hold_up_an_old_disk() {
-    play(3, async |scene: Scene| {
-        let (dropped, fleet) = (scene.drop_and_lose_two_disks(false).await, &scene.fleet);
-        scene.await_up(1).await;
-        let old = fleet.back_up(1);
-        fleet.outside.sleep(REST).await;
-        fleet.put_in(1, &old, DiskOrigin::Copy);
+        fleet.insist("be up", is_up).await;
+        fleet.crash(1);
         fleet.start(1);
-        scene.await_up(1).await;
-        assert!(!fleet.hosted(1).await.unwrap().contains(&dropped));
+        fleet.insist("be up again", is_up).await;
     });
 }
 

@@ -147,9 +147,12 @@ impl Host {
     }
 
     /// ASIDE-5. A node whose list is the earlier cannot tell how the partition ended. The layer above finds out.
+    /// After a leap the list here may no longer name those that were forgotten, and they may have dropped it by themselves.
     pub(super) fn hear_of_drop(&mut self, partition: PartitionId, last: Members) {
-        let is_behind = self.members(partition).is_some_and(|own| last.made_at() < own.made_at());
-        if !(is_behind && self.may_have_been_forgotten(partition)) {
+        let own = self.members(partition).map(Members::made_at);
+        let is_behind = own.is_some_and(|own| last.made_at() < own);
+        let has_leapt = own.is_some_and(|own| own.term >= last.since_term + TERM_LEAP / 2);
+        if !(has_leapt || is_behind && self.may_have_been_forgotten(partition)) {
             self.deliver(partition, Input::Drop(last));
         }
     }
@@ -299,6 +302,19 @@ mod tests {
                 returner.destroy(last);
             }
             assert_eq!(returner.state(), outcome, "{forgotten:?} {answer:?} {is_any_silent}");
+        }
+    }
+
+    #[test]
+    fn a_replica_that_went_on_alone_is_not_erased_on_the_word_of_those_that_it_left() {
+        let alone = Members { voters: VOTERS[..1].into(), ..list(2 + TERM_LEAP, 20) };
+        let records = vec![(PARTITION, Record::at(alone.made_at(), alone.clone()))];
+        let survey = Survey { records, ..Survey::default() };
+        let host = Host::new(VOTERS[0], DiskOrigin::LastUsed, survey, 0, Moment::default());
+        let mut survivor = Returner { host, ..Returner::new() };
+        for (last, is_kept) in [(list(1, 1), true), (list(5, 30), true), (alone, false)] {
+            survivor.host.hear_of_drop(PARTITION, last);
+            assert_eq!(survivor.state(), (0, is_kept));
         }
     }
 

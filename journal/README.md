@@ -60,6 +60,7 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [An enum that a restore had to keep was lost by the next one, with its columns](bug-enum-that-a-restore-kept-was-lost-by-the-next.md)
 - [A cell that was lost before it had offered a database made that offer when it returned](bug-lost-cell-made-its-offer-late.md)
 - [Two lost cells that returned at once gave a database two names](bug-two-cells-returned-at-once.md)
+- [A replica that went on alone was erased on the word of the nodes that it had left](bug-survivor-obeyed-a-forgotten-drop.md)
 
 ## Another's rows, and credentials that had ended
 - [A new database opened on another customer's rows](bug-partition-id-drawn-twice.md)

@@ -147,12 +147,14 @@ impl Host {
     }
 
     /// ASIDE-5. A node whose list is the earlier cannot tell how the partition ended. The layer above finds out.
-    /// After a leap the list here may no longer name those that were forgotten, and they may have dropped it by themselves.
+    /// After a leap or a repair the list here no longer names those that were forgotten, and they may have dropped it by themselves.
     pub(super) fn hear_of_drop(&mut self, partition: PartitionId, last: Members) {
         let own = self.members(partition).map(Members::made_at);
         let is_behind = own.is_some_and(|own| last.made_at() < own);
         let has_leapt = own.is_some_and(|own| own.term >= last.since_term + TERM_LEAP / 2);
-        if !(has_leapt || is_behind && self.may_have_been_forgotten(partition)) {
+        let names_forgotten = last.all().any(|member| self.was_ever_forgotten(member));
+        let is_in_doubt = names_forgotten || self.may_have_been_forgotten(partition);
+        if !(has_leapt || is_behind && is_in_doubt) {
             self.deliver(partition, Input::Drop(last));
         }
     }
@@ -315,6 +317,21 @@ mod tests {
         for (last, is_kept) in [(list(1, 1), true), (list(5, 30), true), (alone, false)] {
             survivor.host.hear_of_drop(PARTITION, last);
             assert_eq!(survivor.state(), (0, is_kept));
+        }
+    }
+
+    #[test]
+    fn a_replica_is_not_erased_on_the_word_of_a_forgotten_member_that_has_been_replaced() {
+        let [me, other, forgotten] = VOTERS;
+        let repaired = Members { voters: vec![me, other, NodeId(4)], ..list(2, 8) };
+        let records = vec![(PARTITION, Record::at(repaired.made_at(), repaired.clone()))];
+        let bars = Bars::default().against(forgotten, Bar::Forgotten);
+        let survey = Survey { records, bars, ..Survey::default() };
+        let host = Host::new(me, DiskOrigin::LastUsed, survey, 0, Moment::default());
+        let mut member = Returner { host, ..Returner::new() };
+        for (last, is_kept) in [(list(1, 1), true), (repaired, false)] {
+            member.host.hear_of_drop(PARTITION, last);
+            assert_eq!(member.state(), (0, is_kept));
         }
     }
 

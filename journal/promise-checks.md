@@ -589,6 +589,27 @@ On the cluster with no crash, 12 requests outlasted a client's patience of 3 s (
 
 **Not checked:** as at 03bfeef, and all that is later than d6e1c5da. The check does not aim at the README's other known issues.
 
+## The long checks at a5fe910
+They ran side by side on 32 cores, at a load average of 70 to 160, so the times and latencies say little. What came later changes how a cell's turn to return ends, how a shrinking is taken back,
+what a node remembers of another cell's drops, and whose tombstone a replica believes. None of these checks was repeated on that.
+
+| check | outcome |
+| --- | --- |
+| `make regressions` | all 422 tests fail without their fixes. The entries that were added later have not been run by it |
+| `make mutants` | all 48 found: 33 by at most 20 s of seeds, and 15 by the stories, which were run only for those |
+| `make model` | all 18 passed, in 29 minutes |
+| `make crash-points` | all 13 passed |
+| `make chaos` | no promise broken, on one cell (seed 781716964) and on two (seed 3305462762), in five minutes each |
+| `make demo`, `make upgrade` | passed, the second with all 488 acknowledged writes and no error |
+| `make clients` | 30 of 30 |
+| `make suites` | **failed:** SQLAlchemy's scored 1,514 on the split tenant, and not 1,519. One test got 40001, and four then found what it had left. That fits the known issue in the section on 992a1f4a, and was not traced |
+| `make siege` | no node ended, the largest took 1,099 MiB of 1,024, and the neighbour had no error. **11 of 209 trials took its p99 past 50 ms,** to 135 at worst, so the command failed |
+| `make siege-of-disks` | none of 8 trials did harm |
+| the 108 scripts of the bugs of 371472b, once | 106 passed. `two_of_five_nodes_lost` is a known issue, and `replicas_differ_for_good_after_two_old_disks` cannot tell, as before |
+
+**Seeds.** None failed of 12,800 at d6e1c5d, 4,800 at a5fe910 and 6,400 at 9b48911. Together that is 11,200 of `sql`, 8,000 of `cells`, and 1,600 each of `split`, `churn` and `kv`,
+where 50,000 and 20,000 were to be run. **Not run:** `make console`, `make compare`, `make shops`, `make regress`, `make pools`, `make fuzz` and `make s3`.
+
 ## Tests that failed by chance, and whether they are still as strict
 Judged by someone who wrote none of the changes. The counts of failures are those of the commits' messages.
 

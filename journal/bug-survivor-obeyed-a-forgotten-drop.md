@@ -15,8 +15,9 @@ To let a later list revive a dropped replica would change a rule that every drop
 
 **Cost.** After a salvage, a dropped replica may stay until its node next asks the directory. No format or protocol changes.
 
-**Attacked.** By someone who did not write it, on real processes at 1537b9de. With three nodes the fix held in five runs, each with five drops that had to wait, and all nodes were `up` afterwards. A backup, a drop and a restore
+**Attacked.** By someone who did not write it, on real processes at 1537b9de. With three nodes the fix held in five runs of five drops each, in which one of the two had been forgotten once before, and all nodes were `up` afterwards. A backup, a drop and a restore
 brought all nodes `up` with both rows, as the README advises (one run). **But a partition that keeps its majority does not leap, and was still erased.** Two of the directory's three nodes were cut off and forgotten, and dropped databases.
 When all met, the others erased each database that had had one replica on those two, and set nothing aside. So it was in two runs of two with five nodes, where the forgotten member had been replaced, and in two of two with four, where it had not
 ([test](../tests/known-issues/replicas/drop_by_a_forgotten_majority_erases_a_database.py)). The build before the fix does the same with either size.
 From reading only: a forgotten node whose drop had to wait can be told the later list by `judge_drop`, and its tombstone would then be believed. No run showed that. Merges were not tried.
+With 8d44e8d7, which also doubts an earlier tombstone that names a forgotten node, five nodes lost nothing and were all `up` in two runs of two. **Four still lost three databases of four,** in one run: there the two lists are equal. That is open.

@@ -624,3 +624,23 @@ Judged by someone who wrote none of the changes. The counts of failures are thos
 | d6e1c5da, four tests | Not chance: each passed without its fix | Stricter, since no assertion went. Three now fail without their fixes. **The fourth still passed, and is now mended:** `skip_locked_gives_the_rows_of_a_span_that_was_undone` locked its jobs first or last, and a span covers neither. It now fails without its fix |
 
 On a busy machine the node's tests then passed ten times of ten, and pgbench's three of three. The four tests of moves, those of the busy port and the former root, and three that pause a node passed five times of five.
+
+## The check at 1537b9de
+The same check, against the same list, was run once at full length, with new seeds, by someone who wrote none of that commit. **All four clusters passed, no commit was lost and no answer was wrong.**
+There were 971,795 transactions and 983 faults and orders. Other checks ran beside it, so the load average was 64 to 261 on 32 cores, with a median of 211.
+
+| cluster | seed | load for | faults and orders | transactions (committed) | backups judged | outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 nodes | 980162 | 844 s | 186 | 253,854 (230,587) | 33 | passed |
+| 6 nodes in 3 zones, with the autopilot and slow disks | 980163 | 848 s | 220 | 188,162 (171,177) | 34 | passed |
+| 12 nodes in 2 cells | 980164 | 850 s | 225 | 268,067 (248,829) | 39 | passed |
+| 5 nodes, with moves and no crash | 980165 | 845 s | 352 | 261,712 (245,456) | 72 | passed |
+
+**Within the limits.** No busy tenant went more than 18.2 s without a commit (2.7 s with no crash), and every node was `up` within 6 s. Apart from the errors that the clients provoke, and lost connections, there were 3,171 of 40001,
+48 of 40P01 and 24 of 40003. Every outcome that was asked for at the end was settled. No log has a panic. Six nodes stopped by themselves, one in each fault of a full disk, and no other line is an error. Another 85 orders ended in an error, which the check allows.
+
+**What the check excused.** The cluster with no crash lost none of 30,034 readers, but 39 writers there were told of a failover during a drain or a move (P44), and 27 requests outlasted a client's patience of 3 s.
+Sessions that take advisory locks were ended there too, four of them outside any drain; what ended those was not traced. The other clusters lost 512 readers, during faults or just after them. One was lost with all nodes `up`, 2 s after a cut had healed
+and during a move to another cell, which fits the end of a detour and was not traced. Three got "the database's rows have moved" during `cut-at-random` or as it healed. As at d6e1c5da, that is not explained.
+
+**Not checked:** as at 03bfeef, and all that is later than 1537b9de, such as 8d44e8d7. No fault here has forgotten nodes take a drop by themselves. [A separate attack did, and lost databases](bug-survivor-obeyed-a-forgotten-drop.md).

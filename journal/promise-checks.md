@@ -603,3 +603,46 @@ Judged by someone who wrote none of the changes. The counts of failures are thos
 | d6e1c5da, four tests | Not chance: each passed without its fix | Stricter, since no assertion went. Three now fail without their fixes. **The fourth still passed, and is now mended:** `skip_locked_gives_the_rows_of_a_span_that_was_undone` locked its jobs first or last, and a span covers neither. It now fails without its fix |
 
 On a busy machine the node's tests then passed ten times of ten, and pgbench's three of three. The four tests of moves, those of the busy port and the former root, and three that pause a node passed five times of five.
+
+## Three checks at 8dfa4ae0
+The same black-box check, against [the same list](../docs/promises-at-371472b.md), was run three times at full length, with new seeds, by someone who wrote none of the code.
+**No commit was lost and no answer was wrong. But two runs failed, in the same way: a node on an old disk never came `up` (P7, P51). And the end of a detour aborts readers, which the check excuses.** Both were reproduced, and are known issues now.
+There were 3,387,727 transactions and 3,032 faults and orders. Other work shared the 32 cores: the load average had medians of 97, 174 and 195, and reached 262.
+
+| cluster | seed | load for | faults and orders | transactions (committed) | backups judged | outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 nodes | 849262 | 653 s | 157 | 279,240 (255,935) | 30 | **failed:** `no-recovery` (2) |
+| | 871493 | 849 s | 210 | 281,354 (258,142) | 36 | passed |
+| | 737924 | 795 s | 177 | 237,982 (219,377) | 31 | **failed:** `no-recovery` (2) |
+| 6 nodes in 3 zones, with the autopilot and slow disks | 849263 | 841 s | 246 | 255,384 (233,996) | 37 | passed |
+| | 871494 | 844 s | 224 | 224,245 (204,787) | 34 | passed |
+| | 737925 | 843 s | 204 | 181,018 (165,072) | 31 | passed |
+| 12 nodes in 2 cells | 849264 | 851 s | 239 | 417,969 (385,091) | 36 | passed |
+| | 871495 | 850 s | 226 | 325,590 (300,662) | 37 | passed |
+| | 737926 | 848 s | 221 | 231,195 (211,756) | 37 | passed |
+| 5 nodes, with moves and no crash | 849265 | 840 s | 413 | 394,890 (368,992) | 86 | passed |
+| | 871496 | 844 s | 378 | 322,494 (301,495) | 75 | passed |
+| | 737927 | 842 s | 337 | 236,366 (222,710) | 69 | passed |
+| besides: 12 nodes in 2 cells, with `move-cell` alone | 871497 | 150 s | 18 | 57,838 (54,151) | | passed |
+
+**`no-recovery`: a node that returned on an old disk waited for "the latest disks" of itself,** after `stale-forget` and after `killall-restore`. Every database served meanwhile, and its rows were right.
+Both times that node had been the one left by a `wipe-two-forget`, under two minutes before, and had then salvaged one more partition by itself, as it does [one that no record lists](bug-unlisted-replica-kept-a-node-down.md).
+Such a partition keeps its one voter, which on an old disk waits for an operator (P13 in `recall.rs`). The logs do not name the partition. In the first run a database was dropped between the two deaths; in the third, 4 s before the first.
+With no load, a drop between the deaths and then an old disk showed it in three runs of three, and in neither of two without the drop. A restart did not help, and the `fleet forget` that the node advises did ([test](../tests/known-issues/replicas/dropped_replica_keeps_an_old_disk_from_being_up.py)).
+Those two clusters had no further fault, so their rows were not read again after a last restart of all nodes.
+
+**Readers get 40001 as a detour is closed,** up to 3 s after a cut has healed, with all nodes `up`. [compatibility.md](../docs/compatibility.md) allows that only if a node fails or stops. Six were lost at that instant, and two more that were open across it.
+With no load it showed in four runs of four, and in neither of two in which the cut stayed ([test](../tests/known-issues/replicas/end_of_a_detour_aborts_readers.py)).
+
+**The finding of d6e1c5da did not show.** With `move-cell` alone, none of 6,460 readers was lost in 18 moves. The 14 that were lost during such a move in the full runs all met another fault too.
+The clusters with no crash lost none of 113,859 readers, in 233 drains.
+
+**Known issues that showed.** With no crash, 133 writers were told of a failover, each during a drain or a move of its database (P44). Sessions that take advisory locks were ended outside any fault; which move ended each was not traced.
+
+**Within the limits.** No busy tenant went more than 18.9 s without a commit (2.7 s with no crash). The longest transaction other than a reader took 20 s, during a `fleet forget`.
+Apart from the errors that the clients provoke, and lost connections, there were 9,038 of 40001, 159 of 40P01 and 60 of 40003, none of the last with no crash. Every outcome that was asked for at the end was settled.
+No log has a panic. Nodes stopped by themselves 16 times, in 17 faults of a full disk, and no other line is an error. Another 230 orders ended in an error, which the check allows; 124 of them because the database had a move under way.
+
+**Not explained,** and no finding of the check. All nodes were `up` only 27 s after one `wipe-two-forget` (seed 737924), where the others took under 5 s. With no crash, 28 requests outlasted a client's patience of 3 s.
+
+**Not checked:** as at 03bfeef, and all that is later than 8dfa4ae0, the changes to how drops are obeyed among it. The check does not aim at the README's other known issues.

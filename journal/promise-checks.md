@@ -643,6 +643,6 @@ The clusters with no crash lost none of 113,859 readers, in 233 drains.
 Apart from the errors that the clients provoke, and lost connections, there were 9,038 of 40001, 159 of 40P01 and 60 of 40003, none of the last with no crash. Every outcome that was asked for at the end was settled.
 No log has a panic. Nodes stopped by themselves 16 times, in 17 faults of a full disk, and no other line is an error. Another 230 orders ended in an error, which the check allows; 124 of them because the database had a move under way.
 
-**Not explained,** and no finding of the check. All nodes were `up` only 27 s after one `wipe-two-forget` (seed 737924), where the others took under 5 s. With no crash, 28 requests outlasted a client's patience of 3 s.
+**Not explained,** and no finding of the check. All nodes were `up` only 27 s after one `wipe-two-forget` (seed 737924), where the others took under 5 s. The five partitions of a database that had just been split committed on one replica for 10 s and on two for 10 s more, until their repair was tried again. With no crash, 28 requests outlasted a client's patience of 3 s.
 
 **Not checked:** as at 03bfeef, and all that is later than 8dfa4ae0, the changes to how drops are obeyed among it. The check does not aim at the README's other known issues.

@@ -624,3 +624,41 @@ Judged by someone who wrote none of the changes. The counts of failures are thos
 | d6e1c5da, four tests | Not chance: each passed without its fix | Stricter, since no assertion went. Three now fail without their fixes. **The fourth still passed, and is now mended:** `skip_locked_gives_the_rows_of_a_span_that_was_undone` locked its jobs first or last, and a span covers neither. It now fails without its fix |
 
 On a busy machine the node's tests then passed ten times of ten, and pgbench's three of three. The four tests of moves, those of the busy port and the former root, and three that pause a node passed five times of five.
+
+## Two checks at 4b1edb38, and one at 1537b9de
+The same black-box check, against [the same list](../docs/promises-at-371472b.md), was run three times at full length, with new seeds. The records were read by someone who wrote none of the code.
+**All twelve clusters passed, no commit was lost and no answer was wrong.** But 4b1edb38 [could erase a live database](bug-salvage-forgot-a-drop.md), and was undone. **Two passes did not find that:** this check never has forgotten nodes take a drop by themselves.
+So it says as little of the fix in 1537b9de. There were 2,935,383 transactions and 2,992 faults and orders. The load average had medians of 176, 210 and 220 on 32 cores, and reached 264.
+
+| commit | cluster | seed | faults and orders | transactions (committed) | backups judged |
+| --- | --- | --- | --- | --- | --- |
+| 4b1edb38 | 3 nodes | 638566 | 207 | 288,295 (264,608) | 34 |
+| | 6 nodes in 3 zones | 638567 | 227 | 218,328 (199,871) | 35 |
+| | 12 nodes in 2 cells | 638568 | 224 | 287,904 (264,964) | 36 |
+| | 5 nodes, no crash | 638569 | 359 | 294,270 (276,222) | 76 |
+| 4b1edb38 | 3 nodes | 398012 | 197 | 226,270 (206,770) | 35 |
+| | 6 nodes in 3 zones | 398013 | 225 | 190,435 (172,632) | 34 |
+| | 12 nodes in 2 cells | 398014 | 214 | 229,205 (211,005) | 34 |
+| | 5 nodes, no crash | 398015 | 356 | 228,881 (216,025) | 73 |
+| 1537b9de | 3 nodes | 980162 | 186 | 253,854 (230,587) | 33 |
+| | 6 nodes in 3 zones | 980163 | 220 | 188,162 (171,177) | 34 |
+| | 12 nodes in 2 cells | 980164 | 225 | 268,067 (248,829) | 39 |
+| | 5 nodes, no crash | 980165 | 352 | 261,712 (245,456) | 72 |
+
+One more run at 1537b9de (seed 534851) was stopped within two minutes, to spare the machine, and was not judged.
+The `no-recovery` of 8dfa4ae0 did not show, in five faults of `wipe-two-forget`. At 1537b9de that is chance, since its fix is undone.
+
+**Known issues that showed.** Three readers got 40001 with all nodes `up`, under 3 s after a cut had healed and within 0.3 s of a detour's end (P37); one of them at 1537b9de, during a move to another cell. With no crash, 111 writers were told of a failover, each during a drain or a move of
+its database (P44), and 17 sessions that take advisory locks were ended, each having lived through a drain or a move of its database. Those clusters lost none of 87,674 readers, in 224 drains. The other 1,544 readers that were lost all met a fault.
+
+**A planned move is called a failover to an operator too (P44).** Once, with no crash (seed 638569), `db split --by workload` failed with 503 and "the transaction was lost in a failover", during a drain. A split that was ordered 1.4 s later worked.
+By reading, `Backend::cut` passes on the error of `read_schema`, so the cause is that of the [known issue](../tests/known-issues/moves/planned_move_is_called_a_failover.py). It was not reproduced.
+
+**Not explained,** and no finding of the check. Four readers got "the database's rows have moved" during `cut-at-random`, or 0.1 s after it had healed, as one did at d6e1c5da. Thirteen got "the transaction was aborted" during a fault.
+Two at 1537b9de (seed 980164) were lost during a one-way cut of nodes that were neither their own nor, as `db show` had it, their replicas'. With no crash, 45 requests outlasted a client's patience of 3 s.
+
+**Within the limits.** No busy tenant went more than 20.7 s without a commit, during `restart-while-away` (3.2 s with no crash), and every node was `up` within 15 s. The longest transaction other than a reader took 20 s.
+Apart from the errors that the clients provoke, and lost connections, there were 10,131 of 40001, 162 of 40P01 and 87 of 40003, none of the last with no crash. Every outcome that was asked for at the end was settled.
+No log has a panic. Nodes stopped by themselves 18 times, in 18 faults of a full disk, and no other line is an error. Another 252 orders ended in an error, which the check allows.
+
+**Not checked:** as at 03bfeef, and all that is later than 1537b9de, which includes the change to `hear_of_drop` in 8d44e8d7. Only one of 50 moves to another cell met no fault. The check does not aim at the README's other known issues.

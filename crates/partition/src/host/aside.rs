@@ -146,9 +146,23 @@ impl Host {
         Some(Members { since_term: term + TERM_LEAP, ..last })
     }
 
+    /// A node that was forgotten may have dropped the partition while it was cut off, and have the same list. A replica
+    /// that takes part can wait for the layer above. One that is recalling would wait for that node's report for ever.
+    pub(super) fn hear_of_drop_from(
+        &mut self,
+        from: NodeId,
+        partition: PartitionId,
+        last: Members,
+    ) {
+        let takes_part = self.members(partition).is_some() && !self.recall.is_open(partition);
+        if !(takes_part && self.was_ever_forgotten(from)) {
+            self.hear_of_drop(partition, last);
+        }
+    }
+
     /// ASIDE-5. A node whose list is the earlier cannot tell how the partition ended. The layer above finds out.
     /// After a leap or a repair the list here no longer names those that were forgotten, and they may have dropped it by themselves.
-    pub(super) fn hear_of_drop(&mut self, partition: PartitionId, last: Members) {
+    fn hear_of_drop(&mut self, partition: PartitionId, last: Members) {
         let own = self.members(partition).map(Members::made_at);
         let is_behind = own.is_some_and(|own| last.made_at() < own);
         let has_leapt = own.is_some_and(|own| own.term >= last.since_term + TERM_LEAP / 2);
@@ -331,6 +345,17 @@ mod tests {
         let mut member = Returner { host, ..Returner::new() };
         for (last, is_kept) in [(list(1, 1), true), (repaired, false)] {
             member.host.hear_of_drop(PARTITION, last);
+            assert_eq!(member.state(), (0, is_kept));
+        }
+    }
+
+    #[test]
+    fn a_replica_is_not_erased_on_the_word_of_a_forgotten_member_that_has_the_same_list() {
+        let [_, other, forgotten] = VOTERS;
+        let mut member = Returner::among_forgotten(&[forgotten]);
+        member.host.recall.cancel(PARTITION);
+        for (from, is_kept) in [(forgotten, true), (other, false)] {
+            member.host.hear_of_drop_from(from, PARTITION, list(1, 1));
             assert_eq!(member.state(), (0, is_kept));
         }
     }

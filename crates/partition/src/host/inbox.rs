@@ -146,7 +146,9 @@ impl Host {
             Message::Members { partition, members } => {
                 self.deliver(partition, Input::Members(members))
             }
-            Message::Dropped { partition, members } => self.hear_of_drop(partition, members),
+            Message::Dropped { partition, members } => {
+                self.hear_of_drop_from(from, partition, members)
+            }
             Message::Replica(partition, _) if !self.is_readmitted(from, partition) => {}
             Message::Replica(partition, message) => {
                 self.deliver(partition, Input::Message(from, message))
@@ -282,7 +284,7 @@ impl Host {
             return false;
         }
         if promise.dropped {
-            self.hear_of_drop(partition, promise.members);
+            self.hear_of_drop_from(from, partition, promise.members);
             return false;
         }
         let held = record.is_some_and(|record| record.standing == Standing::Member);

@@ -3,7 +3,7 @@
 **This is open.** A fix was tried, lost data, and was undone.
 
 **How it showed.** The promise check at 8dfa4ae (seed 849262) dropped a database just before two disks of three were lost. A minute later it started the third node on an old copy of its disk. That node was never `up`,
-and asked for its own latest disk. Every database served, and no commit was lost.
+and asked for its own latest disk. Every database served, and no commit was lost. Seed 737924 ended in the same way, though its last drop came 4 s before the first node died.
 
 **Cause.** The node had kept its replica of the dropped database, to wait for a silent node (ASIDE-5), and went by asking the directory again. Once that was salvaged, it could no longer say that the database had been dropped.
 So the replica [went on alone](bug-unlisted-replica-kept-a-node-down.md), and nobody gave it others. An only voter on an old disk waits for an operator (P13).

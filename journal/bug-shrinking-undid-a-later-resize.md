@@ -22,3 +22,5 @@ an operator's size was undone in 7 of 9 cases before the fix, and in none of 36 
 - **Still open: the steward puts back the size, and not the rate.** So a call that gives both, and is overtaken or hung up on, can be left half made. Before the fix the call's own way back put back both, unless its node had crashed.
   The rate was checked against the quota, and the caller is told 503 or nothing (`a_shrinking_that_the_steward_takes_back_leaves_no_new_rate`, expected to fail).
 - **As before,** a customer's second resize that stays below the former size can be answered without a count, and is taken back if the database has outgrown it.
+
+Another review read the correction, and found it no worse than before. A wrong `Retry-After` remains if that confirmation is lost, or the caller may have left. That was not reproduced.

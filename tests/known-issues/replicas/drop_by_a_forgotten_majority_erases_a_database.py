@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-"""Two forgotten nodes of four drop a database while they are cut off. When all meet, the other two erase it, with what they committed meanwhile.
+"""Two forgotten nodes of four drop a database while they are cut off. The other two meet them as they restart, and erase it, with what they committed meanwhile.
 
 Promise: no commit is lost, and what forgotten nodes do while they are cut off is undone.
 Cause: the partition kept its majority, so its terms did not leap, and with no spare node its list stayed as it was.
-A forgotten member's tombstone thus has the latest list, and is believed (`hear_of_drop` in partition/src/host/aside.rs).
+A forgotten member's tombstone thus has the latest list, and a replica that is recalling believes it (`hear_of_drop_from` in partition/src/host/aside.rs).
 """
 import sys
 from pathlib import Path
@@ -32,7 +32,10 @@ with Lab("--nodes", 4, *SMALL) as c:
     for name in urls:
         assert until(lambda: [c.at(lost[0], "db", "drop", name, timeout=20)], 30)
     time.sleep(6)
-    c.resume(*others), time.sleep(20)
+    c.kill(*others)
+    for node in others:
+        c("local", "start", "--dir", c.dir, "--node", node, check=False, timeout=3)
+    time.sleep(20)
     erased = [name for name, url in urls.items() if "has been dropped" in str(ask(url, "select v from t", 1))]
     listed = c.at(others[0], "db", "list").count("MB")
     verdict(erased, f"{listed} databases are listed, and {erased} are erased; the forgotten nodes had held {held_there} of their replicas")

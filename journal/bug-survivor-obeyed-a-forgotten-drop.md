@@ -19,6 +19,8 @@ To let a later list revive a dropped replica would change a rule that every drop
 and `a_replica_is_not_erased_on_the_word_of_a_forgotten_member_that_has_the_same_list`. The first case erased nothing in 128 runs with the fix.
 
 **Cost.** After a salvage or a `fleet forget`, a dropped replica may stay until its node next asks the directory. No format or protocol changes.
+**`hear_of_drop_from` brought a lesser bug, which is open:** if the directory cannot confirm the drop either, a node that was paused keeps its replica [until it restarts](../tests/known-issues/replicas/dropped_replica_stays_on_a_node_that_was_paused.py).
+It can also keep one for as long as any node is down. The change was kept, since the bug that it mends erased live databases.
 
 **Attacked.** By someone who did not write it, on real processes at 1537b9de. With three nodes the fix held in five runs of five drops each, in which one of the two had been forgotten once before, and all nodes were `up` afterwards. A backup, a drop and a restore
 brought all nodes `up` with both rows, as the README advises (one run). **But a partition that keeps its majority does not leap, and was still erased.** Two of the directory's three nodes were cut off and forgotten, and dropped databases.

@@ -28,3 +28,6 @@ When all met, the others erased each database that had had one replica on those 
 From reading only: a forgotten node whose drop had to wait can be told the later list by `judge_drop`, and its tombstone would then be believed. No run showed that. Merges were not tried.
 With 8d44e8d7, which also doubts an earlier tombstone that names a forgotten node, five nodes lost nothing and were all `up` in two runs of two. **Four still lost three databases of four,** in one run: there the two lists are equal.
 With `hear_of_drop_from` that case lost nothing in three runs of three. Its script now restarts the other two, and then lost databases in three of three.
+
+A second review attacked `hear_of_drop_from` in eleven runs on three or four nodes, of which one or two had once been forgotten. Databases were dropped and merged while a node was paused, forgotten or killed, or before it returned on an old disk.
+It found the two cases under the cost. Otherwise no dropped replica stayed, every node came up, and no row was missing. It did not try several cells, or load.

@@ -725,3 +725,8 @@ Apart from the errors that the clients provoke, and lost connections, there were
 No log has a panic. Nodes stopped by themselves 18 times, in 18 faults of a full disk, and no other line is an error. Another 252 orders ended in an error, which the check allows.
 
 **Not checked:** as at 03bfeef, and all that is later than 1537b9de, which includes the change to `hear_of_drop` in 8d44e8d7. Only one of 50 moves to another cell met no fault. The check does not aim at the README's other known issues.
+
+## The check at 1f238b1, the last change to the product
+The same black-box check was run once at full length, by someone who wrote none of the code. **All four clusters passed** (seeds 783278 to 783281), with 1,690,082 transactions and 1,095 faults and orders,
+at a load average of 16 to 77. No tenant went more than 19.5 s without a commit (2.9 s with no crash). Only the checker's own verdict and summary were reported, and not a reading of what it excuses.
+That `no-recovery` did not show is chance: [its bug](bug-salvage-forgot-a-drop.md) is open.

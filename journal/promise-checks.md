@@ -591,11 +591,11 @@ On the cluster with no crash, 12 requests outlasted a client's patience of 3 s (
 
 ## The long checks at a5fe910
 They ran side by side on 32 cores, at a load average of 70 to 160, so the times and latencies say little. What came later changes how a cell's turn to return ends, how a shrinking is taken back,
-what a node remembers of another cell's drops, and whose tombstone a replica believes. None of these checks was repeated on that.
+what a node remembers of another cell's drops, and whose tombstone a replica believes. Only those in the last section were repeated on that.
 
 | check | outcome |
 | --- | --- |
-| `make regressions` | all 422 tests fail without their fixes. The entries that were added later have not been run by it |
+| `make regressions` | all 422 tests fail without their fixes |
 | `make mutants` | all 48 found: 33 by at most 20 s of seeds, and 15 by the stories, which were run only for those |
 | `make model` | all 18 passed, in 29 minutes |
 | `make crash-points` | all 13 passed |
@@ -730,3 +730,5 @@ No log has a panic. Nodes stopped by themselves 18 times, in 18 faults of a full
 The same black-box check was run once at full length, by someone who wrote none of the code. **All four clusters passed** (seeds 783278 to 783281), with 1,690,082 transactions and 1,095 faults and orders,
 at a load average of 16 to 77. No tenant went more than 19.5 s without a commit (2.9 s with no crash). Only the checker's own verdict and summary were reported, and not a reading of what it excuses.
 That `no-recovery` did not show is chance: [its bug](bug-salvage-forgot-a-drop.md) is open.
+
+On the same code, `make regressions` found all 429 tests to fail without their fixes. Of the scripts of 371472b's bugs, those of steps 1 and 2 ran once more, with the same outcome as at a5fe910.

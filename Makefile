@@ -1,15 +1,23 @@
-# Everything is built in the release profile, so RocksDB is compiled once.
-export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
+# ccache compiles RocksDB once for all profiles and checkouts.
+export PATH := /usr/lib/ccache:$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test console clients pools failover-by-name suites s3 upgrade formats seal-format sim scale crash-points model mutants regressions chaos compare regress cuts fuzz siege siege-of-disks bench demo prerequisites
+.PHONY: build quick lint test console clients pools failover-by-name suites s3 upgrade formats seal-format sim scale crash-points model mutants regressions chaos compare regress cuts fuzz siege siege-of-disks bench demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
 
-test: build
+# The same programs in target/quick, for daily work. With the examples, dependencies have the features that the tests give them.
+quick: prerequisites
+	cargo build --profile quick --workspace --lib --bins --examples
+
+lint: prerequisites
 	cargo fmt --all --check
-	cargo clippy --release --workspace --all-targets -- -D warnings
-	cargo test --release --workspace
+	cargo clippy --profile quick --workspace --all-targets -- -D warnings
+
+test: export ROOKERY_BIN = $(CURDIR)/target/release/rookery
+test: lint quick
+	cargo build --release --workspace --bin rookery
+	cargo test --profile quick --workspace
 	tests/known-issues/run
 
 # The console in Chromium, on a fleet at work, and the alert rules under promtool.
@@ -48,8 +56,8 @@ upgrade: build
 	@scripts/upgrade
 
 # Pins the newest format as it is now, unless that has been sealed: see docs/formats.md.
-formats: build
-	PIN_FORMAT=1 cargo test --release --workspace --test end_to_end -- formats:: --skip sealed
+formats: prerequisites
+	PIN_FORMAT=1 cargo test --profile quick --workspace --test end_to_end -- formats:: --skip sealed
 
 # Seals the formats that have been pinned and not yet sealed. They can never change again.
 seal-format:
@@ -70,12 +78,12 @@ scale: build
 	for nodes in 100 300 1000; do target/release/rookery-sim --nodes $$nodes $(SCALE) || exit; done
 
 # A crash after every step of a commit, a move, a backup and a restore. `make test` tries a sample of them.
-crash-points: build
-	EVERY_STEP=1 cargo test --release --workspace --lib crash_points -- --nocapture
+crash-points: prerequisites
+	EVERY_STEP=1 cargo test --profile quick --workspace --lib crash_points -- --nocapture
 
 # Every order of restarts, lost disks, forgetting and moves within larger bounds than `make test` tries.
-model: build
-	LARGE_MODEL=1 cargo test --release --workspace --lib model_of -- --show-output
+model: prerequisites
+	LARGE_MODEL=1 cargo test --profile quick --workspace --lib model_of -- --show-output
 
 # Plants bugs, one at a time, and shows that the simulator finds each.
 mutants: prerequisites

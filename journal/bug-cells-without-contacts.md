@@ -4,7 +4,7 @@
 
 **Cause.** A cell reaches another only through the contacts on record, or their addresses. [A link to a seed](bug-cells-stay-apart.md) helped only if that node was such a contact.
 
-**Fix.** A directory's leader that cannot report to the root asks the other cells, and the nodes of other cells in its `--join`, for later fleet-wide records. Those name the root's present contacts (`seek_root` in `control/src/directory/liaison.rs`).
+**Fix.** A directory's leader that cannot report to the root asks the other cells, and the nodes of other cells in its `--join`, for later fleet-wide records. Those name the root's present contacts (`seek_root` in `control/src/directory/root_sync.rs`).
 If no seed runs either, the cell knows no address at all, and an operator restarts its nodes with one.
 
 **Test.** `two_cells_find_each_other_by_a_seed_after_all_their_contacts_were_replaced_elsewhere`.

@@ -4,7 +4,7 @@
 
 **Cause.** Only the gateway checked a login, by its mirror, and it must go by that when no directory answers (R12). The order was acknowledged without any of the database's own replicas.
 
-**Fix.** Every partition of the database commits the retirement or the suspension before the call is answered, and a split copies them to its new partitions before it moves a row (`control/src/withdrawals.rs`). Each step names its session's password, and the leader
+**Fix.** Every partition of the database commits the retirement or the suspension before the call is answered, and a split copies them to its new partitions before it moves a row (`control/src/revocations.rs`). Each step names its session's password, and the leader
 refuses it before it runs and again before it answers or commits (B6). So logins still need no directory, and whoever can serve rows knows. If a call to resume fails halfway, the first session that is refused has the root asked again.
 
 A token gives no rows. The two reads that show statements or keys, `sessions` and `explanation`, now ask the root whether an issued token stands, as changes do. A node that is cut off still lets a revoked token read names and figures,

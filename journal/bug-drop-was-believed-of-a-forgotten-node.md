@@ -5,7 +5,7 @@ ask each other, and both erase the last copies of that commit, with no file and 
 
 **Cause.** Any list of members that another node knew was taken for the last. And only a node whose own disk had been barred asked at all, so one that shared the lost log without having been forgotten did not.
 
-**Fix.** ASIDE-5 in `partition/src/host/aside.rs`. A replica asks its cell if any of its members was ever forgotten. Unless an answer shows a leap, it then waits while any node is silent. If all answer, but a voter of the last list is gone and
+**Fix.** ASIDE-5 in `multiraft/src/host/aside.rs`. A replica asks its cell if any of its members was ever forgotten. Unless an answer shows a leap, it then waits while any node is silent. If all answer, but a voter of the last list is gone and
 no voter is left that was never barred, a disk that was forgotten assumes a leap, and sets its replica aside. A peer's news of a drop does not end such a replica if that peer's list is the earlier.
 
 **Test.** `a_forgotten_replica_of_a_dropped_partition_outlasts_the_silence_of_its_last_holder`, `a_replica_of_a_dropped_partition_is_erased_without_a_file_only_on_the_word_of_a_witness`,

@@ -6,7 +6,7 @@
 
 **Fix.** Under a limit they run to their end, as in PostgreSQL, and their rows are held for the portal (`Session::run_and_hold`).
 
-**Test.** The last story of `crates/cli/tests/protocol/portals`.
+**Test.** The last story of `crates/server/cli/tests/protocol/portals`.
 
 **Cost.** Such rows count towards the 512 MiB that a session's cursors may hold.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The SQL port sent TLS records of up to 16 KiB. libpq's asynchronous calls read 8 KiB and then poll the socket, while the rest of the record lies in OpenSSL's buffer. PostgreSQL never sends a larger record.
 
-**Fix.** Records of the SQL port have at most 8 KiB (`guard/src/certificate.rs`).
+**Fix.** Records of the SQL port have at most 8 KiB (`auth/src/certificate.rs`).
 
 **Test.** `no_record_of_the_sql_port_is_larger_than_libpq_reads_at_once`.
 

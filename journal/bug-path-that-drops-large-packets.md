@@ -5,7 +5,7 @@ through any node. It was the same when one node's packets were dropped on both i
 
 **Cause.** The handshake was small enough to pass. So the link was made, stalled at the first large frame, was given up, and was made again at once. No detour was tried, and the node was never away for long enough to be done without.
 
-**Fix.** Each end pads the TLS handshake with 10,000 bytes, which is more than a jumbo frame (`guard/src/secret.rs`). Such a path is then like one that is cut.
+**Fix.** Each end pads the TLS handshake with 10,000 bytes, which is more than a jumbo frame (`auth/src/secret.rs`). Such a path is then like one that is cut.
 
 **Test.** `a_path_that_drops_jumbo_frames_either_way_is_not_taken_for_open`. On the three nodes every write now commits, and the longest wait was 4.2 s. With both of a node's paths narrow, the other two serve after 14 s.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The entries that a leader keeps for a follower, and those in flight to it, were bounded for each partition and not for the node.
 
-**Fix.** All of a node's replicas together keep 48 MiB of entries that could be read back from the log (`partition/src/tail.rs`). A follower with 32 MiB still to write drops large appends as if they
+**Fix.** All of a node's replicas together keep 48 MiB of entries that could be read back from the log (`multiraft/src/tail.rs`). A follower with 32 MiB still to write drops large appends as if they
 were lost, and at 64 MiB all of them (`GroupCommit::has_room_for`). Its leader repeats them. In the same case the leader now peaks at 174 MiB, and the slow node at 224.
 
 **Test.** `a_follower_whose_log_stalls_takes_bounded_memory_of_every_node_and_then_catches_up`, which has an entry in `tests/mended-bugs` for each bound.

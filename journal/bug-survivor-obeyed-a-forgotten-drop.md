@@ -6,7 +6,7 @@ When all met, the third erased its replica and set nothing aside, in 2 runs of 3
 **Cause.** A replica did not believe a tombstone with an earlier list of members if one of its own members had ever been forgotten (ASIDE-5). But after a salvage its list has only itself.
 So it believed a tombstone that came in the moment between a forgotten node's return and that node's invitation as a learner.
 
-**Fix.** A replica whose list is from after a leap believes no tombstone from before that (`hear_of_drop` in `partition/src/host/aside.rs`). Nor does any believe an earlier tombstone that names a forgotten node,
+**Fix.** A replica whose list is from after a leap believes no tombstone from before that (`hear_of_drop` in `multiraft/src/host/aside.rs`). Nor does any believe an earlier tombstone that names a forgotten node,
 and one that takes part believes none from a node that was ever forgotten (`hear_of_drop_from`). Those two were added after the attack below. If the partition really was dropped, the directory or a later tombstone says so.
 
 **Left open.** A replica that is recalling, after a restart, still believes a forgotten member's tombstone that has its own list, and [is erased](../tests/known-issues/replicas/drop_by_a_forgotten_majority_erases_a_database.py).

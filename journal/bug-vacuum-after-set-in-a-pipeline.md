@@ -7,7 +7,7 @@
 **Fix.** The gateway notes its own, and each step says so. PostgreSQL also refuses such a statement after `VACUUM`, `CREATE INDEX CONCURRENTLY` or `REINDEX CONCURRENTLY`, though
 not after `DISCARD ALL`. Nothing is left uncommitted by those, so that is still accepted.
 
-**Test.** `crates/cli/tests/protocol/pipelines`.
+**Test.** `crates/server/cli/tests/protocol/pipelines`.
 
 **Cost.** Such a pipeline now fails, as on PostgreSQL. A step has one more field.
 

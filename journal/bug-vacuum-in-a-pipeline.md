@@ -6,7 +6,7 @@
 
 **Fix.** Each is refused once its transaction has run another statement (`Worker::execute`). Several of them may still follow each other.
 
-**Test.** `crates/cli/tests/protocol/pipelines`.
+**Test.** `crates/server/cli/tests/protocol/pipelines`.
 
 **Cost.** Such a pipeline now fails, as on PostgreSQL.
 

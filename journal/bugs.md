@@ -1,7 +1,7 @@
 # Bugs
 
 Each entry says what went wrong, how it was found, its cause, and what now prevents its kind. A
-*story* is a script in `crates/sim/stories`, and a *seed* is replayed by `rookery-sim --replay`.
+*story* is a script in `crates/testing/sim/stories`, and a *seed* is replayed by `rookery-sim --replay`.
 New entries go at the end, before [Still open](#still-open).
 
 `make regressions` takes fixes out again, one at a time, and shows that the test of each then fails. It
@@ -13,7 +13,7 @@ says how a bug was found, nor does this.
 
 **A restarted replica owed a log that no longer existed** (8fa39a6). It heard of a peer's longer log,
 that peer then went back to an old disk, and nobody could ever lead. A report now lapses when its
-reporter restarts (P5 in `partition/src/recall.rs`). Story `debt_to_a_lost_log`.
+reporter restarts (P5 in `multiraft/src/rejoin.rs`). Story `debt_to_a_lost_log`.
 
 **Groups slept with work undone** (8fa39a6, e21c400), three times, all found by the simulator: a move
 whose leader fell asleep, a removed replica that never heard of it, and a founder whose invitations were
@@ -71,7 +71,7 @@ see `repair.md`. `a_disk_is_lost_again_at_every_stage_of_being_rebuilt` and
 `telling-damage-from-a-torn-write.md`. `a_file_that_outlived_its_reclaiming_is_kept_while_the_engine_relies_on_it`.
 
 **A portal that had failed passed for a finished one** (ba4faf9). The protocol scripts in
-`crates/cli/tests/protocol` hold PostgreSQL's answers for it.
+`crates/server/cli/tests/protocol` hold PostgreSQL's answers for it.
 
 ## Since
 
@@ -171,13 +171,13 @@ It showed once snapshots were paced. A leader now hands over only to an heir tha
 
 **Losing a zone while a replica moved within it stopped the partition for good.** Found by reading the code while
 writing chaos's `lose-zone`, which had not yet hit the few milliseconds. The group had four voters, two of
-them in that zone. One voter now replaces another by joint consensus (`partition/src/members.rs`).
+them in that zone. One voter now replaces another by joint consensus (`multiraft/src/members.rs`).
 `a_zone_is_lost_while_a_replica_moves_within_it` loses it at every step.
 
 **A node waited for ever for a lost disk that had long been replaced.** Found by chaos's `lose-zone`, twice. It
 had been invited to a partition whose leader then died, so nobody vouched for it and it had to hear from every
 member. It asked only those that had not answered, and so never saw a later list. It now asks the others again
-(P6 in `partition/src/recall.rs`). `a_node_that_waits_for_a_dead_member_learns_that_it_was_replaced`.
+(P6 in `multiraft/src/rejoin.rs`). `a_node_that_waits_for_a_dead_member_learns_that_it_was_replaced`.
 **Half a snapshot outlived its dropped tenant.** The simulator dropped a tenant while a new replica was
 being filled, and crashed that node before the erasure was flushed. The survey at the next start erased
 only partitions that had a state, and a snapshot's state comes with its last chunk. It now looks for any
@@ -358,7 +358,7 @@ lasted. It now counts only where there are no neighbours. `load_beyond_the_decla
 **A node waited for ever for two disks that had both been replaced.** Found by chaos's `kill-all`, ten seconds after two
 other nodes had been rebuilt in turn. The cause is inferred, and a story shows the same: it had missed its own removal from
 a partition, and asked only those whom it took for the members. It now asks its other peers too (P7 in
-`partition/src/recall.rs`). `a_node_that_missed_its_removal_outlives_all_the_members_that_it_knew`.
+`multiraft/src/rejoin.rs`). `a_node_that_missed_its_removal_outlives_all_the_members_that_it_knew`.
 
 **A node was not `up` while a replica was being moved to it,** for as long as 55 s. Found by chaos's longest waits, after
 faults that had cost the node nothing. A learner owes its leader's log like any replica, but no majority counts on it.

@@ -11,7 +11,7 @@ firewall, and without a line of test code in what is shipped.
 2. Switches in the server. Simple, but shipped, and they would stop at our side of RocksDB.
 3. A library in `LD_PRELOAD` that stands in for `write`, `fsync`, `clock_gettime` and `connect`.
 
-We built the third (`crates/gremlin`), and did not build the others. Test and node share a small mapped
+We built the third (`crates/testing/gremlin`), and did not build the others. Test and node share a small mapped
 file, so a switch takes effect at the next call, and what the node notes there outlives its death.
 
 - **Power loss.** The library notes, for each file, the first byte written since its last flush. After

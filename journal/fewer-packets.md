@@ -9,7 +9,7 @@ R1 needs a majority, so one follower of two. A round goes to the one with the sh
 envelope for it is waiting anyway. The other is asked if no answer has come after the usual time and 4 ms more. The late one is then no longer
 counted on, until it answers. So a follower that stalls delays one round of each partition by a few milliseconds, and one that is slow delays none.
 
-Round trips are measured on all envelopes, as TCP's timestamps do it (`partition/src/round_trip.rs`). Timing the rounds alone was the first idea,
+Round trips are measured on all envelopes, as TCP's timestamps do it (`multiraft/src/round_trip.rs`). Timing the rounds alone was the first idea,
 but the follower that is not asked would never be found to have become the quicker.
 
 Every ten seconds a round goes to all. Otherwise a follower of a tenant that only reads would leave memory, and could not be a [witness](witnesses.md).
@@ -56,7 +56,7 @@ About a fifth of those are bare acknowledgements. Linux sends one when a second 
 
 ## A leader with a slow disk
 Two followers are a majority, but `raft` 0.7 hands an entry over only once it is durable on this node. So a leader whose disk was slow made all its commits slow.
-It now applies committed entries itself, up to the next change of members (D2 in `partition/src/replica/mod.rs`), while its log is less than 8 MiB behind.
+It now applies committed entries itself, up to the next change of members (D2 in `multiraft/src/replica/mod.rs`), while its log is less than 8 MiB behind.
 If the power fails its store may be ahead of its log. That could already happen with a copied disk, and the same code mends it.
 
 Answering the client at the commit and applying later would have been less of a change, but a reader that takes no locks would miss that commit.

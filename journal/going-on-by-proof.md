@@ -8,7 +8,7 @@ volume shows nothing. Commits were lost in silence, and their last copies erased
 Which cluster a disk belongs to is in [cluster-identity.md](cluster-identity.md).
 
 ## The design
-The code has the rules in full: RUN-1 to 6 in `partition/src/runs.rs`, P9 to P14 in `recall.rs`, and ASIDE-1 to 4 in `host/aside.rs`.
+The code has the rules in full: RUN-1 to 6 in `multiraft/src/runs.rs`, P9 to P14 in `recall.rs`, and ASIDE-1 to 4 in `host/aside.rs`.
 
 1. **A disk is current, unproved or old.** It is current if this run made it, has caught up on it, or was given proof. A single replica is also
    current once it has recalled and owes nothing.
@@ -69,7 +69,7 @@ The clone is the first run, step for step, and the place for backups answers it 
 are drawn afterwards differ without saying which is the original. The two could notice each other once both have written, which is after the removal. Only the hypervisor knows sooner, and a node cannot count on being told.
 
 ## Not built
-- Nothing reads a replica that was set aside back into a database. The file holds its record, entries and rows (`Remnant`, in `partition/src/job.rs`).
+- Nothing reads a replica that was set aside back into a database. The file holds its record, entries and rows (`Remnant`, in `multiraft/src/job.rs`).
 - If `fleet forget` is wrong, and a majority of *later* members returns where it cannot reach the survivors, it serves until they meet. What it commits
   meanwhile is set aside. To them that is the loss of one node, which they must outlast, so [no fix is possible](#two-nodes-that-are-forgotten-while-they-are-cut-off). It is a known issue.
 - A proof can be stale: if the node ran on another machine meanwhile, and comes back to the first on a snapshot from the moment that it left. Only its

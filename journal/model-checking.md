@@ -10,7 +10,7 @@ to find a short, exact sequence.
 2. Real hosts, with every message interleaved. Raft's node cannot be cloned, and three of them would not get through one election.
 3. Real hosts, with coarse steps: some machines run together until nothing more happens, or until the n-th write to a log.
 
-**Decision.** The third (`partition/src/host/model`), searched breadth first by `stateright`. A state is the list of its steps, and is rebuilt
+**Decision.** The third (`multiraft/src/host/model`), searched breadth first by `stateright`. A state is the list of its steps, and is rebuilt
 by replaying them, which takes about half a millisecond. States are told apart by their disks, and by all memory but timers. The model's own part
 is a shell of a hundred lines, a client, and what the layer above does with an order or a disk's name.
 

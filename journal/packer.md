@@ -13,7 +13,7 @@ chooses who inherits, and keeps room for the worst single leader's legacy.
 **The first version (4fe5065) only did that,** and stopped far from the bound when processor time was short: the two
 peers of a node had to keep room for all its leaders. Levelling, tried when a node will not empty and kept only if
 it then does, lets the heaviest partitions each take the seats that strain the fleet least. Larkspur from 150 nodes
-(`crates/packer/tests/plans/larkspur.rs`), as nodes / copysets:
+(`crates/placement/packer/tests/plans/larkspur.rs`), as nodes / copysets:
 
 | short of | bound | greedy | with levelling |
 | --- | --- | --- | --- |

@@ -13,7 +13,7 @@ would have it destroyed, and a replica that is destroyed tells its peers to do t
    being drained, and `mend` already knows what to do with those. Partition ids are unique in the fleet, so the Raft
    groups simply go on. Nothing below the control plane knows of a passage, so R4 and R5 need no new argument.
 
-The rules are C1 to C4 in `control/src/directory/passage.rs`. Between the old directory's commit and the new one's,
+The rules are C1 to C4 in `control/src/directory/migration.rs`. Between the old directory's commit and the new one's,
 the tenant is the new cell's but nobody acts for it. It serves, and is not repaired. The old cell asks first whether
 the new one is up and has room, so that gap is one round trip unless the new directory fails just then. There is no way to
 call a passage off, since that would need the new directory's word, which is just what would be missing.

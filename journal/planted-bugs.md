@@ -2,7 +2,7 @@
 
 **Problem.** A sweep that finds nothing says little, unless it would have found something.
 
-**How.** `make mutants` copies the source, makes the one-line changes in `crates/sim/planted-bugs`, each
+**How.** `make mutants` copies the source, makes the one-line changes in `crates/testing/sim/planted-bugs`, each
 behind a switch, and builds that once under another name. With no switch on, the stories and a short
 sweep must pass. Then each bug is switched on alone, and looked for by random seeds from zero and by the
 stories. Nothing of this is in the shipped source. A patch and a build for each bug was the first plan,

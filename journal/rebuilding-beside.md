@@ -22,7 +22,7 @@ while it lasts. One mechanism has to serve first splits, re-cuts and merges, wit
 ## How changes are caught
 Following the Raft log would hold it from being truncated for hours, and a new leader may not have it. A set of keys in the leader's memory
 is lost in a failover, and with it the whole copy. So *applying* an entry notes each key that it writes, in the same batch, at every replica
-(`partition/src/shadow.rs`). It is the one place that all writes pass, and it adds nothing to the log.
+(`multiraft/src/shadow.rs`). It is the one place that all writes pass, and it adds nothing to the log.
 
 Keys are noted in numbered *rounds*. A round is closed everywhere before any of its rows is read, and is then never written again. So there is
 no note to clear and no race in clearing it. Catching up does not replay: it reads the row as it is now, wherever it is, and makes the shadows agree.

@@ -65,7 +65,7 @@ did all their work from afar and committed at two partitions.
    and the trace would lose them, so the next cut would see no reason to copy the table.
 2. *Fail the second statement and start again,* as a first one does. A price that had changed meanwhile would then abort
    a transaction that has only read, which is promised never to happen.
-3. **The gateway begins a second transaction, which answers the earlier statements again** (`backend/src/prelude.rs`).
+3. **The gateway begins a second transaction, which answers the earlier statements again** (`backend/src/replay_log.rs`).
    If the bytes are the same, the first is rolled back. If not, the first goes on, and the client has lost only time.
 
 At first the gateway did so only when its notes named another partition. A wrong note then left the transaction where it

@@ -16,7 +16,7 @@ settings, and no missing overload of a function that we do have. And `pg_*` made
 - *PostgreSQL's signatures, asked only after our own choice has failed.* Chosen. A call that succeeds pays nothing, and the
   lists say nothing of what we have, so adding a function never touches them.
 
-The lists are the answers of three queries, in `crates/function/src/absent`, and a test asks them again of a real server.
+The lists are the answers of three queries, in `crates/query/function/src/absent`, and a test asks them again of a real server.
 Grouping names by their parameters keeps all functions and operators in 535 lines.
 
 **What the lists were also good for.** Calling every listed signature with a few values of each type on both servers

@@ -22,7 +22,7 @@ So the inline path wins on sums and, against my guess, hardly at all on products
 
 **Checked against PostgreSQL 15** with 745 chosen expressions and 69,956 random ones (arithmetic,
 casts, floats, intervals, zoned timestamps), comparing text, binary form, SQLSTATE and message. All
-agree now; the chosen ones and a sample of the rest are in `crates/value/tests/answers`. The first
+agree now; the chosen ones and a sample of the rest are in `crates/base/value/tests/answers`. The first
 run had 210 differences, from five causes:
 - I guessed that the standard library's shortest float digits were PostgreSQL's. It breaks ties
   upward (26865.313) where PostgreSQL goes to even (26865.312), so we use `ryu`.

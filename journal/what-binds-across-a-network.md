@@ -38,7 +38,7 @@ first ten seconds were the worst, as one node's backlog from the warm-up drained
 
 ## Lazy followers
 Every commit was applied three times, each with its own write of the replica's state, and a follower woke a thread for it. Nobody reads a follower's rows. It now
-puts ordinary commits off, up to 16 KiB or two seconds (`partition/src/replica/backlog.rs`). Both bounds are there for failover, which must apply them first.
+puts ordinary commits off, up to 16 KiB or two seconds (`multiraft/src/replica/backlog.rs`). Both bounds are there for failover, which must apply them first.
 
 The rival was to make each write cheaper, with RocksDB's insertion hints for each index (`memtable_insert_with_hint_prefix_extractor`). That was one option in a string, and was
 never committed. Processor time for a commit in `rookery-bench scatter` over 9,000 tenants, in runs of 15 s in turn, on two virtual machines:

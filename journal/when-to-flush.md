@@ -12,7 +12,7 @@ crash, against a promise of commits within 3 s, and would keep an idle node's me
 leave tests and the simulator, whose stores are tiny, with almost no truncations to go wrong.
 
 **Choice.** The interval grows with what the written partitions hold, from 5 s to a minute, since that is
-what a compaction would rewrite. 24 MiB of log, or five quiet seconds, end it early (`partition/src/checkpoint.rs`).
+what a compaction would rewrite. 24 MiB of log, or five quiet seconds, end it early (`multiraft/src/checkpoint.rs`).
 
 **Measured** once each, on 8 cores of a very busy machine, with the data in memory and a 2 ms flush:
 

@@ -9,7 +9,7 @@ across zones. Both ends were safe and the way between was not. 200,000 seeds had
    the voters only as of the last finished move, a goal changes in mid-move, and the directory's own moves have no record at all.
 2. *Store each member's zone in the Raft configuration.* Then a leader needs nobody's word. But it changes what is stored, the groups
    that exist would have no zones, and a node's zone can change at a restart.
-3. *The leader judges each change against the voters as they are* (chosen): `Goal::next_change` in `partition/src/goal.rs`, a pure function.
+3. *The leader judges each change against the voters as they are* (chosen): `Goal::next_change` in `multiraft/src/goal.rs`, a pure function.
    Zones come from the nodes' own links, and from the order only for nodes that are away. Who is forgotten comes from the leader's own bars.
 
 Only the third was built. The others differ in what they can promise, and not in speed.

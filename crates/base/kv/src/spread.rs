@@ -1,0 +1,78 @@
+//! Sending work to the partitions of a split tenant, instead of fetching all their rows.
+//!
+//! The work is a *fragment*: bytes that only the SQL engine understands. It runs beside the rows,
+//! within the transaction's own part there, and takes the locks that the plain scan would.
+
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+
+use crate::{Access, IndexId, KeyRange, Pair, Result, Scan, Sees, Transaction};
+
+/// A call of [`Transaction::get`] that is yet to be made.
+pub struct Read {
+    pub index: IndexId,
+    pub key: Vec<u8>,
+    pub access: Access,
+    pub sees: Sees,
+    /// False for a check that a key is free.
+    pub expects_row: bool,
+}
+
+/// What one read of an index covers.
+#[derive(Clone, PartialEq)]
+pub enum Stretch {
+    /// A whole key of a unique index.
+    Point(Vec<u8>),
+    Range(KeyRange),
+}
+
+impl Stretch {
+    pub fn start(&self) -> &[u8] {
+        match self {
+            Stretch::Point(start) | Stretch::Range(KeyRange { start, .. }) => start,
+        }
+    }
+}
+
+/// Moves a scan on by a bounded amount, and answers with what the fragment makes of those rows.
+/// The answer is empty only if the scan is over.
+pub type Evaluator =
+    for<'a> fn(&'a mut dyn Transaction, &'a mut Scan, &'a [u8]) -> BoxFuture<'a, Result<Vec<Pair>>>;
+
+/// What a transaction in a split tenant can do besides.
+#[async_trait]
+pub trait Spread: Send {
+    /// Whether some of the range may be at another partition, which it never is if the index is
+    /// copied. The other methods are not for such an index.
+    fn is_remote(&self, index: IndexId, range: &KeyRange) -> bool;
+
+    /// Whether a new row of the index, and the rows that it refers to, are probably at the anchor.
+    fn expects_here(&self, index: IndexId) -> bool;
+
+    /// The partitions that a read might ask, by the numbers that operators see. A copy counts for none.
+    fn partitions_for(&self, index: IndexId, stretch: &Stretch) -> Vec<u64>;
+
+    /// Those that the statement has read or written so far.
+    async fn partitions_touched(&mut self) -> Result<Vec<u64>>;
+
+    fn partition_count(&self) -> usize;
+
+    /// Brings [`Transaction::size`] up to date, as far as the partitions answer in a moment.
+    async fn recount(&mut self);
+
+    /// Announces reads that the statement is about to make, so that they share their round trips.
+    /// It may take their locks, but waits for none, and changes no answer.
+    async fn prefetch_reads(&mut self, reads: Vec<Read>) -> Result<()>;
+
+    /// Like [`Transaction::scan`], for a fragment that answers with some of the rows, in order.
+    async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>>;
+
+    /// One answer from each partition that has more to read, in no order, and none once all are
+    /// done. Every row is in exactly one. `rests` starts empty, and keeps how far each has got.
+    async fn fold(
+        &mut self,
+        scan: &Scan,
+        fragment: &[u8],
+        rests: &mut Vec<KeyRange>,
+    ) -> Result<Vec<Pair>>;
+}

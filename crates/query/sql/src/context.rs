@@ -1,0 +1,361 @@
+//! A transaction's view of the catalog, and how it is kept true.
+//!
+//! C1. A statement relies on an entry only once it has locked it and then seen that its catalog
+//!     is still the committed one. From then on the entry cannot change under the transaction.
+//! C2. A change of the schema write-locks the entries that it changes and the names that it takes,
+//!     and relies on those that they rest on. So its transaction's private catalog is any later
+//!     committed one with those entries replaced. Only its commit locks the head.
+//! C3. A change to a table's indexes or foreign keys also locks the tables at the other end of
+//!     its foreign keys. So a table's own lock is enough to check its foreign keys.
+//! C4. Every lookup of a name is recorded, and locked as in C1 before a client hears what came of
+//!     it, be that an error: the entry if it found one, and otherwise the name. Whoever has locked
+//!     the head needs neither.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use rookery_function::Effort;
+use rookery_kv::{self as kv, Access, ColumnId, ColumnSet, IndexId, Transaction, Wait};
+use rookery_value::{AbortCause, Error, Result, SqlState};
+use smallvec::SmallVec;
+
+use crate::bind::Binder;
+use crate::cache::Generation;
+use crate::catalog::{
+    Catalog, Lookups, MISSED_NAMES_MAX, Name, Oid, Reads, Relation, is_temporary,
+};
+use crate::error::KvResult;
+use crate::execute::{Searches, Snapshots};
+use crate::system::Names;
+use crate::write::DeferredChecks;
+use crate::{AdvisoryLock, Cache, Session};
+
+/// An entry's one cell. A reader that gave way, and later writes, finds out by it what has changed.
+const DEFINITION: Access = Access::read(ColumnSet::of(ColumnId(0)));
+
+pub(crate) const OVERTAKEN: &str =
+    "could not serialize access due to a concurrent change of the schema";
+
+/// All that one request works with.
+pub struct Context<'a> {
+    pub kv: &'a mut dyn Transaction,
+    pub cache: &'a Cache,
+    pub state: &'a mut TransactionState,
+    pub session: &'a mut dyn Session,
+}
+
+#[derive(Default)]
+pub struct TransactionState {
+    committed: Option<Arc<Generation>>,
+    private: Option<Private>,
+    /// The entries that are locked, in order. Locks for reading outlive a rollback to a savepoint.
+    locked: SmallVec<[Oid; 16]>,
+    locked_names: BTreeSet<Name>,
+    /// Those that have yet to be locked.
+    pub(crate) lookups: Lookups,
+    pub(crate) duties: DeferredChecks,
+    pub(crate) searches: Searches,
+    pub(crate) snapshots: Snapshots,
+    /// Whether any statement has set out to write rows.
+    pub(crate) has_written: bool,
+    /// Each with how many it had taken before.
+    pub(crate) advisory: BTreeMap<AdvisoryLock, usize>,
+    /// Set when it asks for an advisory lock, for the caller to take and then confirm the leader.
+    pub asked_for_lock: bool,
+    /// It may have waited for an advisory lock of its session's.
+    pub session_has_waited: bool,
+    /// The name of a statement that no block may hold, for the caller to take. PostgreSQL commits such a one at once.
+    pub stands_alone: Option<&'static str>,
+    /// What the rows that its statements hold are counted against.
+    pub allowance: Option<Arc<rookery_memory::Allowance>>,
+}
+
+impl TransactionState {
+    pub fn counted_against(allowance: Arc<rookery_memory::Allowance>) -> TransactionState {
+        TransactionState { allowance: Some(allowance), ..TransactionState::default() }
+    }
+}
+
+/// A committed catalog with this transaction's changes.
+#[derive(Clone)]
+struct Private {
+    generation: Arc<Generation>,
+    edits: Arc<BTreeSet<Oid>>,
+}
+
+#[derive(Clone)]
+pub struct Savepoint {
+    kv: kv::Savepoint,
+    private: Option<Private>,
+    duties: Arc<DeferredChecks>,
+    advisory_locks: usize,
+}
+
+impl Savepoint {
+    /// The part of [`Context::rollback_to`] that others wait for, and that can be done ahead of it.
+    pub fn undo_locks_and_writes(&self, kv: &mut dyn Transaction) {
+        kv.rollback_to(self.kv);
+    }
+
+    /// See [`Transaction::keep_locks`].
+    pub fn keep_locks(&self, kv: &mut dyn Transaction) {
+        kv.keep_locks(self.kv);
+    }
+}
+
+impl TransactionState {
+    /// The catalog that it last ran with, unless it has changed the schema itself.
+    pub fn committed_catalog(&self) -> Option<(kv::SchemaVersion, &Catalog)> {
+        let committed = self.committed.as_ref().filter(|_| self.private.is_none())?;
+        Some((committed.version, &committed.catalog))
+    }
+}
+
+impl Context<'_> {
+    /// Makes `count` savepoints. They share one copy of the pending checks, which may be large.
+    /// If one has just been `restored`, as it must be after an error, they share its copy. So a
+    /// transaction that has been refused memory cannot go on taking more this way.
+    pub fn savepoints(&mut self, count: usize, restored: Option<Savepoint>) -> Vec<Savepoint> {
+        if count == 0 {
+            return Vec::new();
+        }
+        self.state.searches.own.has_savepoints = true;
+        let duties = restored.map_or_else(|| Arc::new(self.state.duties.clone()), |it| it.duties);
+        let private = &self.state.private;
+        let savepoint = |_| Savepoint {
+            kv: self.kv.savepoint(),
+            private: private.clone(),
+            duties: duties.clone(),
+            advisory_locks: self.state.advisory.len(),
+        };
+        (0..count).map(savepoint).collect()
+    }
+
+    /// Undoes what was done since `savepoint`, which stays. Later ones must not be used again.
+    pub fn rollback_to(&mut self, savepoint: &Savepoint) {
+        savepoint.undo_locks_and_writes(self.kv);
+        if self.state.advisory.len() > savepoint.advisory_locks {
+            self.state.advisory.retain(|_, earlier| *earlier < savepoint.advisory_locks);
+        }
+        self.state.private.clone_from(&savepoint.private);
+        self.state.duties.clone_from(&savepoint.duties);
+        // Any that are left are those of a statement that was cancelled.
+        self.state.lookups.take();
+    }
+
+    /// Forgets `savepoint` and those after it.
+    pub fn release(&mut self, savepoint: &Savepoint) {
+        self.kv.release(savepoint.kv);
+    }
+
+    /// For a transaction that goes on. Its client may see what it has read only if this succeeds.
+    pub async fn before_answer(&mut self) -> Result<()> {
+        if self.state.searches.is_empty() { Ok(()) } else { Box::pin(self.tend_searches()).await }
+    }
+
+    /// Checks the deferred constraints. The transaction may commit only if this succeeds.
+    pub async fn before_commit(&mut self) -> Result<()> {
+        if !self.state.duties.is_empty() {
+            // The last statement may have been a query, and these checks are not.
+            self.kv.set_plain_read(false);
+            Box::pin(self.set_constraints(None, false)).await?;
+        }
+        if (self.state.has_written || self.state.private.is_some())
+            && self.search_path().iter().any(|schema| is_temporary(schema))
+        {
+            Box::pin(self.end_temporary()).await?;
+        }
+        if let (Some(private), Some(committed)) = (&self.state.private, &self.state.committed) {
+            let (committed, edits) = (committed.catalog.clone(), private.edits.clone());
+            Box::pin(self.lock_changed_names(&committed, &edits)).await?;
+            Box::pin(crate::ddl::write_head(self)).await?;
+        }
+        if !self.state.searches.is_empty() {
+            Box::pin(self.validate_searches()).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn generation(&self) -> &Arc<Generation> {
+        let private = self.state.private.as_ref().map(|private| &private.generation);
+        let current = private.or(self.state.committed.as_ref());
+        current.expect("every statement begins by refreshing the catalog")
+    }
+
+    pub(crate) fn search_path(&self) -> &[String] {
+        self.session.search_path()
+    }
+
+    /// A binder for the formulas of a table that is locked. They name other entries by their oids.
+    pub(crate) fn formula_binder(&self) -> Binder<'_> {
+        Binder::new(Names::of_stored_text(self.catalog(), self.search_path()), &[])
+    }
+
+    pub(crate) fn functions(&mut self) -> &mut dyn rookery_function::Context {
+        self.session
+    }
+
+    pub(crate) fn catalog(&self) -> &Arc<Catalog> {
+        &self.generation().catalog
+    }
+
+    /// Catches up with the committed catalog. It is safe in the middle of a statement, since the
+    /// entries that the statement has locked are the same in every later catalog.
+    pub(crate) async fn refresh(&mut self) -> Result<()> {
+        let version = self.kv.schema_version().sql()?;
+        if self.state.committed.is_some() && self.generation().version == version {
+            return Ok(());
+        }
+        let committed = match self.cache.get(version) {
+            Some(generation) => generation,
+            None => {
+                let (version, rows) = self.kv.read_catalog().await.sql()?;
+                let generation = Generation::new(version, Catalog::decode(&rows)?);
+                self.cache.offer(&generation);
+                generation
+            }
+        };
+        if let Some(Private { generation, edits }) = &mut self.state.private {
+            let catalog = committed.catalog.overlaid(&generation.catalog, edits);
+            *generation = Generation::new(committed.version, catalog);
+        }
+        self.state.committed = Some(committed);
+        Ok(())
+    }
+
+    /// C1. Afterwards look the entries up again, or see that the catalog is the same one.
+    pub(crate) async fn rely_on(&mut self, entries: &[Oid]) -> Result<()> {
+        self.rely_on_both(entries, &Reads::default()).await
+    }
+
+    /// Afterwards, whatever has that name keeps it, and nothing else gets it.
+    pub(crate) async fn rely_on_name(&mut self, name: Name) -> Result<()> {
+        let mut reads = Reads::default();
+        reads.missed.insert(name);
+        self.rely_on_both(&[], &reads).await
+    }
+
+    /// C1 for `entries`, and C4 for `reads`.
+    pub(crate) async fn rely_on_both(&mut self, entries: &[Oid], reads: &Reads) -> Result<()> {
+        for &oid in entries {
+            self.lock_entry(oid).await?;
+        }
+        if self.state.locked_names.len() > MISSED_NAMES_MAX {
+            self.lock_entry(Oid::HEAD).await?;
+        }
+        if !self.holds_head() {
+            for &oid in &reads.entries {
+                self.lock_entry(oid).await?;
+            }
+            for name in &reads.missed {
+                if !self.state.locked_names.contains(name) {
+                    let (key, access) = (name.key(), Access::EXISTS);
+                    self.kv.lock(IndexId::NAMES, &key, access, Wait::Yes).await.sql()?;
+                    self.state.locked_names.insert(name.clone());
+                }
+            }
+        }
+        self.refresh().await
+    }
+
+    async fn lock_entry(&mut self, oid: Oid) -> Result<()> {
+        if let Err(place) = self.state.locked.binary_search(&oid) {
+            self.kv.lock(IndexId::CATALOG, &oid.key(), DEFINITION, Wait::Yes).await.sql()?;
+            self.state.locked.insert(place, oid);
+        }
+        Ok(())
+    }
+
+    fn holds_head(&self) -> bool {
+        self.state.locked.first() == Some(&Oid::HEAD)
+    }
+
+    /// C4. Repeats `look` until what it has read is locked and unchanged.
+    pub(crate) async fn look_up<T>(
+        &mut self,
+        look: impl Fn(&Context<'_>, Names<'_, '_>) -> Result<T>,
+    ) -> Result<T> {
+        loop {
+            let (catalog, mut lookups) = (self.catalog().clone(), Lookups::default());
+            let found = look(self, Names { lookups: &lookups, ..self.names() });
+            self.rely_on_both(&[], &lookups.take()).await?;
+            if Arc::ptr_eq(&catalog, self.catalog()) {
+                return found;
+            }
+        }
+    }
+
+    /// C4, for the lookups that nothing else has locked. Call it before a request is answered,
+    /// with its error if it failed. It is too late to look again, so a change is a 40001.
+    pub async fn lock_lookups(&mut self, failure: Option<&Error>) -> Result<()> {
+        if self.state.lookups.is_empty() {
+            return Ok(());
+        }
+        let reads = self.state.lookups.take();
+        if !failure.is_none_or(may_show_catalog) {
+            return Ok(());
+        }
+        Box::pin(self.rely_on_both(&[], &reads)).await?;
+        if !reads.are_of(self.catalog()) {
+            return Err(Error::aborted(AbortCause::SchemaChange, OVERTAKEN));
+        }
+        Ok(())
+    }
+
+    /// Counts some work, and lets other tasks run if the statement has had its turn. This is also
+    /// where it can be cancelled, so every loop that a client can make long must come by here.
+    #[inline]
+    pub(crate) async fn take_turns(&mut self, steps: usize) {
+        let effort = self.session.effort();
+        if effort.spend(steps).is_err() || effort.is_turn_over() {
+            *effort = Effort::default();
+            self.kv.yield_now().await;
+        }
+    }
+
+    /// Announces reads, which matters only where they may be at other partitions.
+    pub(crate) async fn prefetch_reads(&mut self, reads: Vec<kv::Read>) -> Result<()> {
+        match self.kv.spread() {
+            Some(spread) if !reads.is_empty() => spread.prefetch_reads(reads).await.sql(),
+            _ => Ok(()),
+        }
+    }
+
+    /// C2. The caller holds the `changed` entries, and has written them.
+    pub(crate) fn adopt(&mut self, catalog: Catalog, changed: &BTreeSet<Oid>) {
+        let generation = Generation::new(self.generation().version, catalog);
+        let mut edits = self.state.private.take().map(|it| it.edits).unwrap_or_default();
+        Arc::make_mut(&mut edits).extend(changed);
+        self.state.private = Some(Private { generation, edits });
+    }
+
+    /// PostgreSQL lets a read-only transaction write what is temporary. Here that is replicated like the rest.
+    pub(crate) fn refuse_temporary_if_read_only(&self, relation: Oid) -> Result<()> {
+        let is_temporary =
+            |it: Relation<'_>| is_temporary(&self.catalog().schema(it.schema()).name);
+        if self.session.is_read_only()
+            && self.catalog().relation(relation).is_some_and(is_temporary)
+        {
+            return Err(Error::unsupported(
+                "changing a temporary relation in a read-only transaction",
+            ));
+        }
+        Ok(())
+    }
+
+    /// `action` is a command or a function, as the message names it.
+    pub(crate) fn refuse_if_read_only(&self, action: &str) -> Result<()> {
+        if self.session.is_read_only() {
+            let message = format!("cannot execute {action} in a read-only transaction");
+            return Err(Error::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+        }
+        Ok(())
+    }
+}
+
+/// False for a conflict, a timeout, a limit or a fault, after which no more locks may be asked for.
+pub fn may_show_catalog(error: &Error) -> bool {
+    let is_in_class = |class: &str| error.state.as_str().starts_with(class);
+    error.state != SqlState::LOCK_NOT_AVAILABLE
+        && !["25", "40", "53", "54", "57", "58", "XX"].into_iter().any(is_in_class)
+}

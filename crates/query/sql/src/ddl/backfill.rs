@@ -1,0 +1,134 @@
+//! CREATE INDEX CONCURRENTLY: many short transactions, none of which keeps a writer waiting long.
+//!
+//! 1. One adds the index, as not valid. From then on writers keep it up, and queries ignore it.
+//! 2. Each of the next reads a batch of rows under locks, and adds the entries that are missing.
+//!    A row that is written later, ahead of the batch or behind it, gets its entry from its writer.
+//! 3. The last makes it valid.
+//!
+//! Each leaves a [`DdlContinuation`] for the gateway to send back once it has committed, so the work outlives
+//! a failover or a move. If it fails or is cancelled, the index stays invalid, as in PostgreSQL.
+//!
+//! Whoever waits for a lock holds up all who come later. So a step that takes more than a moment
+//! gives up with 55P03, and the gateway tries it again after a pause. So it is the gateway that
+//! heeds `lock_timeout` (`gateway/src/blockers.rs`).
+
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use rookery_kv::{Access, Direction, KeyRange, Read, Scan, Sees, cells};
+use rookery_syntax::Statement;
+use rookery_value::{Error, Result, SqlState, Value};
+use serde::{Deserialize, Serialize};
+
+use super::editor::Editor;
+use super::job::duplicated;
+use super::maintenance::refuse_in_block;
+use super::{Arguments, change_schema};
+use crate::catalog::{Oid, Relation, row};
+use crate::error::KvResult;
+use crate::write::WRITE_STEPS;
+use crate::{Context, tree};
+
+const BATCH_ROWS: usize = 512;
+const PATIENCE: Duration = Duration::from_millis(40);
+/// So that it ends even if the table always has a transaction that is longer than that.
+const PATIENCE_PER_FAILURE: Duration = Duration::from_millis(5);
+
+/// What is still to be done of a statement that takes several transactions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum DdlContinuation {
+    Define { text: String },
+    Fill { index: Oid, rest: KeyRange },
+    Validate { index: Oid },
+}
+
+pub fn begin(context: &mut Context<'_>, statement: &Statement) -> Result<()> {
+    context.refuse_if_read_only("CREATE INDEX")?;
+    refuse_in_block(context, "CREATE INDEX CONCURRENTLY")?;
+    context.session.leave(DdlContinuation::Define { text: statement.text.to_string() });
+    Ok(())
+}
+
+impl DdlContinuation {
+    /// Takes one step, in a transaction of its own. `failures` counts the attempts at this one.
+    pub async fn run(self, context: &mut Context<'_>, failures: u32) -> Result<()> {
+        context.kv.begin_statement();
+        let patience = context.session.sleep(PATIENCE + PATIENCE_PER_FAILURE * failures);
+        let step = Box::pin(async move {
+            match self {
+                DdlContinuation::Define { text } => define(context, &text).await,
+                DdlContinuation::Fill { index, rest } => fill(context, index, rest, failures).await,
+                DdlContinuation::Validate { index } => validate(context, index).await,
+            }
+        });
+        match select(step, patience).await {
+            Either::Left((done, _)) => done,
+            Either::Right(_) => Err(Error::new(SqlState::LOCK_NOT_AVAILABLE, "the table is busy")),
+        }
+    }
+}
+
+/// The editor leaves the sequel, unless the index is there already.
+async fn define(context: &mut Context<'_>, text: &str) -> Result<()> {
+    let (statement, arguments) =
+        (rookery_syntax::parse(text)?, Arguments { types: &[], values: Vec::new() });
+    let editor = Editor::open(context, "CREATE INDEX").await?;
+    change_schema(editor, tree::given(statement.tree.as_ref())?, arguments).await.map(drop)
+}
+
+async fn fill(context: &mut Context<'_>, index: Oid, rest: KeyRange, failures: u32) -> Result<()> {
+    context.kv.intend_to_write().await.sql()?;
+    context.refresh().await?;
+    context.rely_on(&[table_of(context, index)?]).await?;
+    let writer = context.generation().writer(table_of(context, index)?)?;
+    let (table, mut indexes) = (&*writer.table, writer.secondary.iter());
+    let own = indexes.find(|it| it.index.oid == index).ok_or_else(dropped)?;
+    let (access, sees) = (Access::read(own.inputs), Sees::Everything);
+    let limit = Some(BATCH_ROWS.unbounded_shr(failures).max(1));
+    let mut scan =
+        Scan { index: table.rows, range: rest, direction: Direction::Forward, access, sees, limit };
+    let (entries, mut wanted) = (own.index.entries, Vec::new());
+    let rows = context.kv.scan(&mut scan).await.sql()?;
+    for (row_key, stored) in &rows {
+        context.take_turns(WRITE_STEPS).await;
+        let (mut values, mut key) = (vec![Value::Null; table.columns.len()], Vec::new());
+        row::decode(table, stored, own.inputs, &mut values)?;
+        wanted.extend(
+            own.entry(context, &values, row_key, &mut key)?.map(|_| (key, row_key, values)),
+        );
+    }
+    let access = Access::EXCLUSIVE;
+    let read =
+        |key: &Vec<u8>| Read { index: entries, key: key.clone(), access, sees, expects_row: false };
+    context.prefetch_reads(wanted.iter().map(|(key, ..)| read(key)).collect()).await?;
+    for (key, row_key, values) in wanted {
+        match context.kv.get(entries, &key, access, sees).await.sql()? {
+            None => context.kv.insert(entries, &key, cells::single(row_key)).await.sql()?,
+            Some(entry) if row::pointer(&entry) == &row_key[..] => {}
+            Some(_) => return Err(duplicated(context, table, own, &values)?),
+        }
+    }
+    context.session.leave(match rows.is_empty() || scan.range.is_empty() {
+        true => DdlContinuation::Validate { index },
+        false => DdlContinuation::Fill { index, rest: scan.range },
+    });
+    Ok(())
+}
+
+async fn validate(context: &mut Context<'_>, index: Oid) -> Result<()> {
+    let mut editor = Editor::open(context, "CREATE INDEX").await?;
+    let table = table_of(editor.context, index)?;
+    editor.change_table(table, |table| table.index_mut(index).is_valid = true);
+    editor.save().await
+}
+
+fn table_of(context: &Context<'_>, index: Oid) -> Result<Oid> {
+    match context.catalog().relation(index) {
+        Some(Relation::Index(table, _)) => Ok(table.oid),
+        _ => Err(dropped()),
+    }
+}
+
+fn dropped() -> Error {
+    Error::new(SqlState::UNDEFINED_OBJECT, "the index was dropped while it was being built")
+}

@@ -1,0 +1,240 @@
+//! Statements that change the schema, and the few others that have no plan.
+//!
+//! Each is a change to a copy of the catalog, made by an [`Editor`], and a list of jobs over rows
+//! that the change calls for, such as building an index. The editor works out from the copy what
+//! to lock, write and discard, so no statement has to.
+//!
+//! Left out: inherited and partitioned tables, exclusion
+//! constraints, indexes other than ordered ones, triggers, functions, privileges, and types other
+//! than enums.
+
+mod alter;
+mod archive;
+mod backfill;
+mod column;
+mod comment;
+mod constraint;
+mod dependency;
+mod drop;
+mod editor;
+mod enumeration;
+pub mod formula;
+mod grant;
+mod index;
+mod job;
+mod maintenance;
+mod naming;
+mod rename;
+mod retype;
+mod sequence;
+mod storage_options;
+mod table;
+mod temporary;
+mod view;
+
+use rookery_syntax::Statement;
+use rookery_syntax::ast::{self, NodeEnum, ObjectType};
+use rookery_value::{Error, Result, Type, Value};
+
+use crate::bind::Binder;
+use crate::{Context, Tag, tree};
+pub use archive::{Leftover, leftover_schemas, remove_temporary};
+pub use backfill::DdlContinuation;
+pub use dependency::needs_key;
+use editor::Editor;
+pub use editor::write_head;
+pub use index::rebuild_stale;
+pub use maintenance::lock_mode_name;
+
+/// The parameters of CREATE TABLE AS.
+#[derive(Clone)]
+pub struct Arguments<'a> {
+    pub types: &'a [Type],
+    pub values: Vec<Value>,
+}
+
+/// The INTO of a SELECT, which the grammar puts in the first branch of a union.
+pub fn destination(mut select: &ast::SelectStmt) -> Option<&ast::IntoClause> {
+    while let Some(left) = &select.larg {
+        select = left;
+    }
+    select.into_clause.as_deref()
+}
+
+/// Binds the part of a statement that may have parameters, to learn their types.
+pub fn type_parameters(binder: &mut Binder<'_>, statement: &NodeEnum) -> Result<()> {
+    match statement {
+        NodeEnum::SelectStmt(select) => binder.query(select, &[]).map(drop),
+        NodeEnum::CreateTableAsStmt(create) => {
+            binder.query(tree::select(&create.query)?, &[]).map(drop)
+        }
+        _ => Ok(()),
+    }
+}
+
+pub async fn run(
+    context: &mut Context<'_>,
+    statement: &Statement,
+    arguments: Arguments<'_>,
+) -> Result<Tag> {
+    let tree = tree::given(statement.tree.as_ref())?;
+    let Some(command) = command(tree) else {
+        return Err(Error::unsupported(leading_words(&statement.text)));
+    };
+    let mut rows = None;
+    match tree {
+        NodeEnum::LockStmt(lock) => maintenance::lock(context, lock).await?,
+        NodeEnum::VacuumStmt(vacuum) => maintenance::vacuum(context, vacuum).await?,
+        NodeEnum::ConstraintsSetStmt(set) => maintenance::set_constraints(context, set).await?,
+        // Every commit is durable already.
+        NodeEnum::CheckPointStmt(_) => {}
+        NodeEnum::CreateExtensionStmt(create) => maintenance::create_extension(context, create)?,
+        NodeEnum::IndexStmt(create) if create.concurrent => backfill::begin(context, statement)?,
+        _ => rows = change_schema(Editor::open(context, command).await?, tree, arguments).await?,
+    }
+    Ok(rows.map_or(Tag { command, rows }, |rows| Tag::counted("SELECT", rows)))
+}
+
+async fn change_schema(
+    mut editor: Editor<'_, '_>,
+    statement: &NodeEnum,
+    arguments: Arguments<'_>,
+) -> Result<Option<u64>> {
+    editor.is_cosmetic = matches!(statement, NodeEnum::RenameStmt(_) | NodeEnum::CommentStmt(_));
+    let mut attempt = 0;
+    loop {
+        let saved = async {
+            let rows = edit(&mut editor, statement, arguments.clone()).await?;
+            editor.save().await.map(|()| rows)
+        };
+        match saved.await {
+            Ok(rows) => return Ok(rows),
+            Err(error) => editor.start_over(error, attempt).await?,
+        }
+        attempt += 1;
+    }
+}
+
+/// Gives a count if the statement wrote a query's rows.
+async fn edit(
+    editor: &mut Editor<'_, '_>,
+    statement: &NodeEnum,
+    arguments: Arguments<'_>,
+) -> Result<Option<u64>> {
+    match statement {
+        NodeEnum::CreateTableAsStmt(create) => {
+            let (into, query) =
+                (tree::given(create.into.as_deref())?, tree::select(&create.query)?);
+            if create.objtype() == ObjectType::ObjectMatview {
+                return editor.create_materialized(into, query, create.if_not_exists).await;
+            }
+            return editor.create_table_as(into, query, create.if_not_exists, arguments).await;
+        }
+        NodeEnum::SelectStmt(select) => {
+            let into = tree::given(destination(select))?;
+            return editor.create_table_as(into, select, false, arguments).await;
+        }
+        NodeEnum::CreateStmt(create) => editor.create_table(create)?,
+        NodeEnum::AlterTableStmt(alter) => editor.alter_table(alter).await?,
+        NodeEnum::TruncateStmt(truncate) => editor.truncate(truncate)?,
+        NodeEnum::IndexStmt(create) => editor.create_index(create)?,
+        NodeEnum::ReindexStmt(reindex) => editor.reindex(reindex)?,
+        NodeEnum::CreateSeqStmt(create) => editor.create_sequence(create).await?,
+        NodeEnum::AlterSeqStmt(alter) => editor.alter_sequence(alter).await?,
+        NodeEnum::RefreshMatViewStmt(refresh) => editor.refresh(refresh).await?,
+        NodeEnum::ViewStmt(create) => editor.create_view(create)?,
+        NodeEnum::CreateSchemaStmt(create) => editor.create_schema(create)?,
+        NodeEnum::DropStmt(statement) => editor.drop_named(statement)?,
+        NodeEnum::RenameStmt(rename) => editor.rename(rename)?,
+        NodeEnum::AlterObjectSchemaStmt(alter) => editor.set_schema(alter)?,
+        NodeEnum::AlterOwnerStmt(alter) => editor.set_owner(alter)?,
+        NodeEnum::CreateEnumStmt(create) => editor.create_enum(create)?,
+        NodeEnum::AlterEnumStmt(alter) => editor.alter_enum(alter).await?,
+        NodeEnum::DiscardStmt(_) => editor.discard_temporary()?,
+        NodeEnum::GrantStmt(grant) => editor.grant(grant)?,
+        NodeEnum::CommentStmt(comment) => editor.comment(comment)?,
+        _ => return Err(Error::internal("a statement has a tag and no meaning")),
+    }
+    Ok(None)
+}
+
+/// The tag of a statement that is supported.
+fn command(statement: &NodeEnum) -> Option<&'static str> {
+    let alter = |kind| match kind {
+        ObjectType::ObjectTable | ObjectType::ObjectTabconstraint => Some("ALTER TABLE"),
+        ObjectType::ObjectIndex => Some("ALTER INDEX"),
+        ObjectType::ObjectSequence => Some("ALTER SEQUENCE"),
+        ObjectType::ObjectView => Some("ALTER VIEW"),
+        ObjectType::ObjectMatview => Some("ALTER MATERIALIZED VIEW"),
+        ObjectType::ObjectSchema => Some("ALTER SCHEMA"),
+        ObjectType::ObjectType => Some("ALTER TYPE"),
+        _ => None,
+    };
+    Some(match statement {
+        NodeEnum::CreateStmt(_) => "CREATE TABLE",
+        NodeEnum::CreateTableAsStmt(create) if create.objtype() == ObjectType::ObjectTable => {
+            "CREATE TABLE AS"
+        }
+        NodeEnum::CreateTableAsStmt(_) => "CREATE MATERIALIZED VIEW",
+        NodeEnum::RefreshMatViewStmt(_) => "REFRESH MATERIALIZED VIEW",
+        NodeEnum::SelectStmt(_) => "SELECT INTO",
+        NodeEnum::IndexStmt(_) => "CREATE INDEX",
+        NodeEnum::CreateSeqStmt(_) => "CREATE SEQUENCE",
+        NodeEnum::ViewStmt(_) => "CREATE VIEW",
+        NodeEnum::CreateSchemaStmt(_) => "CREATE SCHEMA",
+        NodeEnum::CreateEnumStmt(_) => "CREATE TYPE",
+        NodeEnum::AlterEnumStmt(_) => "ALTER TYPE",
+        NodeEnum::DiscardStmt(_) => "DISCARD TEMP",
+        NodeEnum::AlterSeqStmt(_) => "ALTER SEQUENCE",
+        NodeEnum::AlterTableStmt(statement) => alter(statement.objtype())?,
+        NodeEnum::AlterObjectSchemaStmt(statement) => alter(statement.object_type())?,
+        NodeEnum::AlterOwnerStmt(statement) => alter(statement.object_type())?,
+        NodeEnum::RenameStmt(rename) if rename.rename_type() == ObjectType::ObjectColumn => {
+            alter(rename.relation_type())?
+        }
+        NodeEnum::RenameStmt(rename) => alter(rename.rename_type())?,
+        NodeEnum::DropStmt(statement) => match statement.remove_type() {
+            ObjectType::ObjectTable => "DROP TABLE",
+            ObjectType::ObjectIndex => "DROP INDEX",
+            ObjectType::ObjectSequence => "DROP SEQUENCE",
+            ObjectType::ObjectView => "DROP VIEW",
+            ObjectType::ObjectMatview => "DROP MATERIALIZED VIEW",
+            ObjectType::ObjectSchema => "DROP SCHEMA",
+            ObjectType::ObjectType => "DROP TYPE",
+            _ => return None,
+        },
+        NodeEnum::TruncateStmt(_) => "TRUNCATE TABLE",
+        NodeEnum::ReindexStmt(_) => "REINDEX",
+        NodeEnum::CommentStmt(_) => "COMMENT",
+        NodeEnum::GrantStmt(grant) => {
+            if grant.is_grant {
+                "GRANT"
+            } else {
+                "REVOKE"
+            }
+        }
+        NodeEnum::LockStmt(_) => "LOCK TABLE",
+        NodeEnum::VacuumStmt(vacuum) if vacuum.is_vacuumcmd => "VACUUM",
+        NodeEnum::VacuumStmt(_) => "ANALYZE",
+        NodeEnum::ConstraintsSetStmt(_) => "SET CONSTRAINTS",
+        NodeEnum::CheckPointStmt(_) => "CHECKPOINT",
+        NodeEnum::CreateExtensionStmt(_) => "CREATE EXTENSION",
+        _ => return None,
+    })
+}
+
+/// What to call a statement that is not supported, such as `CREATE EVENT TRIGGER`.
+fn leading_words(text: &str) -> String {
+    const LEAD_ON: &[&str] =
+        &["ALTER", "CONSTRAINT", "CREATE", "DEFAULT", "DROP", "EVENT", "FOREIGN", "OR", "REPLACE"];
+    let tokens = pg_query::scan_tokens(text).unwrap_or_default();
+    let keywords = tokens.iter().filter(|token| token.keyword_kind != 0);
+    let mut words = Vec::new();
+    for word in keywords.filter_map(|token| text.get(token.start as usize..token.end as usize)) {
+        words.push(word.to_ascii_uppercase());
+        if !LEAD_ON.iter().any(|lead| lead.eq_ignore_ascii_case(word)) {
+            break;
+        }
+    }
+    words.join(" ")
+}

@@ -1,0 +1,46 @@
+//! SQL over a [`rookery_kv::Transaction`]: the catalog, and the binding, planning and running of
+//! statements. It knows nothing of Raft, sockets or nodes, and reads no clock.
+//!
+//! State lives for three different spans, and a [`Context`] borrows one of each for a request:
+//! a [`Cache`] for the tenant, a [`TransactionState`] for the transaction, and a [`Session`] that
+//! travels with the request. [`Context::prepare`] turns a statement into a [`Prepared`] plan,
+//! and [`Context::execute`] runs it. Beginning and ending transactions is the caller's business.
+//!
+//! After an error, roll back to a [`Savepoint`] or drop the transaction: a statement does not
+//! undo itself.
+
+pub mod activity;
+mod advisory;
+mod bind;
+mod cache;
+pub mod catalog;
+mod context;
+mod copy;
+mod ddl;
+mod error;
+mod execute;
+mod explain;
+mod expr;
+mod outcome;
+mod plan;
+mod prepared;
+mod scheme;
+mod sequence;
+mod session;
+mod statistics;
+mod system;
+mod tree;
+mod write;
+
+pub use advisory::AdvisoryLock;
+pub use cache::Cache;
+pub use context::{Context, Savepoint, TransactionState, may_show_catalog};
+pub use copy::{CopyIn, CopyOut};
+pub use ddl::{DdlContinuation, Leftover, leftover_schemas, remove_temporary};
+pub use error::{kv_error, memory_error};
+pub use execute::{SpillQueue, evaluate_fragment};
+pub use outcome::{Outcome, Portal, Tag};
+pub use prepared::{OutputColumn, Prepared};
+pub use scheme::resolve_layout;
+pub use session::{Drawn, Session};
+pub use system::is_named;

@@ -1,0 +1,346 @@
+//! Choosing the index to read a table by, and the stretches of it.
+
+use rookery_kv::Direction;
+use rookery_value::{Type, Value};
+
+use super::{IndexShape, SortKey, TableSource};
+use crate::catalog::Index;
+use crate::expr::{Comparison, Expr, Op, SlotSet};
+
+/// The share of an index that one more equal part leaves, and that one or two edges leave.
+const EQUAL_SHARE: f64 = 0.01;
+const EDGE_SHARES: [f64; 3] = [1.0, 0.25, 0.02];
+/// However large the table, an equality is taken to leave no more rows than this.
+const EQUAL_ROWS_MAX: f64 = 10.0;
+/// The guess at the length of a list that is not known until the plan runs.
+const LIST_ITEMS: f64 = 10.0;
+/// What a row costs through a secondary index, where reading it from the table costs one.
+const SECONDARY_COST: f64 = 3.0;
+/// What is left of a path's cost if it saves a sort, and if it can then stop early too.
+const ORDERED_SHARE: f64 = 0.7;
+const LIMITED_SHARE: f64 = 0.05;
+/// An OR of more arms than this is left to the filter, to bound the time spent planning.
+const SPANS_MAX: usize = 2000;
+
+#[derive(Clone)]
+pub struct Path {
+    /// A position in `Table::indexes`. Without, the rows are read as they are stored.
+    pub index: Option<usize>,
+    /// They may overlap and come in any order: the scan sorts and merges them.
+    pub spans: Vec<Span>,
+    pub direction: Direction,
+}
+
+/// The entries whose first parts are `equal` to something, and whose next lies between two edges.
+#[derive(Clone, Default)]
+pub struct Span {
+    pub equal: Vec<Choice>,
+    pub lower: Option<Edge>,
+    pub upper: Option<Edge>,
+}
+
+#[derive(Clone, PartialEq)]
+pub enum Choice {
+    One(Expr),
+    Null,
+    /// Any item of an array. A span has one of these at most.
+    Any(Expr),
+}
+
+#[derive(Clone)]
+pub struct Edge {
+    pub value: Expr,
+    pub inclusive: bool,
+}
+
+/// The order that would save a sort.
+#[derive(Clone, Copy, Default)]
+pub(super) struct InterestingOrder<'a> {
+    pub order: &'a [SortKey],
+    /// Only the first rows will be read.
+    pub limited: bool,
+}
+
+pub(super) struct Candidate {
+    pub path: Path,
+    /// The conditions, by position, that every row on the path meets.
+    pub settled: Vec<usize>,
+    pub ordered: bool,
+    /// Every span names whole keys.
+    pub pointed: bool,
+    /// Rows read. It is not rounded up to one, so that a longer prefix always compares as better.
+    pub rows: f64,
+    pub cost_per_row: f64,
+}
+
+enum Restriction {
+    Equal(Choice),
+    Lower(Edge),
+    Upper(Edge),
+}
+
+impl Span {
+    pub fn is_point(&self, index: &Index) -> bool {
+        self.equal.len() == index.parts.len()
+            && index.is_keyed_by_parts(self.equal.contains(&Choice::Null))
+    }
+
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        let equal = self.equal.iter().filter_map(|choice| match choice {
+            Choice::One(expr) | Choice::Any(expr) => Some(expr),
+            Choice::Null => None,
+        });
+        equal.chain(self.lower.iter().chain(&self.upper).map(|edge| &edge.value))
+    }
+
+    pub(super) fn is_everything(&self) -> bool {
+        self.equal.is_empty() && self.lower.is_none() && self.upper.is_none()
+    }
+
+    fn keys(&self) -> f64 {
+        let listed = self.equal.iter().any(|choice| matches!(choice, Choice::Any(_)));
+        if listed { LIST_ITEMS } else { 1.0 }
+    }
+
+    fn rows(&self, table_rows: f64) -> f64 {
+        let ceiling = if self.equal.is_empty() { f64::MAX } else { EQUAL_ROWS_MAX / EQUAL_SHARE };
+        table_rows.min(ceiling) * self.share(|_| None)
+    }
+
+    /// The share of its index that it holds, given that of each equal part, where it is known.
+    pub(super) fn share(&self, of_part: impl Fn(usize) -> Option<f64>) -> f64 {
+        let edges = usize::from(self.lower.is_some()) + usize::from(self.upper.is_some());
+        let equal = (0..self.equal.len()).map(|part| of_part(part).unwrap_or(EQUAL_SHARE));
+        self.keys() * equal.product::<f64>() * EDGE_SHARES[edges]
+    }
+}
+
+impl Candidate {
+    /// Point lookups beat everything, whatever the table's size was when it was planned.
+    fn rank(&self, wish: InterestingOrder<'_>) -> (bool, f64) {
+        let share = match (self.ordered && !wish.order.is_empty(), wish.limited) {
+            (false, _) => 1.0,
+            (true, false) => ORDERED_SHARE,
+            (true, true) => LIMITED_SHARE,
+        };
+        (!self.pointed, self.rows * self.cost_per_row * share)
+    }
+}
+
+/// The best way to the rows, of `table_rows` in all, that meet all of `conditions`.
+pub(super) fn choose(
+    source: &TableSource,
+    table_rows: f64,
+    conditions: &[Expr],
+    wish: InterestingOrder<'_>,
+) -> Candidate {
+    let path = Path { index: None, spans: vec![Span::default()], direction: Direction::Forward };
+    let (ordered, rows) = (wish.order.is_empty(), table_rows);
+    let mut best =
+        Candidate { path, settled: Vec::new(), ordered, pointed: false, rows, cost_per_row: 1.0 };
+    let own = source.row.slots();
+    let implied: Vec<_> = conditions.iter().flat_map(|test| implied_by(test, &own)).collect();
+    for shape in &source.indexes {
+        if !shape.predicate.iter().all(|term| is_implied(term, conditions)) {
+            continue;
+        }
+        let matcher = Matcher { source, shape, own: &own, table_rows };
+        let (span, settled) = matcher.span(conditions.iter().chain(&implied));
+        let unions = conditions.iter().filter_map(|or| matcher.union(or, conditions));
+        for (spans, settled) in [(vec![span], settled)].into_iter().chain(unions) {
+            let candidate = matcher.candidate(spans, settled, wish.order);
+            if candidate.rank(wish) < best.rank(wish) {
+                best = candidate;
+            }
+        }
+    }
+    best
+}
+
+/// A date or a timestamp that is compared with a finer type is cast first, which hides it from its
+/// index. These are wider bounds on the column itself, within which the real test is then made.
+fn implied_by(condition: &Expr, own: &SlotSet) -> Vec<Expr> {
+    let (comparison, cast, value) = match condition.as_apply() {
+        Some((Op::Compare(test), [left, right])) if left.reads_any(own) => (*test, left, right),
+        Some((Op::Compare(test), [left, right])) => (test.flipped(), right, left),
+        _ => return Vec::new(),
+    };
+    let Some((&Op::Cast { from, to }, [column])) = cast.as_apply() else { return Vec::new() };
+    if !matches!((from, to), (Type::Date | Type::Timestamp, Type::Timestamp | Type::Timestamptz)) {
+        return Vec::new();
+    }
+    let bound = |&(test, days): &(Comparison, i32)| {
+        let near = Expr::apply(Op::Cast { from: to, to: from }, vec![value.clone()], from);
+        let beyond = Expr::apply(Op::Shift { days }, vec![near], from);
+        Expr::apply(Op::Compare(test), vec![column.clone(), beyond], Type::Bool)
+    };
+    let bounds = [(Comparison::GreaterOrEqual, -1), (Comparison::LessOrEqual, 1)];
+    let bounds = match comparison {
+        Comparison::Equal => &bounds[..],
+        Comparison::Greater | Comparison::GreaterOrEqual => &bounds[..1],
+        Comparison::Less | Comparison::LessOrEqual => &bounds[1..],
+        Comparison::NotEqual => &[],
+    };
+    bounds.iter().map(bound).collect()
+}
+
+fn is_implied(term: &Expr, conditions: &[Expr]) -> bool {
+    conditions.iter().any(|condition| match (term.as_apply(), condition.as_apply()) {
+        (Some((Op::IsNotNull, [tested])), Some((Op::Compare(_), sides))) => sides.contains(tested),
+        _ => term == condition || term.is_equivalent(condition),
+    })
+}
+
+struct Matcher<'a> {
+    source: &'a TableSource,
+    shape: &'a IndexShape,
+    own: &'a SlotSet,
+    table_rows: f64,
+}
+
+impl Matcher<'_> {
+    fn index(&self) -> &Index {
+        &self.source.row.table.indexes[self.shape.position]
+    }
+
+    fn candidate(&self, spans: Vec<Span>, settled: Vec<usize>, order: &[SortKey]) -> Candidate {
+        let index = self.index();
+        let pointed = spans.iter().all(|span| span.is_point(index));
+        let partial = if self.shape.predicate.is_empty() { 1.0 } else { EDGE_SHARES[1] };
+        let rows_in = |span: &Span| match span.is_point(index) {
+            true => span.keys(),
+            false => span.rows(self.table_rows) * partial,
+        };
+        let rows: f64 = spans.iter().map(rows_in).sum();
+        let single = pointed && rows <= 1.0;
+        let direction =
+            if single { Some(Direction::Forward) } else { self.direction(&spans, order) };
+        let clustered = index.entries == self.source.row.table.rows;
+        let path = Path {
+            index: Some(self.shape.position),
+            spans,
+            direction: direction.unwrap_or(Direction::Forward),
+        };
+        let cost_per_row = if clustered { 1.0 } else { SECONDARY_COST };
+        Candidate { path, settled, ordered: direction.is_some(), pointed, rows, cost_per_row }
+    }
+
+    /// The narrowest span that holds every row that meets `conditions`, and those it settles.
+    fn span<'c>(&self, conditions: impl Iterator<Item = &'c Expr> + Clone) -> (Span, Vec<usize>) {
+        let (mut span, mut settled) = (Span::default(), Vec::new());
+        for part in &self.shape.parts {
+            let (mut equal, mut lower, mut upper) = (None, None, None);
+            for (position, condition) in conditions.clone().enumerate() {
+                match self.restriction(condition, part) {
+                    Some(Restriction::Equal(Choice::Any(_))) if span.keys() > 1.0 => {}
+                    Some(Restriction::Equal(choice)) => {
+                        if matches!(equal, None | Some((_, Choice::Any(_)))) {
+                            equal = Some((position, choice));
+                        }
+                    }
+                    Some(Restriction::Lower(edge)) => lower = lower.or(Some((position, edge))),
+                    Some(Restriction::Upper(edge)) => upper = upper.or(Some((position, edge))),
+                    None => {}
+                }
+            }
+            let Some((position, choice)) = equal else {
+                settled.extend(lower.iter().chain(&upper).map(|(position, _)| *position));
+                span.lower = lower.map(|(_, edge)| edge);
+                span.upper = upper.map(|(_, edge)| edge);
+                break;
+            };
+            settled.push(position);
+            span.equal.push(choice);
+        }
+        (span, settled)
+    }
+
+    /// A span for each arm of an OR, which is also what comparisons of rows have become.
+    fn union(&self, or: &Expr, conditions: &[Expr]) -> Option<(Vec<Span>, Vec<usize>)> {
+        let Some((Op::Or, arms)) = or.as_apply() else { return None };
+        if arms.len().saturating_mul(conditions.len()) > SPANS_MAX {
+            return None;
+        }
+        let span_of = |arm: &Expr| {
+            let terms = arm.conjuncts();
+            let (span, settled) = self.span(terms.iter().chain(conditions));
+            let helps = settled.iter().any(|&position| position < terms.len());
+            (helps && !span.is_everything()).then_some(span)
+        };
+        Some((arms.iter().map(span_of).collect::<Option<_>>()?, Vec::new()))
+    }
+
+    fn restriction(&self, condition: &Expr, part: &Expr) -> Option<Restriction> {
+        let truth = |truth| Choice::One(Expr::constant(Value::Bool(truth), Type::Bool));
+        let known = |value: &Expr| !value.is_volatile() && !value.reads_any(self.own);
+        if condition == part {
+            return Some(Restriction::Equal(truth(true)));
+        }
+        let choice = match condition.as_apply()? {
+            (Op::Compare(comparison), [left, right]) if left == part && known(right) => {
+                return compared(*comparison, right);
+            }
+            (Op::Compare(comparison), [left, right]) if right == part && known(left) => {
+                return compared(comparison.flipped(), left);
+            }
+            (Op::Not, [tested]) if tested == part => truth(false),
+            (Op::IsNull, [tested]) if tested == part => Choice::Null,
+            (Op::In, [tested, list @ ..]) if tested == part && list.iter().all(known) => {
+                Choice::Any(Expr::apply(Op::Array(tested.ty), list.to_vec(), Type::Unknown))
+            }
+            (op, [tested, array]) if op.is_membership() && tested == part && known(array) => {
+                Choice::Any(array.clone())
+            }
+            _ => return None,
+        };
+        Some(Restriction::Equal(choice))
+    }
+
+    /// Which way to read the spans so that rows come in `order`, if either does.
+    fn direction(&self, spans: &[Span], order: &[SortKey]) -> Option<Direction> {
+        let is_fixed = |part: usize| {
+            let choice = spans[0].equal.get(part);
+            matches!(choice, Some(Choice::One(_) | Choice::Null))
+                && spans.iter().all(|span| span.equal.get(part) == choice)
+        };
+        let parts = &self.shape.parts;
+        let is_constant =
+            |key: &SortKey| (0..parts.len()).any(|part| parts[part] == key.expr && is_fixed(part));
+        let mut varying = (0..parts.len()).filter(|&part| !is_fixed(part));
+        let mut backward = None;
+        for key in order.iter().filter(|key| !is_constant(key)) {
+            let part = varying.next().filter(|&part| parts[part] == key.expr)?;
+            let stored = &self.index().parts[part];
+            let reversed = stored.descending != key.order.descending;
+            let table = &self.source.row.table;
+            let never_null = stored.column().is_some_and(|id| table.column(id).not_null)
+                || spans.iter().all(|span| span.excludes_null(part));
+            let nulls_fit = (stored.nulls_first != key.order.nulls_first) == reversed;
+            if *backward.get_or_insert(reversed) != reversed || !(never_null || nulls_fit) {
+                return None;
+            }
+        }
+        Some(if backward == Some(true) { Direction::Backward } else { Direction::Forward })
+    }
+}
+
+impl Span {
+    fn excludes_null(&self, part: usize) -> bool {
+        match self.equal.get(part) {
+            Some(choice) => *choice != Choice::Null,
+            None => part == self.equal.len() && (self.lower.is_some() || self.upper.is_some()),
+        }
+    }
+}
+
+fn compared(comparison: Comparison, value: &Expr) -> Option<Restriction> {
+    let edge = |inclusive| Edge { value: value.clone(), inclusive };
+    match comparison {
+        Comparison::Equal => Some(Restriction::Equal(Choice::One(value.clone()))),
+        Comparison::NotEqual => None,
+        Comparison::Less => Some(Restriction::Upper(edge(false))),
+        Comparison::LessOrEqual => Some(Restriction::Upper(edge(true))),
+        Comparison::Greater => Some(Restriction::Lower(edge(false))),
+        Comparison::GreaterOrEqual => Some(Restriction::Lower(edge(true))),
+    }
+}

@@ -1,0 +1,239 @@
+//! The walk down a relation that turns it into a plan.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rookery_kv::{IndexId, Transaction};
+use rookery_value::Type;
+use rookery_value::key::Order;
+
+use super::path::InterestingOrder;
+use super::scan::OpenClaim;
+use super::{
+    Append, CacheId, Computed, Grouping, Limit, Over, Plan, Query, Relation, SortKey, Stage, Step,
+};
+use crate::Cache;
+use crate::catalog::Oid;
+use crate::expr::{Comparison, Expr, Op, SlotSet};
+
+/// The guess at how often a correlated subquery, or the step of a recursion, will run.
+pub(super) const CORRELATED_RUNS: f64 = 100.0;
+
+pub struct Planner<'a> {
+    pub(super) knowledge: Option<(&'a dyn Transaction, &'a Cache)>,
+    /// Set while it compares orders of joins, which is what a sample is worth taking for.
+    pub(super) is_ordering: Cell<bool>,
+    /// The tables of which it would have liked a sample.
+    pub unsampled: RefCell<BTreeSet<Oid>>,
+    /// The claims of the lock stages that the walk is now beneath.
+    pub(super) claims: Vec<OpenClaim>,
+    /// The slots and conditions that estimates have looked at so far.
+    pub(super) effort: Cell<usize>,
+    /// Whether a plan goes through the whole catalog.
+    pub reads_catalog: bool,
+    /// The rows of the tables that a plan searches with SKIP LOCKED.
+    pub searched: BTreeSet<IndexId>,
+    caches: u32,
+}
+
+/// What the steps above ask of a relation.
+#[derive(Clone, Default)]
+pub(super) struct Demand<'a> {
+    /// Its plan must test these. All that they read from elsewhere is filled before it runs.
+    pub conditions: Vec<Expr>,
+    /// The slots that are read above, apart from those of `conditions`.
+    pub needed: SlotSet,
+    pub wish: InterestingOrder<'a>,
+    pub repeat: Repeat,
+    /// Every row goes straight on to a lock stage, if it comes in the order of `wish`.
+    pub direct: bool,
+}
+
+/// How often a plan runs, and which slots differ from one run to the next.
+#[derive(Clone, Default)]
+pub(super) struct Repeat {
+    pub varying: SlotSet,
+    pub runs: f64,
+}
+
+pub(super) struct Planned {
+    pub plan: Plan,
+    /// Whether the rows come in the order that was wished for.
+    pub ordered: bool,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(knowledge: Option<(&'a dyn Transaction, &'a Cache)>) -> Planner<'a> {
+        let (is_ordering, unsampled, claims, effort, searched, caches) = Default::default();
+        Planner {
+            knowledge,
+            is_ordering,
+            unsampled,
+            claims,
+            effort,
+            reads_catalog: false,
+            searched,
+            caches,
+        }
+    }
+
+    pub fn new_cache(&mut self) -> CacheId {
+        self.caches += 1;
+        CacheId(self.caches)
+    }
+
+    /// A plan that fills the `needed` slots. `limited` says that only its first rows matter.
+    pub fn plan(&mut self, relation: Relation, needed: SlotSet, limited: bool) -> Plan {
+        let varying = relation.free();
+        let runs = if varying.is_empty() { 1.0 } else { CORRELATED_RUNS };
+        let (wish, repeat) = (InterestingOrder { order: &[], limited }, Repeat { varying, runs });
+        self.meet(relation, Demand { needed, wish, repeat, ..Demand::default() }).plan
+    }
+
+    pub(super) fn meet(&mut self, relation: Relation, mut demand: Demand) -> Planned {
+        match relation {
+            Relation::Filter(input, mut conditions) => {
+                conditions.append(&mut demand.conditions);
+                self.meet(*input, Demand { conditions, ..demand })
+            }
+            _ if self.is_worth_hashing(&relation, &demand) => self.hash(relation, demand).0,
+            Relation::Table(source) => self.scan(&source, demand),
+            Relation::Source(source) => {
+                let ordered = source.plan.rows <= 1.0;
+                let mut plan = source.plan.clone();
+                if let Step::Computed(computed) = &mut plan.step {
+                    match computed.by_name(&demand) {
+                        Some(narrowed) => *computed = Arc::new(narrowed),
+                        None => self.reads_catalog |= computed.rows.reads_catalog(),
+                    }
+                }
+                Planned { plan: plan.filter(demand.conditions), ordered }
+            }
+            Relation::Join { kind, left, right, on } => self.join(kind, *left, *right, on, demand),
+            Relation::Stage(input, stage) => self.stage(*input, stage, demand),
+        }
+    }
+
+    fn stage(&mut self, input: Relation, mut stage: Stage, above: Demand) -> Planned {
+        let defined = input.defines();
+        let (early, late): (Vec<_>, Vec<_>) =
+            above.conditions.into_iter().partition(|test| stage.lets_through(test, &defined));
+        let mut needed = above.needed;
+        late.iter().for_each(|condition| condition.add_slots(&mut needed));
+        stage.prune(&needed);
+        let mut carried = needed.intersection(&defined).copied().collect();
+        stage.exprs().iter().for_each(|expr| expr.add_slots(&mut needed));
+
+        let keeps_order = stage.keeps_order(above.wish.order);
+        let limited = above.wish.limited;
+        let wish = match &stage {
+            _ if keeps_order => above.wish,
+            Stage::Sort(keys) => InterestingOrder { order: keys, limited },
+            Stage::Limit(limit) => InterestingOrder { order: &[], limited: limit.count.is_some() },
+            _ => InterestingOrder::default(),
+        };
+        if let Stage::Window(_) = stage {
+            carried = needed.intersection(&defined).copied().collect();
+        }
+        let passes_all = matches!(stage, Stage::Compute(_) | Stage::Sort(_)) && late.is_empty();
+        // A scan cannot tell whether a sort will hold its rows back, unless it hears of the order.
+        let hides_sort = !keeps_order && !above.wish.order.is_empty();
+        let direct = above.direct && passes_all && !hides_sort;
+        let below = Demand { conditions: early, needed, wish, repeat: above.repeat, direct };
+        let Planned { plan: input, ordered } = match &stage {
+            Stage::Lock(claims) => self.lock(input, claims, below),
+            Stage::Group(grouping) => self.group_input(input, grouping, below),
+            _ => self.meet(input, below),
+        };
+
+        let rows = stage.rows_from(input.rows);
+        let step = match stage {
+            Stage::Lock(_) => input.step,
+            Stage::Sort(_) if ordered => input.step,
+            Stage::Compute(task) if task.is_empty() => input.step,
+            Stage::Compute(task) => Step::Compute(Arc::new(Over { input, task, carried })),
+            Stage::Expand(task) => Step::Expand(Arc::new(Over { input, task, carried })),
+            Stage::Group(task) => Step::Group(Arc::new(Over { input, task, carried })),
+            Stage::Window(task) => Step::Window(Arc::new(Over { input, task: *task, carried })),
+            Stage::Sort(task) => Step::Sort(Arc::new(Over { input, task, carried })),
+            Stage::Distinct(task) => Step::Distinct(Arc::new(Over { input, task, carried })),
+            Stage::Limit(task) => Step::Limit(Arc::new(Over { input, task: *task, carried })),
+        };
+        let ordered = rows <= 1.0 || (keeps_order && ordered);
+        Planned { plan: Plan { step, rows }.filter(late), ordered }
+    }
+
+    /// Plans what a grouping reads. If it only wants minima and maxima that indexes have at their
+    /// ends, it is fed those rows alone.
+    fn group_input(&mut self, input: Relation, grouping: &Grouping, demand: Demand) -> Planned {
+        let ends = extremes(grouping).filter(|ends| {
+            let is_at_hand = |end| {
+                let wish = InterestingOrder { order: std::slice::from_ref(end), limited: true };
+                self.estimate(&input, &demand.conditions, wish).ordered
+            };
+            !input.is_volatile() && ends.iter().all(is_at_hand)
+        });
+        let Some(ends) = ends else { return self.meet(input, demand) };
+        let arm = |end: SortKey| {
+            let present = Expr::apply(Op::IsNotNull, vec![end.expr.clone()], Type::Bool);
+            let count = Some(Expr::constant(1.into(), Type::Int8));
+            let first = Stage::Limit(Box::new(Limit { offset: None, count, ties: Vec::new() }));
+            let mut conditions = demand.conditions.clone();
+            conditions.push(present);
+            let sorted = Relation::Filter(Box::new(input.clone()), conditions);
+            let demand = Demand { conditions: Vec::new(), ..demand.clone() };
+            let plan = self.meet(sorted.then(Stage::Sort(vec![end])).then(first), demand).plan;
+            Query { plan, outputs: Vec::new(), is_volatile_within: false }
+        };
+        let arms: Vec<_> = ends.into_iter().map(arm).collect();
+        let rows = arms.len() as f64;
+        let step = Step::Append(Arc::new(Append { arms, slots: Vec::new() }));
+        Planned { plan: Plan { step, rows }, ordered: false }
+    }
+}
+
+impl Computed {
+    /// The same for one name, if a condition fixes that and no column is read that it does not cover.
+    fn by_name(&self, demand: &Demand) -> Option<Computed> {
+        let covered = Vec::from_iter(self.rows.columns_by_name().iter().map(|&at| self.slots[at]));
+        let column = Some(*covered.first()?);
+        let mut read = demand.needed.clone();
+        demand.conditions.iter().for_each(|condition| condition.add_slots(&mut read));
+        if self.slots.iter().any(|slot| read.contains(slot) && !covered.contains(slot)) {
+            return None;
+        }
+        let is_column = |expr: &Expr| match expr.as_apply() {
+            Some((Op::Cast { to: Type::Text, .. }, [operand])) => operand.as_slot() == column,
+            _ => expr.as_slot() == column,
+        };
+        let is_fixed =
+            |expr: &Expr| expr.is_pure() && !expr.is_volatile() && expr.slots().is_empty();
+        let name = demand.conditions.iter().find_map(|condition| {
+            let (Op::Compare(Comparison::Equal), [one, other]) = condition.as_apply()? else {
+                return None;
+            };
+            let mut sides = [(one, other), (other, one)].into_iter();
+            sides.find(|it| is_column(it.0) && is_fixed(it.1)).map(|it| it.1.clone())
+        })?;
+        Some(Computed { rows: self.rows.clone(), slots: self.slots.clone(), name: Some(name) })
+    }
+}
+
+/// For each call, the order whose first row decides it, if all calls are of that kind.
+fn extremes(grouping: &Grouping) -> Option<Vec<SortKey>> {
+    if !grouping.keys.is_empty() || !(1..=4).contains(&grouping.calls.len()) {
+        return None;
+    }
+    let ends = grouping.calls.iter().map(|(_, call)| {
+        let descending = match call.aggregate.name() {
+            "min" => false,
+            "max" => true,
+            _ => return None,
+        };
+        let expr = call.arguments.first().filter(|_| call.filter.is_none())?.clone();
+        let order = Order { descending, nulls_first: descending };
+        (!expr.is_volatile()).then_some(SortKey { expr, order })
+    });
+    ends.collect()
+}

@@ -1,0 +1,65 @@
+//! What a statement knows of its connection. The connection is at a gateway and the statement at
+//! a leader that may change, so all of this travels with each request.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use rookery_kv::{self as kv, Spilled, Wait};
+use rookery_value::{Notice, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::activity::Sessions;
+use crate::catalog::Oid;
+use crate::{AdvisoryLock, DdlContinuation};
+
+pub trait Session: rookery_function::Context + Sessions + Send + Sync {
+    /// Schema names, unquoted.
+    fn search_path(&self) -> &Arc<[String]>;
+
+    /// The name and the value of each, as SHOW ALL gives them.
+    fn all_settings(&self) -> Vec<(&str, &str)>;
+
+    fn is_read_only(&self) -> bool;
+
+    /// Whether the statement stands between BEGIN and COMMIT, or among others in one query.
+    fn in_block(&self) -> bool;
+
+    fn notify(&mut self, notice: Notice);
+
+    /// To be kept for the next request.
+    fn drawn(&mut self) -> &mut Drawn;
+
+    /// Has the statement go on, in another transaction, once this one has committed.
+    fn leave(&mut self, sequel: DdlContinuation);
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+
+    /// Starts a job on another thread.
+    fn offload(&self, job: Box<dyn FnOnce() + Send>);
+
+    /// Puts a block on disk, within the tenant's limit.
+    fn spill(&self, bytes: Vec<u8>) -> BoxFuture<'static, kv::Result<Arc<dyn Spilled>>>;
+
+    /// Takes an advisory lock that outlasts the transaction. False only under [`Wait::No`].
+    fn lock(&mut self, lock: AdvisoryLock, wait: Wait) -> BoxFuture<'_, Result<bool>>;
+
+    /// Undoes one `lock`, and says whether there was one.
+    fn unlock(&mut self, lock: AdvisoryLock) -> Result<bool>;
+
+    fn unlock_all(&mut self) -> Result<()>;
+
+    /// Call it before doing what no rollback undoes, and what must not be done twice.
+    fn bar_repetition(&mut self) -> Result<()>;
+
+    /// Whether the session has the lock. If so, it keeps it at least until the transaction ends.
+    fn prolong(&mut self, lock: AdvisoryLock) -> Result<bool>;
+}
+
+/// What `currval` and `lastval` remember.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Drawn {
+    pub(crate) values: BTreeMap<Oid, i64>,
+    pub(crate) last: Option<Oid>,
+}

@@ -1,0 +1,69 @@
+//! New rows that wait together, so that a split tenant checks all their keys in a round or two.
+
+use rookery_kv::{Access, Read, Sees};
+use rookery_value::{Error, Result, SqlState, Value};
+
+use super::{IndexWriter, TableWriter, Uniqueness};
+use crate::Context;
+
+const ROWS_MAX: usize = 256;
+const BYTES_MAX: usize = 1 << 20;
+
+/// Rows that were completed, each with whatever its writer must remember of it.
+#[derive(Default)]
+pub struct Batch<T> {
+    rows: Vec<(T, Vec<Value>)>,
+    bytes: usize,
+}
+
+impl<T> Batch<T> {
+    pub fn push(&mut self, label: T, values: &[Value]) {
+        self.bytes += values.iter().map(Value::memory_bytes).sum::<usize>();
+        self.rows.push((label, values.to_vec()));
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.rows.len() >= ROWS_MAX || self.bytes >= BYTES_MAX
+    }
+
+    /// Hands the rows over to be inserted, having announced what that will read.
+    pub async fn take(
+        &mut self,
+        context: &mut Context<'_>,
+        writer: &TableWriter,
+    ) -> Result<Vec<(T, Vec<Value>)>> {
+        let (rows, mut reads) = (std::mem::take(&mut self.rows), Vec::new());
+        self.bytes = 0;
+        for (_, values) in &rows {
+            reads.extend(writer.indexes().filter_map(|index| index.claim_for(context, values)));
+            reads.extend(writer.parents.iter().filter_map(|link| link.check_for(context, values)));
+        }
+        context.prefetch_reads(reads).await?;
+        Ok(rows)
+    }
+}
+
+/// Whether an error came of meeting another transaction, after which this one must write no more.
+pub fn is_conflict(error: &Error) -> bool {
+    [SqlState::SERIALIZATION_FAILURE, SqlState::DEADLOCK_DETECTED, SqlState::LOCK_NOT_AVAILABLE]
+        .contains(&error.state)
+}
+
+impl IndexWriter {
+    /// The read that shows a new row's key to be unique. An error is left for the write to meet.
+    pub fn claim_for(&self, context: &mut Context<'_>, values: &[Value]) -> Option<Read> {
+        if !self.index.unique {
+            return None;
+        }
+        let mut key = Vec::new();
+        let entry = self.entry(context, values, &[], &mut key).ok()??;
+        let (index, access, sees) = (self.index.entries, Access::EXCLUSIVE, Sees::Everything);
+        (entry.uniqueness == Uniqueness::ByKey).then_some(Read {
+            index,
+            key,
+            access,
+            sees,
+            expects_row: false,
+        })
+    }
+}

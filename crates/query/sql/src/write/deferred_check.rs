@@ -1,0 +1,132 @@
+//! What a write leaves to be checked or done once its statement, or its transaction, is over.
+//!
+//! A duty is a suspicion, not a verdict: it is settled against the rows as they are by then. A
+//! child that finds its parent at once leaves none, since whoever removes the parent leaves one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rookery_value::{Error, Result, Value};
+use serde::{Deserialize, Serialize};
+
+use super::WRITE_STEPS;
+use super::queue::Queue;
+use crate::Context;
+use crate::catalog::{Oid, Timing};
+
+/// `table` is the one that has the constraint. Keys are in the types of the parent's columns.
+#[derive(Serialize, Deserialize)]
+pub enum DeferredCheck {
+    /// The row at `row_key` was written while its parent was not there.
+    Orphan { table: Oid, constraint: Oid, row_key: Vec<u8>, key: Vec<Value> },
+    /// A parent's key was deleted, or changed to `new`.
+    ParentGone { table: Oid, constraint: Oid, old: Vec<Value>, new: Option<Vec<Value>> },
+    /// A deferrable unique index had two entries with these parts.
+    Unique { table: Oid, index: Oid, parts: Vec<u8>, error: Error },
+}
+
+#[derive(Clone, Default)]
+pub struct DeferredChecks {
+    due: Queue,
+    deferred: Queue,
+    /// The tables whose writes left the deferred ones.
+    waiting: BTreeSet<Oid>,
+    /// What SET CONSTRAINTS said of all constraints, and then of some: true is DEFERRED.
+    defer_all: Option<bool>,
+    defer: BTreeMap<Oid, bool>,
+}
+
+impl DeferredChecks {
+    pub fn is_empty(&self) -> bool {
+        self.due.is_empty() && self.deferred.is_empty()
+    }
+
+    pub fn wait_on(&self, table: Oid) -> bool {
+        self.waiting.contains(&table)
+    }
+
+    fn defers(&self, constraint: Oid, timing: Timing) -> bool {
+        let told = self.defer.get(&constraint).copied().or(self.defer_all);
+        timing != Timing::NotDeferrable && told.unwrap_or(timing == Timing::InitiallyDeferred)
+    }
+}
+
+impl Context<'_> {
+    pub(super) async fn owe(&mut self, deferred_check: DeferredCheck) -> Result<()> {
+        self.state.duties.due.push(self.kv, &deferred_check).await
+    }
+
+    /// Ends a statement: does the duties that are due, and those that they lead to.
+    pub(crate) async fn settle(&mut self) -> Result<()> {
+        while !self.state.duties.due.is_empty() {
+            Box::pin(self.discharge_next()).await?;
+            self.take_turns(WRITE_STEPS).await;
+        }
+        Ok(())
+    }
+
+    /// SET CONSTRAINTS, for some or for all.
+    pub(crate) async fn set_constraints(
+        &mut self,
+        some: Option<&[Oid]>,
+        defer: bool,
+    ) -> Result<()> {
+        self.settle().await?;
+        let duties = &mut self.state.duties;
+        match some {
+            Some(some) => duties.defer.extend(some.iter().map(|&oid| (oid, defer))),
+            None => (duties.defer_all, duties.defer) = (Some(defer), BTreeMap::new()),
+        }
+        if !defer {
+            duties.due = std::mem::take(&mut duties.deferred);
+            duties.waiting.clear();
+        }
+        self.settle().await
+    }
+
+    /// A duty whose constraint has been dropped is dropped too.
+    async fn discharge_next(&mut self) -> Result<()> {
+        let Some(deferred_check) = self.state.duties.due.pop::<DeferredCheck>(self.kv).await?
+        else {
+            return Ok(());
+        };
+        let (DeferredCheck::Orphan { table, .. }
+        | DeferredCheck::ParentGone { table, .. }
+        | DeferredCheck::Unique { table, .. }) = deferred_check;
+        self.rely_on(&[table]).await?;
+        if self.catalog().entry(table).is_none() {
+            return Ok(());
+        }
+        let writer = self.generation().writer(table)?;
+        let link = |constraint| writer.parents.iter().find(|link| link.key.oid == constraint);
+        match &deferred_check {
+            DeferredCheck::Orphan { constraint, row_key, key, .. } => match link(*constraint) {
+                Some(link) if self.state.duties.defers(*constraint, link.key.timing) => {
+                    self.defer(table, &deferred_check).await
+                }
+                Some(link) => link.settle_orphan(self, row_key, key).await,
+                None => Ok(()),
+            },
+            DeferredCheck::ParentGone { constraint, old, new, .. } => match link(*constraint) {
+                Some(link) if self.state.duties.defers(*constraint, link.timing_for(new)) => {
+                    self.defer(link.key.parent, &deferred_check).await
+                }
+                Some(link) => link.settle_bereaved(self, &writer, old, new.as_deref()).await,
+                None => Ok(()),
+            },
+            DeferredCheck::Unique { index, parts, error, .. } => {
+                let found = writer.secondary.iter().find(|bound| bound.index.oid == *index);
+                let Some(index) = found else { return Ok(()) };
+                let constraint = index.index.constraint.as_ref();
+                if constraint.is_some_and(|key| self.state.duties.defers(key.oid, key.timing)) {
+                    return self.defer(table, &deferred_check).await;
+                }
+                if index.count(self, parts, 2).await? > 1 { Err(error.clone()) } else { Ok(()) }
+            }
+        }
+    }
+
+    async fn defer(&mut self, written: Oid, deferred_check: &DeferredCheck) -> Result<()> {
+        self.state.duties.waiting.insert(written);
+        self.state.duties.deferred.push(self.kv, deferred_check).await
+    }
+}

@@ -1,0 +1,451 @@
+//! A foreign key at work: finding a child's parent, and a parent's children.
+//!
+//! A child locks only the existence of its parent's key, so it never waits for an update of the
+//! parent's other columns. Children are found through the index that pins most of their columns,
+//! or else by reading the whole table, as PostgreSQL does.
+
+use std::sync::Arc;
+
+use rookery_kv::{Access, ColumnSet, Direction, KeyRange, Pair, Read, Scan, Sees};
+use rookery_value::cast::{self, CastContext};
+use rookery_value::{Error, Result, SqlState, Type, Value};
+use rustc_hash::FxHashSet;
+
+use super::deferred_check::DeferredCheck;
+use super::writer::Found;
+use super::{Buffers, TableWriter, default_of, violation};
+use crate::Context;
+use crate::catalog::{Action, Catalog, ForeignKey, Index, IndexPart, Table, Timing, row};
+use crate::error::KvResult;
+use crate::execute::Frame;
+use crate::expr::is_identical;
+
+const CHILDREN_PER_READ: usize = 256;
+const CHILD_STEPS: usize = 512;
+const KNOWN_PARENTS_BYTES_MAX: usize = 16 << 20;
+/// What remembering a key costs beyond its bytes.
+const KNOWN_PARENT_OVERHEAD_BYTES: usize = 48;
+
+type Key = smallvec::SmallVec<[Value; 4]>;
+
+/// Parents that one pass over a table has found and locked. Most have many children.
+#[derive(Default)]
+pub struct KnownParents {
+    keys: FxHashSet<Vec<u8>>,
+    bytes: usize,
+    /// The key that is being checked.
+    buffer: Vec<u8>,
+}
+
+impl KnownParents {
+    fn remember(&mut self) {
+        if self.bytes >= KNOWN_PARENTS_BYTES_MAX {
+            self.keys.clear();
+            self.bytes = 0;
+        }
+        self.bytes += self.buffer.len() + KNOWN_PARENT_OVERHEAD_BYTES;
+        self.keys.insert(self.buffer.clone());
+    }
+}
+
+pub struct Link {
+    pub key: ForeignKey,
+    child: Arc<Table>,
+    parent: Arc<Table>,
+    pub child_columns: ColumnSet,
+    pub parent_columns: ColumnSet,
+    /// For each column of the key, its position in the child and in the parent.
+    pairs: Vec<(usize, usize)>,
+    to_parent: Route,
+    to_children: Route,
+}
+
+/// An index, and for each of its leading parts, the column of the key that gives its value.
+struct Route {
+    entries: rookery_kv::IndexId,
+    parts: Vec<(usize, IndexPart)>,
+}
+
+impl Route {
+    fn through(index: &Index, place_in_key: impl Fn(&IndexPart) -> Option<usize>) -> Route {
+        let parts = index.parts.iter().map_while(|part| Some((place_in_key(part)?, part.clone())));
+        Route { entries: index.entries, parts: parts.collect() }
+    }
+
+    fn encode(&self, key: &[Value], bytes: &mut Vec<u8>) {
+        bytes.clear();
+        for (place, part) in &self.parts {
+            row::push_part(bytes, part, &key[*place]);
+        }
+    }
+}
+
+impl Link {
+    pub fn new(catalog: &Catalog, child: &Arc<Table>, key: &ForeignKey) -> Link {
+        let parent = catalog.table(key.parent);
+        let columns = key.columns.iter().zip(&key.parent_columns);
+        let index = parent.indexes.iter().find(|index| index.oid == key.parent_index);
+        let to_parent = Route::through(index.expect("a foreign key keeps its index"), |part| {
+            key.parent_columns.iter().position(|&id| part.column() == Some(id))
+        });
+        let place_in_child = |part: &IndexPart| {
+            columns.clone().position(|(&own, &theirs)| {
+                part.column() == Some(own)
+                    && are_alike(child.column(own).ty, parent.column(theirs).ty)
+            })
+        };
+        let whole = child
+            .valid_indexes()
+            .filter(|index| index.predicate.is_none() && index.method.has_entries());
+        let to_children = (whole.map(|index| Route::through(index, place_in_child)))
+            .chain([Route { entries: child.rows, parts: Vec::new() }])
+            .max_by_key(|route| (route.parts.len(), route.entries == child.rows))
+            .expect("there is always the table itself");
+        Link {
+            key: key.clone(),
+            child: child.clone(),
+            parent: parent.clone(),
+            child_columns: key.columns.iter().copied().collect(),
+            parent_columns: key.parent_columns.iter().copied().collect(),
+            pairs: columns.map(|(&a, &b)| (child.position(a), parent.position(b))).collect(),
+            to_parent,
+            to_children,
+        }
+    }
+
+    /// Whether a column of the one type can refer to a column of the other.
+    pub fn can_join(child: Type, parent: Type) -> bool {
+        are_alike(child, parent) || cast::allowed(child, parent, CastContext::Implicit)
+    }
+
+    pub fn child_differs(&self, old: &[Value], new: &[Value]) -> bool {
+        self.pairs.iter().any(|&(position, _)| old[position] != new[position])
+    }
+
+    pub async fn child_written(
+        &self,
+        context: &mut Context<'_>,
+        row_key: &[u8],
+        values: &[Value],
+        buffer: &mut Vec<u8>,
+    ) -> Result<()> {
+        let Some(key) = self.needed_parent(context, values)? else { return Ok(()) };
+        if self.parent_exists(context, &key, buffer).await? {
+            return Ok(());
+        }
+        let (table, constraint, key) = (self.child.oid, self.key.oid, key.into_vec());
+        context
+            .owe(DeferredCheck::Orphan { table, constraint, row_key: row_key.to_vec(), key })
+            .await
+    }
+
+    /// The read that will look for a child's parent. An error is left for the check to meet.
+    pub fn check_for(&self, context: &Context<'_>, values: &[Value]) -> Option<Read> {
+        let (parent, mut key) = (self.needed_parent(context, values).ok()??, Vec::new());
+        self.to_parent.encode(&parent, &mut key);
+        let (index, access, sees) = (self.to_parent.entries, Access::REFERENCE, Sees::Everything);
+        Some(Read { index, key, access, sees, expects_row: true })
+    }
+
+    /// `new` is `None` for a deletion.
+    pub async fn parent_written(
+        &self,
+        context: &mut Context<'_>,
+        old: &[Value],
+        new: Option<&[Value]>,
+    ) -> Result<()> {
+        let key_of = |row: &[Value]| self.pairs.iter().map(|&(_, at)| row[at].clone()).collect();
+        let (old, new): (Vec<Value>, _) = (key_of(old), new.map(key_of));
+        // As in PostgreSQL, 2.0 to 2 is a change, which a cascade passes on.
+        let is_same = |new: &Vec<Value>| new.iter().zip(&old).all(|(a, b)| is_identical(a, b));
+        if old.iter().any(Value::is_null) || new.as_ref().is_some_and(is_same) {
+            return Ok(());
+        }
+        let (table, constraint) = (self.child.oid, self.key.oid);
+        context.owe(DeferredCheck::ParentGone { table, constraint, old, new }).await
+    }
+
+    /// Checks a row that is older than the constraint.
+    pub async fn verify(
+        &self,
+        context: &mut Context<'_>,
+        values: &[Value],
+        known: &mut KnownParents,
+    ) -> Result<()> {
+        let Some(key) = self.needed_parent(context, values)? else { return Ok(()) };
+        self.to_parent.encode(&key, &mut known.buffer);
+        if known.keys.contains(&known.buffer) {
+            return Ok(());
+        }
+        if !self.parent_exists(context, &key, &mut known.buffer).await? {
+            return Err(self.orphan_error(context, &key));
+        }
+        known.remember();
+        Ok(())
+    }
+
+    /// Only NO ACTION can be deferred.
+    pub(super) fn timing_for(&self, new: &Option<Vec<Value>>) -> Timing {
+        match self.action(new.is_some()) {
+            Action::Refuse => self.key.timing,
+            _ => Timing::NotDeferrable,
+        }
+    }
+
+    pub(super) async fn settle_orphan(
+        &self,
+        context: &mut Context<'_>,
+        row_key: &[u8],
+        key: &[Value],
+    ) -> Result<()> {
+        if self.parent_exists(context, key, &mut Vec::new()).await? {
+            return Ok(());
+        }
+        // The child is almost always where it was written, which saves looking for it.
+        let access = Access::read(self.child_columns);
+        let stored =
+            context.kv.get(self.child.rows, row_key, access, Sees::Everything).await.sql()?;
+        let in_place = stored.map_or(Ok(false), |stored| self.refers(context, &stored, key))?;
+        if in_place || self.has_children(context, key).await? {
+            return Err(self.orphan_error(context, key));
+        }
+        Ok(())
+    }
+
+    pub(super) async fn settle_bereaved(
+        &self,
+        context: &mut Context<'_>,
+        writer: &TableWriter,
+        old: &[Value],
+        new: Option<&[Value]>,
+    ) -> Result<()> {
+        let action = self.action(new.is_some());
+        if matches!(action, Action::Cascade | Action::SetNull | Action::SetDefault) {
+            self.follow(context, writer, old, new).await?;
+        }
+        let at_risk = match action {
+            Action::Cascade | Action::SetNull => false,
+            Action::Restrict => true,
+            // The default may be the very key that went.
+            Action::Refuse | Action::SetDefault => {
+                !self.parent_exists(context, old, &mut Vec::new()).await?
+            }
+        };
+        if at_risk && self.has_children(context, old).await? {
+            return Err(self.referenced_error(context, old));
+        }
+        Ok(())
+    }
+
+    fn action(&self, is_update: bool) -> Action {
+        if is_update { self.key.on_update } else { self.key.on_delete }
+    }
+
+    /// Deletes or updates the children of `old`.
+    async fn follow(
+        &self,
+        context: &mut Context<'_>,
+        writer: &TableWriter,
+        old: &[Value],
+        new: Option<&[Value]>,
+    ) -> Result<()> {
+        let deletes = new.is_none() && self.key.on_delete == Action::Cascade;
+        let chosen = &self.key.delete_sets;
+        let is_set = |at: usize| {
+            new.is_some() || chosen.is_empty() || chosen.contains(&self.child.columns[at].id)
+        };
+        let places: Vec<_> = (0..self.pairs.len()).filter(|&i| is_set(self.pairs[i].0)).collect();
+        let change = writer.change(places.iter().map(|&place| self.pairs[place].0).collect());
+        let access = if deletes { Access::EXCLUSIVE } else { change.access };
+        let mut values = vec![Value::Null; self.child.columns.len()];
+        let mut buffers = Buffers::default();
+        let mut scan = self.scan_children(old, CHILDREN_PER_READ);
+        while let Some(keys) = self.next_children(context, &mut scan, old).await? {
+            for key in &keys {
+                let stored = context.kv.get(self.child.rows, key, access, Sees::Everything).await;
+                let Some(stored) = &stored.sql()? else { continue };
+                row::decode(&self.child, stored, access.reads(), &mut values)?;
+                let found = Found { key, stored, values: &values };
+                if deletes {
+                    writer.delete(context, found, &mut buffers).await?;
+                    continue;
+                }
+                let mut changed = values.clone();
+                for &place in &places {
+                    changed[self.pairs[place].0] = self.replacement(context, place, new).await?;
+                }
+                writer.update(context, &change, found, &mut changed, &mut buffers).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// What the action puts in one column of a child's key.
+    async fn replacement(
+        &self,
+        context: &mut Context<'_>,
+        place: usize,
+        new: Option<&[Value]>,
+    ) -> Result<Value> {
+        let (position, theirs) = self.pairs[place];
+        let (column, from) = (&self.child.columns[position], self.parent.columns[theirs].ty);
+        match (self.action(new.is_some()), new) {
+            (Action::Cascade, Some(new)) => {
+                let value =
+                    cast::cast(new[place].clone(), from, column.ty, context.session.settings())?;
+                cast::apply_typmod(value, column.ty, column.typmod, CastContext::Assignment)
+            }
+            (Action::SetDefault, _) => {
+                let (default, shape) = {
+                    let mut binder = context.formula_binder();
+                    let row = binder.add_table(&self.child, None);
+                    (default_of(&mut binder, &row, position)?, binder.finish()?.shape)
+                };
+                default.value(context, &mut Frame::new(&shape, Vec::new())).await
+            }
+            _ => Ok(Value::Null),
+        }
+    }
+
+    /// The key that a child refers to, unless its NULLs excuse it.
+    fn needed_parent(&self, context: &Context<'_>, values: &[Value]) -> Result<Option<Key>> {
+        match self.pairs.iter().filter(|&&(position, _)| values[position].is_null()).count() {
+            0 => {}
+            nulls if nulls < self.pairs.len() && self.key.match_full => {
+                let detail = "MATCH FULL does not allow mixing of null and nonnull key values.";
+                return Err(self.child_error(context).with_detail(detail));
+            }
+            _ => return Ok(None),
+        }
+        self.parent_key(context, values).map(Some)
+    }
+
+    fn parent_key(&self, context: &Context<'_>, values: &[Value]) -> Result<Key> {
+        let convert = |&(own, theirs): &(usize, usize)| {
+            let (from, to) = (self.child.columns[own].ty, self.parent.columns[theirs].ty);
+            match values[own].clone() {
+                value if value.is_null() || are_alike(from, to) => Ok(value),
+                value => cast::cast(value, from, to, context.session.settings()),
+            }
+        };
+        self.pairs.iter().map(convert).collect()
+    }
+
+    async fn parent_exists(
+        &self,
+        context: &mut Context<'_>,
+        key: &[Value],
+        buffer: &mut Vec<u8>,
+    ) -> Result<bool> {
+        self.to_parent.encode(key, buffer);
+        let found =
+            context.kv.get(self.to_parent.entries, buffer, Access::REFERENCE, Sees::Everything);
+        Ok(found.await.sql()?.is_some())
+    }
+
+    fn refers(&self, context: &Context<'_>, stored: &[u8], key: &[Value]) -> Result<bool> {
+        let mut values = vec![Value::Null; self.child.columns.len()];
+        row::decode(&self.child, stored, self.child_columns, &mut values)?;
+        Ok(*self.parent_key(context, &values)? == *key)
+    }
+
+    fn scan_children(&self, key: &[Value], limit: usize) -> Scan {
+        let mut prefix = Vec::new();
+        self.to_children.encode(key, &mut prefix);
+        Scan {
+            index: self.to_children.entries,
+            range: KeyRange::prefixed(&prefix),
+            direction: Direction::Forward,
+            access: Access::read(self.child_columns),
+            sees: Sees::Everything,
+            limit: Some(limit),
+        }
+    }
+
+    /// The row keys of some more children, possibly none, or `None` at the end.
+    async fn next_children(
+        &self,
+        context: &mut Context<'_>,
+        scan: &mut Scan,
+        key: &[Value],
+    ) -> Result<Option<Vec<Vec<u8>>>> {
+        let pairs: Vec<Pair> = context.kv.scan(scan).await.sql()?;
+        if pairs.is_empty() {
+            return Ok(None);
+        }
+        let mut children = Vec::new();
+        context.take_turns(pairs.len() * CHILD_STEPS).await;
+        for (mut row_key, mut stored) in pairs {
+            if scan.index != self.child.rows {
+                row_key = row::pointer(&stored).to_vec();
+                let found = context.kv.get(self.child.rows, &row_key, scan.access, scan.sees).await;
+                stored = found.sql()?.unwrap_or_default();
+            }
+            if self.refers(context, &stored, key)? {
+                children.push(row_key);
+            }
+        }
+        Ok(Some(children))
+    }
+
+    async fn has_children(&self, context: &mut Context<'_>, key: &[Value]) -> Result<bool> {
+        let exact = self.to_children.parts.len() >= self.pairs.len();
+        let mut scan = self.scan_children(key, if exact { 1 } else { CHILDREN_PER_READ });
+        while let Some(children) = self.next_children(context, &mut scan, key).await? {
+            if !children.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn child_error(&self, context: &Context<'_>) -> Error {
+        let message = format!(
+            "insert or update on table \"{}\" violates foreign key constraint \"{}\"",
+            self.child.name, self.key.name
+        );
+        self.error(context, message)
+    }
+
+    fn orphan_error(&self, context: &Context<'_>, key: &[Value]) -> Error {
+        let key = self.describe(context, key, |(own, _)| &self.child.columns[own].name);
+        let detail = format!("{key} is not present in table \"{}\".", self.parent.name);
+        self.child_error(context).with_detail(detail)
+    }
+
+    fn referenced_error(&self, context: &Context<'_>, key: &[Value]) -> Error {
+        let (parent, child, name) = (&self.parent.name, &self.child.name, &self.key.name);
+        let message = format!(
+            "update or delete on table \"{parent}\" violates foreign key constraint \"{name}\" on \
+             table \"{child}\""
+        );
+        let key = self.describe(context, key, |(_, theirs)| &self.parent.columns[theirs].name);
+        let detail = format!("{key} is still referenced from table \"{child}\".");
+        self.error(context, message).with_detail(detail)
+    }
+
+    fn error(&self, context: &Context<'_>, message: String) -> Error {
+        let error = Error::new(SqlState::FOREIGN_KEY_VIOLATION, message);
+        violation::on_table(error.with_constraint(&self.key.name), context, &self.child)
+    }
+
+    fn describe<'a>(
+        &self,
+        context: &Context<'_>,
+        key: &[Value],
+        name: impl Fn((usize, usize)) -> &'a String,
+    ) -> String {
+        violation::key(self.pairs.iter().zip(key).map(|(&pair, value)| {
+            (name(pair).clone(), violation::show(context, value, self.parent.columns[pair.1].ty))
+        }))
+    }
+}
+
+/// Whether equal values of two types are one [`Value`], with one key.
+fn are_alike(a: Type, b: Type) -> bool {
+    let is_text = |ty| matches!(ty, Type::Text | Type::Varchar | Type::Name);
+    a == b
+        || (a.is_integer() && b.is_integer())
+        || (a.is_float() && b.is_float())
+        || (is_text(a) && is_text(b))
+}

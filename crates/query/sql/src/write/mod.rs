@@ -1,0 +1,173 @@
+//! INSERT, UPDATE, DELETE and MERGE.
+//!
+//! A statement computes rows and hands them to the table's [`TableWriter`], which alone writes
+//! rows and index entries, and enforces what can be told from one row. What cannot, because a
+//! later row may put it right, becomes a *duty* that is settled when the statement ends, or at
+//! commit if its constraint is deferred.
+//!
+//! Left out: writing to slices of arrays, and `WHERE CURRENT OF`.
+
+mod assignment;
+mod batch;
+mod bulk;
+mod changed;
+mod conflict;
+mod deferred_check;
+mod entry;
+mod insert;
+mod link;
+mod merge;
+mod modify;
+mod queue;
+mod rival;
+mod violation;
+mod writer;
+
+use std::sync::Arc;
+
+use rookery_kv::ColumnSet;
+use rookery_syntax::ast::{self, NodeEnum};
+use rookery_value::{Error, Result, Value};
+
+pub use assignment::{default_of, target_positions};
+pub use batch::Batch;
+pub use bulk::Bulk;
+pub use changed::ChangedRows;
+pub use deferred_check::DeferredChecks;
+pub use entry::{IndexWriter, Uniqueness};
+pub use link::{KnownParents, Link};
+pub use violation::{describe_key, on_table};
+pub use writer::{Buffers, TableWriter};
+
+use crate::Context;
+use crate::bind::{Binder, Clause};
+use crate::catalog::Table;
+use crate::execute::Frame;
+use crate::expr::SlotSet;
+use crate::plan::{Output, Plan, TableRow};
+use insert::Insert;
+use merge::Merge;
+use modify::Modify;
+
+/// What writing a row counts for, towards giving other tasks a turn.
+pub const WRITE_STEPS: usize = 2048;
+
+pub struct Write {
+    kind: Kind,
+    /// Its writing WITH queries that nothing reads. As in PostgreSQL they run after it, last first.
+    afterwards: Vec<Arc<Write>>,
+}
+
+enum Kind {
+    Insert(Box<Insert>),
+    Modify(Box<Modify>),
+    Merge(Box<Merge>),
+}
+
+pub fn bind(binder: &mut Binder<'_>, statement: &NodeEnum) -> Result<Write> {
+    let kind = match statement {
+        NodeEnum::InsertStmt(insert) => Kind::Insert(Box::new(Insert::bind(binder, insert)?)),
+        NodeEnum::UpdateStmt(update) => Kind::Modify(Box::new(Modify::update(binder, update)?)),
+        NodeEnum::DeleteStmt(delete) => Kind::Modify(Box::new(Modify::delete(binder, delete)?)),
+        NodeEnum::MergeStmt(merge) => Kind::Merge(Box::new(Merge::bind(binder, merge)?)),
+        _ => return Err(Error::unsupported("this kind of statement here")),
+    };
+    let write = Write { kind, afterwards: binder.take_unread_writes() };
+    binder.note_target(write.source().0.oid);
+    Ok(write)
+}
+
+impl Write {
+    pub fn command(&self) -> &'static str {
+        match &self.kind {
+            Kind::Insert(_) => "INSERT",
+            Kind::Merge(_) => "MERGE",
+            Kind::Modify(modify) => modify.command(),
+        }
+    }
+
+    /// The table that it writes, and the plan of the rows that it takes, if they come from one.
+    pub fn source(&self) -> (&Table, Option<&Plan>) {
+        match &self.kind {
+            Kind::Insert(insert) => (&insert.target.table, insert.query.as_ref()),
+            Kind::Modify(modify) => (&modify.target.table, Some(&modify.plan)),
+            Kind::Merge(merge) => (&merge.target.table, Some(&merge.plan)),
+        }
+    }
+
+    pub fn outputs(&self) -> &[Output] {
+        match &self.kind {
+            Kind::Insert(insert) => &insert.returning,
+            Kind::Modify(modify) => &modify.returning,
+            Kind::Merge(_) => &[],
+        }
+    }
+
+    /// Gives the number of rows written. The caller settles the duties that it leaves.
+    pub async fn run(
+        &self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        returned: &mut Vec<Vec<Value>>,
+    ) -> Result<u64> {
+        let mut tally = Tally { outputs: self.outputs(), returned, count: 0 };
+        match &self.kind {
+            Kind::Insert(insert) => insert.run(context, frame, &mut tally).await?,
+            Kind::Modify(modify) => modify.run(context, frame, &mut tally).await?,
+            Kind::Merge(merge) => Box::pin(merge.run(context, frame, &mut tally)).await?,
+        }
+        for write in self.afterwards.iter().rev() {
+            Box::pin(write.run(context, frame, &mut Vec::new())).await?;
+        }
+        Ok(tally.count)
+    }
+}
+
+/// Counts the rows that were written, and gathers what RETURNING makes of them.
+struct Tally<'a> {
+    outputs: &'a [Output],
+    returned: &'a mut Vec<Vec<Value>>,
+    count: u64,
+}
+
+impl Tally<'_> {
+    async fn record(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
+        self.count += 1;
+        if self.outputs.is_empty() {
+            return Ok(());
+        }
+        let mut row = Vec::with_capacity(self.outputs.len());
+        for output in self.outputs {
+            row.push(output.expr.value(context, frame).await?);
+        }
+        frame.hold(size_of_val(&row) + row.iter().map(Value::memory_bytes).sum::<usize>())?;
+        self.returned.push(row);
+        Ok(())
+    }
+}
+
+fn bind_returning(
+    binder: &mut Binder<'_>,
+    clause: Option<&ast::ReturningClause>,
+) -> Result<Vec<Output>> {
+    match clause {
+        None => Ok(Vec::new()),
+        Some(clause) if clause.options.is_empty() => {
+            binder.outputs(&clause.exprs, Clause::Returning)
+        }
+        Some(_) => Err(Error::unsupported("RETURNING WITH")),
+    }
+}
+
+pub fn columns_at(table: &Table, positions: impl IntoIterator<Item = usize>) -> ColumnSet {
+    positions.into_iter().map(|position| table.columns[position].id).collect()
+}
+
+/// Adds the slots that hold `columns` of `row`.
+fn need(slots: &mut SlotSet, row: &TableRow, columns: ColumnSet) {
+    for (position, column) in row.table.columns.iter().enumerate() {
+        if columns.overlaps(ColumnSet::of(column.id)) {
+            slots.insert(row.slot(position));
+        }
+    }
+}

@@ -1,0 +1,458 @@
+//! The one place where a table's rows and index entries are written.
+//!
+//! W1. A key that must be unique is read with the write lock that inserting it needs.
+//! W2. An update logs only the cells that it sets, and holds read locks on every column that
+//!     shares an index, a constraint or a generated column with them (DESIGN.md, H6). Its
+//!     [`Change`] names them before the row is first read, so no lock is upgraded.
+//! W3. An update that sets a column of the row's key owns every column, since it may move them.
+//!     It takes the row's existence only if it does: generated SQL often sets a key to itself,
+//!     and that must not wait for the row's children.
+
+use std::sync::Arc;
+
+use rookery_kv::{Access, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees, cells};
+use rookery_value::{Result, Value};
+
+use super::deferred_check::DeferredCheck;
+use super::entry::{Entry, IndexWriter, Uniqueness};
+use super::link::Link;
+use super::{WRITE_STEPS, columns_at, violation};
+use crate::Context;
+use crate::bind::{Binder, Clause};
+use crate::catalog::{Catalog, Table, row};
+use crate::error::KvResult;
+use crate::expr::Expr;
+use crate::system::Names;
+
+/// A table with its formulas and foreign keys bound.
+pub struct TableWriter {
+    pub table: Arc<Table>,
+    pub clustered: Option<IndexWriter>,
+    pub secondary: Vec<IndexWriter>,
+    /// In the order of the table's checks.
+    checks: Vec<Derived>,
+    generated: Vec<(usize, Derived)>,
+    /// The table's own foreign keys.
+    pub parents: Vec<Link>,
+    /// The foreign keys that point at it.
+    children: Vec<Link>,
+}
+
+struct Derived {
+    expr: Expr,
+    inputs: ColumnSet,
+}
+
+/// What an update does to each row, whatever the values.
+pub struct Change {
+    /// The columns that are set, generated ones too, in order.
+    positions: Vec<usize>,
+    written: ColumnSet,
+    /// What to lock. Every column that it reads must be given in the old and the new row.
+    pub access: Access,
+    may_move: bool,
+}
+
+/// A row as it was read, under the locks that its write needs.
+#[derive(Clone, Copy)]
+pub struct Found<'a> {
+    pub key: &'a [u8],
+    pub stored: &'a [u8],
+    pub values: &'a [Value],
+}
+
+/// Kept from row to row, to save allocations.
+#[derive(Default)]
+pub struct Buffers {
+    pub(super) encoder: row::Encoder,
+    pub(super) row_key: Vec<u8>,
+    pub(super) key: Vec<u8>,
+    old_key: Vec<u8>,
+}
+
+impl TableWriter {
+    pub fn new(catalog: &Catalog, table: &Arc<Table>) -> Result<TableWriter> {
+        let search_path = [catalog.schema(table.schema).name.clone()];
+        // Stored formulas name other entries by their oids.
+        let names = Names::of_stored_text(catalog, &search_path);
+        let binder = &mut Binder::new(names, &[]);
+        let row = &binder.add_table(table, None);
+        let mut checks = Vec::new();
+        for check in &table.checks {
+            let expr = binder.formula(&check.condition.sql, row, Clause::Check)?;
+            checks
+                .push(Derived { expr, inputs: check.condition.columns.iter().copied().collect() });
+        }
+        let mut generated = Vec::new();
+        for (position, column) in table.columns.iter().enumerate() {
+            let Some(formula) = column.generation() else { continue };
+            let expr = binder.formula(&formula.sql, row, Clause::Generated)?;
+            let inputs = formula.columns.iter().copied().collect();
+            generated.push((position, Derived { expr: binder.assign(expr, column)?, inputs }));
+        }
+        let mut bind_index = |index| IndexWriter::new(binder, row, index);
+        let link = |(child, key)| Link::new(catalog, child, key);
+        Ok(TableWriter {
+            table: table.clone(),
+            clustered: table.clustered().map(&mut bind_index).transpose()?,
+            secondary: table.secondary().map(&mut bind_index).collect::<Result<_>>()?,
+            checks,
+            generated,
+            parents: table.foreign_keys.iter().map(|key| (table, key)).map(link).collect(),
+            children: catalog.references_to(table.oid).map(link).collect(),
+        })
+    }
+
+    pub fn indexes(&self) -> impl Iterator<Item = &IndexWriter> {
+        self.clustered.iter().chain(&self.secondary)
+    }
+
+    /// W2 and W3, for an update that sets the columns at `positions`.
+    pub fn change(&self, mut positions: Vec<usize>) -> Change {
+        let set = columns_at(&self.table, positions.iter().copied());
+        let stale = self.generated.iter().filter(|(_, derived)| derived.inputs.overlaps(set));
+        positions.extend(stale.map(|(position, _)| position));
+        positions.sort_unstable();
+        positions.dedup();
+        let written = columns_at(&self.table, positions.iter().copied());
+        if self.clustered.as_ref().is_some_and(|key| key.inputs.overlaps(written)) {
+            let all = columns_at(&self.table, 0..self.table.columns.len());
+            return Change { positions, written, access: Access::new(all, all), may_move: true };
+        }
+        let groups = (self.secondary.iter().map(|index| index.inputs))
+            .chain(self.checks.iter().map(|check| check.inputs))
+            .chain(self.parents.iter().map(|link| link.child_columns))
+            .chain(self.children.iter().map(|link| link.parent_columns));
+        let unproven = self.checks.iter().zip(&self.table.checks).filter(|(_, c)| !c.validated);
+        let computed = self.generated.iter().filter(|(position, _)| positions.contains(position));
+        let read = (groups.filter(|group| group.overlaps(written)))
+            .chain(unproven.map(|(check, _)| check.inputs))
+            .chain(computed.map(|(_, derived)| derived.inputs))
+            .fold(ColumnSet::NONE, |all, group| all | group);
+        Change { positions, written, access: Access::new(read, written), may_move: false }
+    }
+
+    /// Whether no index, foreign key or generated column hangs on what `change` writes.
+    pub fn touches_row_alone(&self, change: &Change) -> bool {
+        let mut groups = (self.indexes().map(|index| index.inputs))
+            .chain(self.generated.iter().map(|(_, derived)| derived.inputs))
+            .chain(self.parents.iter().map(|link| link.child_columns))
+            .chain(self.children.iter().map(|link| link.parent_columns));
+        !groups.any(|group| group.overlaps(change.written))
+    }
+
+    /// Whether a row that `change` has made keeps its NOT NULL and CHECK constraints.
+    pub fn admits(
+        &self,
+        context: &mut Context<'_>,
+        change: &Change,
+        new: &[Value],
+    ) -> Result<bool> {
+        let positions = change.positions.iter().copied();
+        Ok(self.flaw(context, new, positions, Some(change.written))?.is_none())
+    }
+
+    /// The columns of a row that [`TableWriter::delete`] needs.
+    pub fn delete_inputs(&self) -> ColumnSet {
+        (self.secondary.iter().map(|index| index.inputs))
+            .chain(self.children.iter().map(|link| link.parent_columns))
+            .fold(ColumnSet::NONE, |all, group| all | group)
+    }
+
+    /// Fills in a new row's generated columns, and checks the row by itself.
+    pub fn complete(&self, context: &mut Context<'_>, values: &mut [Value]) -> Result<()> {
+        for (position, derived) in &self.generated {
+            values[*position] = derived.expr.eval_row(context, values)?;
+        }
+        match self.flaw(context, values, 0..values.len(), None)? {
+            Some(error) => Err(violation::with_row(error, context, &self.table, values)),
+            None => Ok(()),
+        }
+    }
+
+    /// Adds a row that was completed.
+    pub async fn insert(
+        &self,
+        context: &mut Context<'_>,
+        values: &[Value],
+        buffers: &mut Buffers,
+    ) -> Result<()> {
+        let Buffers { encoder, row_key, key, .. } = buffers;
+        self.place(context, values, row_key)?;
+        self.insert_row(context, row_key, encoder.owned_row(&self.table, values), values).await?;
+        self.enter_row(context, row_key, values, key).await
+    }
+
+    pub(super) async fn insert_row(
+        &self,
+        context: &mut Context<'_>,
+        row_key: &[u8],
+        row: Vec<u8>,
+        values: &[Value],
+    ) -> Result<()> {
+        if let Some(clustered) = &self.clustered {
+            self.claim(context, clustered, row_key, values).await?;
+        }
+        context.state.searches.own.note_insert(self.table.rows, row_key);
+        context.insert(self.table.rows, row_key, row).await
+    }
+
+    /// Gives a row that was just inserted its index entries, and looks for its parents.
+    pub(super) async fn enter_row(
+        &self,
+        context: &mut Context<'_>,
+        row_key: &[u8],
+        values: &[Value],
+        key: &mut Vec<u8>,
+    ) -> Result<()> {
+        context.take_turns(WRITE_STEPS).await;
+        for index in &self.secondary {
+            if let Some(entry) = index.entry(context, values, row_key, key)? {
+                self.insert_entry(context, index, (key, entry), row_key, values).await?;
+            }
+        }
+        for link in &self.parents {
+            link.child_written(context, row_key, values, key).await?;
+        }
+        Ok(())
+    }
+
+    /// `new` is a copy of the old values with those of `change` set.
+    pub async fn update(
+        &self,
+        context: &mut Context<'_>,
+        change: &Change,
+        old: Found<'_>,
+        new: &mut [Value],
+        buffers: &mut Buffers,
+    ) -> Result<()> {
+        context.take_turns(WRITE_STEPS).await;
+        for (position, derived) in &self.generated {
+            if change.positions.contains(position) {
+                new[*position] = derived.expr.eval_row(context, new)?;
+            }
+        }
+        let positions = change.positions.iter().copied();
+        if let Some(error) = self.flaw(context, new, positions.clone(), Some(change.written))? {
+            return Err(Box::pin(self.explain(context, error, change, old.key, new)).await?);
+        }
+        context.before_change(self, old.key).await?;
+        let Buffers { encoder, row_key, key, old_key } = buffers;
+        let rows = self.table.rows;
+        if change.may_move {
+            self.place(context, new, row_key)?;
+        }
+        let moved = change.may_move && row_key != old.key;
+        let row_key = if moved { row_key } else { old.key };
+        if let Some(clustered) = self.clustered.as_ref().filter(|_| moved) {
+            self.claim(context, clustered, row_key, new).await?;
+            context.state.searches.own.note_insert(rows, row_key);
+            context.delete(rows, old.key, old.stored).await?;
+            context.insert(rows, row_key, encoder.row(&self.table, new).to_vec()).await?;
+        } else {
+            let patch = encoder.cells(positions.map(|at| (&self.table.columns[at], &new[at])));
+            context.kv.update(rows, old.key, old.stored, patch.to_vec()).await.sql()?;
+            context.state.snapshots.note_update(rows, old.key, old.stored, patch);
+            context.spill_images().await;
+        }
+        for index in &self.secondary {
+            if !moved && !index.inputs.overlaps(change.written) {
+                continue;
+            }
+            let before = index.entry(context, old.values, old.key, old_key)?;
+            let after = index.entry(context, new, row_key, key)?;
+            if !moved && before == after && old_key == key {
+                continue;
+            }
+            if before.is_some() {
+                index.remove(context, old_key, old.key).await?;
+            }
+            if let Some(entry) = after {
+                self.insert_entry(context, index, (key, entry), row_key, new).await?;
+            }
+        }
+        for link in self.children.iter().filter(|l| l.parent_columns.overlaps(change.written)) {
+            link.parent_written(context, old.values, Some(new)).await?;
+        }
+        for link in self.parents.iter().filter(|l| l.child_columns.overlaps(change.written)) {
+            if link.child_differs(old.values, new) {
+                link.child_written(context, row_key, new, key).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn delete(
+        &self,
+        context: &mut Context<'_>,
+        old: Found<'_>,
+        buffers: &mut Buffers,
+    ) -> Result<()> {
+        context.take_turns(WRITE_STEPS).await;
+        context.before_change(self, old.key).await?;
+        context.delete(self.table.rows, old.key, old.stored).await?;
+        for index in &self.secondary {
+            if index.entry(context, old.values, old.key, &mut buffers.key)?.is_some() {
+                index.remove(context, &buffers.key, old.key).await?;
+            }
+        }
+        for link in &self.children {
+            link.parent_written(context, old.values, None).await?;
+        }
+        Ok(())
+    }
+
+    /// Puts a new row's key in `key`.
+    pub fn place(
+        &self,
+        context: &mut Context<'_>,
+        values: &[Value],
+        key: &mut Vec<u8>,
+    ) -> Result<()> {
+        match &self.clustered {
+            Some(clustered) => clustered.entry(context, values, &[], key).map(drop),
+            None => {
+                key.clear();
+                key.extend_from_slice(&context.kv.unique_id().sql()?.to_be_bytes());
+                Ok(())
+            }
+        }
+    }
+
+    /// The first NOT NULL or CHECK that a row breaks. For an update, only those it can have broken.
+    fn flaw(
+        &self,
+        context: &mut Context<'_>,
+        values: &[Value],
+        positions: impl Iterator<Item = usize>,
+        written: Option<ColumnSet>,
+    ) -> Result<Option<rookery_value::Error>> {
+        for position in positions {
+            let column = &self.table.columns[position];
+            if column.not_null && values[position].is_null() {
+                return Ok(Some(violation::null(context, &self.table, column)));
+            }
+        }
+        for (bound, check) in self.checks.iter().zip(&self.table.checks) {
+            let at_risk = !check.validated || written.is_none_or(|set| set.overlaps(bound.inputs));
+            if at_risk && bound.expr.eval_row(context, values)?.as_bool() == Some(false) {
+                return Ok(Some(violation::check(context, &self.table, check)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Adds the failing row to an update's error. The client will see every column of it, so the
+    /// others are locked and read now (DESIGN.md, R3).
+    async fn explain(
+        &self,
+        context: &mut Context<'_>,
+        error: rookery_value::Error,
+        change: &Change,
+        key: &[u8],
+        new: &[Value],
+    ) -> Result<rookery_value::Error> {
+        let access = Access::read(ColumnSet::ALL);
+        let stored = context.kv.get(self.table.rows, key, access, Sees::Everything).await.sql()?;
+        let mut whole = new.to_vec();
+        row::decode(&self.table, &stored.unwrap_or_default(), ColumnSet::ALL, &mut whole)?;
+        for &position in &change.positions {
+            whole[position] = new[position].clone();
+        }
+        Ok(violation::with_row(error, context, &self.table, &whole))
+    }
+
+    /// W1.
+    async fn claim(
+        &self,
+        context: &mut Context<'_>,
+        index: &IndexWriter,
+        key: &[u8],
+        values: &[Value],
+    ) -> Result<()> {
+        let holder = context.kv.get(index.index.entries, key, Access::EXCLUSIVE, Sees::Everything);
+        match holder.await.sql()? {
+            None => Ok(()),
+            Some(_) => Err(violation::duplicate(context, &self.table, index, values)?),
+        }
+    }
+
+    async fn insert_entry(
+        &self,
+        context: &mut Context<'_>,
+        index: &IndexWriter,
+        (key, entry): (&[u8], Entry),
+        row_key: &[u8],
+        values: &[Value],
+    ) -> Result<()> {
+        match entry.uniqueness {
+            Uniqueness::Free => {}
+            Uniqueness::ByKey => self.claim(context, index, key, values).await?,
+            Uniqueness::Eventual => {
+                let parts = &key[..entry.parts_bytes];
+                if index.count(context, parts, 1).await? > 0 {
+                    let error = violation::duplicate(context, &self.table, index, values)?;
+                    let (table, index, parts) = (self.table.oid, index.index.oid, parts.to_vec());
+                    context.owe(DeferredCheck::Unique { table, index, parts, error }).await?;
+                }
+            }
+        }
+        context.insert(index.index.entries, key, cells::single(row_key)).await
+    }
+}
+
+/// Writes of a row or an entry, which open cursors must not see.
+impl Context<'_> {
+    async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> Result<()> {
+        self.kv.insert(index, key, row).await.sql()?;
+        self.state.snapshots.note_insert(index, key);
+        self.spill_images().await;
+        Ok(())
+    }
+
+    async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> Result<()> {
+        self.kv.delete(index, key, old).await.sql()?;
+        self.state.snapshots.note_delete(index, key, old);
+        self.spill_images().await;
+        Ok(())
+    }
+}
+
+impl IndexWriter {
+    /// In an index that is being built, the row may have no entry yet, and its key be another's.
+    async fn remove(&self, context: &mut Context<'_>, key: &[u8], row_key: &[u8]) -> Result<()> {
+        let (entries, pointer) = (self.index.entries, cells::single(row_key));
+        if !self.index.is_valid {
+            let entry = context.kv.get(entries, key, Access::EXCLUSIVE, Sees::Everything).await;
+            if entry.sql()?.as_ref() != Some(&pointer) {
+                return Ok(());
+            }
+        }
+        context.delete(entries, key, &pointer).await
+    }
+
+    /// Locks the entries that have these parts as W1 does, and counts them until there are `enough`.
+    pub async fn count(
+        &self,
+        context: &mut Context<'_>,
+        parts: &[u8],
+        enough: usize,
+    ) -> Result<usize> {
+        let mut scan = Scan {
+            index: self.index.entries,
+            range: KeyRange::prefixed(parts),
+            direction: Direction::Forward,
+            access: Access::EXCLUSIVE,
+            sees: Sees::Everything,
+            limit: Some(enough),
+        };
+        let mut count = 0;
+        while count < enough {
+            match context.kv.scan(&mut scan).await.sql()?.len() {
+                0 => break,
+                more => count += more,
+            }
+        }
+        Ok(count)
+    }
+}

@@ -1,0 +1,339 @@
+//! Work for the disk. The host describes it, the shell runs it where it may block, and the result
+//! comes back as an event. Jobs may run in any order and at once; the host starts only those that
+//! can.
+
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use rookery_layout::PartitionId;
+use rookery_runtime::{NodeId, format};
+use rookery_storage::{
+    self as storage, Entry, GroupId, Log, LogWrite, Order, Reach, Store, StoreBatch, StoreWrite,
+};
+use serde::Serialize;
+use serde_bytes::ByteBuf;
+
+use crate::apply::Applier;
+use crate::message::Chunk;
+use crate::record::Record;
+use crate::state::{Generation, Prefix};
+use crate::{Members, Position, State, View};
+
+/// The most that one job reads from the log.
+pub(crate) const READ_BYTES_MAX: usize = 1 << 20;
+/// Commits share a link and a store with the chunks of a snapshot, and wait behind each.
+const CHUNK_BYTES_MAX: usize = 256 << 10;
+
+pub struct Job(pub(crate) Work);
+
+pub struct Done(pub(crate) Outcome);
+
+pub(crate) enum Work {
+    WriteLog(Vec<LogWrite>),
+    FlushStore,
+    /// Small applications for many partitions, which share one write to the store.
+    Apply(Vec<Application>),
+    Load(PartitionId, Box<Record>),
+    Erase(PartitionId),
+    ReadEntries(PartitionId, Range<u64>),
+    ReadChunk {
+        view: View,
+        start: ByteBuf,
+        to: NodeId,
+        purpose: Purpose,
+    },
+    Install(Box<Installation>),
+    /// Replicas as they are, and the members that each is to go on with.
+    Salvage(Vec<(PartitionId, Record, Members)>),
+    SetAside(PartitionId, Box<Record>),
+}
+
+pub(crate) enum Outcome {
+    LogWritten,
+    StoreFlushed {
+        /// On the disk, or the most there is if that is not known.
+        spare_bytes: u64,
+    },
+    /// For each partition, its new view and how many commands that includes.
+    Applied(Vec<(View, usize)>),
+    Loaded(PartitionId, Box<(State, Vec<Entry>)>),
+    Erased(PartitionId),
+    Salvaged(Vec<(PartitionId, Members)>),
+    /// With the term of the last entry.
+    SetAside(PartitionId, u64),
+    /// With the reason. The replica is untouched, so the node can go on.
+    NotSetAside(PartitionId, String),
+    EntriesRead(PartitionId, Vec<Entry>),
+    ChunkRead {
+        partition: PartitionId,
+        chunk: Box<Chunk>,
+        to: NodeId,
+    },
+    Installed(PartitionId, Option<Box<State>>),
+}
+
+pub(crate) struct Application {
+    pub partition: PartitionId,
+    pub state: Arc<State>,
+    pub through: u64,
+    /// The next entries, or `None` if they must be read from the log.
+    pub entries: Option<Vec<Entry>>,
+}
+
+pub(crate) struct Installation {
+    pub partition: PartitionId,
+    pub generation: Generation,
+    /// The replica has no rows, so whatever state the store holds for it is left from long ago.
+    pub blank: bool,
+    pub chunk: Chunk,
+    pub purpose: Purpose,
+}
+
+/// What a copy is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Move,
+    /// The partition is short of a replica until it ends.
+    Repair,
+}
+
+impl Job {
+    /// About how much of a snapshot the job copies, if it is one that the shell may hold back.
+    pub fn copied_bytes(&self) -> Option<(PartitionId, usize, Purpose)> {
+        match &self.0 {
+            Work::ReadChunk { view, purpose, .. } => {
+                let bytes = CHUNK_BYTES_MAX.min(view.state.stored_bytes() as usize);
+                Some((view.partition, bytes, *purpose))
+            }
+            Work::Install(it) => Some((it.partition, it.chunk.size_bytes(), it.purpose)),
+            _ => None,
+        }
+    }
+
+    pub fn writes_log(&self) -> bool {
+        matches!(self.0, Work::WriteLog(_))
+    }
+
+    /// An error means that the disk cannot be trusted, and the node must stop.
+    pub fn run(self, log: &dyn Log, store: &dyn Store) -> storage::Result<Done> {
+        Ok(Done(match self.0 {
+            Work::WriteLog(writes) => log.write(writes).map(|()| Outcome::LogWritten)?,
+            Work::FlushStore => {
+                store.flush()?;
+                log.reclaim()?;
+                Outcome::StoreFlushed { spare_bytes: spare_bytes(store) }
+            }
+            Work::Apply(applications) => Outcome::Applied(apply(applications, log, store)?),
+            Work::Load(partition, record) => {
+                Outcome::Loaded(partition, Box::new(load(partition, &record, log, store)?))
+            }
+            Work::Erase(partition) => {
+                let mut batch = StoreBatch::default();
+                Prefix::partition(partition).erase(&mut batch);
+                store.write(batch).map(|()| Outcome::Erased(partition))?
+            }
+            Work::ReadEntries(partition, indexes) => {
+                // They may have been truncated meanwhile, and Raft will then ask for a snapshot.
+                let entries = log.entries(GroupId(partition.0), indexes, READ_BYTES_MAX)?;
+                Outcome::EntriesRead(partition, entries.unwrap_or_default())
+            }
+            Work::ReadChunk { view, start, to, .. } => {
+                let chunk = Box::new(read_chunk(&view, start)?);
+                Outcome::ChunkRead { partition: view.partition, chunk, to }
+            }
+            Work::Salvage(replicas) => salvage(replicas, log, store)?,
+            Work::SetAside(partition, record) => match set_aside(partition, &record, log, store) {
+                Err(storage::Error::Io(reason)) => Outcome::NotSetAside(partition, reason),
+                outcome => outcome?,
+            },
+            Work::Install(installation) => install(*installation, store)?,
+        }))
+    }
+}
+
+fn spare_bytes(store: &dyn Store) -> u64 {
+    store.room().map_or(u64::MAX, |room| room.spare_bytes.try_into().unwrap_or(0))
+}
+
+fn apply(
+    applications: Vec<Application>,
+    log: &dyn Log,
+    store: &dyn Store,
+) -> storage::Result<Vec<(View, usize)>> {
+    let mut batch = StoreBatch::default();
+    let mut applied = Vec::with_capacity(applications.len());
+    for Application { partition, state, through, entries } in applications {
+        let indexes = state.applied.index + 1..through + 1;
+        let entries = entries.map_or_else(|| read_held(log, partition, indexes), Ok)?;
+        let state = Arc::unwrap_or_clone(state);
+        let mut applier = Applier { partition, state, store, batch: &mut batch };
+        let commands = applier.apply(&entries)?;
+        applied.push((partition, Arc::new(applier.state), commands));
+    }
+    store.write(batch)?;
+    let snapshot = store.snapshot();
+    let view =
+        |(partition, state, commands)| (View::new(partition, state, snapshot.clone()), commands);
+    Ok(applied.into_iter().map(view).collect())
+}
+
+/// The first of some entries that the replica's record says the log holds.
+fn read_held(
+    log: &dyn Log,
+    partition: PartitionId,
+    indexes: Range<u64>,
+) -> storage::Result<Vec<Entry>> {
+    if indexes.is_empty() {
+        return Ok(Vec::new());
+    }
+    let first = indexes.start;
+    log.entries(GroupId(partition.0), indexes, READ_BYTES_MAX)?
+        .ok_or_else(|| storage::Error::Damaged(format!("entry {first} of {partition} is missing")))
+}
+
+fn load(
+    partition: PartitionId,
+    record: &Record,
+    log: &dyn Log,
+    store: &dyn Store,
+) -> storage::Result<(State, Vec<Entry>)> {
+    let state = State::read(partition, &*store.snapshot())?;
+    let mut entries = Vec::new();
+    while let next = record.digested + 1 + entries.len() as u64
+        && next <= record.last_index
+    {
+        entries.extend(read_held(log, partition, next..record.last_index + 1)?);
+    }
+    Ok((state.unwrap_or_else(|| State::initial(record)), entries))
+}
+
+/// SALVAGE-3, SALVAGE-4.
+fn salvage(
+    replicas: Vec<(PartitionId, Record, Members)>,
+    log: &dyn Log,
+    store: &dyn Store,
+) -> storage::Result<Outcome> {
+    let mut lists = Vec::new();
+    for (partition, record, members) in replicas {
+        let state = State::read(partition, &*store.snapshot())?;
+        let (mut state, mut batch) =
+            (state.unwrap_or_else(|| State::initial(&record)), StoreBatch::default());
+        while state.applied.index < record.last_index {
+            store.write(std::mem::take(&mut batch))?;
+            let entries =
+                read_held(log, partition, state.applied.index + 1..record.last_index + 1)?;
+            let mut applier = Applier { partition, state, store, batch: &mut batch };
+            applier.apply(&entries)?;
+            state = applier.state;
+        }
+        (state.applied, state.members) = (members.made_at(), members.clone());
+        state.write(partition, &mut batch);
+        store.write(batch)?;
+        lists.push((partition, members));
+    }
+    store.flush().map(|()| Outcome::Salvaged(lists))
+}
+
+/// What the file of a replica that was set aside consists of, each after its length in eight bytes.
+#[derive(Serialize)]
+enum SetAsideRecord<'a> {
+    Record(&'a Record),
+    Entry { at: Position, kind: i32, data: &'a serde_bytes::Bytes },
+    Row { key: &'a serde_bytes::Bytes, value: &'a serde_bytes::Bytes },
+}
+
+/// ASIDE-1. The log is read first, so that whatever is truncated meanwhile is among the rows.
+fn set_aside(
+    partition: PartitionId,
+    record: &Record,
+    log: &dyn Log,
+    store: &dyn Store,
+) -> storage::Result<Outcome> {
+    let Position { term, index } = record.last();
+    let bytes = State::read(partition, &*store.snapshot())?.map_or(0, |it| it.stored_bytes());
+    if bytes >= spare_bytes(store) {
+        return Ok(Outcome::NotSetAside(partition, format!("no room for {bytes} bytes")));
+    }
+    store.set_aside(&format!("{}-{term}-{index}", partition.0), &mut |file| {
+        let mut keep = |remnant: SetAsideRecord| {
+            let bytes = format::encode(&remnant);
+            file.write_all(&(bytes.len() as u64).to_le_bytes())
+                .and_then(|()| file.write_all(&bytes))
+        };
+        keep(SetAsideRecord::Record(record))?;
+        let mut next = record.truncated.index + 1;
+        while next <= index {
+            let entries = log.entries(GroupId(partition.0), next..index + 1, READ_BYTES_MAX)?;
+            next += entries.as_ref().map_or(1, |entries| entries.len() as u64);
+            for entry in entries.iter().flatten() {
+                let at = Position { term: entry.term, index: entry.index };
+                keep(SetAsideRecord::Entry {
+                    at,
+                    kind: entry.entry_type as i32,
+                    data: entry.data[..].into(),
+                })?;
+            }
+        }
+        let (prefix, mut kept) = (Prefix::partition(partition), Ok(()));
+        let (keys, reach) = (prefix.bytes()..&prefix.end()[..], Reach::DiskInPassing);
+        store.snapshot().scan(keys, Order::Ascending, reach, &mut |key, value| {
+            kept = keep(SetAsideRecord::Row { key: key.into(), value: value.into() });
+            if kept.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        Ok(kept?)
+    })?;
+    Ok(Outcome::SetAside(partition, term))
+}
+
+fn read_chunk(view: &View, start: ByteBuf) -> storage::Result<Chunk> {
+    let prefix = Prefix::rows(view.partition, view.state.generation);
+    let (first, end) = (prefix.clone().then(&start), prefix.end());
+    let (mut rows, mut bytes) = (Vec::new(), 0);
+    view.snapshot().scan(
+        first.bytes()..&end,
+        Order::Ascending,
+        Reach::Disk,
+        &mut |key, value| {
+            rows.push((ByteBuf::from(&key[prefix.bytes().len()..]), ByteBuf::from(value)));
+            bytes += key.len() + value.len();
+            if bytes < CHUNK_BYTES_MAX { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        },
+    )?;
+    let state = (bytes < CHUNK_BYTES_MAX).then(|| State::clone(&view.state));
+    Ok(Chunk { index: view.state.applied.index, start, rows, state })
+}
+
+fn install(installation: Installation, store: &dyn Store) -> storage::Result<Outcome> {
+    let Installation { partition, generation, blank, chunk, .. } = installation;
+    let prefix = Prefix::rows(partition, generation);
+    let mut batch = StoreBatch::default();
+    if chunk.start.is_empty() {
+        if blank {
+            State::delete(partition, &mut batch);
+        }
+        erase_if_used(&prefix, store, &mut batch)?;
+    }
+    for (key, value) in &chunk.rows {
+        batch.push(StoreWrite::Put { key: prefix.clone().then(key).bytes(), value });
+    }
+    let state = chunk.state.map(|state| Box::new(State { generation, ..state }));
+    if let Some(state) = &state {
+        state.write(partition, &mut batch);
+        erase_if_used(&Prefix::rows(partition, generation.other()), store, &mut batch)?;
+    }
+    store.write(batch)?;
+    Ok(Outcome::Installed(partition, state))
+}
+
+/// Range tombstones slow every read, and a node that is being filled would write thousands.
+pub(crate) fn erase_if_used(
+    prefix: &Prefix,
+    store: &dyn Store,
+    batch: &mut StoreBatch,
+) -> storage::Result<()> {
+    let keys = prefix.bytes()..&prefix.end();
+    store.snapshot().scan(keys, Order::Ascending, Reach::Disk, &mut |_, _| {
+        prefix.erase(batch);
+        ControlFlow::Break(())
+    })
+}

@@ -1,0 +1,198 @@
+//! `rookery node`: turns options into a node's configuration, and runs it.
+
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::builder::BoolishValueParser;
+use clap::{ArgAction, Args};
+use jiff::SignedDuration;
+use rookery_auth::AddressScope;
+use rookery_control::CELL_NODES_DEFAULT;
+use rookery_node::{
+    CertificateFiles, Config, DiskSpec, Dns, Plaintext, ROUND_TRIP_MAX, SharedPorts,
+};
+use rustix::process::{getpid, getsid, setsid};
+use serde_json::json;
+
+use crate::db::parse_size;
+use crate::log;
+use crate::output::Output;
+use crate::secret::SecretFile;
+
+/// What a database's label leaves of a name's 253 bytes.
+const DNS_ZONE_BYTES_MAX: usize = 220;
+
+#[derive(Args)]
+pub struct Options {
+    /// Where this node keeps its data. An empty directory makes a new node
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Where other nodes connect
+    #[arg(long, value_name = "ADDRESS", default_value = "0.0.0.0:7000")]
+    listen: SocketAddr,
+    /// HOST or HOST:PORT, as other nodes reach this one
+    #[arg(long, value_name = "HOST")]
+    advertise: String,
+    /// Some of the cluster's nodes. All of them must run for `rookery init`
+    #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
+    join: Vec<String>,
+    #[command(flatten)]
+    secret: SecretFile,
+    /// What fails together with this node, such as a rack. Replicas go to different zones
+    #[arg(long)]
+    zone: Option<String>,
+    /// About how many nodes make a cell. Give every node the same
+    #[arg(long, value_name = "COUNT", default_value_t = CELL_NODES_DEFAULT, value_parser = parse_cell_nodes)]
+    cell_nodes: usize,
+    /// What operators call this node [default: its advertised address]
+    #[arg(long)]
+    name: Option<String>,
+    /// Where PostgreSQL clients connect [default: one port above --listen]
+    #[arg(long, value_name = "ADDRESS")]
+    sql_listen: Option<SocketAddr>,
+    /// Where the HTTP API is served [default: two ports above --listen]
+    #[arg(long, value_name = "ADDRESS")]
+    api_listen: Option<SocketAddr>,
+    /// The HOST:PORT in databases' URLs, such as a load balancer's [default: this node's]
+    #[arg(long, value_name = "ADDRESS")]
+    public_address: Option<String>,
+    /// Be a name server for this zone, in which each database's host leads to its leader. Give every node the same
+    #[arg(long, value_name = "ZONE", value_parser = parse_dns_zone)]
+    dns_zone: Option<String>,
+    /// Where DNS is served, over UDP and TCP
+    #[arg(long, value_name = "ADDRESS", default_value = "0.0.0.0:53", requires = "dns_zone")]
+    dns_listen: SocketAddr,
+    /// The address at which clients reach this node, for DNS answers [default: that of --advertise]
+    #[arg(long, value_name = "IP", requires = "dns_zone")]
+    sql_advertise: Option<IpAddr>,
+    /// The certificate chain that clients are shown, in PEM. It is read again when it changes [default: a self-signed one]
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_chain: Option<PathBuf>,
+    /// The private key of --tls-chain, in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_chain")]
+    tls_key: Option<PathBuf>,
+    /// Who may use SQL without TLS: nobody, machine (this one), private (networks) or anyone
+    /// [default: private, or machine with --tls-chain]
+    #[arg(long, value_name = "WHO")]
+    plain_sql: Option<AddressScope>,
+    /// Who may use the API without TLS, likewise
+    #[arg(long, value_name = "WHO", default_value = "machine")]
+    plain_api: AddressScope,
+    /// The IP addresses of load balancers that name their clients by the PROXY protocol, version 2
+    #[arg(long, value_name = "ADDRESSES", value_delimiter = ',')]
+    proxies: Vec<IpAddr>,
+    /// Simulate a slower disk, such as fsync=2ms,iops=500,mib=100
+    #[arg(long, value_name = "SPEC")]
+    disk: Option<DiskSpec>,
+    /// Simulate a network: add this round trip, such as 1ms, to every connection. Give every node the same
+    #[arg(long, value_name = "TIME", value_parser = parse_round_trip)]
+    rtt: Option<Duration>,
+    /// How many cores to use [default: all]
+    #[arg(long)]
+    cores: Option<NonZeroUsize>,
+    /// How much memory to use, such as 2GiB [default: all]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    memory: Option<u64>,
+    /// Whether tenants are protected from each other. Switch it off only to compare
+    #[arg(long, value_name = "on|off", default_value = "on", action = ArgAction::Set)]
+    #[arg(value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    fair_shares: bool,
+    /// Whether layouts can be learnt from transactions. Switch it off only to compare
+    #[arg(long, value_name = "on|off", default_value = "on", action = ArgAction::Set)]
+    #[arg(value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    tracing: bool,
+    /// How to write the log, on standard error [default: text on a terminal, else json]
+    #[arg(long, value_name = "FORMAT", env = "ROOKERY_LOG_FORMAT")]
+    log_format: Option<log::Format>,
+    /// For `rookery local`: the SQL, API and any DNS addresses that all its nodes listen on
+    #[arg(long, hide = true, num_args = 2..=3)]
+    shared: Option<Vec<SocketAddr>>,
+    /// For `rookery local`: how many nodes share the machine's memory
+    #[arg(long, hide = true, default_value_t = 1)]
+    sharers: usize,
+    /// For `rookery local`: leave the caller's session, so that its signals do not come here
+    #[arg(long, hide = true)]
+    detach: bool,
+}
+
+pub fn parse_cell_nodes(text: &str) -> Result<usize, &'static str> {
+    text.parse().ok().filter(|&nodes| nodes >= 3).ok_or("a cell has at least 3 nodes")
+}
+
+pub fn parse_dns_zone(text: &str) -> Result<String, &'static str> {
+    let zone = text.strip_suffix('.').unwrap_or(text).to_ascii_lowercase();
+    let is_label = |label: &str| {
+        let is_plain = label.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-');
+        is_plain && (1..=63).contains(&label.len()) && label.trim_matches('-') == label
+    };
+    let is_valid = zone.len() <= DNS_ZONE_BYTES_MAX && zone.split('.').all(is_label);
+    is_valid.then_some(zone).ok_or("write a domain name, such as db.example.com")
+}
+
+pub fn parse_round_trip(text: &str) -> Result<Duration, String> {
+    let round_trip = text.parse::<SignedDuration>().ok().and_then(|it| it.try_into().ok());
+    let round_trip = round_trip.or((text == "0").then_some(Duration::ZERO));
+    round_trip
+        .filter(|&it| it <= ROUND_TRIP_MAX)
+        .ok_or_else(|| format!("write a time of up to {ROUND_TRIP_MAX:?}, such as 1ms or 250us"))
+}
+
+impl Options {
+    pub fn run(self) -> Result<Output> {
+        // A node that starts over in the same process has one already.
+        if self.detach && getsid(None) != Ok(getpid()) {
+            setsid().context("cannot start a session")?;
+        }
+        log::start(self.log_format);
+        rookery_node::run(self.config()?)?;
+        Ok(Output::new(&json!({ "stopped": true }), "stopped"))
+    }
+
+    fn config(self) -> Result<Config> {
+        let above_listen = |ports| {
+            let port =
+                self.listen.port().checked_add(ports).context("--listen's port is too high")?;
+            anyhow::Ok(SocketAddr::new(self.listen.ip(), port))
+        };
+        let certificate = self.tls_chain.zip(self.tls_key);
+        // Some drivers use TLS only with a certificate that they can verify.
+        let plain_sql =
+            if certificate.is_some() { AddressScope::Machine } else { AddressScope::Private };
+        Ok(Config {
+            plaintext: Plaintext { sql: self.plain_sql.unwrap_or(plain_sql), api: self.plain_api },
+            secret_file: self.secret.secret_file,
+            sql_listen: self.sql_listen.map_or_else(|| above_listen(1), Ok)?,
+            api_listen: self.api_listen.map_or_else(|| above_listen(2), Ok)?,
+            shared: self.shared.map(|all| SharedPorts {
+                sql: all[0],
+                api: all[1],
+                dns: all.get(2).copied(),
+                nodes: self.sharers,
+            }),
+            dns: self.dns_zone.map(|zone| Dns {
+                zone,
+                listen: self.dns_listen,
+                sql_advertise: self.sql_advertise,
+            }),
+            certificate: certificate.map(|(chain, key)| CertificateFiles { chain, key }),
+            proxies: self.proxies,
+            data_dir: self.data_dir,
+            name: self.name,
+            zone: self.zone,
+            listen: self.listen,
+            advertise: self.advertise,
+            join: self.join,
+            cell_nodes: self.cell_nodes,
+            public_address: self.public_address,
+            disk: self.disk.unwrap_or_default(),
+            round_trip: self.rtt.unwrap_or_default(),
+            cores: self.cores,
+            memory_bytes: self.memory,
+            fair_shares: self.fair_shares,
+            tracing: self.tracing,
+        })
+    }
+}

@@ -1,0 +1,91 @@
+//! Indexes that an earlier build filled by expressions whose meaning has since been corrected.
+//!
+//! `tests/backups/README.md` says what the backup holds.
+
+use std::path::Path;
+
+use crate::harness::{Cluster, sql, try_sql};
+
+const TITLE: &str = "substring(name from '^(Mr|Mrs).*')";
+
+fn restore(cluster: &Cluster, name: &str, backup: &str) -> String {
+    let backups = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/backups").join(backup);
+    cluster.run(&format!("db restore {name} --from {}", backups.canonicalize().unwrap().display()))
+}
+
+fn state(url: &str, statement: &str) -> String {
+    try_sql(url, statement).expect_err(statement).code().unwrap().code().to_owned()
+}
+
+fn assert_found(url: &str, table: &str, ids: &str, is_by_index: bool) {
+    let query = format!("SELECT id FROM {table} WHERE {TITLE} = 'Mrs'");
+    assert_eq!(sql(url, &query), ids, "{table}");
+    let plan = sql(url, &format!("EXPLAIN {query}"));
+    assert_eq!(plan.contains(&format!("{table}_title")), is_by_index, "{plan}");
+}
+
+#[test]
+fn a_stale_index_is_not_read_and_is_built_again_by_the_first_write() {
+    let cluster = Cluster::start();
+    let vault = tempfile::tempdir().unwrap();
+    cluster.run(&format!("fleet backups --to {} --every never", vault.path().display()));
+    for (name, backup) in [("whole", "stale"), ("split", "stale-split")] {
+        let url = restore(&cluster, name, backup);
+        assert_found(&url, "person", "1", false);
+        assert_eq!(sql(&url, "SELECT id FROM word WHERE lower(bytewise) = 'Éa'"), "1");
+        let plan = sql(&url, "EXPLAIN SELECT id FROM word WHERE lower(plain) = 'éa'");
+        assert!(plan.contains("word_plain"), "{plan}");
+
+        // Neither a write that fails, nor another change of the table, nor a backup makes it fresh.
+        assert_eq!(state(&url, "INSERT INTO person VALUES (2, 'Mrs Jones')"), "23505");
+        sql(&url, "ALTER TABLE person ADD note text");
+        cluster.run(&format!("db backup {name}"));
+        let copy = cluster.run(&format!("db restore {name}-again --from {name}"));
+        assert_found(&copy, "person", "1", false);
+        assert_found(&url, "person", "1", false);
+
+        sql(&url, "INSERT INTO person VALUES (2, 'Mr Jones')");
+        assert_found(&url, "person", "1", true);
+
+        sql(&url, "DELETE FROM house WHERE id = 1");
+        assert_found(&url, "guest", "2", true);
+
+        // These rows were unique only by the old meaning.
+        assert_eq!(state(&url, "DELETE FROM twin"), "23505");
+        sql(&url, "DROP INDEX twin_rest; DELETE FROM twin");
+    }
+}
+
+#[test]
+fn an_index_that_lowered_a_name_otherwise_is_built_again() {
+    let cluster = Cluster::start();
+    let url = restore(&cluster, "named", "named");
+    let query = "SELECT id FROM label WHERE lower(word) = 'Éa'";
+    assert_eq!(sql(&url, query), "1");
+    sql(&url, "INSERT INTO label VALUES (2, 'b')");
+    assert!(sql(&url, &format!("EXPLAIN {query}")).contains("label_word"));
+    assert_eq!(sql(&url, query), "1");
+}
+
+#[test]
+fn an_index_that_came_to_depend_on_the_time_zone_is_not_built_again() {
+    let cluster = Cluster::start();
+    let url = restore(&cluster, "zoned", "zoned");
+    let in_tokyo = "SET TIME ZONE 'Asia/Tokyo'; SELECT id FROM visit WHERE at::date = '2024-01-02'";
+    assert_eq!(sql(&url, in_tokyo), "1");
+    for statement in ["INSERT INTO visit VALUES (2, '2024-05-01')", "REINDEX TABLE visit"] {
+        assert_eq!(state(&url, statement), "42P17");
+    }
+    sql(&url, "DROP INDEX visit_day; INSERT INTO visit VALUES (2, '2024-05-01')");
+}
+
+#[test]
+fn a_cast_to_name_makes_an_index_stale_however_it_is_spelled() {
+    let cluster = Cluster::start();
+    let url = restore(&cluster, "recast", "recast");
+    for (table, operand) in [("one", "'É'::pg_catalog.name"), ("many", "('{É}'::_name)[1]")] {
+        let query = format!("SELECT id FROM {table} WHERE lower(word || {operand}) = 'aÉ'");
+        assert_eq!(sql(&url, &query), "1", "{query}");
+        assert!(!sql(&url, &format!("EXPLAIN {query}")).contains("lower_idx"), "{query}");
+    }
+}

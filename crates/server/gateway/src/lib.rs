@@ -1,0 +1,210 @@
+//! PostgreSQL connections: any node serves any tenant.
+//!
+//! A connection is admitted (`startup`, `scram`) and becomes a `session`, which is one task. The
+//! session reads simple and `extended` queries, and answers by itself whatever is about the session
+//! (`command`): transaction `block`s, `settings`, `prepared` statements and `portal`s. Everything
+//! else goes to a partition's leader in one round trip (`route_cache` says which), and `outcome` sees to
+//! it that the client is told the truth about it, whatever fails meanwhile.
+//!
+//! A connection whose tenant has moved away meets its `retirement`, if its pool can absorb that.
+//!
+//! Each session shows its `status` and adds to its tenant's `statistics`, which a `survey` gathers.
+//!
+//! All of a session's state is here, so it survives the death of any other node. This crate knows
+//! nothing of how rows are stored, nor of sockets: it is handed a stream.
+
+mod block;
+mod blockers;
+mod client;
+mod command;
+mod extended;
+mod held;
+mod lanes;
+mod limits;
+mod login;
+mod message;
+mod outcome;
+mod parsing;
+mod pipeline;
+mod portal;
+mod prepared;
+mod registry;
+mod retirement;
+mod route_cache;
+mod scram;
+mod session;
+mod settings;
+mod startup;
+mod statistics;
+mod status;
+mod survey;
+mod temporary;
+mod watch;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_admission::Shares;
+use rookery_auth::{Certificates, Origin, PreAuthLimiter};
+use rookery_backend::Owners;
+use rookery_cluster::Cluster;
+use rookery_control::{Connections, Control, Strikes, Tenants};
+use rookery_runtime::panic::Panicked;
+use rookery_runtime::{ServiceId, SharedEnv};
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use client::Client;
+use lanes::Lanes;
+use registry::SessionRegistry;
+use retirement::Pools;
+use route_cache::RouteCache;
+use session::Session;
+use statistics::Statistics;
+use survey::Surveys;
+
+/// For a whole node. One with little memory has fewer.
+const SESSIONS_MAX: u64 = 20_000;
+/// A node has this much memory for each session, which takes about a tenth of it.
+const MEMORY_BYTES_PER_SESSION: u64 = 300 << 10;
+/// A node has this much memory for each byte of its tenants' `pg_stat_statements`.
+const MEMORY_PER_STATISTICS: u64 = 128;
+/// The lobby holds one stranger for so many sessions.
+const SESSIONS_PER_STRANGER: usize = 2;
+/// From a connection's first byte until it is authenticated.
+const STARTUP_LIMIT: Duration = Duration::from_secs(30);
+/// How long a shutdown waits for open transactions.
+const SHUTDOWN_LIMIT: Duration = Duration::from_secs(5);
+
+/// Completes "terminating connection".
+const SUSPENDED: &str = "because its database has been suspended";
+
+pub struct Gateway {
+    env: SharedEnv,
+    cluster: Arc<Cluster>,
+    tenants: Arc<Tenants>,
+    tls: Option<Certificates>,
+    shares: Arc<Shares>,
+    strikes: Arc<Strikes>,
+    connections: Arc<Connections>,
+    /// Only where databases have names.
+    pools: Option<Arc<Pools>>,
+    preauth: Arc<PreAuthLimiter>,
+    registry: Arc<SessionRegistry>,
+    statistics: Arc<Statistics>,
+    lanes: Arc<Lanes>,
+    route_cache: RouteCache,
+    /// Tells this run of the node from the others.
+    boot: u64,
+}
+
+impl Gateway {
+    /// Serves [`ServiceId::Gateway`], [`ServiceId::Survey`] and [`ServiceId::Consent`].
+    /// Without `tls`, a client that asks for it is told no.
+    pub fn start(
+        cluster: Arc<Cluster>,
+        control: &Control,
+        shares: Arc<Shares>,
+        owners: Arc<Owners>,
+        tls: Option<Certificates>,
+    ) -> Arc<Gateway> {
+        let (env, tenants) = (cluster.env().clone(), control.tenants());
+        let connections = control.connections();
+        let sessions_max = shares.resources().memory_bytes / MEMORY_BYTES_PER_SESSION;
+        let sessions_max = sessions_max.min(SESSIONS_MAX) as usize;
+        let boot = env.random_u64();
+        let registry = SessionRegistry::new(
+            cluster.network().clone(),
+            connections.clone(),
+            sessions_max,
+            boot,
+        );
+        let registry = Arc::new(registry);
+        cluster.network().serve(ServiceId::Gateway, registry.clone());
+        env.spawn(enforce_suspensions(tenants.clone(), registry.clone()));
+        let statistics_bytes_max = shares.resources().memory_bytes / MEMORY_PER_STATISTICS;
+        let statistics = Statistics::new(env.clone(), statistics_bytes_max as usize);
+        let surveys = Surveys {
+            cluster: cluster.clone(),
+            tenants: tenants.clone(),
+            registry: registry.clone(),
+            statistics: statistics.clone(),
+            owners,
+            queues: Default::default(),
+        };
+        cluster.network().serve(ServiceId::Survey, Arc::new(surveys));
+        let lanes = Arc::new(Lanes::new(boot));
+        cluster.network().serve(ServiceId::Consent, lanes.clone());
+        Arc::new(Gateway {
+            tls,
+            preauth: PreAuthLimiter::new(env.clone(), sessions_max / SESSIONS_PER_STRANGER, boot),
+            shares,
+            strikes: control.strikes.clone(),
+            pools: control
+                .names
+                .clone()
+                .map(|it| Pools::start(env.clone(), it, connections.clone())),
+            connections,
+            statistics,
+            lanes,
+            boot,
+            route_cache: RouteCache::default(),
+            env,
+            cluster,
+            tenants,
+            registry,
+        })
+    }
+
+    /// Serves one connection to its end.
+    pub async fn serve(
+        self: Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        origin: Origin,
+    ) {
+        let client = Client::new(Box::new(stream));
+        let admission = Box::pin(startup::host(&self, client, origin));
+        let Ok(Some((client, admission))) = self.env.timeout(STARTUP_LIMIT, admission).await else {
+            return;
+        };
+        let mut session = Session::new(self.clone(), client, admission);
+        let share = session.share.clone();
+        let ending = {
+            let conversation = pin!(session.converse());
+            self.env.contain(pin!(share.run(conversation))).await
+        };
+        let reason = match ending {
+            Ok(ending) => ending.err(),
+            Err(Panicked) => {
+                // Its last message may be half written.
+                session.client.output.clear();
+                Some(Box::pin(session.remote.abandon()).await)
+            }
+        };
+        session.end(reason).await;
+    }
+
+    pub fn sessions(&self) -> usize {
+        self.registry.sessions()
+    }
+
+    /// For a node that no name leads to any more. It returns within seconds, whoever is left.
+    pub async fn await_pools_gone(&self) {
+        if let Some(pools) = &self.pools {
+            pools.await_gone().await;
+        }
+    }
+
+    /// Refuses new sessions, ends each of the others with 57P01 as soon as it is between
+    /// transactions, and returns when none is left or a few seconds have passed.
+    pub async fn shut_down(&self) {
+        self.registry.close();
+        let _ = self.env.timeout(SHUTDOWN_LIMIT, self.registry.emptied()).await;
+    }
+}
+
+async fn enforce_suspensions(tenants: Arc<Tenants>, registry: Arc<SessionRegistry>) {
+    loop {
+        registry.terminate_all_of(&tenants.await_suspension().await, SUSPENDED);
+    }
+}

@@ -1,0 +1,47 @@
+//! Ending a session whose password is retired, or database suspended, while one of its statements runs.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use rookery_backend::protocol::{explain_withdrawal, withdrawal_in};
+use rookery_transaction::Revocation;
+use rookery_value::Error;
+
+use crate::Gateway;
+use crate::watch::Signal;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+pub struct Login<'a> {
+    pub database: &'a str,
+    pub user: &'a str,
+    pub verifier: &'a str,
+}
+
+impl Login<'_> {
+    /// A leader may know of the login's end, though this node's mirror does not.
+    pub fn heed(&self, gateway: &Gateway, signal: &Signal, error: &Error) {
+        let Some(withdrawal) = withdrawal_in(error) else { return };
+        signal.terminate(explain_withdrawal(withdrawal));
+        if withdrawal == Revocation::Suspension {
+            gateway.tenants.review_suspension(self.database);
+        }
+    }
+
+    /// Runs beside a step, since a statement can wait for as long as its client likes.
+    pub async fn enforce(&self, gateway: &Gateway, signal: &Signal) -> Infallible {
+        loop {
+            gateway.env.sleep(CHECK_INTERVAL).await;
+            let known = gateway.tenants.get(self.database).filter(|it| it.user == self.user);
+            // For a tenant of another cell, this also asks for news.
+            let Some((tenant, _)) = known.and_then(|known| gateway.tenants.follow(&known)) else {
+                continue;
+            };
+            if tenant.is_suspended {
+                signal.terminate(crate::SUSPENDED);
+            } else if !tenant.verifiers.iter().any(|it| it == self.verifier) {
+                signal.terminate(explain_withdrawal(Revocation::Retirement));
+            }
+        }
+    }
+}

@@ -1,0 +1,667 @@
+//! Taking a step at the leader, and telling the truth about it (R4).
+//!
+//! O1. Every step that may commit writes carries a ticket. One that seems only to read has none, so
+//!     that its outcome is never in doubt. If it writes after all, the leader leaves it open.
+//! O2. If such a step's reply is lost, the ticket is resolved at whoever leads next. That yields
+//!     the lost reply, or bars the commit for good, and only then is the client told to retry.
+//!     No leader is needed for that if the commit needs this gateway's consent, and has yet to ask.
+//! O3. If no leader can be asked for half a minute, the client is told that the outcome is unknown,
+//!     and the ticket's lane is never used again. A session that is terminated does not wait so long,
+//!     nor does a statement that is cancelled, if it may never have begun to commit.
+//! O4. A step without a ticket cannot have changed a row, so losing it is always a retryable error.
+//! O5. The gateway retries only a transaction's first step. The client has then seen nothing of
+//!     the transaction, so nothing that it has seen can change.
+//!     One that was lost with its leader is sent again once, marked, and gets a small budget.
+//!     One that panicked is not sent again, nor is one that may have done what no rollback undoes.
+//!     Nor is one that was under way when a node said that a panic was ending it: it may be the cause.
+//! O6. A request is never abandoned. To stop a step, the node that has it is asked to, though that may
+//!     no longer lead, and its answer is awaited. One that has yet to leave this node is taken back.
+//! O7. A node that is cut off from the replicas still tries once, since it may be mistaken, but then
+//!     keeps nobody waiting: neither O3's half minute nor O5's retries apply.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rookery_backend::protocol::{
+    Action, Backlog, Need, Reply, Request, SessionView, Step, StepId, Then, TxnOutcome, Verdict,
+    Work,
+};
+use rookery_backend::replay_log::ReplayedStep;
+use rookery_backend::resend::{asks_to_send_once, seems_lasting};
+use rookery_cluster::RouteError;
+use rookery_control::api::RetirePolicy;
+use rookery_control::{Edition, Tenant};
+use rookery_layout::PartitionId;
+use rookery_runtime::{MESSAGE_BYTES_MAX, NodeId, ServiceId, format};
+use rookery_transaction::CommitToken;
+use rookery_value::{AbortCause, Error, Result, SqlState};
+
+use crate::Gateway;
+use crate::client::Client;
+use crate::lanes::seems_to_write;
+use crate::route_cache::Route;
+use crate::watch::Watch;
+
+/// How long a first step is tried again, from its first failure.
+pub const RETRY_LIMIT: Duration = Duration::from_secs(10);
+const RESOLVE_LIMIT: Duration = Duration::from_secs(30);
+/// A session that is terminated still gets this long to hear the truth.
+const TERMINATED_RESOLVE_LIMIT: Duration = Duration::from_secs(2);
+/// And a statement that is cancelled this long, which is enough for a failover.
+const CANCELLED_RESOLVE_LIMIT: Duration = Duration::from_secs(5);
+/// One search for a leader.
+const SEARCH_LIMIT: Duration = Duration::from_secs(1);
+/// The longest wait before anything is tried again.
+const PAUSE_MAX: Duration = Duration::from_millis(50);
+/// Enough for most requests, so that they are allocated once.
+const REQUEST_BYTES: usize = 640;
+/// What a link carries, less some room for an address.
+const REQUEST_BYTES_MAX: usize = MESSAGE_BYTES_MAX - 64;
+
+/// How often a step that was abandoned is told to stop.
+const ABANDON_ROUNDS: usize = 20;
+
+/// A transaction that has read more than this stays where it began.
+const PRELUDE_BYTES_MAX: usize = 8 << 10;
+
+/// A session's transaction at the leader.
+pub struct RemoteTransaction {
+    gateway: Arc<Gateway>,
+    tenant: Tenant,
+    edition: Option<Edition>,
+    /// Where the transaction runs. The next one starts there too, unless the atlas knows better.
+    anchor: PartitionId,
+    /// Where the session's advisory locks are, and so where all its transactions must run.
+    locks_at: Option<PartitionId>,
+    /// The node that has them.
+    locks_node: Option<NodeId>,
+    last_step: StepId,
+    /// Where the last step is running, if anywhere. It changes while a leader is searched for.
+    asked: Mutex<Option<NodeId>>,
+    state: State,
+    /// Some step of the transaction has seemed to write.
+    may_write: bool,
+    /// All the steps of a transaction that is adrift, and otherwise none.
+    replay_log: Vec<ReplayedStep>,
+    pub backlog: Backlog,
+    /// The transaction of a step whose reply has yet to be acted on.
+    in_flight: Option<StepId>,
+    /// A ticket has gone out since the client was last answered in full.
+    pub may_owe_outcome: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Unbegun,
+    Open {
+        node: NodeId,
+        transaction: StepId,
+    },
+    /// It was rolled back at the leader, and the client has yet to end it.
+    Lost,
+}
+
+/// What is to become of the transaction if a step succeeds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ending {
+    Stay,
+    /// Stay if it was begun already or has a savepoint, because the step only reads the catalog.
+    AsFound,
+    Commit,
+}
+
+impl RemoteTransaction {
+    pub fn new(gateway: Arc<Gateway>, tenant: Tenant) -> RemoteTransaction {
+        let last_step = StepId { session: gateway.env.random_u64(), number: 0 };
+        let (state, backlog) = (State::Unbegun, Backlog::default());
+        RemoteTransaction {
+            gateway,
+            anchor: tenant.home,
+            locks_at: None,
+            locks_node: None,
+            tenant,
+            edition: None,
+            last_step,
+            asked: Mutex::default(),
+            state,
+            may_write: false,
+            replay_log: Vec::new(),
+            backlog,
+            in_flight: None,
+            may_owe_outcome: false,
+        }
+    }
+
+    /// As it was last heard of, even if it has been dropped since.
+    pub async fn tenant(&mut self) -> &Tenant {
+        let tenants = &self.gateway.tenants;
+        if !self.edition.is_some_and(|edition| tenants.is_current(edition)) {
+            tenants.await_news(&self.tenant, self.edition).await;
+            _ = self.follow_tenant();
+        }
+        &self.tenant
+    }
+
+    /// As the last step found it.
+    pub fn last_tenant(&self) -> &Tenant {
+        &self.tenant
+    }
+
+    pub fn retire_policy(&self) -> RetirePolicy {
+        self.tenant.retire_policy
+    }
+
+    pub fn is_begun(&self) -> bool {
+        self.state != State::Unbegun
+    }
+
+    pub fn holds_locks(&self) -> bool {
+        self.locks_at.is_some()
+    }
+
+    /// Frees the session's advisory locks. Call it between transactions.
+    pub async fn unlock(&mut self) {
+        if let Some(partition) = self.locks_at.take() {
+            self.anchor = partition;
+            let unlock = Action::Unlock { session: self.last_step.session };
+            Box::pin(self.tell(self.locks_node, unlock)).await;
+        }
+    }
+
+    fn check_not_lost(&self) -> Result<()> {
+        if self.state == State::Lost {
+            let message = "the transaction was aborted";
+            Err(Error::new(SqlState::SERIALIZATION_FAILURE, message)
+                .with_hint("Roll it back, and begin it again."))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub async fn step(
+        &mut self,
+        session: SessionView<'_>,
+        (work, following): (Work<'_>, Vec<Work<'_>>),
+        ending: Ending,
+        watch: Watch<'_>,
+        mut client: Option<&mut Client>,
+    ) -> Result<Reply> {
+        let transaction = match self.state {
+            State::Open { transaction, .. } => Some(transaction),
+            _ => self.check_not_lost().map(|()| None)?,
+        };
+        let backlog = self.backlog.clone();
+        let leaves = ending == Ending::AsFound && transaction.is_none() && backlog.savepoints == 0;
+        let then = if leaves { Then::Leave } else { Then::Stay };
+        let Route { partition, is_guess, layout } = match &work {
+            Work::Execute(query, _) if transaction.is_none() || !self.replay_log.is_empty() => {
+                self.gateway.route_cache.consult(self.tenant.account.tenant, query, self.anchor)
+            }
+            _ => Route::towards(self.anchor),
+        };
+        let is_sent_once = (transaction.is_none() || !self.replay_log.is_empty())
+            && [&work].into_iter().chain(&following).any(seems_lasting);
+        self.guess_at_writes(&work, &following);
+        let mut step = Step {
+            id: self.last_step,
+            transaction,
+            loose: !self.holds_locks() && !is_sent_once,
+            layout,
+            witness: None,
+            is_resent: false,
+            is_sent_once,
+            needs_consent: Need::IfLong,
+            replay_log: Vec::new(),
+            session,
+            backlog,
+            work,
+            following,
+            then,
+        };
+        if transaction.is_none() {
+            self.anchor = self.locks_at.unwrap_or(partition);
+        } else if (partition != self.anchor || is_guess) && !is_sent_once {
+            // Even where it is already, since only a beginning can be sent on to the right place.
+            let shift = self.shift(partition, &mut step, ending, watch, client.as_deref_mut());
+            if let Some(reply) = Box::pin(shift).await? {
+                return Ok(reply);
+            }
+        }
+        let (mut give_up, mut pause) = (None, Duration::ZERO);
+        let fatal_panics = self.gateway.registry.fatal_panics();
+        loop {
+            self.follow_tenant()?;
+            let mut reply = self.attempt(&mut step, ending, watch, client.as_deref_mut()).await;
+            self.learn(&step, &mut reply);
+            let may_retry = transaction.is_none()
+                && !reply.effects.refused
+                && fatal_panics == self.gateway.registry.fatal_panics();
+            if !may_retry || !reply.result.as_ref().is_err_and(is_retryable) {
+                self.extend_prelude(&step, &reply);
+                return Ok(reply);
+            }
+            // After any other failure the home is the one partition that is sure to exist.
+            let better = if let TxnOutcome::Elsewhere(it) = reply.fate { Some(it) } else { None };
+            let next = better.or(self.locks_at);
+            step.is_sent_once |= reply.result.as_ref().is_err_and(asks_to_send_once);
+            self.anchor = next.unwrap_or(self.tenant.home);
+            step.loose = next.is_none() && !step.is_sent_once;
+            let now = self.gateway.env.now();
+            if now >= *give_up.get_or_insert(now + RETRY_LIMIT) || self.is_cut_off() {
+                return Ok(reply);
+            }
+            if !pause.is_zero() {
+                self.gateway.env.sleep(pause).await;
+            }
+            pause = (pause * 2).clamp(Duration::from_millis(1), PAUSE_MAX);
+            watch.check()?;
+        }
+    }
+
+    /// O1.
+    fn guess_at_writes(&mut self, work: &Work<'_>, following: &[Work<'_>]) {
+        self.may_write = self.is_begun() && self.may_write
+            || [work].into_iter().chain(following).any(seems_to_write);
+    }
+
+    /// Begins a transaction that is adrift again at `anchor`, with this step. `None` if that came to
+    /// nothing, and it must go on where it is: see [`rookery_backend::replay_log`].
+    async fn shift(
+        &mut self,
+        anchor: PartitionId,
+        step: &mut Step<'_>,
+        ending: Ending,
+        watch: Watch<'_>,
+        mut client: Option<&mut Client>,
+    ) -> Result<Option<Reply>> {
+        let former @ (State::Open { node, transaction }, former_anchor) = (self.state, self.anchor)
+        else {
+            return Ok(None);
+        };
+        self.follow_tenant()?;
+        let fatal_panics = self.gateway.registry.fatal_panics();
+        (self.state, self.anchor) = (State::Unbegun, anchor);
+        (step.transaction, step.replay_log) = (None, std::mem::take(&mut self.replay_log));
+        let mut reply = self.attempt(step, ending, watch, client.as_deref_mut()).await;
+        self.learn(step, &mut reply);
+        if let TxnOutcome::Elsewhere(better) = reply.fate {
+            (self.anchor, step.loose) = (better, false);
+            reply = self.attempt(step, ending, watch, client).await;
+        }
+        if reply.result.as_ref().is_err_and(is_retryable)
+            && fatal_panics == self.gateway.registry.fatal_panics()
+        {
+            (self.state, self.anchor) = former;
+            (step.transaction, step.replay_log) = (Some(transaction), Vec::new());
+            return Ok(None);
+        }
+        // Its first reads have lost their locks, so no savepoint may take it further.
+        if matches!(reply.fate, TxnOutcome::RolledBack | TxnOutcome::Elsewhere(_)) {
+            self.state = State::Lost;
+        }
+        self.roll_back_later(node, former_anchor, transaction);
+        Ok(Some(reply))
+    }
+
+    fn roll_back_later(&self, node: NodeId, anchor: PartitionId, transaction: StepId) {
+        let (cluster, request) =
+            (self.gateway.cluster.clone(), self.encode(Action::Rollback(transaction)));
+        self.gateway.env.spawn(async move {
+            // If this fails, the link or the leader is gone, and has taken the transaction along.
+            _ = cluster.call_at(node, anchor, ServiceId::Backend, request).await;
+        });
+    }
+
+    fn learn(&self, step: &Step<'_>, reply: &mut Reply) {
+        let hint = reply.effects.hint.take().map(|it| *it);
+        if let Work::Execute(query, _) = step.last_begun(reply)
+            && (hint.is_some() || matches!(reply.fate, TxnOutcome::Elsewhere(_)))
+        {
+            self.gateway.route_cache.correct(self.tenant.account.tenant, query, hint);
+        }
+    }
+
+    fn extend_prelude(&mut self, step: &Step<'_>, reply: &Reply) {
+        let is_whole = step.transaction.is_none() || !self.replay_log.is_empty();
+        if !(is_whole && reply.effects.is_relocatable && reply.fate == TxnOutcome::Open) {
+            return self.replay_log.clear();
+        }
+        self.replay_log.push(ReplayedStep::new(step, &reply.wire));
+        if self.replay_log.iter().map(ReplayedStep::size_bytes).sum::<usize>() > PRELUDE_BYTES_MAX {
+            self.replay_log = Vec::new();
+        }
+    }
+
+    async fn attempt(
+        &mut self,
+        step: &mut Step<'_>,
+        ending: Ending,
+        watch: Watch<'_>,
+        client: Option<&mut Client>,
+    ) -> Reply {
+        self.last_step.number += 1;
+        step.id = self.last_step;
+        step.witness = self.gateway.cluster.witness(self.anchor);
+        let (mut ticket, is_bare) = (None, matches!(step.work, Work::Nothing));
+        if ending == Ending::Commit {
+            // O1. A step that does nothing is the last chance to commit, and so must not rest on a guess.
+            let has_ticket = self.may_write || is_bare;
+            let must_ask =
+                if is_bare { !self.may_write } else { has_ticket && watch.deadline.is_some() };
+            step.needs_consent = if must_ask { Need::Always } else { Need::IfLong };
+            ticket = has_ticket.then(|| self.gateway.lanes.issue(watch.env.wall_clock(), must_ask));
+            step.then = Then::Commit(ticket);
+        }
+
+        self.may_owe_outcome |= ticket.is_some();
+        let transaction = step.transaction.unwrap_or(step.id);
+        self.in_flight = Some(transaction);
+
+        let request = self.encode(Action::Step(step));
+        let (mut alarm, is_too_large) = (None, request.len() > REQUEST_BYTES_MAX);
+        let mut was_withdrawn = false;
+        let answer = tokio::select! {
+            biased;
+            answer = self.send_step(request, watch) => answer,
+            never = async {
+                alarm = Some(watch.alarm_or_hang_up(client).await);
+                Box::pin(self.keep_cancelling(&mut was_withdrawn)).await
+            } => match never {},
+        };
+        if let Some(alarm) = alarm.take_if(|_| was_withdrawn && self.is_begun()) {
+            // The leader has seen nothing of the step, so a savepoint can still be returned to.
+            let reply = Reply { fate: TxnOutcome::Open, ..Reply::failure(alarm) };
+            ticket.inspect(|&ticket| self.gateway.lanes.settle(ticket, &reply));
+            self.in_flight = None;
+            return reply;
+        }
+        let was_lost = matches!(answer, Err(RouteError::Lost));
+        let (node, mut reply) = self.read_answer(answer, transaction, is_too_large);
+        if reply.fate == TxnOutcome::Unknown {
+            let if_aborted = match reply.result {
+                Err(error) if reply.effects.refused => {
+                    Reply { effects: reply.effects, ..error.into() }
+                }
+                _ => failed_over(),
+            };
+            // Unless it is a COMMIT, or has asked, it may never have begun to commit.
+            let heeds_cancel = !is_bare && step.needs_consent == Need::IfLong;
+            reply = match ticket.filter(|&it| !self.gateway.lanes.refuse_consent(it)) {
+                Some(ticket) => {
+                    Box::pin(self.resolve(ticket, if_aborted, watch, heeds_cancel)).await
+                }
+                None => if_aborted,
+            };
+            reply.effects.refused |= step.is_sent_once;
+            reply.effects.refused |= was_lost && std::mem::replace(&mut step.is_resent, true);
+        }
+        if let Some(ticket) = ticket {
+            self.gateway.lanes.settle(ticket, &reply);
+        }
+        if let Err(error) = &mut reply.result {
+            explain(error, alarm, watch);
+        }
+        if reply.fate == TxnOutcome::Committed && self.tenant.replicas.len() == 1 {
+            self.gateway
+                .connections
+                .count_commit(node == Some(self.gateway.cluster.network().me()));
+        }
+        self.follow_reply(step, &reply, node);
+        reply
+    }
+
+    /// Returns the node that answered, if one did, and its reply or what stands in for that.
+    fn read_answer(
+        &mut self,
+        answer: Result<(NodeId, Bytes), RouteError>,
+        transaction: StepId,
+        is_too_large: bool,
+    ) -> (Option<NodeId>, Reply) {
+        if matches!(answer, Err(RouteError::Gone | RouteError::Unavailable)) {
+            self.gateway.route_cache.forget(self.tenant.account.tenant);
+        }
+        if matches!(answer, Err(RouteError::Gone)) {
+            // So have any locks, as the home will say.
+            self.locks_at = self.locks_at.map(|_| self.tenant.home);
+        }
+        let was_lost = matches!(answer, Err(RouteError::Lost));
+        // The link may be sound, if the request or its reply was too large for it.
+        if (was_lost || answer.is_err() && self.is_begun())
+            && let Some(node) = *self.asked.get_mut()
+        {
+            self.roll_back_later(node, self.anchor, transaction);
+        }
+        match answer {
+            Ok((node, bytes)) => {
+                let reply = Reply::decode(bytes)
+                    .inspect_err(|_| self.gateway.cluster.network().sever(node));
+                (Some(node), reply.unwrap_or_else(|_| unknown()))
+            }
+            Err(RouteError::Lost) => (None, unknown()),
+            Err(RouteError::Gone) if self.anchor != self.tenant.home => (None, failed_over()),
+            Err(RouteError::Gone) => (None, Reply::failure(self.dropped())),
+            Err(RouteError::Unavailable) if is_too_large => (None, too_large()),
+            Err(RouteError::Unavailable) if self.is_begun() => (None, failed_over()),
+            Err(RouteError::Unavailable) => (None, Reply::failure(self.leaderless())),
+        }
+    }
+
+    /// `node` is the one that answered.
+    fn follow_reply(&mut self, step: &Step<'_>, reply: &Reply, node: Option<NodeId>) {
+        if let Some(holds) = reply.effects.holds_locks {
+            self.locks_at = holds.then_some(self.anchor);
+            self.locks_node = node.or(self.locks_node);
+        }
+        self.state = match (reply.fate, node) {
+            (TxnOutcome::Open, Some(node)) => {
+                let Backlog { savepoints, .. } = self.backlog;
+                self.backlog =
+                    Backlog { savepoints, savepoints_kept: savepoints, ..Backlog::default() };
+                State::Open { node, transaction: step.transaction.unwrap_or(step.id) }
+            }
+            (TxnOutcome::RolledBack, _) if self.is_begun() => State::Lost,
+            _ => State::Unbegun,
+        };
+        self.in_flight = None;
+    }
+
+    /// After a panic in the session, which may have dropped a request against O6. Ends what that
+    /// has left at the leader, and returns what the client is to be told.
+    pub async fn abandon(&mut self) -> Error {
+        if let Some(transaction) = self.in_flight.take() {
+            let node = *self.asked.get_mut();
+            for _ in 0..ABANDON_ROUNDS {
+                self.tell(node, Action::Cancel(self.last_step)).await;
+                self.gateway.env.sleep(PAUSE_MAX).await;
+                self.tell(node, Action::Rollback(transaction)).await;
+            }
+            if !self.holds_locks() {
+                (self.locks_at, self.locks_node) = (Some(self.anchor), node);
+            }
+        }
+        if self.may_owe_outcome {
+            let message = "the session met a bug in Rookery, and its commit's outcome is not known";
+            return Error::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message);
+        }
+        Error::internal("the session met a bug in Rookery")
+    }
+
+    async fn keep_cancelling(&self, was_withdrawn: &mut bool) -> Infallible {
+        loop {
+            let node = *self.asked.lock();
+            *was_withdrawn |=
+                node.is_some_and(|it| self.gateway.cluster.network().withdraw_calls(it));
+            self.tell(node, Action::Cancel(self.last_step)).await;
+            self.gateway.env.sleep(PAUSE_MAX).await;
+        }
+    }
+
+    async fn resolve(
+        &mut self,
+        ticket: CommitToken,
+        if_aborted: Reply,
+        watch: Watch<'_>,
+        heeds_cancel: bool,
+    ) -> Reply {
+        let env = self.gateway.env.clone();
+        let ask = async {
+            loop {
+                // The replicas may be moving. If they were dropped, they say so themselves.
+                _ = self.follow_tenant();
+                match self.call_leader(self.encode(Action::Resolve(ticket)), |_| true).await {
+                    Ok((_, bytes)) => match format::decode::<rookery_kv::Result<_>>(&bytes) {
+                        Ok(Ok(Verdict::Committed(note))) => return Reply::decode(note).ok(),
+                        Ok(Ok(Verdict::Aborted)) => return Some(if_aborted),
+                        Ok(Ok(Verdict::Expired)) => return None,
+                        Ok(Err(_)) | Err(_) => {}
+                    },
+                    // It was merged away, long enough ago that its tickets have gone with it.
+                    Err(RouteError::Gone) if self.anchor != self.tenant.home => return None,
+                    Err(RouteError::Gone) => return Some(Reply::failure(self.dropped())),
+                    Err(RouteError::Unavailable) if self.is_cut_off() => return None,
+                    Err(RouteError::Lost | RouteError::Unavailable) => {}
+                }
+                self.gateway.env.sleep(PAUSE_MAX).await;
+            }
+        };
+        let terminated = async {
+            watch.signal.terminated().await;
+            env.sleep(TERMINATED_RESOLVE_LIMIT).await;
+        };
+        let cancelled = async {
+            watch.alarm().await;
+            env.sleep(CANCELLED_RESOLVE_LIMIT).await;
+        };
+        tokio::select! {
+            biased;
+            reply = env.timeout(RESOLVE_LIMIT, ask) => reply.ok().flatten().unwrap_or_else(unknown),
+            () = terminated => unknown(),
+            () = cancelled, if heeds_cancel => unknown(),
+        }
+    }
+
+    /// Undoes what was done since the savepoint at `depth`. Others may be waiting for its locks, so
+    /// the leader is told at once. If it has not heard of the savepoint, nothing was done under that.
+    pub async fn roll_back_to(&mut self, depth: usize) {
+        if depth < self.backlog.savepoints_kept
+            && self.backlog.rollback_to.replace(depth) != Some(depth)
+            && let State::Open { node, transaction } = self.state
+        {
+            let undo = Action::Undo { transaction, last_step: self.last_step, depth };
+            Box::pin(self.tell(Some(node), undo)).await;
+        }
+    }
+
+    /// Rolls back whatever is open, and makes ready for the next transaction.
+    pub async fn reset(&mut self) {
+        if let State::Open { node, transaction } = self.state {
+            Box::pin(self.tell(Some(node), Action::Rollback(transaction))).await;
+        }
+        self.state = State::Unbegun;
+        self.replay_log.clear();
+        self.backlog = Backlog::default();
+    }
+
+    /// To the node that holds the transaction, or to the leader if none does.
+    async fn send_step(
+        &self,
+        request: Bytes,
+        watch: Watch<'_>,
+    ) -> Result<(NodeId, Bytes), RouteError> {
+        if let State::Open { node, .. } = self.state {
+            *self.asked.lock() = Some(node);
+            let reply =
+                self.gateway.cluster.call_at(node, self.anchor, ServiceId::Backend, request);
+            return Ok((node, reply.await?));
+        }
+        *self.asked.lock() = None;
+        let may_ask = |node| {
+            let is_first = self.asked.lock().replace(node).is_none();
+            is_first || watch.check_alarm().is_ok()
+        };
+        self.call_leader(request, may_ask).await
+    }
+
+    /// For an action that ends something at `node`, and so must get in while that hands over, and
+    /// after. If this fails, the link or the leader is gone, and has taken that thing along.
+    async fn tell(&self, node: Option<NodeId>, action: Action<&Step<'_>>) {
+        let Some(node) = node else { return };
+        let request = self.encode(action);
+        _ = self.gateway.cluster.call_at(node, self.anchor, ServiceId::Backend, request).await;
+    }
+
+    async fn call_leader(
+        &self,
+        request: Bytes,
+        may_ask: impl Fn(NodeId) -> bool,
+    ) -> Result<(NodeId, Bytes), RouteError> {
+        let hints = self.tenant.replicas.get(&self.anchor).map_or(&[][..], Vec::as_slice);
+        let patience = if self.is_cut_off() { Duration::ZERO } else { SEARCH_LIMIT };
+        let cluster = &self.gateway.cluster;
+        cluster.call_while(self.anchor, hints, ServiceId::Backend, request, patience, may_ask).await
+    }
+
+    fn is_cut_off(&self) -> bool {
+        self.gateway.tenants.is_cut_off_from(&self.tenant, self.anchor)
+    }
+
+    fn encode(&self, action: Action<&Step<'_>>) -> Bytes {
+        let mut bytes = Vec::with_capacity(REQUEST_BYTES);
+        format::append(&mut bytes, &Request { account: self.tenant.account, action });
+        bytes.into()
+    }
+
+    /// Takes up a new size, rate or layout, and notices that the database was dropped.
+    fn follow_tenant(&mut self) -> Result<()> {
+        let tenants = &self.gateway.tenants;
+        if !self.edition.is_some_and(|edition| tenants.is_current(edition)) {
+            let (tenant, edition) = tenants.follow(&self.tenant).ok_or_else(|| self.dropped())?;
+            (self.tenant, self.edition) = (tenant, Some(edition));
+        }
+        Ok(())
+    }
+
+    fn leaderless(&self) -> Error {
+        let replicas = self.tenant.replicas.get(&self.anchor);
+        let why = self.gateway.tenants.explain_outage(replicas.map_or(&[], Vec::as_slice));
+        Error::aborted(AbortCause::Failover, format!("the database has no leader just now. {why}"))
+    }
+
+    fn dropped(&self) -> Error {
+        let message = format!("database \"{}\" has been dropped", self.tenant.name);
+        Error::new(SqlState::DATABASE_DROPPED, message)
+    }
+}
+
+/// Puts the reason for stopping a step in place of the error that doing so has led to.
+fn explain(error: &mut Error, alarm: Option<Error>, watch: Watch<'_>) {
+    let is_cancelled = error.state == SqlState::QUERY_CANCELED;
+    // A step that runs on this very task is stopped before the task can see an alarm.
+    let alarm = alarm.or_else(|| is_cancelled.then(|| watch.check().err()).flatten());
+    if let Some(alarm) = alarm.filter(|_| is_cancelled || is_retryable(error)) {
+        *error = alarm;
+    }
+}
+
+pub fn is_retryable(error: &Error) -> bool {
+    [SqlState::SERIALIZATION_FAILURE, SqlState::DEADLOCK_DETECTED].contains(&error.state)
+}
+
+fn failed_over() -> Reply {
+    Reply::failure(Error::aborted(AbortCause::Failover, "the transaction was lost in a failover"))
+}
+
+fn too_large() -> Reply {
+    let message = "the statement and its parameters are too large to be sent to the leader";
+    Reply::failure(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
+}
+
+fn unknown() -> Reply {
+    let message = "the leader was lost during the commit, and its outcome is not yet known";
+    let error = Error::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
+        .with_hint("Ask pg_xact_status(), or retry under the same rookery.idempotency_key.");
+    Reply { fate: TxnOutcome::Unknown, ..Reply::failure(error) }
+}

@@ -1,0 +1,253 @@
+//! Ending a connection whose tenant is now led elsewhere, so that its pool opens one there (R15).
+//!
+//! PostgreSQL's protocol has no way to ask a client to connect again, and most pools hand a closed
+//! connection to the application, which then sees an error. So each [`Way`] is used only with the
+//! clients that absorb it, and other connections stay. See `journal/retiring-connections.md`.
+//!
+//! RETIRE-1. Only between transactions, and with nothing of the client's half read.
+//! RETIRE-2. Never a session that has state which a new one would lack.
+//! RETIRE-3. Only a session that came by the name, once caches have forgotten the old answer (`pool`).
+//! RETIRE-4. One connection of a pool at a time.
+//!
+//! A node that is cut off from a tenant can do nothing for its sessions, so it keeps only RETIRE-1 and
+//! ends all that came by the name.
+
+mod habits;
+mod pool;
+
+use std::time::Duration;
+
+use pgwire::messages::response::TransactionStatus;
+use rookery_backend::settings::{RETIRE_CONNECTION, Settings};
+use rookery_control::api::RetirePolicy;
+use rookery_runtime::{Env, Moment};
+use rookery_syntax::Class;
+use rookery_value::{Error, Result, SqlState};
+
+use self::habits::{ClientProfile, Driver, is_check};
+pub use self::pool::{Membership, Pools};
+use crate::command::is_remote;
+use crate::session::Session;
+
+/// A request that crosses the closing on the wire fails. After this long one is unlikely to.
+const IDLE_MIN: Duration = Duration::from_secs(5);
+/// Half the limit. At a slow node, a transaction that takes longer is worse than an error once.
+const SLOW_TRANSACTION: Duration = Duration::from_millis(25);
+/// A client that has kept its connection through this many false statuses is told the truth again.
+const FALSE_STATUSES_MAX: u32 = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Way {
+    /// The query with which a pool checks a connection, before it lends it, gets FATAL 57P01.
+    AtCheck,
+    /// ReadyForQuery says that a transaction is open, and pgx's pool discards such a connection.
+    ByStatus,
+    /// FATAL 57P01 follows in the same packet as the answer to a COMMIT.
+    AfterCommit,
+    /// The same, after any transaction. No pool absorbs that, so it is the last resort.
+    AfterTransaction,
+    /// FATAL 57P01 comes unasked.
+    WhenIdle,
+}
+
+/// What is kept for a session that came by the name.
+pub struct Retirement {
+    pool: Membership,
+    habits: ClientProfile,
+    /// The settings with which it began its work. A pool would give a new session the same.
+    setup: Option<Settings>,
+    has_prepared_by_sql: bool,
+    /// Since its last ReadyForQuery, if nothing has come after that.
+    idle_since: Option<Moment>,
+    /// When the client last ended such a silence.
+    busy_since: Moment,
+    false_statuses: u32,
+}
+
+impl Retirement {
+    pub fn new(pool: Membership) -> Box<Retirement> {
+        let (habits, setup, has_prepared_by_sql, idle_since, busy_since, false_statuses) =
+            Default::default();
+        Box::new(Retirement {
+            pool,
+            habits,
+            setup,
+            has_prepared_by_sql,
+            idle_since,
+            busy_since,
+            false_statuses,
+        })
+    }
+
+    pub fn note_message(&mut self, env: &dyn Env) {
+        if let Some(since) = self.idle_since.take() {
+            self.busy_since = env.now();
+            self.habits.note_silence(self.busy_since - since);
+        }
+    }
+
+    pub fn note_statement_name(&mut self, name: &str) {
+        self.habits.note_statement_name(name);
+    }
+
+    /// For a statement that has succeeded, and left the session with these settings.
+    pub fn note_statement(
+        &mut self,
+        class: &Class,
+        text: &str,
+        as_written: &str,
+        settings: &Settings,
+    ) {
+        self.habits.note_statement(class, as_written);
+        if self.habits.driver == Some(Driver::TokioPostgres) {
+            self.habits.note_sequence(class, text);
+        }
+        self.has_prepared_by_sql |= matches!(class, Class::Prepare { .. });
+        let is_work =
+            || is_remote(class) && !is_check(class, as_written) && !text.contains("set_config");
+        if self.setup.is_none() && is_work() {
+            self.setup = Some(settings.clone());
+        }
+    }
+
+    fn suits(&self, way: Way) -> bool {
+        let Retirement { pool, habits, .. } = self;
+        // Its blocking twin does not watch its socket, but that one's pool checks.
+        let watches_socket = || {
+            habits.driver == Some(Driver::TokioPostgres)
+                && !habits.is_checked()
+                && pool.has_siblings()
+        };
+        match way {
+            Way::AtCheck => habits.is_checked() || pool.has_siblings(),
+            Way::ByStatus => habits.driver == Some(Driver::Pgx),
+            Way::AfterCommit => habits.ends_checkout() && watches_socket(),
+            Way::WhenIdle => watches_socket(),
+            Way::AfterTransaction => {
+                let took = self.idle_since.map(|ended| ended - self.busy_since);
+                pool.is_urgent() && took > Some(SLOW_TRANSACTION)
+            }
+        }
+    }
+
+    /// Whether one of the ways that it absorbs would come up before long.
+    fn would_follow(&self) -> bool {
+        self.suits(Way::ByStatus)
+            || self.habits.is_checked_often()
+            || self.suits(Way::WhenIdle) && self.habits.has_ended_a_checkout()
+    }
+}
+
+impl Session {
+    /// Ends the session in place of this statement, if it is a pool's check and the time has come.
+    pub fn retire_at_check(&self, class: &Class, text: &str) -> Result<()> {
+        let Some(retirement) = self.misplaced() else { return Ok(()) };
+        let is_alone = !self.block.is_shared()
+            && !self.remote.is_begun()
+            && self.client.ahead().all(|(tag, _)| tag == b'S');
+        let is_due = retirement.habits.is_pools_check(class, text) && is_alone;
+        if is_due && self.takes_turn(Way::AtCheck) { Err(retired()) } else { Ok(()) }
+    }
+
+    /// What ReadyForQuery is to say.
+    pub fn reported_status(&mut self) -> TransactionStatus {
+        let Some(retirement) = self.misplaced().filter(|_| !self.block.is_under_way()) else {
+            return self.block.status();
+        };
+        let is_false = match retirement.false_statuses {
+            0 => self.takes_turn(Way::ByStatus),
+            1..FALSE_STATUSES_MAX => !self.has_state(retirement),
+            _ => false,
+        };
+        let Some(retirement) = self.retirement.as_mut().filter(|_| is_false) else {
+            return self.block.status();
+        };
+        retirement.false_statuses += 1;
+        TransactionStatus::Transaction
+    }
+
+    /// Call it with ReadyForQuery in the output. An error ends the session in the same packet.
+    pub fn retire_when_ready(&mut self) -> Result<()> {
+        let Some(retirement) = &mut self.retirement else { return Ok(()) };
+        let has_committed = retirement.habits.take_commit();
+        if self.block.is_under_way() {
+            return Ok(());
+        }
+        let now = self.gateway.env.now();
+        retirement.idle_since = Some(now);
+        self.count_transaction(now);
+        let is_retired = self.misplaced().is_some()
+            && self.client.is_silent()
+            && (has_committed && self.takes_turn(Way::AfterCommit)
+                || self.takes_turn(Way::AfterTransaction));
+        if is_retired { Err(retired()) } else { Ok(()) }
+    }
+
+    /// Call it while waiting for the client, which has sent nothing.
+    pub fn retire_when_idle(&self) -> Result<()> {
+        let Some(Retirement { pool, idle_since: Some(since), .. }) = self.retirement.as_deref()
+        else {
+            return Ok(());
+        };
+        if pool.is_cut_off() && self.retire_policy() != RetirePolicy::Off {
+            let message = "terminating connection because this node is cut off from its database";
+            return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message).with_hint("Connect again."));
+        }
+        let is_idle = pool.is_misplaced() && self.gateway.env.now() - *since >= IDLE_MIN;
+        let is_retired = is_idle && self.client.is_silent() && self.takes_turn(Way::WhenIdle);
+        if is_retired { Err(retired()) } else { Ok(()) }
+    }
+
+    /// Tells the autopilot where connections are, and whether they would follow a leader.
+    fn count_transaction(&self, now: Moment) {
+        let Some(retirement) = &self.retirement else { return };
+        let would_follow = match self.retire_policy() {
+            RetirePolicy::Auto => retirement.would_follow(),
+            policy => policy == RetirePolicy::Always,
+        };
+        let is_retirable = would_follow && !self.has_state(retirement);
+        retirement.pool.count_transaction(!is_retirable && retirement.pool.has_outlived_pool(now));
+    }
+
+    fn retire_policy(&self) -> RetirePolicy {
+        let own = self.settings.current().explicit(RETIRE_CONNECTION).and_then(RetirePolicy::named);
+        own.unwrap_or(self.remote.retire_policy())
+    }
+
+    fn misplaced(&self) -> Option<&Retirement> {
+        self.retirement.as_deref().filter(|retirement| retirement.pool.is_misplaced())
+    }
+
+    fn takes_turn(&self, way: Way) -> bool {
+        let Some(retirement) = self.misplaced() else { return false };
+        let is_allowed = match self.retire_policy() {
+            RetirePolicy::Off => false,
+            RetirePolicy::Auto => retirement.suits(way),
+            RetirePolicy::Always => {
+                retirement.suits(way)
+                    || way == Way::WhenIdle
+                    || way == Way::AfterTransaction && !retirement.would_follow()
+            }
+        };
+        let takes = is_allowed && !self.has_state(retirement) && retirement.pool.take_turn();
+        if takes {
+            self.gateway.connections.count_retirement();
+        }
+        takes
+    }
+
+    fn has_state(&self, retirement: &Retirement) -> bool {
+        self.temporary_schema.is_some()
+            || self.remote.holds_locks()
+            || self.portals.holds_rows()
+            || retirement.has_prepared_by_sql
+            || retirement.setup.as_ref().is_some_and(|setup| setup != self.settings.lasting())
+    }
+}
+
+fn retired() -> Error {
+    let message = "terminating connection because its database is now led by another node";
+    Error::new(SqlState::ADMIN_SHUTDOWN, message)
+        .with_detail("No transaction was open.")
+        .with_hint(format!("Connect again, or set {RETIRE_CONNECTION} to off."))
+}

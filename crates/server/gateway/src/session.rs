@@ -1,0 +1,375 @@
+//! One client's conversation: reading its messages in turn, and simple queries.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use futures::future::poll_fn;
+use pgwire::messages::response::{EmptyQueryResponse, ReadyForQuery};
+use pgwire::messages::startup::{BackendKeyData, SecretKey};
+use rookery_admission::SessionShare;
+use rookery_backend::pipeline::latest_start;
+use rookery_backend::protocol::{DdlContinuation, Drawn};
+use rookery_runtime::{Moment, UnixMicros};
+use rookery_syntax::{Class, Piece, parse_script};
+use rookery_value::{Error, Notice, Result, Severity, SqlState};
+
+use crate::Gateway;
+use crate::block::Block;
+use crate::client::{Client, Frame, violation};
+use crate::command::{Wanted, lifted};
+use crate::message::{self, Output};
+use crate::outcome::RemoteTransaction;
+use crate::pipeline::{Next, Pipeline, Source};
+use crate::portal::Portals;
+use crate::prepared::Statements;
+use crate::registry::Registration;
+use crate::retirement::Retirement;
+use crate::settings::Layers;
+use crate::startup::Admission;
+use crate::statistics::Recorder;
+use crate::watch::Watch;
+
+/// Replies are written once this many have gathered, even if the client has not asked for them.
+const OUTPUT_BYTES_MAX: usize = 64 << 10;
+
+pub struct Session {
+    pub gateway: Arc<Gateway>,
+    pub client: Client,
+    pub seat: Registration,
+    pub share: SessionShare,
+    pub database: String,
+    pub user: String,
+    /// That of the password with which it logged in.
+    pub verifier: String,
+    pub password: rookery_transaction::PasswordId,
+    pub remote: RemoteTransaction,
+    /// Only if it came by the name.
+    pub retirement: Option<Box<Retirement>>,
+    pub block: Block,
+    pub settings: Layers,
+    pub drawn: Drawn,
+    pub temporary_schema: Option<String>,
+    /// The connection is closed, and only tidying is left.
+    pub has_parted: bool,
+    /// What the last step left to be done in another transaction.
+    pub sequel: Option<Box<DdlContinuation>>,
+    pub statements: Statements,
+    pub portals: Portals,
+    /// Statements that wait to go to the leader along with the next.
+    pub queued: Pipeline<'static>,
+    pub recorder: Recorder,
+    /// How many the last statement returned or changed.
+    pub rows: u64,
+    pub statement_start: UnixMicros,
+    pub statement_deadline: Option<Moment>,
+    /// Where in the output stands a ParseComplete that the leader has yet to vouch for.
+    pub unvouched_parse: Option<usize>,
+    /// The rows in the output are to be held for a portal, and must not be sent yet.
+    pub withholds_rows: bool,
+    /// The message in hand is of the extended protocol, where a Sync ends an implicit transaction.
+    pub is_extended: bool,
+}
+
+impl Session {
+    pub fn new(gateway: Arc<Gateway>, client: Client, admission: Admission) -> Session {
+        let Admission { tenant, settings, seat, share, verifier, pool } = admission;
+        Session {
+            database: tenant.name.clone(),
+            user: tenant.user.clone(),
+            password: rookery_control::password_id(&verifier),
+            verifier,
+            recorder: Recorder::new(gateway.statistics.clone(), tenant.account.tenant),
+            rows: 0,
+            remote: RemoteTransaction::new(gateway.clone(), tenant),
+            retirement: pool.map(Retirement::new),
+            block: Block::default(),
+            settings: Layers::new(settings),
+            drawn: Drawn::default(),
+            temporary_schema: None,
+            has_parted: false,
+            withholds_rows: false,
+            sequel: None,
+            statements: Statements::default(),
+            portals: Portals::default(),
+            queued: Pipeline::default(),
+            statement_start: UnixMicros::default(),
+            statement_deadline: None,
+            unvouched_parse: None,
+            is_extended: false,
+            gateway,
+            client,
+            seat,
+            share,
+        }
+    }
+
+    /// Returns when the client says goodbye, or with the error that ends the connection.
+    pub async fn converse(&mut self) -> Result<()> {
+        self.settings.report(&mut self.client.output);
+        let secret = SecretKey::I32(self.seat.secret);
+        self.client.output.send(BackendKeyData::new(self.seat.pid, secret));
+        self.ready().await?;
+        // After an error in the extended protocol, everything up to the next Sync is skipped.
+        let (mut skipping, mut is_ready) = (false, true);
+        loop {
+            let Frame { tag, body } = self.next_frame(is_ready).await?;
+            self.retirement.iter_mut().for_each(|it| it.note_message(&*self.gateway.env));
+            self.check_login().await?;
+            self.is_extended = tag != b'Q';
+            let result = match tag {
+                b'X' => return Ok(()),
+                b'S' => self.end_implicit().await,
+                // COPY data may still be on its way when the COPY fails.
+                _ if skipping || matches!(tag, b'd' | b'c' | b'f') => continue,
+                _ => match self.admit_message(tag, body) {
+                    Ok(body) => match tag {
+                        b'Q' => self.query(body).await,
+                        b'P' => self.parse(body).await,
+                        b'B' => self.bind(body),
+                        b'D' => self.describe(body).await,
+                        b'E' => self.execute(body).await,
+                        b'C' => self.close(body),
+                        b'H' => self.client.flush().await,
+                        b'F' => Err(Error::unsupported("the fast-path function call")),
+                        _ => return Err(violation(format!("invalid frontend message type {tag}"))),
+                    },
+                    Err(error) => Err(error),
+                },
+            };
+            skipping = result.is_err();
+            if let Err(error) = result {
+                let earlier = Box::pin(self.run_queued(Next::More)).await.err();
+                Box::pin(self.fail(earlier.unwrap_or(error))).await?;
+            }
+            is_ready = matches!(tag, b'S' | b'Q' | b'F');
+            if is_ready {
+                skipping = false;
+                self.ready().await?;
+            } else if skipping && !self.client.ahead().any(|(tag, _)| tag == b'S') {
+                self.client.flush().await?;
+            } else {
+                self.flush_if_full().await?;
+            }
+        }
+    }
+
+    /// Whatever the session has kept of earlier messages is held against the next that may add to it.
+    fn admit_message(&self, tag: u8, body: Result<BytesMut>) -> Result<BytesMut> {
+        self.share.budget().resume();
+        if matches!(tag, b'Q' | b'P' | b'B' | b'E') {
+            rookery_budget::check()?;
+        }
+        body
+    }
+
+    pub async fn end(mut self, reason: Option<Error>) {
+        let reason = self.seat.signal.termination().or(reason);
+        reason.iter().for_each(|error| self.gateway.note_error(&self.database, error));
+        let free = || (self.statements, self.portals) = Default::default();
+        self.gateway.shares.free(self.share.budget(), free).await;
+        self.remote.reset().await;
+        self.remote.unlock().await;
+        self.seat.status.withdraw();
+        self.client.part(&*self.gateway.env, reason).await;
+        if self.temporary_schema.is_some() {
+            Box::pin(self.clean_up()).await;
+        }
+    }
+
+    /// Whoever stole a password must not outstay it, nor a login that raced with a suspension.
+    pub async fn check_login(&mut self) -> Result<()> {
+        let tenant = self.remote.tenant().await;
+        if tenant.is_suspended {
+            self.seat.signal.terminate(crate::SUSPENDED);
+            return Err(rookery_budget::Stop::Evicted.into());
+        }
+        if !tenant.verifiers.contains(&self.verifier) {
+            let message = "terminating connection because its password has been retired";
+            return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message));
+        }
+        Ok(())
+    }
+
+    /// Unless it `is_ready`, the client is waiting to hear that, perhaps after a commit.
+    async fn next_frame(&mut self, is_ready: bool) -> Result<Frame> {
+        let (setting, state, idle) = match self.block.is_under_way() {
+            true => (
+                "idle_in_transaction_session_timeout",
+                SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                "idle-in-transaction",
+            ),
+            false => ("idle_session_timeout", SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
+        };
+        let limit = self.settings.current().timeout(setting);
+        let env = limit.map(|_| self.gateway.env.clone());
+        let frame = poll_fn(|context| {
+            if is_ready
+                && !self.block.is_under_way()
+                && self.seat.signal.poll_closed(context).is_ready()
+            {
+                let message = "terminating connection because this node is shutting down";
+                return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message)).into();
+            }
+            let frame = self.client.poll_frame(context);
+            if frame.is_pending() {
+                self.retire_when_idle()?;
+            }
+            frame
+        });
+        let Some((limit, env)) = limit.zip(env) else { return frame.await };
+        let elapsed =
+            |_| Error::new(state, format!("terminating connection due to {idle} timeout"));
+        env.timeout(limit, frame).await.map_err(elapsed)?
+    }
+
+    async fn ready(&mut self) -> Result<()> {
+        self.show_idle();
+        self.settings.report(&mut self.client.output);
+        let status = self.reported_status();
+        self.client.output.send(ReadyForQuery::new(status));
+        self.retire_when_ready()?;
+        self.client.flush().await?;
+        self.remote.may_owe_outcome = false;
+        self.client.shrink();
+        Ok(())
+    }
+
+    pub async fn flush_if_full(&mut self) -> Result<()> {
+        let is_tentative = self.unvouched_parse.is_some() || !self.queued.is_empty();
+        if self.client.output.len() < OUTPUT_BYTES_MAX || is_tentative {
+            return Ok(());
+        }
+        self.client.flush().await
+    }
+
+    /// Reports an error and fails the transaction, or passes on one that ends the connection.
+    async fn fail(&mut self, mut error: Error) -> Result<()> {
+        if [SqlState::CONNECTION_FAILURE, SqlState::DATABASE_DROPPED, SqlState::ADMIN_SHUTDOWN]
+            .contains(&error.state)
+        {
+            return Err(error);
+        }
+        if self.share.budget().is_evicted() {
+            // The eviction's own error would say that nothing was applied (R4).
+            let is_in_doubt = error.state == SqlState::STATEMENT_COMPLETION_UNKNOWN;
+            return Err(if is_in_doubt { error } else { rookery_budget::Stop::Evicted.into() });
+        }
+        if error.state == SqlState::OUT_OF_MEMORY {
+            self.share.budget().note_refusal();
+        }
+        self.gateway.note_error(&self.database, &error);
+        self.recorder.record_abort(&mut error, "");
+        self.unvouched_parse = None;
+        self.client.output.error("ERROR", &error);
+        self.abort().await;
+        Ok(())
+    }
+
+    pub fn notice(&mut self, notice: &Notice) {
+        let wanted = match self.settings.current().explicit("client_min_messages") {
+            Some("error") => false,
+            Some("warning") => notice.severity == Severity::Warning,
+            _ => true,
+        };
+        if wanted {
+            self.client.output.notice(notice);
+        }
+    }
+
+    /// Starts the statement's clocks, and the transaction's if it is the first.
+    pub fn start_statement(&mut self) {
+        self.statement_start = self.gateway.env.wall_clock();
+        self.block.start.get_or_insert(self.statement_start);
+        self.start_watch();
+    }
+
+    pub fn start_watch(&mut self) {
+        self.seat.signal.forget_cancel();
+        self.set_time_limit(self.settings.current().timeout("statement_timeout"));
+    }
+
+    /// A step of several statements is timed as a whole, and its last must still get all its time.
+    pub fn allow_for_earlier_statements(&mut self) {
+        let limit = self.settings.current().timeout("statement_timeout");
+        self.set_time_limit(limit.map(|it| it + latest_start(limit)));
+    }
+
+    fn set_time_limit(&mut self, limit: Option<Duration>) {
+        self.statement_deadline = limit.map(|limit| self.gateway.env.now() + limit);
+        self.share.budget().set_deadline(self.statement_deadline.map(|deadline| deadline.0));
+    }
+
+    pub fn watch(&self) -> Watch<'_> {
+        let (env, signal) = (&*self.gateway.env, &*self.seat.signal);
+        Watch { env, signal, deadline: self.statement_deadline }
+    }
+
+    async fn query(&mut self, body: BytesMut) -> Result<()> {
+        let (script, []) = message::string(&body)? else {
+            return Err(violation("invalid message format"));
+        };
+        self.show_running(script);
+        self.statements.remove("");
+        self.close_portal("");
+        let pieces = self.parse_new(script, parse_script).await?;
+        if pieces.is_empty() {
+            self.retire_at_check(&Class::Empty, script)?;
+            let settings = self.settings.lasting();
+            self.retirement
+                .iter_mut()
+                .for_each(|it| it.note_statement(&Class::Empty, "", "", settings));
+            self.client.output.send(EmptyQueryResponse::new());
+        }
+        let mut rest = &pieces[..];
+        while !rest.is_empty() {
+            self.block.in_script = pieces.len() > 1;
+            let has_run =
+                pieces.len() > 1 && Box::pin(self.run_together(script, &mut rest)).await?;
+            if !has_run && let Some(piece) = rest.split_off_first() {
+                let ran = self.run_piece(piece, rest.is_empty()).await;
+                ran.map_err(|error| piece.locate(script, error))?;
+            }
+            if !rest.is_empty() {
+                self.watch().check()?;
+                self.flush_if_full().await?;
+            }
+        }
+        self.end_implicit().await
+    }
+
+    /// Runs the first statements of `rest` as a pipeline, and takes them off it, if any can be.
+    async fn run_together<'a>(
+        &mut self,
+        script: &'a str,
+        rest: &mut &'a [Piece<'a>],
+    ) -> Result<bool> {
+        let mut pipeline = Pipeline::default();
+        while let [piece, others @ ..] = *rest
+            && pipeline.takes(&piece.statement.class, piece.text.len())
+        {
+            self.block.admit(&piece.statement.class)?;
+            self.enqueue(&mut pipeline, Source::Piece(piece, script), Wanted::in_simple_query());
+            *rest = others;
+        }
+        match rest.first() {
+            _ if pipeline.is_empty() => return Ok(false),
+            None => drop(self.run_pipeline(pipeline, Next::End).await?),
+            Some(commit) if self.is_plain_commit(&commit.statement.class) => {
+                self.run_pipeline(pipeline, Next::Commit).await?;
+                *rest = &rest[1..];
+                // PIPE-3.
+                self.run_piece(commit, rest.is_empty()).await?;
+            }
+            Some(_) => drop(self.run_pipeline(pipeline, Next::More).await?),
+        }
+        Ok(true)
+    }
+
+    async fn run_piece(&mut self, piece: &Piece<'_>, last: bool) -> Result<()> {
+        let class = &piece.statement.class;
+        self.block.admit(class)?;
+        self.start_statement();
+        self.run(class, lifted(piece), &piece.text, Wanted::in_simple_query(), last).await.map(drop)
+    }
+}

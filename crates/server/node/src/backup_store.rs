@@ -1,0 +1,113 @@
+//! The [`BackupStore`] of a server: directories, and buckets of anything that speaks S3.
+//!
+//! A bucket's endpoint, region and credentials come from the node's environment (`AWS_ENDPOINT`,
+//! `AWS_ACCESS_KEY_ID` and their kin), so they are never stored or sent.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use parking_lot::Mutex;
+use rookery_backup::{Address, BackupStore, Error, Listing, Result};
+
+/// A request is tried again for about this long. Its caller has its own ways of trying again.
+const RETRY_MAX: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct ObjectVault {
+    /// The bucket that was last used, so that its connections and credentials are used again.
+    last: Mutex<Option<(String, Arc<dyn ObjectStore>)>>,
+}
+
+impl ObjectVault {
+    fn open(&self, address: &Address) -> object_store::Result<(Arc<dyn ObjectStore>, Path)> {
+        let (bucket, path) = address.parts();
+        let path = Path::parse(path)?;
+        let Some(bucket) = bucket else {
+            return Ok((Arc::new(LocalFileSystem::new().with_fsync(true)), path));
+        };
+        let mut last = self.last.lock();
+        if let Some((_, store)) = last.as_ref().filter(|(name, _)| name == bucket) {
+            return Ok((store.clone(), path));
+        }
+        // It fails only if that has been done before.
+        _ = Arc::unwrap_or_clone(rookery_auth::cryptography()).install_default();
+        let retry = RetryConfig { retry_timeout: RETRY_MAX, ..RetryConfig::default() };
+        let store =
+            AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build()?;
+        Ok((last.insert((bucket.to_owned(), Arc::new(store))).1.clone(), path))
+    }
+}
+
+fn failure<E: std::fmt::Display>(verb: &'static str, address: &Address) -> impl FnOnce(E) -> Error {
+    move |error| Error::BackupStore(format!("cannot {verb} {address}: {error}"))
+}
+
+#[async_trait]
+impl BackupStore for ObjectVault {
+    async fn put(&self, file: &Address, bytes: Bytes) -> Result<()> {
+        let put = async {
+            let (store, path) = self.open(file)?;
+            store.put(&path, bytes.into()).await
+        };
+        put.await.map(drop).map_err(failure("write", file))
+    }
+
+    async fn get(&self, file: &Address) -> Result<Option<Bytes>> {
+        let get = async {
+            let (store, path) = self.open(file)?;
+            store.get(&path).await?.bytes().await
+        };
+        match get.await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            bytes => bytes.map(Some).map_err(failure("read", file)),
+        }
+    }
+
+    async fn list(&self, folder: &Address) -> Result<Listing> {
+        let list = async {
+            let (store, path) = self.open(folder)?;
+            store.list_with_delimiter(Some(&path)).await
+        };
+        let found = list.await.map_err(failure("list", folder))?;
+        let name = |path: &Path| path.filename().unwrap_or_default().to_owned();
+        Ok(Listing {
+            folders: found.common_prefixes.iter().map(name).collect(),
+            files: found.objects.iter().map(|it| (name(&it.location), it.size)).collect(),
+        })
+    }
+
+    async fn remove(&self, file: &Address) -> Result<()> {
+        let remove = async {
+            let (store, path) = self.open(file)?;
+            store.delete(&path).await
+        };
+        match remove.await {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            removed => removed.map_err(failure("remove", file)),
+        }
+    }
+
+    async fn remove_folder(&self, folder: &Address) -> Result<()> {
+        if let (None, path) = folder.parts() {
+            // The library neither lists nor removes the half-written file that a crash leaves.
+            return match tokio::fs::remove_dir_all(path).await {
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+                removed => removed.map_err(failure("remove", folder)),
+            };
+        }
+        let remove = async {
+            let (store, path) = self.open(folder)?;
+            let within = store.list(Some(&path)).map_ok(|it| it.location).boxed();
+            store.delete_stream(within).try_for_each(async |_| Ok(())).await
+        };
+        remove.await.map_err(failure("remove", folder))
+    }
+}

@@ -1,0 +1,43 @@
+//! The shell that makes a server of the other crates: threads, sockets, timers and a directory.
+//!
+//! It takes no protocol decisions. [`run`] supplies a real `Env`, `Network`, log and store to
+//! [`Node::assemble`], and the simulator supplies its own to the same function.
+
+mod api;
+mod audit;
+mod backup_store;
+mod cluster_identity;
+mod config;
+mod cpu;
+mod credentials;
+mod cutter;
+mod damage;
+mod data_dir;
+mod dns;
+mod env;
+mod gauges;
+mod latency;
+mod listeners;
+mod machine;
+mod memory_limit;
+mod network;
+mod node;
+mod port;
+mod process;
+mod proof;
+mod scheduler;
+mod server;
+mod shared_ports;
+mod spares;
+mod thread_clock;
+mod watchdog;
+
+pub use config::{CertificateFiles, Config, Dns, Plaintext, SharedPorts};
+pub use credentials::read_secret;
+pub use cutter::serve_cut;
+pub use latency::ROUND_TRIP_MAX;
+pub use node::{Node, Parts};
+pub use process::{ALLOCATOR, Allocator};
+pub use rookery_admission::Resources;
+pub use rookery_storage::DiskSpec;
+pub use server::run;

@@ -1,0 +1,177 @@
+//! The [`Machine`] of a server.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rookery_control::Machine;
+use rookery_control::api::{AuditEntry, AuditQuery};
+use rookery_packer::{Capacity, CpuUse, DiskLearner, SavedDiskModel, Written};
+use rookery_runtime::format::{self, Format, Formats};
+use rookery_storage::{DiskActivity, DiskGauge, DiskProbe, Scrubber};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::audit::Audit;
+use crate::cpu::CpuMeter;
+use crate::data_dir::DataDir;
+
+const LESSONS_FILE: &str = "disk-lessons";
+const SAVE_PAUSE: Duration = Duration::from_secs(20);
+
+/// The pause before each probe of the disk. One alone might fall in a busy moment.
+const PROBE_PAUSES: [Duration; 3] =
+    [Duration::from_millis(300), Duration::from_secs(2), Duration::from_secs(6)];
+
+pub struct RealMachine {
+    cpu: CpuMeter,
+    cache_bytes: u64,
+    data_dir: Arc<DataDir>,
+    /// Of a simulated disk, which holds the data directory and nothing else.
+    disk_bytes: Option<u64>,
+    gauge: DiskGauge,
+    scrubber: Arc<Scrubber>,
+    audit: Audit,
+    learner: Mutex<(DiskLearner, Instant)>,
+}
+
+impl RealMachine {
+    pub fn start(
+        cores: usize,
+        cache_bytes: u64,
+        data_dir: &Arc<DataDir>,
+        disk_bytes: Option<u64>,
+        gauge: DiskGauge,
+        scrubber: &Arc<Scrubber>,
+    ) -> Arc<RealMachine> {
+        let learner = Mutex::new((DiskLearner::default(), Instant::now()));
+        let audit = Audit::new(data_dir.path().join("audit"));
+        let machine = Arc::new(RealMachine {
+            cpu: CpuMeter::new(cores),
+            cache_bytes,
+            data_dir: data_dir.clone(),
+            disk_bytes,
+            gauge,
+            scrubber: scrubber.clone(),
+            audit,
+            learner,
+        });
+        let student = machine.clone();
+        std::thread::spawn(move || {
+            student.probe_disk();
+            student.keep_lessons()
+        });
+        machine
+    }
+
+    /// Lessons can be learned again, so a file that cannot be read holds none.
+    fn probe_disk(&self) {
+        let saved = self.data_dir.read(LESSONS_FILE).ok().flatten();
+        let mut earlier: Option<SavedDiskModel> =
+            saved.and_then(|bytes| format::decode(&bytes).ok());
+        for pause in PROBE_PAUSES {
+            std::thread::sleep(pause);
+            match self.gauge.probe() {
+                Ok(DiskProbe { bytes_per_second, busy_flush }) => {
+                    let (learner, _) = &mut *self.learner.lock();
+                    learner.probe(bytes_per_second, busy_flush.as_secs_f64());
+                    earlier.take_if(|lessons| learner.recall(lessons));
+                }
+                Err(error) => tracing::warn!(%error, "cannot probe the disk"),
+            }
+        }
+    }
+
+    /// Never returns. An idle node learns nothing, and so writes nothing.
+    fn keep_lessons(&self) {
+        let mut saved = self.learner.lock().0.lessons().clone();
+        loop {
+            std::thread::sleep(SAVE_PAUSE);
+            let lessons = self.learner.lock().0.lessons().clone();
+            if lessons != saved {
+                match self.data_dir.write(LESSONS_FILE, &format::encode(&lessons)) {
+                    Ok(()) => saved = lessons,
+                    Err(error) => tracing::warn!(%error, "cannot save what is known of the disk"),
+                }
+            }
+        }
+    }
+}
+
+impl Machine for RealMachine {
+    fn audit(&self, entry: &AuditEntry) {
+        self.audit.add(entry);
+    }
+
+    fn audit_copy(&self, entry: &AuditEntry) -> std::io::Result<()> {
+        self.audit.add_copy(entry)
+    }
+
+    fn audited(&self, query: &AuditQuery) -> Vec<AuditEntry> {
+        self.audit.latest(query)
+    }
+
+    fn formats(&self) -> Formats {
+        *self.data_dir.formats.lock()
+    }
+
+    fn require_format(&self, format: Format) -> std::io::Result<()> {
+        self.data_dir.require_format(format)
+    }
+
+    fn adopt_files(&self) -> std::io::Result<()> {
+        self.data_dir.adopt_files()
+    }
+
+    fn replicas_set_aside(&self) -> usize {
+        let files = self.data_dir.path().join(rookery_storage::SET_ASIDE_REPLICAS).read_dir();
+        files.map_or(0, Iterator::count)
+    }
+
+    fn damage(&self) -> Option<String> {
+        self.scrubber.damage().map(str::to_owned)
+    }
+
+    fn verify_within(&self, age: Duration) -> bool {
+        self.scrubber.verify_within(age)
+    }
+
+    fn cpu_time(&self) -> Duration {
+        clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+    }
+
+    fn cpu_use(&self) -> Option<CpuUse> {
+        self.cpu.take(self.cpu_time())
+    }
+
+    fn capacity(&self) -> Option<Capacity> {
+        let (learner, since) = &mut *self.learner.lock();
+        let DiskActivity { flush_seconds, log_bytes, bulk_bytes, squared_bytes, all_bytes } =
+            self.gauge.take_activity();
+        let seconds = std::mem::replace(since, Instant::now()).elapsed().as_secs_f64();
+        let written = Written { log_bytes, bulk_bytes, squared_bytes, all_bytes };
+        tracing::trace!(seconds, ?written, ?flush_seconds);
+        learner.observe(seconds, &flush_seconds, written);
+        Some(Capacity {
+            cores: self.cpu.cores(),
+            cache_bytes: self.cache_bytes,
+            free_bytes: self.room_bytes(),
+            disk: learner.model()?,
+        })
+    }
+
+    fn room_bytes(&self) -> u64 {
+        let path = self.data_dir.path();
+        let free = rustix::fs::statvfs(path).map_or(0, |it| it.f_bavail * it.f_frsize);
+        let left = |size: u64| size.saturating_sub(stored_bytes(path));
+        self.disk_bytes.map_or(free, |size| left(size).min(free))
+    }
+}
+
+/// Files come and go meanwhile, and one that has gone counts for nothing.
+pub fn stored_bytes(path: &Path) -> u64 {
+    match path.read_dir() {
+        Ok(entries) => entries.flatten().map(|entry| stored_bytes(&entry.path())).sum(),
+        Err(_) => path.metadata().map_or(0, |file| file.len()),
+    }
+}

@@ -1,0 +1,361 @@
+//! One link, from its handshake to its end.
+//!
+//! One task reads and writes. Senders only queue, and the task sends all that
+//! has gathered in one write, so the busier a link is, the fewer system calls a frame costs.
+//!
+//! Each end tells the other its [`Stance`] whenever that changes. So both agree on whether they are
+//! near, and a far link is closed only once neither needs it.
+
+use std::convert::Infallible;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use futures::future::OptionFuture;
+use rookery_budget::Budget;
+use rookery_runtime::panic::Mutex;
+use rookery_runtime::{
+    CallError, Caller, CellId, FAR_IDLE_MAX, Link, MESSAGE_BYTES_MAX, Network, NodeId, NodeInfo,
+    ServiceId, format,
+};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Notify, oneshot};
+
+use super::TcpNetwork;
+use super::failure_detector::{FailureDetector, Outlook, TICK, Traffic, Verdict};
+use super::frame::{CallId, Flow, Inbox, Kind, Outbox, TURN_BYTES_MAX};
+use super::secure::Stream;
+
+/// This bounds the requests that wait to be sent, and the tasks and the replies that they can cause.
+const OPEN_CALLS_MAX: usize = 1 << 16;
+/// Two heartbeats may pass between two of the peer's.
+const UNANSWERED_MESSAGES_MAX: u32 = 2;
+/// Timers are rounded up to a millisecond, so huge calls get 250 MB/s at most.
+const HUGE_CALL_PAUSE: Duration = Duration::from_micros(100);
+
+type Outcome = Result<Bytes, CallError>;
+
+pub struct Peer {
+    id: NodeId,
+    info: NodeInfo,
+    pub link: Link,
+    state: Mutex<State>,
+    queued: Notify,
+    given_up: Notify,
+    heard: AtomicBool,
+    spoke: AtomicBool,
+    terms: Mutex<Terms>,
+    is_near: AtomicBool,
+}
+
+/// What one end makes of the link.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Stance {
+    cell: Option<CellId>,
+    keeps: bool,
+    needs: bool,
+}
+
+struct Terms {
+    /// As last told.
+    ours: Option<Stance>,
+    theirs: Stance,
+    /// The cell, or lack of one, whose other nodes the peer has been told of.
+    gossiped: Option<Option<CellId>>,
+}
+
+#[derive(Default)]
+struct State {
+    outbox: Outbox,
+    open_calls: FxHashMap<CallId, oneshot::Sender<Outcome>>,
+    calls_made: u64,
+    /// Since a call or a message was last sent.
+    idle: Duration,
+    /// Sent since the peer was last heard.
+    unanswered_messages: u32,
+    failure_detector: FailureDetector,
+}
+
+impl Peer {
+    pub fn new(info: NodeInfo) -> Peer {
+        let (link, state, queued, given_up, heard, spoke, is_near) = Default::default();
+        let theirs = Stance { cell: info.cell, keeps: false, needs: true };
+        let terms = Mutex::new(Terms { ours: None, theirs, gossiped: None });
+        Peer { id: info.id, info, link, state, queued, given_up, heard, spoke, terms, is_near }
+    }
+
+    pub fn info(&self) -> NodeInfo {
+        NodeInfo { cell: self.terms.lock().theirs.cell, ..self.info.clone() }
+    }
+
+    pub fn is_near(&self) -> bool {
+        self.is_near.load(Ordering::Relaxed)
+    }
+
+    /// Acts on any change in either end's stance.
+    pub fn review(&self, network: &Arc<TcpNetwork>) {
+        let mut terms = self.terms.lock();
+        let (cell, keeps, theirs) = (network.cell(), network.far.keeps(self.id), terms.theirs);
+        let is_near = keeps || theirs.keeps || CellId::are_near(cell, theirs.cell);
+        self.is_near.store(is_near, Ordering::Relaxed);
+        let ours = Stance { cell, keeps, needs: is_near || self.is_in_use() };
+        if terms.ours.replace(ours) != Some(ours) {
+            self.tell(Kind::Stance, format::encode(&ours).into());
+        }
+        if !ours.needs && !theirs.needs {
+            self.link.sever();
+        }
+        let is_new_mate = cell == theirs.cell && terms.gossiped.replace(cell) != Some(cell);
+        drop(terms);
+        if is_new_mate {
+            // Of two newcomers, the one that was entered later hears of the other.
+            let peers = Vec::from_iter(network.peers.read().values().map(|it| it.info()));
+            let mates = peers.into_iter().filter(|it| it.cell == cell).map(|it| it.address);
+            self.tell(Kind::Addresses, format::encode(&Vec::from_iter(mates)).into());
+            network.learn(vec![self.info.address.clone()]);
+        }
+    }
+
+    fn is_in_use(&self) -> bool {
+        let state = self.state.lock();
+        state.idle < FAR_IDLE_MAX || !state.open_calls.is_empty() || self.link.holders() > 1
+    }
+
+    pub fn send(&self, service: ServiceId, message: Bytes) {
+        let mut state = self.state.lock();
+        if state.outbox.has_room_for_message(&message) {
+            state.unanswered_messages = state.unanswered_messages.saturating_add(1);
+            self.push(&mut state, Kind::Message(service), message);
+        }
+    }
+
+    /// The receiver is closed if the link breaks before the reply.
+    ///
+    /// A sound link takes every call that fits a frame, however much is queued. The peer may hold
+    /// locks that only this call, or the link's end, would free.
+    pub fn call(
+        &self,
+        service: ServiceId,
+        request: Bytes,
+    ) -> Result<oneshot::Receiver<Outcome>, CallError> {
+        let (sender, receiver) = oneshot::channel();
+        let budget = Budget::current();
+        let flow = Flow(budget.as_ref().map(Budget::tenant_id));
+        let mut state = self.state.lock();
+        let id = CallId(state.calls_made);
+        let kind = Kind::Request(service, id, flow);
+        // To wait instead could be a deadlock, with every open call waiting for those locks.
+        if state.open_calls.len() == OPEN_CALLS_MAX {
+            self.link.sever();
+        }
+        if self.link.is_broken() || request.len() > MESSAGE_BYTES_MAX {
+            return Err(CallError::NotSent);
+        }
+        state.calls_made += 1;
+        state.open_calls.insert(id, sender);
+        self.push_for(&mut state, kind, request, flow, budget);
+        Ok(receiver)
+    }
+
+    /// See [`Network::withdraw_calls`].
+    pub fn withdraw_calls(&self) -> bool {
+        let Some(budget) = Budget::current() else { return false };
+        let withdrawn = self.state.lock().outbox.withdraw(&budget);
+        withdrawn.iter().for_each(|&id| self.finish(id, Err(CallError::NotSent)));
+        !withdrawn.is_empty()
+    }
+
+    /// Queues a frame that must not be refused.
+    pub fn tell(&self, kind: Kind, body: Bytes) {
+        self.push(&mut self.state.lock(), kind, body);
+    }
+
+    fn push(&self, state: &mut State, kind: Kind, body: Bytes) {
+        self.push_for(state, kind, body, Flow(None), None);
+    }
+
+    fn push_for(
+        &self,
+        state: &mut State,
+        kind: Kind,
+        body: Bytes,
+        flow: Flow,
+        budget: Option<Budget>,
+    ) {
+        let was_idle = state.outbox.is_empty();
+        state.outbox.push(kind, body, flow, budget);
+        if !matches!(kind, Kind::Ping | Kind::Pong | Kind::Stance) {
+            state.idle = Duration::ZERO;
+        }
+        if was_idle {
+            self.queued.notify_one();
+        }
+    }
+
+    /// Carries frames until the link breaks, and says why it did.
+    pub async fn run(self: &Arc<Self>, network: &Arc<TcpNetwork>, stream: Stream) -> io::Error {
+        let (reader, writer) = tokio::io::split(stream);
+        let Err(error) = tokio::select! {
+            biased;
+            () = self.link.broken() => Err(io::Error::other("it was severed")),
+            () = self.given_up.notified() => Err(io::Error::other("the peer fell silent")),
+            outcome = self.write(writer) => outcome,
+            outcome = self.read(network, reader) => outcome,
+        };
+        error
+    }
+
+    /// Severing comes first, so that no call is opened after the others have been ended.
+    pub fn close(&self) {
+        self.link.sever();
+        let state = std::mem::take(&mut *self.state.lock());
+        drop(state);
+    }
+
+    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
+        let (mut output, mut pause) = (Vec::new(), None);
+        loop {
+            // Whatever else is ready to run goes first, and may add to this write.
+            tokio::select! {
+                biased;
+                Some(()) = OptionFuture::from(pause.as_mut()) => {
+                    pause = None;
+                    self.state.lock().outbox.resume();
+                }
+                () = self.queued.notified() => {}
+            }
+            {
+                let outbox = &mut self.state.lock().outbox;
+                outbox.take_turn(&mut output);
+                if !outbox.is_empty() {
+                    self.queued.notify_one();
+                }
+                if outbox.is_paused() && pause.is_none() {
+                    pause = Some(Box::pin(tokio::time::sleep(HUGE_CALL_PAUSE)));
+                }
+            }
+            writer.write_all(&output).await?;
+            writer.flush().await?;
+            output.clear();
+            self.spoke.store(true, Ordering::Relaxed);
+        }
+    }
+
+    async fn read(
+        self: &Arc<Self>,
+        network: &Arc<TcpNetwork>,
+        mut reader: impl AsyncRead + Unpin,
+    ) -> io::Result<Infallible> {
+        let (mut inbox, mut input) = (Inbox::default(), BytesMut::new());
+        loop {
+            input.reserve(TURN_BYTES_MAX);
+            if reader.read_buf(&mut input).await? == 0 {
+                return Err(io::Error::other("the peer closed it"));
+            }
+            self.heard.store(true, Ordering::Relaxed);
+            while let Some((kind, body)) = inbox.next(&mut input)? {
+                match kind {
+                    Kind::Cluster => Box::pin(self.hear_cluster(network, &body)).await?,
+                    _ => self.deliver(network, kind, body),
+                }
+            }
+        }
+    }
+
+    /// Nothing more is read until this node has joined it (A2), which is no silence of the peer's.
+    async fn hear_cluster(&self, network: &Arc<TcpNetwork>, body: &[u8]) -> io::Result<()> {
+        let mut meeting =
+            pin!(network.meet_cluster(format::decode(body).map_err(io::Error::other)?));
+        loop {
+            match tokio::time::timeout(TICK, &mut meeting).await {
+                Ok(outcome) => return outcome,
+                Err(_) => self.heard.store(true, Ordering::Relaxed),
+            }
+        }
+    }
+
+    /// Returns whether it has given the link up.
+    pub fn tick(&self, network: &Arc<TcpNetwork>, outlook: Outlook) -> bool {
+        let (heard, spoke) =
+            (self.heard.swap(false, Ordering::Relaxed), self.spoke.swap(false, Ordering::Relaxed));
+        let mut state = self.state.lock();
+        if heard {
+            state.unanswered_messages = 0;
+        }
+        let is_awaited = !state.open_calls.is_empty()
+            || state.unanswered_messages > UNANSWERED_MESSAGES_MAX
+            || self.link.holders() > 1;
+        let verdict = state.failure_detector.tick(Traffic { heard, spoke, is_awaited }, outlook);
+        match verdict {
+            Verdict::Wait => {}
+            Verdict::Ping => self.push(&mut state, Kind::Ping, Bytes::new()),
+            Verdict::Speak => self.push(&mut state, Kind::Pong, Bytes::new()),
+            Verdict::GiveUp => self.given_up.notify_one(),
+        }
+        if !self.is_near() {
+            state.idle += TICK;
+            drop(state);
+            self.review(network);
+        }
+        verdict == Verdict::GiveUp
+    }
+
+    fn deliver(self: &Arc<Self>, network: &Arc<TcpNetwork>, kind: Kind, body: Bytes) {
+        match kind {
+            Kind::Message(service) => {
+                if let Some(service) = network.service(service) {
+                    service.receive(self.id, body);
+                }
+            }
+            Kind::Request(service, id, flow) => self.answer(network, service, id, flow, body),
+            Kind::Reply(id) => self.finish(id, Ok(body)),
+            Kind::Unserved(id) => self.finish(id, Err(CallError::NotSent)),
+            Kind::Unanswerable(id) => self.finish(id, Err(CallError::Lost)),
+            Kind::Addresses => network.hear_of(format::decode(&body).unwrap_or_default()),
+            Kind::Cluster => unreachable!("the reader waits for it"),
+            Kind::Ping => self.tell(Kind::Pong, body),
+            Kind::Pong | Kind::Withdrawn => {}
+            Kind::Alert => network.is_alerted.store(true, Ordering::Relaxed),
+            Kind::Stance => {
+                let Ok(theirs) = format::decode(&body) else { return self.link.sever() };
+                self.terms.lock().theirs = theirs;
+                self.review(network);
+            }
+        }
+    }
+
+    fn answer(
+        self: &Arc<Self>,
+        network: &TcpNetwork,
+        service: ServiceId,
+        id: CallId,
+        flow: Flow,
+        request: Bytes,
+    ) {
+        let Some(service) = network.service(service) else {
+            return self.tell(Kind::Unserved(id), Bytes::new());
+        };
+        let peer = self.clone();
+        network.env.spawn(async move {
+            let caller = Caller { node: peer.id, link: peer.link.clone() };
+            match service.answer(caller, request).await {
+                reply if reply.len() <= MESSAGE_BYTES_MAX => {
+                    peer.push_for(&mut peer.state.lock(), Kind::Reply(id), reply, flow, None)
+                }
+                _ => peer.tell(Kind::Unanswerable(id), Bytes::new()),
+            }
+        });
+    }
+
+    fn finish(&self, id: CallId, outcome: Outcome) {
+        let caller = self.state.lock().open_calls.remove(&id);
+        if let Some(caller) = caller {
+            drop(caller.send(outcome));
+        }
+    }
+}

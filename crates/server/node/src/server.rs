@@ -1,0 +1,417 @@
+//! A node's process, from its start to its end.
+
+use std::convert::Infallible;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZeroUsize;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::pending;
+use rookery_admission::Resources;
+use rookery_auth::{AddressScope, Keyring};
+use rookery_backup::Site;
+use rookery_cluster::{DiskOrigin, RecordSummary, is_partition};
+use rookery_control::{Machine, NameSettings, Settings};
+use rookery_runtime::format::Format;
+use rookery_runtime::panic::FATAL_PANIC;
+use rookery_runtime::{Network, NodeId, NodeInfo, ServiceId, SharedEnv};
+use rookery_storage::{Error, Log, Reserve, Scrubber, Storage, StorageOptions, Store};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use crate::api::Api;
+use crate::backup_store::ObjectVault;
+use crate::cluster_identity::ClusterIdentity;
+use crate::credentials::Credentials;
+use crate::data_dir::{DataDir, Opened};
+use crate::dns::{self, NameServer, Readers};
+use crate::env::ServerEnv;
+use crate::latency::Latency;
+use crate::listeners::{Acceptor, Listeners};
+use crate::machine::RealMachine;
+use crate::network::{Addresses, TcpNetwork};
+use crate::port::{self, Port};
+use crate::shared_ports::Sharing;
+use crate::{Config, Node, Parts, SharedPorts, damage, gauges, memory_limit, process};
+
+/// The layers bound their own retirement. This is for when they are stuck on a disk.
+const RETIREMENT_MAX: Duration = Duration::from_secs(30);
+/// A parsed statement that nobody uses leaves memory within twice this (R8).
+const SWEEP_INTERVAL: Duration = Duration::from_secs(3);
+
+/// Runs a node until SIGTERM or SIGINT, or until its disk fails, and then ends the process. If it
+/// finds its data damaged, it starts over as a new node as soon as its peers can rebuild it.
+/// It returns only if the node cannot start. Call it outside any tokio runtime.
+pub fn run(config: Config) -> Result<()> {
+    process::raise_open_file_limit();
+    process::keep_files_private();
+    Reserve::make_room_to_start(&config.data_dir);
+    let cores = config.cores.or(std::thread::available_parallelism().ok());
+    let cores = cores.map_or(1, NonZeroUsize::get);
+    // This thread keeps the signals and the API, where no tenant's work can hold them up.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(async { Server::start(config, cores).await?.serve().await });
+    runtime.shutdown_background();
+    outcome
+}
+
+struct Server {
+    reception: Arc<Acceptor>,
+    network: Arc<TcpNetwork>,
+    store: Arc<dyn Store>,
+    directory: Arc<DataDir>,
+    own: Listeners,
+    name_server: Option<NameServer>,
+    shared: Option<SharedPorts>,
+    scrubber: Arc<Scrubber>,
+    /// Of a simulated disk.
+    disk_bytes: Option<u64>,
+    seeds: usize,
+}
+
+impl Server {
+    /// Whatever the operator may have got wrong is tried before anything is written or announced.
+    async fn start(config: Config, cores: usize) -> Result<Server> {
+        let directory = Arc::new(DataDir::lock(&config.data_dir)?);
+        let node_port = Port::claim("node", config.listen)?;
+        let sql = Port::claim("SQL", config.sql_listen)?;
+        let own = Listeners { sql, api: Port::claim("API", config.api_listen)? };
+        let dns_sockets =
+            config.dns.as_ref().map(|it| dns::Sockets::open(it.listen)).transpose()?;
+        let names = name_settings(&config, own.sql.address())?;
+        let memory_bytes = memory_bytes(&config)?;
+        let credentials = Credentials::load(&config, directory.clone())?;
+        let listening = node_port.address();
+        let Opened { node: id, origin: files, storage } =
+            open(&directory, &config, &credentials, listening, cores, memory_bytes).await?;
+        let Storage { log, store, scrubber, reserve, gauge, cache_bytes } = storage;
+        let scrubber = Arc::new(scrubber);
+        let (log, origin) = crate::proof::check(&directory, id, log, files)?;
+        std::thread::spawn(move || reserve.keep());
+        let resources = Resources { cores, memory_bytes, cache_bytes, is_fair: config.fair_shares };
+        let (keyring, certificates) =
+            (credentials.keyring.clone(), credentials.certificates.clone());
+        std::thread::spawn(|| credentials.follow_files());
+
+        let info = announce(&config, id, listening, &own);
+
+        let env: SharedEnv = Arc::new(ServerEnv::start(cores).context("cannot start threads")?);
+        let latency = Latency::start(config.round_trip).context("cannot start threads")?;
+        let network =
+            start_network(&config, &directory, &env, &info, &keyring, &latency, listening)?;
+        let disk_bytes = config.disk.size_bytes;
+        let machine =
+            RealMachine::start(cores, cache_bytes, &directory, disk_bytes, gauge, &scrubber);
+        let (site, sql_port) = (site(&directory, files, &info.address)?, own.sql.address().port());
+        let settings = settings(&config, sql_port, names, keyring, network.clone(), machine, site);
+        let parts = Parts {
+            cutter: crate::cutter::in_child,
+            is_tracing: config.tracing,
+            env,
+            network: network.clone(),
+            log: log.clone(),
+            store: store.clone(),
+            origin,
+            settings,
+            resources,
+            tls: Some(certificates.clone()),
+        };
+        let node = Node::assemble(parts)
+            .inspect_err(|error| halt_if_damaged(&directory, &scrubber, error))?;
+        gauges::add(&node);
+        memory_limit::start(&node.shares).context("cannot start threads")?;
+        let addresses = recall_company(&network, &node, &directory, &*log, files, &info.address)?;
+        network.connect(node_port.open()?, addresses);
+        let name_server = start_name_server(&config, &node, dns_sockets)?;
+        let api = Api::new(&node, certificates);
+        let Config { plaintext, proxies, .. } = config;
+        let reception = Acceptor { node: Arc::new(node), api, plaintext, proxies, latency };
+        Ok(Server {
+            reception: Arc::new(reception),
+            network,
+            store,
+            directory,
+            own,
+            name_server,
+            shared: config.shared,
+            scrubber,
+            disk_bytes,
+            seeds: config.join.len(),
+        })
+    }
+
+    async fn serve(self) -> Result<()> {
+        let Server {
+            reception,
+            network,
+            store,
+            directory,
+            own,
+            name_server,
+            shared,
+            scrubber,
+            disk_bytes,
+            seeds,
+        } = self;
+        let node = &reception.node;
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        tokio::spawn(remember_peers(network.clone(), directory.clone()));
+        tokio::spawn(sweep_caches(node.cluster.env().clone()));
+        let (damage, store_failure) = watch_store(scrubber.clone());
+        let failure = async {
+            tokio::select! {
+                error = node.cluster.failed() => error,
+                Ok(error) = store_failure => error,
+            }
+        };
+        let relief = await_relief(damage, node, &directory, disk_bytes);
+        let leaving = async {
+            futures::future::select(pin!(terminate.recv()), pin!(interrupt.recv())).await;
+            _ = timeout(RETIREMENT_MAX / 3, node.send_clients_away()).await;
+        };
+        let mut sharing = None;
+        let serve_shared = async {
+            let Some(ports) = shared else { return pending().await };
+            let is_cut_off = move || network.linked().len() * 2 <= seeds;
+            let (joined, [sql, api], dns_sockets) =
+                spawn_blocking(move || Sharing::join(ports, is_cut_off)).await??;
+            sharing = Some(joined);
+            if let Some((server, sockets)) = name_server.as_ref().zip(dns_sockets) {
+                server.serve(sockets, Readers::AllNodes);
+            }
+            tokio::spawn(reception.clone().serve(sql, api, true));
+            pending::<Result<Infallible>>().await
+        };
+        tokio::select! {
+            biased;
+            error = failure => {
+                tracing::error!(%error, "stopping at once");
+                halt_if_damaged(&directory, &scrubber, &error);
+                process::exit_at_once(1)
+            }
+            Err(error) = relief => return Err(error),
+            () = leaving => {}
+            Err(error) = own.serve(reception.clone()) => return Err(error),
+            Err(error) = serve_shared => return Err(error),
+        }
+        drop(name_server);
+        spawn_blocking(|| sharing.map(Sharing::leave)).await?;
+
+        tracing::info!("finishing transactions and handing over, in order to stop");
+        let retirement = async {
+            node.retire().await;
+            // Only so that the next start has less of the log to apply.
+            node.cluster.env().offload(move || store.flush()).await
+        };
+        let clean = matches!(timeout(RETIREMENT_MAX, retirement).await, Ok(Ok(())));
+        tracing::info!("stopped");
+        process::exit_at_once(i32::from(!clean))
+    }
+}
+
+fn start_network(
+    config: &Config,
+    directory: &Arc<DataDir>,
+    env: &SharedEnv,
+    info: &NodeInfo,
+    keyring: &Keyring,
+    latency: &Latency,
+    listening: SocketAddr,
+) -> Result<Arc<TcpNetwork>> {
+    let network = TcpNetwork::new(
+        env.clone(),
+        info.clone(),
+        directory.formats.clone(),
+        ClusterIdentity::load(directory.clone())?,
+        keyring.clone(),
+        config.join.iter().map(|it| port::complete(it, listening.port())).collect(),
+        latency.clone(),
+    );
+    let links = network.clone();
+    process::exit_at_fatal_panic(move || links.broadcast(ServiceId::Gateway, &FATAL_PANIC));
+    Ok(network)
+}
+
+/// Tells the network which cluster the disk belongs to, and returns the addresses to start from.
+fn recall_company(
+    network: &TcpNetwork,
+    node: &Node,
+    directory: &DataDir,
+    log: &dyn Log,
+    files: DiskOrigin,
+    own_address: &str,
+) -> Result<Addresses> {
+    let known = node.control.known_nodes();
+    let ids = known.iter().map(|node| node.id).chain(fellow_members(log));
+    network.cluster_identity.infer(network.me(), directory.born_in()?, ids)?;
+    let recorded = known.into_iter().map(|node| node.address).collect();
+    Ok(directory.peers().for_run(own_address, files == DiskOrigin::Copy, recorded))
+}
+
+/// Those of every replica in the log.
+fn fellow_members(log: &dyn Log) -> impl Iterator<Item = NodeId> {
+    let partitions = log.groups().into_iter().filter(|&group| is_partition(group));
+    let records = partitions.filter_map(|it| RecordSummary::decode(&log.record(it)?));
+    records.flat_map(|record| Vec::from_iter(record.members.all()))
+}
+
+fn name_and_address(config: &Config, listening: SocketAddr) -> (String, String) {
+    let address = port::complete(&config.advertise, listening.port());
+    (config.name.clone().unwrap_or_else(|| address.clone()), address)
+}
+
+/// Logs who this node is, and returns what it tells its peers.
+fn announce(config: &Config, id: NodeId, listening: SocketAddr, own: &Listeners) -> NodeInfo {
+    let (name, address) = name_and_address(config, listening);
+    let (sql, api) = (own.sql.address(), own.api.address());
+    tracing::info!(node = %id, name, peers = %listening, %sql, %api, "starting");
+    NodeInfo { id, name, zone: config.zone.clone(), address, cell: None }
+}
+
+fn settings(
+    config: &Config,
+    sql_port: u16,
+    names: Option<NameSettings>,
+    keyring: Keyring,
+    network: Arc<TcpNetwork>,
+    machine: Arc<dyn Machine>,
+    site: Site,
+) -> Settings {
+    let own_address = || match config.shared {
+        Some(shared) => shared.sql.to_string(),
+        None => port::complete(port::split(&config.advertise).0, sql_port),
+    };
+    Settings {
+        keyring,
+        public_address: config.public_address.clone().unwrap_or_else(own_address),
+        names,
+        urls_require_tls: config.plaintext.sql < AddressScope::Private,
+        absent_seeds: Box::new(move || network.absent_seeds()),
+        machine,
+        backup_store: Arc::new(ObjectVault::default()),
+        site,
+        cell_nodes: config.cell_nodes,
+    }
+}
+
+const FIRST_FORMAT_WITH_SITES: Format = Format(3);
+
+/// Only the id of its boot is sure to differ between a machine and its clone.
+fn site(directory: &DataDir, files: DiskOrigin, address: &str) -> Result<Site> {
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let is_new = files == DiskOrigin::Copy || directory.peers().were_not_at(address);
+    let site =
+        Site::described_by(&format!("{boot} {address} {}", directory.whereabouts()?), is_new);
+    Ok(Site { predates_records: directory.born_in()? < FIRST_FORMAT_WITH_SITES, ..site })
+}
+
+fn name_settings(config: &Config, sql: SocketAddr) -> Result<Option<NameSettings>> {
+    let Some(dns) = &config.dns else { return Ok(None) };
+    let advertised = || {
+        let host = port::split(&config.advertise).0;
+        let addresses = (host, 0).to_socket_addrs().into_iter().flatten();
+        let best = addresses.min_by_key(|address| address.is_ipv4() != sql.is_ipv4());
+        best.map(|it| it.ip())
+            .with_context(|| format!("{host} has no address; give --sql-advertise"))
+    };
+    let address = dns.sql_advertise.map_or_else(advertised, Ok)?;
+    Ok(Some(NameSettings { zone: dns.zone.clone(), sql: (address, sql.port()).into() }))
+}
+
+fn start_name_server(
+    config: &Config,
+    node: &Node,
+    sockets: Option<dns::Sockets>,
+) -> Result<Option<NameServer>> {
+    let (Some(dns), Some(names), Some(sockets)) = (&config.dns, &node.control.names, sockets)
+    else {
+        return Ok(None);
+    };
+    let server = NameServer::start(&dns.zone, names.clone())?;
+    server.serve(sockets, Readers::ThisNode);
+    Ok(Some(server))
+}
+
+fn memory_bytes(config: &Config) -> Result<u64> {
+    let nodes_on_machine = config.shared.map_or(1, |shared| shared.nodes.max(1));
+    Ok(match config.memory_bytes {
+        Some(bytes) => bytes,
+        None => process::memory_bytes()? / nodes_on_machine as u64,
+    })
+}
+
+/// If the node cannot run on its files, this does not return.
+async fn open(
+    directory: &Arc<DataDir>,
+    config: &Config,
+    credentials: &Credentials,
+    listening: SocketAddr,
+    cores: usize,
+    memory_bytes: u64,
+) -> Result<Opened> {
+    let (merge, disk) = (rookery_kv::cells::merge, config.disk);
+    let options = |salt| StorageOptions { merge, salt, disk, memory_bytes, cores };
+    match directory.open(&credentials.fingerprints(), options)? {
+        Ok(opened) => Ok(opened),
+        Err(halted) => {
+            let (keyring, who) = (credentials.keyring.clone(), name_and_address(config, listening));
+            match damage::consult_peers(config, directory, keyring, who, halted).await? {}
+        }
+    }
+}
+
+fn halt_if_damaged(directory: &DataDir, scrubber: &Scrubber, error: &Error) {
+    if let Error::Damaged(found) = error {
+        scrubber.note_damage(found);
+        damage::halt(directory, found);
+    }
+}
+
+/// Starts over as a new node, if the store is found damaged, once the peers can rebuild it.
+async fn await_relief(
+    damage: oneshot::Receiver<String>,
+    node: &Node,
+    directory: &DataDir,
+    disk_bytes: Option<u64>,
+) -> Result<Infallible> {
+    let Ok(damage) = damage.await else { return pending().await };
+    tracing::error!(damage, "the store is damaged; serving on until peers can rebuild it");
+    let prospect = node.control.await_relief().await;
+    damage::start_over(directory, &damage, prospect, disk_bytes)
+        .context("cannot mark the data directory as damaged")
+}
+
+/// The first resolves if the store turns out to be damaged, and the second if it fails otherwise.
+fn watch_store(scrubber: Arc<Scrubber>) -> (oneshot::Receiver<String>, oneshot::Receiver<Error>) {
+    let ((damaged, damage), (failed, failure)) = (oneshot::channel(), oneshot::channel());
+    std::thread::spawn(move || match scrubber.await_damage() {
+        Error::Damaged(found) => {
+            _ = damaged.send(found);
+            failed.send(scrubber.await_failure())
+        }
+        error => failed.send(error),
+    });
+    (damage, failure)
+}
+
+async fn sweep_caches(env: SharedEnv) {
+    loop {
+        sleep(SWEEP_INTERVAL).await;
+        env.offload(rookery_syntax::sweep_caches).await;
+    }
+}
+
+async fn remember_peers(network: Arc<TcpNetwork>, directory: Arc<DataDir>) {
+    loop {
+        let (addresses, directory) = (network.changed_addresses().await, directory.clone());
+        let writing = spawn_blocking(move || directory.remember_peers(&addresses));
+        if let Ok(Err(error)) = writing.await {
+            tracing::warn!(%error, "cannot remember the addresses of peers");
+        }
+    }
+}

@@ -1,0 +1,284 @@
+//! A session's advisory locks, which are the one thing that a leader keeps between transactions.
+//!
+//! Each key is locked by a transaction of its own that does nothing else, and waits on the shelf.
+//! It is lost as any transaction is: with the leader, with the gateway, or to a change of layout.
+//!
+//! A1. A session that holds locks sends every step to the partition where it took them.
+//! A2. Its locks are confirmed after each step's work. If one is lost, the step fails with an
+//!     error that ends the connection, so nothing is read or committed under a lock that is gone.
+//!     So are those that its transaction has prolonged, whose loss ends only the transaction.
+//! A3. What a step does to them counts only if its reply says so. The gateway repeats other steps.
+//!     So a step that changes them does not also commit writes, whose receipt might say otherwise.
+//! A4. While it holds any, it pleads with the autopilot to leave its leader alone.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::try_join_all;
+use rookery_coordinator::{AdvisoryWaitEdge, Begun, TenantTransaction};
+use rookery_kv::{self as kv, Wait};
+use rookery_layout::{Account, TenantId};
+use rookery_runtime::panic::Mutex;
+use rookery_runtime::{Caller, Link};
+use rookery_sql::{AdvisoryLock, kv_error};
+use rookery_transaction::{GlobalTxnId, Leader, LeadershipPin};
+use rookery_value::{Error, Result, SqlState};
+
+use crate::Backend;
+use crate::owners::Listed;
+use crate::resend::Repetition;
+
+const KEYS_PER_SESSION_MAX: usize = 1024;
+
+/// The locks of one session.
+pub(crate) struct Holdings {
+    leader: Arc<Leader>,
+    link: Link,
+    keys: BTreeMap<(bool, i64), Holding>,
+    _plea: LeadershipPin,
+}
+
+struct Holding {
+    /// Shared with the session's own transaction, if that has asked for the same key.
+    transaction: Holder,
+    is_shared: bool,
+    /// How often it was taken in each mode, exclusive first,
+    counts: [u64; 2],
+    /// and what the gateway was last told.
+    told: [u64; 2],
+}
+
+/// Keeps a lock for as long as it lives.
+pub(crate) type Holder = Arc<Listed<tokio::sync::Mutex<TenantTransaction>>>;
+
+/// By key, the session's locks that its transaction has asked for too, whether each is shared, and
+/// how many it had asked for before.
+pub(crate) type Prolonged = BTreeMap<(bool, i64), (Holder, bool, usize)>;
+
+/// The sessions on this node that wait for a lock: which, and what they hold meanwhile.
+pub(crate) type Waiters = Mutex<BTreeMap<(TenantId, u64), (AdvisoryLock, Vec<AdvisoryLock>)>>;
+
+/// A session's locks during one step.
+pub(crate) struct AdvisoryLocks<'a> {
+    pub backend: &'a Backend,
+    pub leader: &'a Arc<Leader>,
+    pub caller: &'a Caller,
+    pub account: Account,
+    pub session: u64,
+    pub pid: i32,
+    pub holdings: Option<Box<Holdings>>,
+    pub prolonged: Prolonged,
+    pub repetition: Repetition,
+    /// The session's own transaction, once the step has it.
+    pub transaction: Option<GlobalTxnId>,
+}
+
+impl Holdings {
+    pub fn is_orphan(&self) -> bool {
+        self.link.is_broken() || self.leader.deposed().now_or_never().is_some()
+    }
+
+    /// A3. Nothing is left if it holds no more.
+    pub fn settle(mut self: Box<Self>, is_told: bool) -> Option<Box<Holdings>> {
+        self.keys.retain(|_, holding| {
+            holding.counts = if is_told { holding.counts } else { holding.told };
+            holding.told = holding.counts;
+            holding.is_held()
+        });
+        (!self.keys.is_empty()).then_some(self)
+    }
+}
+
+impl Holding {
+    fn is_held(&self) -> bool {
+        self.counts != [0; 2]
+    }
+}
+
+impl AdvisoryLocks<'_> {
+    /// For the gateway. `None` if the session has had nothing to do with locks.
+    pub fn holds_any(&self) -> Option<bool> {
+        Some(self.holdings.as_ref()?.keys.values().any(Holding::is_held))
+    }
+
+    /// A3.
+    pub fn has_news(&self) -> bool {
+        self.holdings.iter().flat_map(|it| it.keys.values()).any(|it| it.counts != it.told)
+    }
+
+    /// For a session whose gateway believes that it holds some.
+    pub fn require(&self) -> Result<&Holdings> {
+        self.holdings.as_deref().filter(|holdings| !holdings.is_orphan()).ok_or_else(lost)
+    }
+
+    /// Lets a deadlock be found that runs through these locks and through the session's transaction.
+    pub fn attend(&mut self, transaction: GlobalTxnId) -> Option<AdvisoryWaitEdge> {
+        self.transaction = Some(transaction);
+        let held = self.holdings.iter().flat_map(|holdings| holdings.keys.values());
+        let holders =
+            held.map(|holding| &holding.transaction).chain(self.prolonged.values().map(|it| &it.0));
+        let idle = Vec::from_iter(holders.filter_map(|it| Some(it.try_lock().ok()?.owner())));
+        (!idle.is_empty()).then(|| self.backend.coordinator.bind(self.leader, idle, transaction))
+    }
+
+    /// A2. `holds_locks` is what the gateway believed when it sent the step.
+    pub async fn confirm(&self, holds_locks: bool) -> Result<()> {
+        if holds_locks {
+            let held = self.require()?.keys.values().map(|holding| reconfirm(&holding.transaction));
+            try_join_all(held).await.map_err(|_| lost())?;
+        }
+        let prolonged = self.prolonged.values().map(|(holder, ..)| reconfirm(holder));
+        try_join_all(prolonged).await.map(drop).map_err(kv_error)
+    }
+
+    pub async fn lock(
+        &mut self,
+        lock: AdvisoryLock,
+        wait: Wait,
+        limit: Option<Duration>,
+    ) -> Result<bool> {
+        let prolonged = self.prolonged.get(&lock.key).cloned();
+        let is_shared = lock.is_shared && prolonged.as_ref().is_none_or(|it| it.1);
+        let transaction = match self.holding(lock) {
+            Some(holding) if lock.is_shared || !holding.is_shared => {
+                holding.counts[usize::from(lock.is_shared)] += 1;
+                return Ok(true);
+            }
+            Some(holding) => holding.transaction.clone(),
+            None => match prolonged {
+                Some((holder, ..)) => holder,
+                None => self.begin().await?,
+            },
+        };
+        {
+            let _waiting = (wait == Wait::Yes).then(|| self.wait_for(lock)).transpose()?;
+            let mut transaction = transaction.lock().await;
+            let own = Vec::from_iter(self.transaction);
+            let _bond = self.backend.coordinator.bind(self.leader, own, transaction.owner());
+            transaction.set_lock_timeout(limit);
+            let is_taken = lock.take(transaction.kv(), wait).await?;
+            transaction.confirm().await.map_err(kv_error)?;
+            if !is_taken {
+                return Ok(false);
+            }
+        }
+        let (leader, link) = (self.leader.clone(), self.caller.link.clone());
+        let holdings = self.holdings.get_or_insert_with(|| {
+            Box::new(Holdings { _plea: leader.plead(), leader, link, keys: BTreeMap::new() })
+        });
+        let new = Holding { transaction, is_shared: true, counts: [0; 2], told: [0; 2] };
+        let holding = holdings.keys.entry(lock.key).or_insert(new);
+        holding.is_shared = is_shared;
+        holding.counts[usize::from(lock.is_shared)] += 1;
+        Ok(true)
+    }
+
+    pub fn unlock(&mut self, lock: AdvisoryLock) -> bool {
+        let count =
+            self.holding(lock).map(|holding| &mut holding.counts[usize::from(lock.is_shared)]);
+        count.filter(|count| **count > 0).map(|count| *count -= 1).is_some()
+    }
+
+    pub fn unlock_all(&mut self) {
+        let all = self.holdings.iter_mut().flat_map(|holdings| holdings.keys.values_mut());
+        all.for_each(|holding| holding.counts = [0; 2]);
+    }
+
+    pub fn prolong(&mut self, lock: AdvisoryLock) -> Result<bool> {
+        let held = self.holding(lock).map(|it| (it.transaction.clone(), it.is_shared));
+        let known = self.prolonged.get(&lock.key);
+        let earlier = known.map_or(self.prolonged.len(), |it| it.2);
+        let Some((holder, is_shared)) = held.or_else(|| known.map(|it| (it.0.clone(), it.1)))
+        else {
+            return Ok(false);
+        };
+        if is_shared && !lock.is_shared {
+            return Err(Error::unsupported(
+                "locking for the transaction a key that its session shares",
+            ));
+        }
+        self.prolonged.insert(lock.key, (holder, is_shared, earlier));
+        Ok(true)
+    }
+
+    fn holding(&mut self, lock: AdvisoryLock) -> Option<&mut Holding> {
+        self.holdings.as_mut()?.keys.get_mut(&lock.key)
+    }
+
+    async fn begin(&self) -> Result<Holder> {
+        if self
+            .holdings
+            .as_ref()
+            .is_some_and(|holdings| holdings.keys.len() >= KEYS_PER_SESSION_MAX)
+        {
+            let message =
+                format!("a session can hold at most {KEYS_PER_SESSION_MAX} advisory locks");
+            return Err(Error::new(SqlState::OUT_OF_MEMORY, message));
+        }
+        match self
+            .backend
+            .coordinator
+            .begin(self.leader, self.account, false)
+            .await
+            .map_err(kv_error)?
+        {
+            Begun::Here(transaction) => {
+                let owner = transaction.owner();
+                Ok(Arc::new(self.backend.owners.list(owner, self.pid, transaction.into())))
+            }
+            Begun::Elsewhere(_) => Err(kv_error(kv::Error::StaleLayout)),
+        }
+    }
+
+    /// Sessions that wait only for each other's keys are found here, at once. The lock table names
+    /// one blocker to a waiter, which for a shared key may be a holder that has no part in it.
+    fn wait_for(&self, lock: AdvisoryLock) -> Result<Waiting<'_>> {
+        let keys = self.holdings.iter().flat_map(|holdings| &holdings.keys);
+        let held: Vec<_> = keys
+            .map(|(&key, holding)| AdvisoryLock { key, is_shared: holding.is_shared })
+            .collect();
+        let blocks =
+            |held: &[AdvisoryLock], wanted| held.iter().any(|one| one.conflicts_with(wanted));
+        let (tenant, mut waiters) = (self.account.tenant, self.backend.waiters.lock());
+        let mut others: Vec<_> =
+            waiters.range((tenant, 0)..=(tenant, u64::MAX)).map(|(_, waiter)| waiter).collect();
+        let mut unexplored = vec![lock];
+        while let Some(wanted) = unexplored.pop() {
+            for (next, _) in others.extract_if(.., |(_, theirs)| blocks(theirs, wanted)) {
+                if blocks(&held, *next) {
+                    let (among_writers, is_upgrade, other_statement) = (true, false, None);
+                    return Err(kv_error(kv::Error::Deadlock {
+                        among_writers,
+                        is_upgrade,
+                        other_statement,
+                    }));
+                }
+                unexplored.push(*next);
+            }
+        }
+        if !held.is_empty() {
+            waiters.insert((tenant, self.session), (lock, held));
+        }
+        Ok(Waiting(&self.backend.waiters, (tenant, self.session)))
+    }
+}
+
+struct Waiting<'a>(&'a Waiters, (TenantId, u64));
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.lock().remove(&self.1);
+    }
+}
+
+async fn reconfirm(holder: &Holder) -> kv::Result<()> {
+    holder.lock().await.reconfirm().await
+}
+
+fn lost() -> Error {
+    let message =
+        "terminating connection because its advisory locks were lost in a failover or a move";
+    Error::new(SqlState::ADMIN_SHUTDOWN, message)
+}

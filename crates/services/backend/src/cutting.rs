@@ -1,0 +1,114 @@
+//! Having a tenant's home gather its schema, sizes and traces, and hand them to the cutter.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rookery_cluster::Cluster;
+use rookery_coordinator::Report;
+use rookery_layout::{Account, PartitionId};
+use rookery_partitioner::schema::Schema;
+use rookery_partitioner::{self as cutter, Answer, Cut, Goal};
+use rookery_runtime::{NodeId, ServiceId, format};
+use rookery_sql::catalog::Catalog;
+use rookery_sql::kv_error;
+use rookery_transaction::Leader;
+
+use crate::protocol::{Action, Request};
+use crate::{Backend, trace};
+
+const SEARCH_MAX: Duration = Duration::from_secs(10);
+/// Of all traces together, which bounds the cutter's time and memory.
+const TRACE_BYTES_MAX: usize = 96 << 20;
+/// How many foreign keys are followed beyond the rows that were traced.
+const HOPS_MAX: usize = 3;
+const NOT_ANSWERING: &str = "the database is not answering; try again";
+
+/// Runs [`rookery_partitioner::answer`] wherever a crash of it is harmless. It may block.
+pub type Cutter = fn(&cutter::Request) -> Result<Answer, String>;
+
+/// From any node. An error is one line for the operator. Either way, nothing has changed yet.
+pub async fn cut_by_workload(
+    cluster: &Cluster,
+    account: Account,
+    home: PartitionId,
+    hints: &[NodeId],
+    goal: Goal,
+) -> Result<Cut, String> {
+    let request = format::encode(&Request { account, action: Action::<()>::Cut(goal) });
+    let reply = cluster.call(home, hints, ServiceId::Backend, request.into(), SEARCH_MAX).await;
+    let (_, reply) = reply.map_err(|_| NOT_ANSWERING)?;
+    format::decode(&reply).map_err(|error| error.to_string())?
+}
+
+impl Backend {
+    pub(crate) async fn cut(
+        &self,
+        leader: &Arc<Leader>,
+        account: Account,
+        goal: Goal,
+    ) -> Result<Cut, String> {
+        let cutter = self.cutter.lock().await;
+        let mut schema = read_schema(leader, account).await.map_err(|it| it.message.clone())?;
+        let me = [self.network.me()];
+        let report = self.coordinator.report(leader.partition(), &me, SEARCH_MAX).await;
+        let report = report.ok_or(NOT_ANSWERING)?;
+        add_sizes(&mut schema, &report)?;
+        // A trace stays where it was made, so those who used to lead may have some too.
+        let reports = report.partitions.iter().filter_map(|(_, reached)| reached.as_ref());
+        let leaders: BTreeSet<_> = reports.clone().map(|it| it.0).collect();
+        let nodes: BTreeSet<_> = reports.flat_map(|it| it.1.voters.iter().copied()).collect();
+        let bytes_max = TRACE_BYTES_MAX / leaders.len();
+        let fetch = |node| trace::fetch(&self.network, node, account.tenant, bytes_max);
+        let traces = join_all(nodes.into_iter().map(fetch)).await;
+        let (present, rows, may_want, with_metis) =
+            (report.layout.scheme.clone(), Vec::new(), true, true);
+        let mut request =
+            cutter::Request { schema, traces, rows, may_want, present, goal, with_metis };
+        let (cut, mut hops) = (*cutter, 0);
+        loop {
+            let answer;
+            (answer, request) = self.env.offload(move || (cut(&request), request)).await;
+            match answer {
+                Ok(Answer::Cut(cut)) => return Ok(*cut),
+                Ok(Answer::Wants(keys)) => {
+                    let rows = self.coordinator.glance(&report.layout, &keys).await;
+                    request.rows.extend(keys.into_iter().zip(rows.map_err(|_| NOT_ANSWERING)?));
+                    hops += 1;
+                    request.may_want = hops < HOPS_MAX;
+                }
+                Err(error) if std::mem::take(&mut request.with_metis) => {
+                    tracing::warn!(tenant = %account.tenant, error, "cutting again without METIS");
+                }
+                Err(error) => {
+                    return Err(format!("the cutter failed, and nothing changed: {error}"));
+                }
+            }
+        }
+    }
+}
+
+async fn read_schema(leader: &Arc<Leader>, account: Account) -> rookery_value::Result<Schema> {
+    use rookery_kv::Transaction;
+    leader.await_schema().await.map_err(kv_error)?;
+    let mut transaction = leader.begin(Some(account)).map_err(kv_error)?;
+    let (_, rows) = transaction.read_catalog().await.map_err(kv_error)?;
+    transaction.confirm().await.map_err(kv_error)?;
+    Ok(trace::outline(&Catalog::decode(&rows)?))
+}
+
+/// Every partition must have answered, or a large table could pass for one small enough to copy.
+fn add_sizes(schema: &mut Schema, report: &Report) -> Result<(), String> {
+    for (partition, reached) in &report.partitions {
+        let (_, reached) = reached.as_ref().ok_or(NOT_ANSWERING)?;
+        for index in schema.tables.iter_mut().flat_map(|table| &mut table.indexes) {
+            let counts = *partition == report.layout.home() || !report.layout.is_copied(index.id);
+            if let Some(size) = reached.sizes.get(&index.id).filter(|_| counts) {
+                index.size.rows += size.rows;
+                index.size.bytes += size.bytes;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,192 @@
+//! The service at a partition's leader that runs statements for gateways.
+//!
+//! A gateway sends a transaction as a series of steps (`protocol`). Each step takes its
+//! transaction off the `open_txns`, runs on it (`step`, `work`), and puts it back or ends it. A step may hold a
+//! `pipeline` of statements. Rows leave
+//! as the bytes that the client will read (`rows`, `wire`), a bounded batch at a time. Some
+//! transactions leave a `trace` of the rows they touched, from which a layout is made (`cutting`).
+//! What transactions are seen to read and then write keeps later ones from aborting each other (`contention`).
+//!
+//! B1. Nothing that depends on data leaves until the leader is confirmed or the commit is durable.
+//! B2. A commit that writes leaves a receipt that holds the step's whole reply.
+//! B3. A transaction ends when its gateway's link breaks or its leader is deposed.
+//! B4. A panic anywhere in a step ends that transaction and nothing else, unless it may have broken
+//!     what others share ([`rookery_runtime::panic`]). The step is not sent again.
+//! B5. A step runs on its transaction's budget, and can be interrupted wherever it waits, until
+//!     it commits writes (R14).
+//! B6. A step neither begins, answers nor commits if the partition has recorded the end of its session's login.
+//! B7. A step whose gateway may take it to need its `consent` does not commit without that.
+//!
+//! This crate knows nothing of connections, and between transactions keeps nothing of a session but
+//! its `advisory` locks.
+
+mod advisory;
+mod consent;
+mod contention;
+mod cutting;
+mod declared;
+pub mod hint;
+mod leftovers;
+mod open_txns;
+mod owners;
+pub mod pipeline;
+pub mod protocol;
+pub mod replay_log;
+pub mod resend;
+mod rows;
+mod session;
+pub mod settings;
+mod step;
+pub mod survey;
+mod trace;
+pub mod wire;
+mod work;
+
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use rookery_admission::Shares;
+use rookery_cluster::{Cluster, CopyThrottle, Delays, LeaderService};
+use rookery_coordinator::Coordinator;
+use rookery_layout::Account;
+use rookery_runtime::{Caller, ServiceId, SharedEnv, SharedNetwork, format};
+use rookery_transaction::{LatencyCounter, Leader, Resolution};
+
+pub use cutting::{Cutter, cut_by_workload};
+pub use declared::resolve_layout;
+pub use leftovers::discard_leftovers;
+use open_txns::OpenTransactions;
+pub use owners::Owners;
+use protocol::{Action, Request, Step, Verdict};
+use trace::Traces;
+
+pub struct Backend {
+    env: SharedEnv,
+    coordinator: Arc<Coordinator>,
+    shares: Arc<Shares>,
+    open_txns: Arc<OpenTransactions>,
+    pace: Arc<CopyThrottle>,
+    latencies: Arc<LatencyCounter>,
+    delays: Arc<Delays>,
+    waiters: advisory::Waiters,
+    owners: Arc<Owners>,
+    network: SharedNetwork,
+    traces: Arc<Traces>,
+    /// Locked while it runs, so that a node makes one cut at a time.
+    cutter: tokio::sync::Mutex<Cutter>,
+}
+
+impl Backend {
+    /// Serves [`ServiceId::Backend`] for every partition that this node leads. Returns who its
+    /// transactions belong to, for a [`survey`].
+    pub fn start(
+        cluster: &Arc<Cluster>,
+        coordinator: Arc<Coordinator>,
+        shares: Arc<Shares>,
+        cutter: Cutter,
+        is_tracing: bool,
+    ) -> Arc<Owners> {
+        coordinator.evaluate_with(rookery_sql::evaluate_fragment);
+        coordinator.pace_with(shares.clone());
+        let env = cluster.env().clone();
+        let (open_txns, traces) =
+            (OpenTransactions::new(env.clone()), Traces::new(env.clone(), is_tracing));
+        let (network, pace) = (cluster.network().clone(), cluster.pace().clone());
+        network.serve(ServiceId::Trace, traces.clone());
+        let (waiters, cutter) = (Default::default(), cutter.into());
+        let owners = Arc::<Owners>::default();
+        let backend = Backend {
+            env,
+            coordinator,
+            shares,
+            open_txns,
+            pace,
+            latencies: cluster.latencies().clone(),
+            delays: cluster.delays().clone(),
+            waiters,
+            owners: owners.clone(),
+            network,
+            traces,
+            cutter,
+        };
+        cluster.serve(ServiceId::Backend, Arc::new(backend));
+        owners
+    }
+
+    /// Runs the control plane's work on a tenant's catalog. The error is for the operator.
+    async fn examine<F: Future>(
+        &self,
+        account: Account,
+        work: Pin<&mut F>,
+    ) -> Result<F::Output, String> {
+        let budget = self.shares.budget(account.tenant);
+        let outcome = self.env.contain(pin!(budget.charge_polls(work))).await;
+        outcome.map_err(|_| "it met a bug in Rookery, and nothing has changed".to_owned())
+    }
+}
+
+#[async_trait]
+impl LeaderService for Backend {
+    async fn answer(&self, leader: Arc<Leader>, caller: Caller, request: Bytes) -> Bytes {
+        let mut reply = Vec::new();
+        match format::decode::<Request<Action<Step>>>(&request) {
+            Ok(Request { account, action }) => match action {
+                Action::Step(step) => {
+                    let _request = match self.charge_request(&caller, account, &step, &request) {
+                        Ok(reservation) => reservation,
+                        Err(reply) => return reply,
+                    };
+                    let began = self.env.now();
+                    let reply = self.step(&leader, &caller, account, step).await;
+                    // Or the writers that wait for a copy would slow it down.
+                    if !leader.is_throttled() {
+                        self.pace.observe(self.env.now() - began);
+                    }
+                    return reply;
+                }
+                Action::Cancel(step) => {
+                    self.open_txns.cancel(step, &self.shares.memory().tenant(account.tenant.0))
+                }
+                Action::Unlock { session } => drop(self.open_txns.take_locks(session)),
+                Action::Rollback(transaction) => {
+                    if let Some(open) = self.withdraw(transaction) {
+                        _ = self.env.contain(Box::pin(self.roll_back(open)).as_mut()).await;
+                    }
+                }
+                Action::Undo { transaction, last_step, depth } => {
+                    let mut undo = Box::pin(self.undo(transaction, last_step, depth));
+                    _ = self.env.contain(undo.as_mut()).await;
+                }
+                Action::ResolveLayout(declaration, partitions) => {
+                    let scheme = declared::answer(&leader, account, &declaration, partitions);
+                    let scheme = self.examine(account, Box::pin(scheme).as_mut()).await;
+                    reply = format::encode(&scheme.unwrap_or_else(|error| Some(Err(error))));
+                }
+                Action::Cut(goal) => {
+                    let mut cut = Box::pin(self.cut(&leader, account, goal));
+                    reply = format::encode(&self.examine(account, cut.as_mut()).await.flatten());
+                }
+                Action::DiscardLeftovers => {
+                    let discard = Box::pin(self.discard_leftovers(&leader, &caller, account));
+                    reply = format::encode(&discard.await);
+                }
+                Action::Resolve(ticket) => {
+                    self.coordinator.attend(&leader);
+                    reply = format::encode(&leader.resolve(ticket).await.map(verdict));
+                }
+            },
+            Err(_) => self.network.sever(caller.node),
+        }
+        reply.into()
+    }
+}
+
+fn verdict(resolution: Resolution) -> Verdict {
+    match resolution {
+        Resolution::Committed(note) => Verdict::Committed(note.into()),
+        Resolution::Aborted => Verdict::Aborted,
+        Resolution::Expired => Verdict::Expired,
+    }
+}

@@ -1,0 +1,393 @@
+//! What a gateway asks of a leader, and what it hears back.
+//!
+//! A transaction is a series of [`Step`]s, one at a time. A step carries all that its statement
+//! needs, because a leader remembers nothing of a session. Whatever need not be answered (BEGIN,
+//! savepoints, closing a portal) rides on the next step, and a commit may ride on the last.
+
+use std::hash::{Hash, Hasher};
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes};
+use rookery_layout::{Account, Declaration, LayoutVersion, PartitionId};
+use rookery_runtime::UnixMicros;
+use rookery_runtime::format::{self, FormatError};
+pub use rookery_sql::{DdlContinuation, Drawn};
+use rookery_transaction::{CommitToken, PasswordId, Revocation};
+use rookery_value::{Error, Notice, Result, SqlState, Text, Type};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::hint::Hint;
+use crate::replay_log::ReplayedStep;
+use crate::settings::Settings;
+use crate::wire::{Column, Formats, Preface};
+
+#[derive(Serialize, Deserialize)]
+pub struct Request<A> {
+    pub account: Account,
+    pub action: A,
+}
+
+/// `S` is a [`Step`], or a reference to one for sending.
+#[derive(Serialize, Deserialize)]
+pub enum Action<S> {
+    Step(S),
+    /// Stops a step if it is running, and not yet committing. It may overtake its step, so the
+    /// gateway repeats it until the step is answered. The reply is empty.
+    Cancel(StepId),
+    /// The reply is empty.
+    Rollback(StepId),
+    /// Gives up a transaction's locks since the savepoint at `depth`. Its next step's [`Backlog`] still
+    /// rolls back that far or further, so this may be lost, and is ignored if it comes later. The reply is empty.
+    Undo {
+        transaction: StepId,
+        last_step: StepId,
+        depth: usize,
+    },
+    /// Answered with a `kv::Result<Verdict>`.
+    Resolve(CommitToken),
+    /// Frees a session's advisory locks. The reply is empty.
+    Unlock {
+        session: u64,
+    },
+    /// From the control plane: see [`crate::resolve_layout`].
+    ResolveLayout(Declaration, Vec<PartitionId>),
+    /// From the control plane: see [`crate::cut_by_workload`].
+    Cut(rookery_partitioner::Goal),
+    /// From the control plane: see [`crate::discard_leftovers`].
+    DiscardLeftovers,
+}
+
+/// A transaction goes by the id of its first step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StepId {
+    /// Drawn at random for each connection.
+    pub session: u64,
+    pub number: u64,
+}
+
+impl StepId {
+    /// For its budget. Sessions are random, so no two steps have the same.
+    pub(crate) fn label(self) -> u64 {
+        self.session.wrapping_add(self.number)
+    }
+}
+
+/// Unique within a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PortalId(pub u64);
+
+#[derive(Serialize, Deserialize)]
+pub struct Step<'a> {
+    pub id: StepId,
+    /// `None` begins one.
+    pub transaction: Option<StepId>,
+    /// The transaction may yet be begun at another partition, if its first row is there.
+    pub loose: bool,
+    /// The version of the layout that the gateway has, and need not be sent.
+    pub layout: Option<LayoutVersion>,
+    /// The latest term that the gateway's own replica had seen when it sent the step.
+    pub witness: Option<u64>,
+    /// It was running at a leader that was lost, and may have been the cause.
+    pub is_resent: bool,
+    /// The gateway will not send it again if its reply is lost: see [`crate::resend`].
+    pub is_sent_once: bool,
+    pub needs_consent: Need,
+    /// For a transaction that began elsewhere and was adrift: see [`crate::replay_log`].
+    pub replay_log: Vec<ReplayedStep>,
+    #[serde(borrow)]
+    pub session: SessionView<'a>,
+    pub backlog: Backlog,
+    #[serde(borrow)]
+    pub work: Work<'a>,
+    /// To be done next, for as long as all goes well: see [`crate::pipeline`].
+    #[serde(borrow)]
+    pub following: Vec<Work<'a>>,
+    /// It applies only if the last of the work is reached.
+    pub then: Then,
+}
+
+/// When a step must ask its gateway before it commits writes (B7).
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Need {
+    /// Its ticket is no gateway's.
+    Never,
+    IfLong,
+    Always,
+}
+
+impl<'a> Step<'a> {
+    /// The work that the reply's result is of.
+    pub fn last_begun(&self, reply: &Reply) -> &Work<'a> {
+        let position = reply.effects.finished.len().checked_sub(1);
+        position.and_then(|position| self.following.get(position)).unwrap_or(&self.work)
+    }
+}
+
+/// The session, as a statement sees it.
+#[derive(Serialize, Deserialize)]
+pub struct SessionView<'a> {
+    pub database: &'a str,
+    pub user: &'a str,
+    /// The one that it logged in with. `None` once its client has gone, and only tidying is left.
+    pub password: Option<PasswordId>,
+    pub pid: i32,
+    #[serde(borrow)]
+    pub settings: Settings<&'a str>,
+    /// Between BEGIN and COMMIT, or among other statements in one query.
+    pub in_block: bool,
+    /// Since the last Sync, the transaction has had a statement that the gateway ran by itself.
+    pub follows_command: bool,
+    pub drawn: Drawn,
+    pub holds_locks: bool,
+    /// The schema of its temporary relations, once it has set out to create one.
+    pub temporary_schema: Option<&'a str>,
+    pub transaction_start: UnixMicros,
+    pub statement_start: UnixMicros,
+}
+
+/// What the client did to its transaction since the last step. Savepoints go by their depth.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backlog {
+    /// First, the writes since this savepoint are undone.
+    pub rollback_to: Option<usize>,
+    /// Then all savepoints but this many are released.
+    pub savepoints_kept: usize,
+    /// Then new ones are made, until there are this many.
+    pub savepoints: usize,
+    pub closed: Vec<PortalId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Work<'a> {
+    Nothing,
+    Describe {
+        text: &'a str,
+        declared: Vec<Option<Type>>,
+    },
+    Execute(#[serde(borrow)] Query<'a>, Output),
+    /// Begins a query and sends no row yet. Any other statement is left alone.
+    Open(#[serde(borrow)] Query<'a>, PortalId),
+    /// More rows from a suspended portal.
+    Fetch(Output),
+    /// The next batch, after [`Progress::BatchFull`].
+    Continue,
+    /// After [`Progress::AwaitsCopyData`].
+    Copy {
+        #[serde(with = "serde_bytes")]
+        data: &'a [u8],
+        last: bool,
+    },
+    ClaimIdempotencyKey(&'a str),
+    /// With the number of times that it has failed.
+    DdlContinuation(Box<DdlContinuation>, u32),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Query<'a> {
+    pub text: &'a str,
+    pub declared: SmallVec<[Option<Type>; 8]>,
+    #[serde(borrow)]
+    pub arguments: Arguments<'a>,
+    /// The [`shape`] that the client was told of, and will read the rows by.
+    pub shape: Option<u64>,
+}
+
+pub type Encoded<'a> = Vec<Option<&'a serde_bytes::Bytes>>;
+
+#[derive(Serialize, Deserialize)]
+pub enum Arguments<'a> {
+    /// As they came in a Bind message.
+    Bound(#[serde(borrow)] Encoded<'a>, Formats),
+    /// Literals that were lifted out of `original`, which runs instead if they do not fit.
+    Lifted { literals: Encoded<'a>, original: &'a str },
+    /// The one row of this query, for `EXECUTE name (...)`.
+    Selected(&'a str),
+}
+
+/// Which rows the client wants, and how.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Output {
+    /// Where the rest wait, if the limit is reached.
+    pub portal: PortalId,
+    pub limit: Option<u64>,
+    pub formats: Formats,
+    pub preface: Preface,
+    /// For MOVE: rows are counted and not sent.
+    pub skip: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Then {
+    Stay,
+    /// End the transaction, which was begun only to read the catalog.
+    Leave,
+    /// Commit, if the work completes and its reply fits a receipt. Otherwise stay, as must a
+    /// transaction that has written and has no ticket.
+    Commit(Option<CommitToken>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Reply {
+    /// Whole messages, for the client.
+    #[serde(skip)]
+    pub wire: Bytes,
+    pub result: Result<Progress>,
+    pub fate: TxnOutcome,
+    pub effects: Effects,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Progress {
+    Done { tag: Text, rows: u64 },
+    Suspended { rows: u64 },
+    BatchFull,
+    AwaitsCopyData,
+    Described(Description),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    pub parameters: Vec<Type>,
+    pub columns: Option<Vec<Column>>,
+}
+
+/// What has become of the transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TxnOutcome {
+    Open,
+    Committed,
+    RolledBack,
+    /// It tried to commit. Resolve its ticket.
+    Unknown,
+    /// Nothing was done, and it should be begun at this partition.
+    Elsewhere(PartitionId),
+}
+
+/// What a statement did to its session.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Effects {
+    /// The statement's text made no sense, which PostgreSQL would have said in answer to Parse.
+    pub rejected: bool,
+    /// The gateway should not try it again, say because it waited for its tenant's share in vain.
+    pub refused: bool,
+    /// If it committed, it may hold its locks, that of its ticket's lane too, a moment longer.
+    /// If its commit failed, it may hold them for as long as one of its partitions is down.
+    pub lingers: bool,
+    /// It has only read copies so far, so its next step may begin it again at another partition.
+    pub is_relocatable: bool,
+    /// Whether the transaction has run a statement that PostgreSQL would not have committed at once.
+    pub has_run_statement: bool,
+    /// If its first row was at another partition: how to go straight there next time.
+    pub hint: Option<Box<Hint>>,
+    pub notices: Vec<Notice>,
+    pub settings: Vec<Change>,
+    pub drawn: Option<Drawn>,
+    /// Whether the session now holds advisory locks, if it does or did.
+    pub holds_locks: Option<bool>,
+    /// To be sent back once the transaction has committed.
+    pub sequel: Option<Box<DdlContinuation>>,
+    /// The statements of the step that came before this one.
+    pub finished: Vec<Finished>,
+}
+
+/// A statement that succeeded, and was not the last of its step.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Finished {
+    /// How many of the reply's messages are its own.
+    pub wire_bytes: usize,
+    pub notices: Vec<Notice>,
+    pub tag: Text,
+    pub took: Duration,
+}
+
+/// A call of `set_config`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Change {
+    pub name: String,
+    pub value: Option<String>,
+    pub local: bool,
+}
+
+/// What became of a ticket.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Verdict {
+    /// With the encoded [`Reply`] that was lost.
+    Committed(Bytes),
+    Aborted,
+    Expired,
+}
+
+impl Reply {
+    /// The transaction is over, and nothing of it was applied.
+    pub fn failure(error: Error) -> Reply {
+        let (wire, effects) = Default::default();
+        Reply { wire, result: Err(error), fate: TxnOutcome::RolledBack, effects }
+    }
+
+    pub fn elsewhere(partition: PartitionId) -> Reply {
+        let error = rookery_sql::kv_error(rookery_kv::Error::StaleLayout);
+        Reply { fate: TxnOutcome::Elsewhere(partition), ..Reply::failure(error) }
+    }
+
+    /// Appends the reply to its messages, followed by their length, so that rows are not copied.
+    pub fn append_to(&self, wire: &mut Vec<u8>) {
+        let wire_bytes = wire.len() as u32;
+        format::append(wire, self);
+        wire.put_u32(wire_bytes);
+    }
+
+    pub fn decode(mut bytes: Bytes) -> Result<Reply, FormatError> {
+        let (rest, wire_bytes) = bytes.split_last_chunk().ok_or(FormatError::Malformed)?;
+        let wire_bytes = u32::from_be_bytes(*wire_bytes) as usize;
+        let reply = format::decode(rest.get(wire_bytes..).ok_or(FormatError::Malformed)?)?;
+        bytes.truncate(wire_bytes);
+        Ok(Reply { wire: bytes, ..reply })
+    }
+}
+
+impl From<Error> for Reply {
+    fn from(error: Error) -> Reply {
+        Reply::failure(error)
+    }
+}
+
+pub(crate) const CHANGE_OF_SHAPE: &str = "RevalidateCachedQuery";
+
+/// PostgreSQL would have said so in answer to Bind.
+pub fn is_change_of_shape(error: &Error) -> bool {
+    error.routine.as_deref() == Some(CHANGE_OF_SHAPE)
+}
+
+/// Completes "terminating connection".
+pub fn explain_withdrawal(withdrawal: Revocation) -> &'static str {
+    match withdrawal {
+        Revocation::Retirement => "because its password has been retired",
+        Revocation::Suspension => "because its database has been suspended",
+    }
+}
+
+const WITHDRAWN: &str = "CheckLogin";
+
+/// B6.
+pub(crate) fn withdrawn(withdrawal: Revocation) -> Error {
+    let message = format!("terminating connection {}", explain_withdrawal(withdrawal));
+    let mut error = Error::new(SqlState::ADMIN_SHUTDOWN, message);
+    error.routine = Some(WITHDRAWN.into());
+    error
+}
+
+pub fn withdrawal_in(error: &Error) -> Option<Revocation> {
+    error.routine.as_deref().filter(|&routine| routine == WITHDRAWN)?;
+    let mut all = [Revocation::Retirement, Revocation::Suspension].into_iter();
+    all.find(|&it| error.message.ends_with(explain_withdrawal(it)))
+}
+
+/// A digest of a result's columns, to tell whether a change of schema has changed them.
+pub fn shape(columns: &[Column]) -> u64 {
+    let mut hasher = rustc_hash::FxHasher::default();
+    for column in columns {
+        (&column.name, column.ty.oid(), column.typmod).hash(&mut hasher);
+    }
+    hasher.finish()
+}

@@ -1,0 +1,330 @@
+//! The session as SQL sees it during one step, read in place from the request.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use rookery_function::Effort;
+use rookery_kv::{self as kv, Spilled, Wait};
+use rookery_runtime::Env;
+use rookery_sql::activity::{Activity, Interruption, Sessions, StatementStatistics};
+use rookery_sql::{AdvisoryLock, Drawn};
+use rookery_value::{self as value, Error, Notice, Result, SqlState, Timestamp};
+
+use crate::advisory::{AdvisoryLocks, Prolonged};
+use crate::contention::Surroundings;
+use crate::protocol::{Change, Effects, SessionView};
+use crate::settings::{self, IDEMPOTENCY_KEY, Settings};
+use crate::survey::{Survey, Surveyed, Surveyor};
+
+/// A statement that has more to remark than this is no longer being read.
+const NOTICES_MAX: usize = 1000;
+
+static PUBLIC: LazyLock<Arc<[String]>> = LazyLock::new(|| Arc::new(["public".to_owned()]));
+
+pub(crate) struct Session<'a, 'k> {
+    advisory_locks: &'a mut AdvisoryLocks<'k>,
+    pub env: &'a dyn Env,
+    view: SessionView<'a>,
+    /// The settings, if `set_config` has changed them.
+    changed: Option<Settings>,
+    search_path: Option<Arc<[String]>>,
+    drew: bool,
+    /// A portal is making rows that its client has not asked for, and may never.
+    pub is_reading_ahead: bool,
+    /// What is written now was asked for while the transaction could write.
+    pub is_committing: bool,
+    effort: Effort,
+    /// These two are surveyed when the step first needs them.
+    activity: Option<Arc<Activity>>,
+    statements: Option<Arc<[StatementStatistics]>>,
+    pub for_values: value::Settings,
+    /// To be claimed before the step ends.
+    pub idempotency_key: Option<String>,
+    pub effects: Effects,
+}
+
+impl<'a, 'k> Session<'a, 'k> {
+    pub fn new(
+        env: &'a dyn Env,
+        view: SessionView<'a>,
+        advisory_locks: &'a mut AdvisoryLocks<'k>,
+    ) -> Result<Self> {
+        Ok(Session {
+            advisory_locks,
+            for_values: view
+                .settings
+                .for_values(Timestamp::from_unix_micros(view.transaction_start.0))?,
+            search_path: search_path(&view, view.settings),
+            changed: None,
+            drew: false,
+            is_reading_ahead: false,
+            is_committing: false,
+            effort: Effort::default(),
+            activity: None,
+            statements: None,
+            idempotency_key: None,
+            effects: Effects::default(),
+            env,
+            view,
+        })
+    }
+
+    pub fn settings(&self) -> Settings<&str> {
+        self.changed.as_ref().map_or(self.view.settings, Settings::borrowed)
+    }
+
+    /// After one of the same step, which `took` this long.
+    pub fn begin_next_statement(&mut self, took: Duration) {
+        self.view.statement_start.0 += took.as_micros() as i64;
+        (self.activity, self.statements, self.effects.rejected) = (None, None, false);
+    }
+
+    /// Whether the session has held advisory locks during this step.
+    pub fn has_held_locks(&self) -> bool {
+        self.advisory_locks.holds_any().is_some()
+    }
+
+    pub fn prolonged(&mut self) -> &mut Prolonged {
+        &mut self.advisory_locks.prolonged
+    }
+
+    fn refuse_if_reading_ahead(&self) -> Result<()> {
+        if self.is_reading_ahead {
+            return Err(Error::unsupported(
+                "fetching a row that has side effects after the cursor's transaction has written",
+            ));
+        }
+        Ok(())
+    }
+
+    pub fn surroundings(&self) -> Surroundings {
+        let AdvisoryLocks { backend, leader, .. } = *self.advisory_locks;
+        let (env, coordinator) = (backend.env.clone(), backend.coordinator.clone());
+        Surroundings { env, coordinator, leader: leader.clone() }
+    }
+
+    fn survey(&self) -> Survey<'k> {
+        let (network, tenant) =
+            (&*self.advisory_locks.backend.network, self.advisory_locks.account.tenant);
+        Survey { network, tenant, surveyor: Surveyor::Sql }
+    }
+
+    /// Warns the client if the answer is not the whole of it.
+    fn accept<T>(&mut self, surveyed: Surveyed<T>) -> T {
+        if surveyed.is_partial && self.effects.notices.len() < NOTICES_MAX {
+            let message = "some nodes did not answer, so any sessions and locks there are left out";
+            self.effects.notices.push(Notice::warning(SqlState::WARNING, message));
+        }
+        surveyed.found
+    }
+
+    pub fn follows_command(&self) -> bool {
+        self.view.follows_command
+    }
+
+    pub fn into_effects(self) -> Effects {
+        Effects { drawn: self.drew.then_some(self.view.drawn), ..self.effects }
+    }
+}
+
+/// `None` is the default. The temporary schema comes first, unless the setting gives it a place.
+fn search_path(view: &SessionView<'_>, settings: Settings<&str>) -> Option<Arc<[String]>> {
+    let set = settings.explicit("search_path").map(|path| schemas(path, view));
+    let Some(temporary) = view.temporary_schema else { return set };
+    let mut path = set.as_ref().unwrap_or(&PUBLIC).to_vec();
+    path.insert(path.iter().position(|name| name == "pg_temp").unwrap_or(0), temporary.to_owned());
+    Some(path.into())
+}
+
+/// The names in a `search_path`, which are quoted and cut as identifiers are. The temporary schemas of
+/// other sessions are left out, since one that is on the path is taken for the session's own.
+fn schemas(path: &str, view: &SessionView<'_>) -> Arc<[String]> {
+    let mut quoted = false;
+    let names = path.split(|character| {
+        quoted ^= character == '"';
+        character == ',' && !quoted
+    });
+    let unquote = |name: &str| match name.strip_prefix('"').and_then(|name| name.strip_suffix('"'))
+    {
+        Some(name) => name.replace("\"\"", "\""),
+        None => name.to_ascii_lowercase(),
+    };
+    let names = names.map(|name| unquote(name.trim())).filter(|name| !name.is_empty());
+    let meant = |name: String| match &*name {
+        "$user" => Some(view.user.to_owned()),
+        own if Some(own) == view.temporary_schema => Some("pg_temp".to_owned()),
+        other if rookery_sql::catalog::is_temporary(other) => None,
+        name => Some(rookery_value::text::as_name(name).to_owned()),
+    };
+    names.filter_map(meant).collect()
+}
+
+impl rookery_sql::Session for Session<'_, '_> {
+    fn search_path(&self) -> &Arc<[String]> {
+        self.search_path.as_ref().unwrap_or(&PUBLIC)
+    }
+
+    fn all_settings(&self) -> Vec<(&str, &str)> {
+        self.view.settings.all()
+    }
+
+    fn is_read_only(&self) -> bool {
+        self.view.settings.is_read_only() && !self.is_committing
+    }
+
+    fn in_block(&self) -> bool {
+        self.view.in_block
+    }
+
+    fn notify(&mut self, notice: Notice) {
+        if self.effects.notices.len() < NOTICES_MAX {
+            self.effects.notices.push(notice);
+        }
+    }
+
+    fn drawn(&mut self) -> &mut Drawn {
+        self.drew = true;
+        &mut self.view.drawn
+    }
+
+    fn leave(&mut self, sequel: rookery_sql::DdlContinuation) {
+        self.effects.sequel = Some(Box::new(sequel));
+    }
+
+    fn offload(&self, job: Box<dyn FnOnce() + Send>) {
+        self.env.offload_boxed(job);
+    }
+
+    fn spill(&self, bytes: Vec<u8>) -> BoxFuture<'static, kv::Result<Arc<dyn Spilled>>> {
+        Box::pin(self.advisory_locks.leader.spill(self.advisory_locks.account, bytes))
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.env.sleep(duration)
+    }
+
+    fn lock(&mut self, lock: AdvisoryLock, wait: Wait) -> BoxFuture<'_, Result<bool>> {
+        let limit = self.settings().timeout("lock_timeout");
+        Box::pin(async move {
+            self.refuse_if_reading_ahead()?;
+            self.advisory_locks.lock(lock, wait, limit).await
+        })
+    }
+
+    fn unlock(&mut self, lock: AdvisoryLock) -> Result<bool> {
+        self.refuse_if_reading_ahead()?;
+        Ok(self.advisory_locks.unlock(lock))
+    }
+
+    fn unlock_all(&mut self) -> Result<()> {
+        self.refuse_if_reading_ahead()?;
+        self.advisory_locks.unlock_all();
+        Ok(())
+    }
+
+    fn bar_repetition(&mut self) -> Result<()> {
+        self.refuse_if_reading_ahead()?;
+        self.advisory_locks.repetition.bar()
+    }
+
+    /// Allowed while reading ahead: like a row's lock, this one ends with the transaction.
+    fn prolong(&mut self, lock: AdvisoryLock) -> Result<bool> {
+        self.advisory_locks.prolong(lock)
+    }
+}
+
+impl Sessions for Session<'_, '_> {
+    fn activity(&mut self) -> BoxFuture<'_, Result<Arc<Activity>>> {
+        Box::pin(async {
+            if let Some(activity) = &self.activity {
+                return Ok(activity.clone());
+            }
+            let partitions = self.advisory_locks.leader.layout().partitions().to_vec();
+            let (activity, _) = self.accept(self.survey().activity(partitions).await?);
+            Ok(self.activity.insert(Arc::new(activity)).clone())
+        })
+    }
+
+    fn statements(&mut self) -> BoxFuture<'_, Result<Arc<[StatementStatistics]>>> {
+        Box::pin(async {
+            if let Some(statements) = &self.statements {
+                return Ok(statements.clone());
+            }
+            let statements = self.accept(self.survey().statements().await?);
+            Ok(self.statements.insert(statements.into()).clone())
+        })
+    }
+
+    fn reset_statements(&mut self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async { self.survey().reset_statements().await.map(|it| self.accept(it)) })
+    }
+
+    fn interrupt(&mut self, pid: i32, how: Interruption) -> BoxFuture<'_, Result<bool>> {
+        Box::pin(async move { self.survey().interrupt(pid, how).await.map(|it| self.accept(it)) })
+    }
+}
+
+impl rookery_function::Context for Session<'_, '_> {
+    fn settings(&self) -> &value::Settings {
+        &self.for_values
+    }
+
+    fn effort(&mut self) -> &mut Effort {
+        &mut self.effort
+    }
+
+    fn statement_start(&self) -> Timestamp {
+        Timestamp::from_unix_micros(self.view.statement_start.0)
+    }
+
+    fn wall_clock(&self) -> Timestamp {
+        Timestamp::from_unix_micros(self.env.wall_clock().0)
+    }
+
+    fn fill_random(&mut self, bytes: &mut [u8]) {
+        self.env.fill_random(bytes);
+    }
+
+    fn database(&self) -> &str {
+        self.view.database
+    }
+
+    fn user(&self) -> &str {
+        self.view.user
+    }
+
+    fn backend_pid(&self) -> i32 {
+        self.view.pid
+    }
+
+    fn setting(&self, name: &str) -> Option<String> {
+        self.settings().get(name).map(String::from)
+    }
+
+    fn set_setting(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<String> {
+        if settings::is_transaction_mode(name) {
+            let message = format!("{name} must be set before any query");
+            return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.refuse_if_reading_ahead()?;
+        if name == IDEMPOTENCY_KEY {
+            let key = settings::check_idempotency_key(value, local)?;
+            if self.idempotency_key.replace(key.to_owned()).is_some_and(|other| other != key) {
+                return Err(Error::unsupported("setting two idempotency keys in one statement"));
+            }
+        }
+        let value = settings::check(name, value, self.user())?;
+        let changed = self.settings().with(name, value.as_deref())?;
+        let shown = changed.get(name).unwrap_or_default().to_owned();
+        self.for_values = changed.for_values(self.for_values.now)?;
+        if name.eq_ignore_ascii_case("search_path") {
+            self.search_path = search_path(&self.view, changed.borrowed());
+        }
+        self.changed = Some(changed);
+        // Only the last change of each kind counts, which bounds them as the settings are bounded.
+        self.effects.settings.retain(|change| change.name != name || change.local != local);
+        self.effects.settings.push(Change { name: name.to_owned(), value, local });
+        Ok(shown)
+    }
+}

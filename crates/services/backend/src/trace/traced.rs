@@ -1,0 +1,397 @@
+//! A transaction that notes what it touches, if it was sampled. If not, SQL never passes through here.
+
+use std::ops::{Deref, DerefMut};
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use rookery_coordinator::TenantTransaction;
+use rookery_kv::{
+    Access, IndexId, IndexSize, KeyRange, PackedRows, Pair, Result, Savepoint, Scan, SchemaVersion,
+    Sees, SequenceId, SequenceRule, SequenceState, Spread, Stretch, Transaction, TransactionId,
+    TransactionStatus, Wait,
+};
+use rookery_partitioner::trace::Act;
+use rookery_sql::TransactionState;
+use rookery_transaction::CommitRecord;
+use rookery_value::Value;
+use rookery_value::key::{self, Order};
+
+use super::Sample;
+use crate::contention::{Accesses, Reconnaissance, Scheduling};
+
+/// Of each batch that a scan returns.
+const SCANNED_ROWS_MAX: usize = 16;
+
+pub(crate) struct Traced {
+    inner: TenantTransaction,
+    sample: Option<Box<Sample>>,
+    /// Only a transaction of several statements has it.
+    pub scheduling: Option<Box<Scheduling>>,
+    /// While this is set, it only peeks at some indexes.
+    pub reconnaissance: Option<Box<Reconnaissance>>,
+}
+
+impl Traced {
+    pub fn new(inner: TenantTransaction, sample: Option<Box<Sample>>) -> Traced {
+        Traced { inner, sample, scheduling: None, reconnaissance: None }
+    }
+
+    pub fn kv(&mut self) -> &mut dyn Transaction {
+        let records = self.sample.as_ref().is_some_and(|sample| !sample.recording.is_bulk());
+        if records || self.reconnaissance.is_some() || self.accesses().is_some() {
+            self
+        } else {
+            self.inner.kv()
+        }
+    }
+
+    pub fn unrecorded(&mut self) -> &mut dyn Transaction {
+        self.inner.kv()
+    }
+
+    fn accesses(&mut self) -> Option<&mut Accesses> {
+        self.scheduling.as_mut()?.accesses.as_mut().filter(|accesses| !accesses.is_full())
+    }
+
+    fn note_key_lock(&mut self, index: IndexId, key: &[u8], access: Access, is_absent: bool) {
+        self.accesses().into_iter().for_each(|it| it.note_key(index, key, access, is_absent));
+    }
+
+    fn note_scan(&mut self, scan: &Scan) {
+        self.note_range(scan.index, &scan.range);
+        self.accesses()
+            .into_iter()
+            .for_each(|it| it.note_range(scan.index, &scan.range, scan.access));
+    }
+
+    pub fn name_statement(&mut self, text: &str) {
+        if let Some(sample) = &mut self.sample {
+            sample.name_statement(text);
+        }
+    }
+
+    pub async fn commit(
+        self,
+        receipt: Option<CommitRecord>,
+        state: &TransactionState,
+    ) -> Result<()> {
+        self.inner.commit(receipt).await?;
+        if let Some((sample, (version, catalog))) = self.sample.zip(state.committed_catalog()) {
+            sample.keep(version, catalog);
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, act: Act, index: IndexId, key: &[u8], row: &[u8]) {
+        if let Some(Sample { recording, lens: Some((_, lens)), .. }) = self.sample.as_deref_mut() {
+            recording.touch(lens, act, index, key, row);
+        }
+    }
+
+    fn note_range(&mut self, index: IndexId, range: &KeyRange) {
+        if let Some(Sample { recording, lens: Some((_, lens)), .. }) = self.sample.as_deref_mut()
+            && !range.is_empty()
+        {
+            recording.scan(lens, index, range);
+        }
+    }
+
+    fn note_rows(&mut self, scan: &Scan, rows: &[Pair]) {
+        for (key, row) in rows.iter().take(SCANNED_ROWS_MAX) {
+            self.note_read(scan.index, key, row, scan.access);
+        }
+    }
+
+    fn inner_spread(&mut self) -> &mut dyn Spread {
+        self.inner.kv().spread().expect("only a split tenant's is offered")
+    }
+
+    /// A write lock on a copied row is taken at every copy, whether or not a write follows.
+    fn note_read(&mut self, index: IndexId, key: &[u8], row: &[u8], access: Access) {
+        let act = if access.writes().is_empty() { Act::Read } else { Act::Update };
+        self.note(act, index, key, row);
+    }
+}
+
+impl Deref for Traced {
+    type Target = TenantTransaction;
+
+    fn deref(&self) -> &TenantTransaction {
+        &self.inner
+    }
+}
+
+impl DerefMut for Traced {
+    fn deref_mut(&mut self) -> &mut TenantTransaction {
+        &mut self.inner
+    }
+}
+
+#[async_trait]
+impl Spread for Traced {
+    fn is_remote(&self, index: IndexId, range: &KeyRange) -> bool {
+        self.inner.spread_ref().is_some_and(|spread| spread.is_remote(index, range))
+    }
+
+    fn expects_here(&self, index: IndexId) -> bool {
+        self.inner.spread_ref().is_some_and(|spread| spread.expects_here(index))
+    }
+
+    fn partitions_for(&self, index: IndexId, stretch: &Stretch) -> Vec<u64> {
+        self.inner.spread_ref().map_or(Vec::new(), |spread| spread.partitions_for(index, stretch))
+    }
+
+    async fn partitions_touched(&mut self) -> Result<Vec<u64>> {
+        self.inner_spread().partitions_touched().await
+    }
+
+    fn partition_count(&self) -> usize {
+        self.inner.spread_ref().map_or(1, Spread::partition_count)
+    }
+
+    async fn recount(&mut self) {
+        self.inner_spread().recount().await;
+    }
+
+    async fn prefetch_reads(&mut self, reads: Vec<rookery_kv::Read>) -> Result<()> {
+        self.inner_spread().prefetch_reads(reads).await
+    }
+
+    async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>> {
+        self.note_scan(scan);
+        let rows = self.inner_spread().sift(scan, fragment).await?;
+        self.note_rows(scan, &rows);
+        Ok(rows)
+    }
+
+    async fn fold(
+        &mut self,
+        scan: &Scan,
+        fragment: &[u8],
+        rests: &mut Vec<KeyRange>,
+    ) -> Result<Vec<Pair>> {
+        self.note_scan(scan);
+        self.inner_spread().fold(scan, fragment, rests).await
+    }
+}
+
+#[async_trait]
+impl Transaction for Traced {
+    async fn get(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+        sees: Sees,
+    ) -> Result<Option<Vec<u8>>> {
+        if let Some(reconnaissance) = &mut self.reconnaissance {
+            let access = reconnaissance.peek_key(index, key, access);
+            return self.inner.kv().get(index, key, access, sees).await;
+        }
+        let found = self.inner.kv().get(index, key, access, sees).await;
+        self.note_key_lock(index, key, access, found == Ok(None));
+        let found = found?;
+        match &found {
+            Some(row) => self.note_read(index, key, row, access),
+            None => self.note(Act::Miss, index, key, &[]),
+        }
+        Ok(found)
+    }
+
+    async fn scan(&mut self, scan: &mut Scan) -> Result<Vec<Pair>> {
+        if let Some(reconnaissance) = &mut self.reconnaissance {
+            return reconnaissance.scan(self.inner.kv(), scan).await;
+        }
+        self.note_scan(scan);
+        let rows = self.inner.kv().scan(scan).await?;
+        self.note_rows(scan, &rows);
+        Ok(rows)
+    }
+
+    fn set_plain_read(&mut self, is_plain: bool) {
+        self.inner.kv().set_plain_read(is_plain);
+    }
+
+    fn declare_random(&mut self, key: &[u8]) {
+        self.sample.iter_mut().for_each(|sample| sample.recording.make_up(key));
+        self.inner.kv().declare_random(key);
+    }
+
+    fn spread(&mut self) -> Option<&mut dyn Spread> {
+        // A reconnaissance must see each read, so nothing is read ahead or left to other partitions.
+        if self.inner.is_split() && self.reconnaissance.is_none() { Some(self) } else { None }
+    }
+
+    async fn lock_range(&mut self, index: IndexId, range: &KeyRange, access: Access) -> Result<()> {
+        self.note_range(index, range);
+        self.accesses().into_iter().for_each(|it| it.note_range(index, range, access));
+        self.inner.kv().lock_range(index, range, access).await
+    }
+
+    async fn try_lock_range(
+        &mut self,
+        index: IndexId,
+        range: &KeyRange,
+        access: Access,
+    ) -> Result<bool> {
+        self.note_range(index, range);
+        self.accesses().into_iter().for_each(|it| it.note_range(index, range, access));
+        self.inner.kv().try_lock_range(index, range, access).await
+    }
+
+    async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> Result<()> {
+        self.note(Act::Insert, index, key, &row);
+        self.note_key_lock(index, key, Access::EXCLUSIVE, true);
+        self.inner.kv().insert(index, key, row).await
+    }
+
+    async fn insert_together(&mut self, index: IndexId, rows: &PackedRows) -> Result<bool> {
+        let inserted = self.inner.kv().insert_together(index, rows).await?;
+        for (key, row) in rows.iter().take_while(|_| inserted) {
+            self.note(Act::Insert, index, key, row);
+            self.note_key_lock(index, key, Access::EXCLUSIVE, true);
+        }
+        Ok(inserted)
+    }
+
+    async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> Result<()> {
+        self.note(Act::Delete, index, key, old);
+        self.note_key_lock(index, key, Access::EXCLUSIVE, false);
+        self.inner.kv().delete(index, key, old).await
+    }
+
+    /// Its row was read with a write lock, and noted then.
+    async fn update(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        old: &[u8],
+        patch: Vec<u8>,
+    ) -> Result<()> {
+        self.inner.kv().update(index, key, old, patch).await
+    }
+
+    /// A row that is locked by itself is read next, and noted then.
+    async fn lock(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+        wait: Wait,
+    ) -> Result<bool> {
+        self.note_key_lock(index, key, access, false);
+        self.inner.kv().lock(index, key, access, wait).await
+    }
+
+    async fn unclaim(&mut self, index: IndexId, key: &[u8]) -> Result<()> {
+        self.inner.kv().unclaim(index, key).await
+    }
+
+    async fn claims(
+        &mut self,
+        index: IndexId,
+        range: &KeyRange,
+        delay: Duration,
+    ) -> Result<Vec<(KeyRange, Access)>> {
+        self.inner.kv().claims(index, range, delay).await
+    }
+
+    async fn complete_locks(&mut self) -> Result<()> {
+        self.inner.kv().complete_locks().await
+    }
+
+    fn rivals(&self, index: IndexId, key: &[u8]) -> &[Vec<u8>] {
+        self.inner.kv_ref().rivals(index, key)
+    }
+
+    fn vouch(&mut self, index: IndexId, key: &[u8]) {
+        self.inner.kv().vouch(index, key);
+    }
+
+    fn begin_statement(&mut self) {
+        self.inner.kv().begin_statement();
+    }
+
+    async fn intend_to_write(&mut self) -> Result<()> {
+        self.inner.kv().intend_to_write().await
+    }
+
+    fn discard(&mut self, index: IndexId) {
+        self.inner.kv().discard(index);
+    }
+
+    fn savepoint(&mut self) -> Savepoint {
+        self.inner.kv().savepoint()
+    }
+
+    fn rollback_to(&mut self, savepoint: Savepoint) {
+        self.inner.kv().rollback_to(savepoint);
+    }
+
+    fn keep_locks(&mut self, savepoint: Savepoint) {
+        self.inner.kv().keep_locks(savepoint);
+    }
+
+    fn release(&mut self, savepoint: Savepoint) {
+        self.inner.kv().release(savepoint);
+    }
+
+    fn schema_version(&mut self) -> Result<SchemaVersion> {
+        self.inner.kv().schema_version()
+    }
+
+    async fn read_catalog(&mut self) -> Result<(SchemaVersion, Vec<Pair>)> {
+        self.inner.kv().read_catalog().await
+    }
+
+    fn size(&self, index: IndexId) -> IndexSize {
+        self.inner.kv_ref().size(index)
+    }
+
+    fn unique_id(&mut self) -> Result<u64> {
+        self.inner.kv().unique_id()
+    }
+
+    async fn sequence_next(&mut self, id: SequenceId, rule: &SequenceRule) -> Result<Option<i64>> {
+        let drawn = self.inner.kv().sequence_next(id, rule).await?;
+        if let Some((value, sample)) = drawn.zip(self.sample.as_mut()) {
+            let mut bytes = Vec::new();
+            key::encode(&Value::Int(value), Order::ASCENDING, &mut bytes);
+            sample.recording.make_up(&bytes);
+        }
+        Ok(drawn)
+    }
+
+    async fn sequence_state(&mut self, id: SequenceId) -> Result<Option<SequenceState>> {
+        self.inner.kv().sequence_state(id).await
+    }
+
+    async fn sequence_set(&mut self, id: SequenceId, state: SequenceState) -> Result<()> {
+        self.inner.kv().sequence_set(id, state).await
+    }
+
+    async fn sequence_discard(&mut self, id: SequenceId) -> Result<()> {
+        self.inner.kv().sequence_discard(id).await
+    }
+
+    async fn id(&mut self) -> Result<TransactionId> {
+        self.inner.kv().id().await
+    }
+
+    fn id_if_assigned(&self) -> Option<TransactionId> {
+        self.inner.kv_ref().id_if_assigned()
+    }
+
+    fn has_writes(&self) -> bool {
+        self.inner.has_writes()
+    }
+
+    async fn status_of(&mut self, id: TransactionId) -> Result<TransactionStatus> {
+        self.inner.kv().status_of(id).await
+    }
+
+    async fn yield_now(&mut self) {
+        self.inner.kv().yield_now().await;
+    }
+}

@@ -1,0 +1,366 @@
+//! What a step asks of SQL.
+
+use std::sync::Arc;
+
+use rookery_layout::LayoutVersion;
+use rookery_runtime::NodeId;
+use rookery_sql::{self as sql, Outcome, Prepared, kv_error};
+use rookery_value::{self as value, Error, Result, SqlState, Type, Value};
+
+use crate::hint::{Hint, Recipe};
+use crate::protocol::{
+    self, Arguments, Backlog, Description, Encoded, Output, PortalId, Progress, Query, Then, Work,
+};
+use crate::rows::{Portal, Stream};
+use crate::session::Session;
+use crate::step::{Open, Savepoint};
+use crate::wire::{self, Column, Formats, Preface};
+
+/// A COPY looks this often whether a cursor has too many before-images of its rows.
+const COPY_SLICE_BYTES: usize = 16 << 10;
+
+pub(crate) struct Worker<'a, 's, 'k> {
+    pub open: &'a mut Open,
+    pub session: &'a mut Session<'s, 'k>,
+    pub wire: &'a mut Vec<u8>,
+    /// This is the transaction's first statement.
+    pub begins: bool,
+    /// The gateway's node, and the latest term of the anchor that it had seen when it sent the step.
+    pub witness: Option<(NodeId, u64)>,
+    pub known_layout: Option<LayoutVersion>,
+}
+
+impl Worker<'_, '_, '_> {
+    pub fn sql(&mut self) -> (sql::Context<'_>, &mut Vec<u8>) {
+        let Open { kv, attachment, state, .. } = &mut *self.open;
+        let cache = &attachment.cache;
+        (sql::Context { kv: kv.kv(), cache, state, session: self.session }, self.wire)
+    }
+
+    /// `then` is `None` if more work follows in the same step.
+    pub async fn work(&mut self, work: Work<'_>, then: Option<Then>) -> Result<Progress> {
+        let (is_followed, then) = (then.is_none(), then.unwrap_or(Then::Stay));
+        let commits = matches!(then, Then::Commit(_));
+        self.open.kv.set_lock_timeout(self.session.settings().timeout("lock_timeout"));
+        self.open.kv.open_statement().await.map_err(kv_error)?;
+        // Under a savepoint, READ ONLY could still be undone.
+        // And an idempotency key is a row, which a transaction on a snapshot could not write.
+        if self.begins
+            && self.open.savepoints.is_empty()
+            && self.session.settings().is_read_only()
+            && !matches!(work, Work::ClaimIdempotencyKey(_))
+        {
+            self.open.kv.declare_read_only();
+        }
+        let progress = self.perform(work, then).await;
+        self.sql().0.lock_lookups(progress.as_ref().err()).await?;
+        self.confirm_again(&progress).await?;
+        let progress = progress?;
+        if let Some(key) = self.session.idempotency_key.take() {
+            if self.begins && commits && !self.open.kv.has_writes() {
+                let message = "an idempotency key can only be used in transaction blocks";
+                return Err(Error::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
+            }
+            Box::pin(self.open.kv.claim_idempotency_key(&key)).await.map_err(kv_error)?;
+        }
+        if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
+            self.session.is_committing = true;
+            if self.open.state.session_has_waited {
+                self.open.kv.note_session_wait();
+            }
+            self.sql().0.before_commit().await?;
+        } else {
+            self.sql().0.before_answer().await?;
+        }
+        self.open.kv.close_statement(commits || is_followed).await.map_err(kv_error)?;
+        self.open.kv.scheduling.iter_mut().for_each(|it| it.end_statement());
+        if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
+            self.open.kv.certify().await.map_err(kv_error)?;
+            // It has all its locks, so the next in the queue need not wait for its flush.
+            self.open.kv.scheduling = None;
+        }
+        Ok(progress)
+    }
+
+    async fn perform(&mut self, work: Work<'_>, then: Then) -> Result<Progress> {
+        let midway = self.open.stream.take();
+        // Rare work is boxed, to keep the future of every step small.
+        Ok(match (work, midway) {
+            (Work::Nothing, _) => done(""),
+            (Work::Describe { text, declared }, _) => {
+                Progress::Described(Box::pin(self.describe(text, &declared, then)).await?)
+            }
+            (Work::Execute(query, output), _) => {
+                let progress = self.execute(&query, output, matches!(then, Then::Commit(_))).await;
+                if self.open.kv.has_detour() {
+                    self.session.effects.hint = Box::pin(self.hint(&query)).await;
+                }
+                progress?
+            }
+            (Work::Open(query, portal), _) => Box::pin(self.open_portal(&query, portal)).await?,
+            (Work::Fetch(output), _) => {
+                self.open.has_run_statement = true;
+                Box::pin(self.fetch(output)).await?
+            }
+            (Work::Continue, Some(stream)) => Box::pin(self.pump(stream)).await?,
+            (Work::Copy { data, last }, Some(Stream::CopyIn(copy))) => {
+                Box::pin(self.copy(copy, data, last)).await?
+            }
+            (Work::DdlContinuation(sequel, failures), _) => {
+                Box::pin(sequel.run(&mut self.sql().0, failures)).await.map(|()| done(""))?
+            }
+            (Work::ClaimIdempotencyKey(key), _) => {
+                self.session.idempotency_key = Some(key.to_owned());
+                done("")
+            }
+            (Work::Continue | Work::Copy { .. }, _) => {
+                return Err(Error::internal("there is no statement to go on with"));
+            }
+        })
+    }
+
+    /// R1. A transaction's first step confirms its leader, and that is enough for rows. A sequence
+    /// or an advisory lock must be right as of the statement that uses it.
+    async fn confirm_again(&mut self, progress: &Result<Progress>) -> Result<()> {
+        // A value that has only been written can wait: to commit it is to confirm the leader.
+        let is_silent =
+            matches!(progress, Ok(Progress::Done { rows: 0, .. } | Progress::AwaitsCopyData));
+        if !(is_silent && self.open.kv.has_writes()) {
+            self.open.kv.confirm_sequences(self.witness).await;
+        }
+        if std::mem::take(&mut self.open.state.asked_for_lock) && !self.begins && progress.is_ok() {
+            Box::pin(self.open.kv.reconfirm()).await.map_err(kv_error)?;
+        }
+        Ok(())
+    }
+
+    /// Call it before anything that could stop the step: the gateway sends a backlog only once.
+    /// So it is never interrupted, and takes little time and memory whatever the transaction holds.
+    pub fn catch_up(&mut self, backlog: Backlog) -> Result<()> {
+        let known = backlog.rollback_to.map_or(0, |depth| depth + 1).max(backlog.savepoints_kept);
+        if known > self.open.savepoints.len() {
+            return Err(Error::internal("the transaction has lost its savepoints"));
+        }
+        for portal in backlog.closed {
+            self.open.portals.remove(&portal);
+        }
+        let mut savepoints = std::mem::take(&mut self.open.savepoints);
+        if let Some(depth) = backlog.rollback_to {
+            savepoints[depth].free_prolonged(self.session.prolonged());
+        }
+        let prolonged_locks = self.session.prolonged().len();
+        let (mut sql, _) = self.sql();
+        let restored = backlog.rollback_to.map(|depth| {
+            sql.rollback_to(&savepoints[depth].sql);
+            savepoints.truncate(depth + 1);
+            savepoints[depth].sql.clone()
+        });
+        if let Some(released) = savepoints.get(backlog.savepoints_kept) {
+            sql.release(&released.sql);
+            savepoints.truncate(backlog.savepoints_kept);
+        }
+        let count = backlog.savepoints.saturating_sub(savepoints.len());
+        let made = sql.savepoints(count, restored).into_iter();
+        self.open.portals.values_mut().for_each(|it| it.depth = it.depth.min(savepoints.len()));
+        savepoints.extend(made.map(|sql| Savepoint { sql, prolonged_locks }));
+        self.open.savepoints = savepoints;
+        Ok(())
+    }
+
+    async fn prepare(&mut self, text: &str, declared: &[Option<Type>]) -> Result<Arc<Prepared>> {
+        if let Some(prepared) = self.sql().0.recall(text, declared).await? {
+            return Ok(prepared);
+        }
+        let statement = rookery_syntax::parse(text)?;
+        let prepared = Box::pin(self.sql().0.prepare_afresh(&statement, declared)).await;
+        self.session.effects.rejected = prepared.is_err();
+        prepared
+    }
+
+    async fn describe(
+        &mut self,
+        text: &str,
+        declared: &[Option<Type>],
+        then: Then,
+    ) -> Result<Description> {
+        let mut prepared = self.prepare(text, declared).await?;
+        // A description is a read of the catalog, which must stay true if the transaction goes on.
+        if matches!(then, Then::Stay) {
+            prepared = self.sql().0.secure(&prepared).await?.unwrap_or(prepared);
+        }
+        let columns = prepared.columns().map(<[_]>::to_vec);
+        Ok(Description { parameters: prepared.parameters().to_vec(), columns })
+    }
+
+    async fn execute(&mut self, query: &Query<'_>, output: Output, lone: bool) -> Result<Progress> {
+        let (prepared, arguments) = self.bind(query).await?;
+        if self.begins && lone && prepared.is_pure_read() {
+            self.open.kv.declare_read_only();
+        }
+        if !prepared.is_pure_read() && !self.open.portals.is_empty() {
+            Box::pin(self.finish_portals(Some(&prepared))).await?;
+        }
+        self.session.effects.is_relocatable = prepared.is_pure_read();
+        self.open.kv.name_statement(query.text);
+        self.schedule(&prepared, &arguments, self.begins && lone).await?;
+        let outcome = self.sql().0.execute(&prepared, arguments).await?;
+        match self.open.state.stands_alone.take() {
+            // A sequel would commit all that came before it, and its pipeline may yet fail.
+            Some(command) if self.open.has_run_statement || self.session.follows_command() => {
+                let message = format!("{command} cannot be executed within a pipeline");
+                return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+            }
+            Some(_) => {}
+            None => self.open.has_run_statement = true,
+        }
+        // Not the plan's columns: the schema may have changed while the statement waited for it.
+        let columns = if let Outcome::Rows(rows) = &outcome { Some(rows.columns()) } else { None };
+        preface(self.wire, columns, query.shape, &output)?;
+        let stream = match outcome {
+            Outcome::Done(tag) => return Ok(done(tag)),
+            Outcome::Rows(mut rows) => {
+                if output.limit.is_some() {
+                    rows.make_cursor(&prepared, &mut self.sql().0);
+                }
+                let depth = self.open.savepoints.len();
+                Stream::Rows(Portal::new(rows, prepared.reads_relations(), depth), output, 0)
+            }
+            Outcome::CopyIn(copy) => {
+                wire::start_copy(self.wire, b'G', copy.is_binary(), copy.width());
+                Stream::CopyIn(copy)
+            }
+            Outcome::CopyOut(copy) => {
+                wire::start_copy(self.wire, b'H', copy.is_binary(), copy.width());
+                Stream::CopyOut(copy)
+            }
+        };
+        self.pump(stream).await
+    }
+
+    async fn open_portal(&mut self, query: &Query<'_>, portal: PortalId) -> Result<Progress> {
+        if !self.prepare(query.text, &query.declared).await?.is_lazy() {
+            return Ok(done(""));
+        }
+        let (formats, preface) = (Formats::default(), Preface::Nothing);
+        let output = Output { portal, limit: Some(0), formats, preface, skip: false };
+        // It counts as having run only once it is fetched from.
+        let has_run_statement = self.open.has_run_statement;
+        let progress = self.execute(query, output, false).await;
+        self.open.has_run_statement = has_run_statement;
+        progress
+    }
+
+    /// For a query that is better begun at another partition.
+    async fn hint(&mut self, query: &Query<'_>) -> Option<Box<Hint>> {
+        let detour = self.open.kv.detour().await?;
+        if let Arguments::Selected(_) = query.arguments {
+            return None;
+        }
+        let (prepared, arguments) = self.bind(query).await.ok()?;
+        let recipe =
+            Recipe::learn(detour.index, &detour.locator, prepared.parameters(), &arguments)?;
+        let neighbours = self.open.kv.neighbours(&detour).await;
+        let layout = Some(detour.layout).filter(|layout| Some(layout.version) != self.known_layout);
+        Some(Box::new(Hint { partition: detour.partition, recipe, layout, neighbours }))
+    }
+
+    async fn bind(&mut self, query: &Query<'_>) -> Result<(Arc<Prepared>, Vec<Value>)> {
+        let prepared = self.prepare(query.text, &query.declared).await;
+        match &query.arguments {
+            Arguments::Bound(encoded, formats) => self.decode(prepared?, encoded, formats),
+            Arguments::Lifted { literals, original } => {
+                // A column's fields steer how the literal of an interval is read, but not a parameter.
+                let plan =
+                    prepared.ok().filter(|it| !it.parameters().contains(&value::Type::Interval));
+                match plan.and_then(|plan| self.decode(plan, literals, &Formats::default()).ok()) {
+                    Some(bound) => Ok(bound),
+                    None => Ok((Box::pin(self.prepare(original, &[])).await?, Vec::new())),
+                }
+            }
+            Arguments::Selected(text) => Ok((prepared?, Box::pin(self.select_row(text)).await?)),
+        }
+    }
+
+    fn decode(
+        &self,
+        prepared: Arc<Prepared>,
+        encoded: &Encoded,
+        formats: &Formats,
+    ) -> Result<(Arc<Prepared>, Vec<Value>)> {
+        if let Some(index) = (encoded.len()..prepared.parameters().len()).last() {
+            let message = format!("there is no parameter ${}", index + 1);
+            return Err(Error::new(SqlState::UNDEFINED_PARAMETER, message));
+        }
+        let mut values = Vec::with_capacity(encoded.len());
+        for (index, (bytes, ty)) in encoded.iter().zip(prepared.parameters()).enumerate() {
+            let value = match bytes {
+                None => Ok(Value::Null),
+                Some(bytes) if formats.is_binary(index) => value::binary::parse(bytes, *ty),
+                Some(bytes) if sql::is_named(*ty) => value::text::utf8(bytes).map(Value::text),
+                Some(bytes) => value::text::utf8(bytes)
+                    .and_then(|text| value::text::parse(text, *ty, &self.session.for_values)),
+            };
+            values.push(
+                value.map_err(|error| error.with_context(format!("parameter ${}", index + 1)))?,
+            );
+        }
+        Ok((prepared, values))
+    }
+
+    async fn select_row(&mut self, text: &str) -> Result<Vec<Value>> {
+        // The client never saw this text, so a position in it would mislead.
+        let prepared = self.prepare(text, &[]).await.map_err(|mut error| {
+            error.position = None;
+            error
+        })?;
+        let (mut sql, _) = self.sql();
+        let row = match sql.execute(&prepared, Vec::new()).await? {
+            Outcome::Rows(mut rows) => rows.next(&mut sql).await?,
+            _ => None,
+        };
+        row.ok_or_else(|| Error::unsupported("a set-returning function in an EXECUTE parameter"))
+    }
+
+    async fn copy(
+        &mut self,
+        mut copy: Box<sql::CopyIn>,
+        mut data: &[u8],
+        last: bool,
+    ) -> Result<Progress> {
+        while self.open.portals.values().any(|it| it.may_need_finishing()) && !data.is_empty() {
+            Box::pin(self.finish_portals(None)).await?;
+            let slice;
+            (slice, data) = data.split_at(data.len().min(COPY_SLICE_BYTES));
+            Box::pin(copy.feed(&mut self.sql().0, slice)).await?;
+        }
+        let (mut sql, _) = self.sql();
+        copy.feed(&mut sql, data).await?;
+        if last {
+            return Ok(done(copy.finish(&mut sql).await?));
+        }
+        self.pump(Stream::CopyIn(copy)).await
+    }
+}
+
+/// Describes the rows to come, or checks that they are as they were described.
+fn preface(
+    wire: &mut Vec<u8>,
+    columns: Option<&[Column]>,
+    shape: Option<u64>,
+    output: &Output,
+) -> Result<()> {
+    if shape.is_some_and(|shape| shape != protocol::shape(columns.unwrap_or_default())) {
+        let message = "cached plan must not change result type";
+        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+            .with_routine(protocol::CHANGE_OF_SHAPE));
+    }
+    if let Some(columns) = columns {
+        output.formats.check(columns.len(), "columns")?;
+    }
+    wire::preface(wire, output.preface, columns, &output.formats);
+    Ok(())
+}
+
+pub(crate) fn done(tag: impl std::fmt::Display) -> Progress {
+    Progress::Done { tag: smol_str::format_smolstr!("{tag}"), rows: 0 }
+}

@@ -1,0 +1,100 @@
+//! Where backups are kept, as far as this crate cares (R7).
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+
+const ADDRESS_BYTES_MAX: usize = 1024;
+
+/// Files in folders, which every node sees alike. A folder exists while it has something in it.
+#[async_trait]
+pub trait BackupStore: Send + Sync + 'static {
+    /// The file appears whole or not at all, and is durable when this returns.
+    async fn put(&self, file: &Address, bytes: Bytes) -> Result<()>;
+
+    async fn get(&self, file: &Address) -> Result<Option<Bytes>>;
+
+    async fn list(&self, folder: &Address) -> Result<Listing>;
+
+    /// That there is none is no error.
+    async fn remove(&self, file: &Address) -> Result<()>;
+
+    /// The same, with all that is in it.
+    async fn remove_folder(&self, folder: &Address) -> Result<()>;
+}
+
+/// What is directly in a folder, by name.
+#[derive(Default)]
+pub struct Listing {
+    pub folders: Vec<String>,
+    /// With their sizes in bytes.
+    pub files: BTreeMap<String, u64>,
+}
+
+impl Listing {
+    pub fn is_empty(&self) -> bool {
+        self.folders.is_empty() && self.files.is_empty()
+    }
+}
+
+/// `/a/directory` or `s3://bucket/prefix`, with no slash at its end. It holds no credentials.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Address(String);
+
+impl Address {
+    pub fn parse(text: &str) -> std::result::Result<Address, String> {
+        let text = text.strip_prefix("file://").unwrap_or(text).trim_end_matches('/');
+        let path = text.strip_prefix("s3://").or(text.strip_prefix('/'));
+        let is_plain = |c: char| !c.is_control() && !"@?#\\".contains(c);
+        let is_name = |name: &str| !matches!(name, "" | "." | "..") && name.chars().all(is_plain);
+        if text.len() > ADDRESS_BYTES_MAX || !path.is_some_and(|path| path.split('/').all(is_name))
+        {
+            return Err("a place for backups looks like /mnt/backups or s3://bucket/prefix".into());
+        }
+        Ok(Address(text.to_owned()))
+    }
+
+    pub fn join(&self, name: &str) -> Address {
+        Address(format!("{self}/{name}"))
+    }
+
+    /// The folder that it is in.
+    pub fn parent(&self) -> Option<Address> {
+        Address::parse(self.0.rsplit_once('/')?.0).ok()
+    }
+
+    /// The bucket, unless it is a directory, and the path within.
+    pub fn parts(&self) -> (Option<&str>, &str) {
+        let Some(rest) = self.0.strip_prefix("s3://") else { return (None, &self.0) };
+        let (bucket, path) = rest.split_once('/').unwrap_or((rest, ""));
+        (Some(bucket), path)
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_is_absolute_and_holds_no_secret() {
+        let parts = |text| Address::parse(text).map(|it| format!("{:?}", it.parts()));
+        assert_eq!(parts("file:///mnt/backups/").unwrap(), r#"(None, "/mnt/backups")"#);
+        assert_eq!(parts("s3://bucket").unwrap(), r#"(Some("bucket"), "")"#);
+        assert_eq!(parts("s3://bucket/a/b").unwrap(), r#"(Some("bucket"), "a/b")"#);
+        for bad in ["", "/", "here", "/a/../b", "s3://", "s3://key:secret@bucket", "http://host/a"]
+        {
+            assert!(parts(bad).is_err(), "{bad}");
+        }
+    }
+}

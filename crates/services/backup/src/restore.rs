@@ -1,0 +1,232 @@
+//! Filling the partitions of a new tenant from a backup.
+//!
+//! The new tenant has as many partitions as the old one had, and each gets the same rows, so one that
+//! is larger than any node comes back without a row being moved or an index being built. All load at
+//! once, straight from the vault, and each goes on after a failure from the last page that it committed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{OptionFuture, join_all};
+use rookery_kv::{IndexId, Pair};
+use rookery_layout::{LayoutVersion, PartitionId};
+use rookery_transaction::Leader;
+use serde::{Deserialize, Serialize};
+use tokio::sync::MutexGuard;
+
+use crate::chunk::{Chunk, Page};
+use crate::hold::holds;
+use crate::manifest::{self, Checksum, Manifest, damaged};
+use crate::series::MARKER;
+use crate::service::{Question, Task};
+use crate::{Address, Backups, Error, Placed, Result};
+
+/// Other tenants' commits wait behind this much in the log, give or take a page.
+const COMMIT_BYTES: usize = 256 << 10;
+/// A disk that is short of room has about half a minute to drop what is dead in its log and its store.
+const ROOM_POLL: Duration = Duration::from_millis(250);
+const ROOM_POLLS_MAX: usize = 120;
+
+/// One backup, and no other that may be put in its place.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub address: Address,
+    pub(crate) checksum: Checksum,
+}
+
+/// The next try will see whether the file has gone, or its whole place was away.
+fn vanished(folder: &Address, name: &str) -> Error {
+    Error::BackupStore(format!("{} was there a moment ago", folder.join(name)))
+}
+
+impl Backups {
+    /// Refuses a backup that only some nodes see, for which a restore would wait for ever. One that
+    /// lies under a marked root was seen by all when that was claimed.
+    pub async fn check_shared(&self, source: &Source) -> Result<()> {
+        if self.is_under_marker(&source.address).await? {
+            return Ok(());
+        }
+        let question = Question::Has(source.address.clone());
+        let nodes = self.cluster.network().linked();
+        let answers = join_all(nodes.iter().map(|it| self.ask::<Result<bool>>(it.id, &question)));
+        match nodes.iter().zip(answers.await).find(|(_, answer)| *answer == Some(Ok(false))) {
+            Some((node, _)) => Err(Error::Refused(format!(
+                "node {} does not see the backup {}; every node must",
+                node.name, source.address
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns once `partitions`, which are new and as many as the manifest's parts, hold the backup.
+    /// From then on it needs the backup no more, even if it is called again.
+    pub async fn restore(&self, source: &Source, partitions: &[Placed]) -> Result<()> {
+        let is_done = self.assign::<bool>(&partitions[0], &Task::IsRestored).await?;
+        if !is_done {
+            self.fill(source, partitions).await?;
+            self.assign::<()>(&partitions[0], &Task::NoteRestored).await?;
+        }
+        Ok(())
+    }
+
+    async fn fill(&self, source: &Source, partitions: &[Placed]) -> Result<()> {
+        let Manifest { mut layout, parts, .. } = self.reopen(source).await?;
+        assert_eq!(parts.len(), partitions.len());
+        let tasks = Vec::from_iter((0..parts.len()).map(|part| Task::Load(source.clone(), part)));
+        let loads =
+            partitions.iter().zip(&tasks).map(|(placed, task)| self.assign::<()>(placed, task));
+        // All are waited for, or every new try would queue another behind each that is still loading.
+        let failures = join_all(Vec::from_iter(loads)).await.into_iter().filter_map(Result::err);
+        failures.max_by_key(|error| matches!(error, Error::Refused(_))).map_or(Ok(()), Err)?;
+
+        let heir = |old: &mut PartitionId| {
+            *old = partitions[parts.iter().position(|it| it.0 == *old).expect("it is sound")].0;
+        };
+        layout.scheme.partitions.iter_mut().for_each(heir);
+        // Orders are numbered by a directory, and this may be another.
+        (layout.version, layout.order) = (LayoutVersion(1), 0);
+        if !layout.is_whole() {
+            self.assign::<()>(&partitions[0], &Task::Unite(layout)).await?;
+        }
+        Ok(())
+    }
+
+    /// Only a listing that shows something is believed about what it lacks.
+    async fn reopen(&self, Source { address, checksum }: &Source) -> Result<Manifest> {
+        let mut listing = self.backup_store.list(address).await?;
+        if listing.is_empty() {
+            self.check_place(address).await?;
+            listing = self.backup_store.list(address).await?;
+        }
+        let is_listed = |name: &&str| listing.files.contains_key(*name);
+        let names = [manifest::NAME].into_iter().filter(is_listed);
+        for name in names.chain(holds(&listing).map(String::as_str)) {
+            let opened = Manifest::read(&*self.backup_store, address, &listing, name).await?;
+            let (manifest, sum) = opened.ok_or_else(|| vanished(address, name))?;
+            if sum == *checksum {
+                return Ok(manifest);
+            }
+        }
+        Err(Error::Refused(format!("the backup {address} is gone")))
+    }
+
+    /// Fails if nothing at all is where a backup was, as when a file system is not mounted.
+    async fn check_place(&self, backup: &Address) -> Result<()> {
+        let around = backup.parent().unwrap_or(backup.clone());
+        if self.backup_store.list(&around).await?.is_empty()
+            && !self.is_under_marker(backup).await?
+        {
+            return Err(Error::BackupStore(format!(
+                "{around} is empty; it may have lost its mount"
+            )));
+        }
+        Ok(())
+    }
+
+    async fn is_under_marker(&self, backup: &Address) -> Result<bool> {
+        let Some(root) = backup.parent().and_then(|it| it.parent()) else { return Ok(false) };
+        // Credentials may reach the backup and nothing above it.
+        Ok(self.backup_store.get(&root.join(MARKER)).await.is_ok_and(|it| it.is_some()))
+    }
+
+    /// At the leader of the partition that takes `part`.
+    pub(crate) async fn load(
+        &self,
+        leader: &Arc<Leader>,
+        source: &Source,
+        part: usize,
+    ) -> Result<()> {
+        let manifest = self.reopen(source).await?;
+        let (loaded, mut first) = (leader.pages_loaded().await?, 0);
+        let (catalog, unused) = self.catalog(source, &manifest).await?;
+        for (number, chunk) in manifest.chunks.into_iter().enumerate() {
+            let pages = if chunk.part.is_none_or(|it| it == part) { chunk.pages } else { 0 };
+            let done = loaded.saturating_sub(first);
+            if done < pages {
+                let (mut rest, _turn) = self.fetch(&source.address, number, chunk).await?;
+                rest.drain(..done as usize);
+                for page in &mut rest {
+                    match page.index {
+                        IndexId::CATALOG => *page = Page::new(page.index, catalog.clone()),
+                        index if unused.contains(&index.without_overflow()) => {
+                            *page = Page::new(index, Vec::new())
+                        }
+                        _ => {}
+                    }
+                }
+                self.commit(leader, first + done, rest).await?;
+            }
+            first += pages;
+        }
+        if part == 0 {
+            leader.skip_ids_through(manifest.last_id).await?;
+        }
+        Ok(())
+    }
+
+    /// The catalog's rows, which are the first page if there are any, without what dangles in a backup
+    /// of format 1. And the indexes that went with that.
+    async fn catalog(
+        &self,
+        source: &Source,
+        manifest: &Manifest,
+    ) -> Result<(Vec<Pair>, BTreeSet<IndexId>)> {
+        let Some(chunk) = manifest.chunks.first() else { return Ok(Default::default()) };
+        let pages = self.fetch(&source.address, 0, chunk.clone()).await?.0.into_iter();
+        let catalog = pages.map(Page::into_rows).find(|page| page.0 == IndexId::CATALOG);
+        let mut rows = catalog.map(|page| page.1).unwrap_or_default();
+        let unused = rookery_sql::remove_temporary(&mut rows)
+            .map_err(|error| Error::Refused(error.message.to_string()))?;
+        Ok((rows, unused))
+    }
+
+    async fn fetch(
+        &self,
+        folder: &Address,
+        number: usize,
+        chunk: Chunk,
+    ) -> Result<(Vec<Page>, Option<MutexGuard<'_, ()>>)> {
+        let name = Chunk::name(number);
+        let take_turn =
+            |is_needed: bool| OptionFuture::from(is_needed.then(|| self.turns.oversized.lock()));
+        let early_turn = take_turn(chunk.is_oversized(None)).await;
+        let file = self.backup_store.get(&folder.join(&name)).await?;
+        let file = file.ok_or_else(|| vanished(folder, &name))?;
+        let late_turn = take_turn(early_turn.is_none() && chunk.is_oversized(Some(&file))).await;
+        let pages = self.cluster.env().offload(move || chunk.unpack(file)).await;
+        let pages =
+            pages.ok_or_else(|| damaged(folder, format!("{name} has the wrong checksum")))?;
+        Ok((pages, early_turn.or(late_turn)))
+    }
+
+    async fn await_room(&self, leader: &Leader, bytes: usize) -> Result<()> {
+        for _ in 0..ROOM_POLLS_MAX {
+            if leader.admit_restored(bytes as u64) {
+                return Ok(());
+            }
+            self.cluster.env().sleep(ROOM_POLL).await;
+        }
+        Err(Error::Refused("a node's disk has no room for it; add nodes, or free some room".into()))
+    }
+
+    async fn commit(&self, leader: &Arc<Leader>, mut first: u64, pages: Vec<Page>) -> Result<()> {
+        let mut pages = pages.into_iter().peekable();
+        while pages.peek().is_some() {
+            if leader.is_draining() {
+                return Err(Error::Interrupted("its leader is handing over".into()));
+            }
+            let (began, mut batch, mut bytes) = (self.cluster.env().now(), Vec::new(), 0);
+            while let Some(page) = pages.next_if(|_| bytes < COMMIT_BYTES) {
+                bytes += page.size_bytes();
+                batch.push(page.into_rows());
+            }
+            let count = batch.len() as u64;
+            self.await_room(leader, bytes).await?;
+            leader.load(first, batch).await?;
+            first += count;
+            self.cluster.rest_after_copying(began, bytes).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,577 @@
+//! The backups of one tenant: what they are called, which is the latest, and which may go.
+//!
+//! ```text
+//! ROOT/rookery-backups.txt                           shows that the place is the one that was meant
+//! ROOT/shop/20270104T020000Z-5f3a9c1e-t12-8000000a3/  time, cluster, tenant, and a unique id of its home
+//! ROOT/shop/5f3a9c1e-t12-0-7000000f1.removed          a tombstone: cluster, tenant, first and last id
+//! ROOT/shop/20270105T020000Z-5f3a9c1e.0b17d2e4-t12-9000000c2/  on a later `branch` of that cluster
+//! ROOT/shop/5f3a9c1e.0b17d2e4-t12.adopted            empty: the earlier branches are that one's alone
+//! ```
+//!
+//! Names are used again, and clusters may share a root, so one folder can hold several series. Within
+//! a series the branches and then the ids give the order. Between series the times do, and so a backup is named after a later
+//! time than all of other series that are in its folder already, whatever the clock says (R1).
+//!
+//! A folder whose name is not of this form, or is not the one that it was written under, was *renamed* by somebody. It is
+//! in no series, and so is neither removed nor taken for the latest.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use jiff::civil::DateTime;
+use jiff::tz::Offset;
+use jiff::{SignedDuration, Timestamp};
+use rookery_layout::{PartitionId, TenantId};
+use rookery_runtime::UnixMicros;
+use rookery_runtime::format::Format;
+use serde::{Deserialize, Serialize};
+
+use crate::manifest::{self, Manifest};
+use crate::service::Question;
+use crate::tombstone::Tombstone;
+use crate::{Address, Backups, Error, Listing, Result, Source, Writer};
+
+pub(crate) const MARKER: &str = "rookery-backups.txt";
+/// In the folder of a customer's backup, with that customer's name.
+pub(crate) const OWNER: &str = "customer";
+/// Of an empty file in a backup's folder, after the name that the folder was given.
+pub(crate) const NAME_SUFFIX: &str = ".name";
+const ADOPTED_SUFFIX: &str = ".adopted";
+const TIME_FORMAT: &str = "%Y%m%dT%H%M%SZ";
+/// Each look but the first follows a removal that fell inside the one before.
+const LOOKS_MAX: usize = 8;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Series {
+    pub root: Address,
+    pub database: String,
+    pub writer: Writer,
+    pub tenant: TenantId,
+}
+
+/// A backup that was finished, and has not necessarily stayed sound.
+pub struct Entry {
+    pub name: String,
+    pub address: Address,
+    pub manifest: Result<Manifest>,
+    is_renamed: bool,
+}
+
+/// A sound backup.
+struct Found {
+    name: String,
+    source: Source,
+    manifest: Manifest,
+    is_renamed: bool,
+}
+
+/// A search for the latest backup, which takes many requests while others add and remove backups (K8).
+#[derive(Default)]
+struct Search {
+    looks: usize,
+    /// The folders in which this look has found no backup, ahead of the first in which it has.
+    passed_over: Vec<String>,
+    /// Those of earlier looks that had been given up. Whatever replaced them is older than this look.
+    given_up: BTreeSet<String>,
+}
+
+/// What a backup's name says.
+pub(crate) struct Name<'a> {
+    time: DateTime,
+    /// The cluster, the branch and the tenant.
+    pub lineage: &'a str,
+    cluster: u32,
+    branch: Option<u32>,
+    tenant: TenantId,
+    pub id: u64,
+}
+
+impl Name<'_> {
+    fn parse(name: &str) -> Option<Name<'_>> {
+        let (time, rest) = name.split_once('-')?;
+        let (lineage, id) = rest.rsplit_once('-')?;
+        let (cluster, tenant) = lineage.split_once("-t")?;
+        let hex = |digits| u32::from_str_radix(digits, 16).ok();
+        let (cluster, branch) = match cluster.split_once('.') {
+            Some((cluster, branch)) => (hex(cluster)?, Some(hex(branch)?)),
+            None => (hex(cluster)?, None),
+        };
+        let (tenant, id) = (TenantId(tenant.parse().ok()?), u64::from_str_radix(id, 16).ok()?);
+        let time = DateTime::strptime(TIME_FORMAT, time).ok()?;
+        Some(Name { time, lineage, cluster, branch, tenant, id })
+    }
+
+    /// Among the branches of `writer`, if it is on one of them.
+    fn rank(&self, writer: Option<&Writer>) -> Option<usize> {
+        writer.filter(|it| it.cluster == self.cluster)?.branches.rank(self.branch)
+    }
+
+    /// Whether it was written by another copy of that cluster.
+    fn is_twins(&self, writer: Option<&Writer>) -> bool {
+        writer.is_some_and(|it| it.cluster == self.cluster) && self.rank(writer).is_none()
+    }
+
+    fn is_on_last_branch(&self, writer: &Writer) -> bool {
+        (self.cluster, self.branch) == (writer.cluster, writer.branches.last())
+    }
+}
+
+impl Found {
+    fn parsed_name(&self) -> Name<'_> {
+        Name::parse(&self.name).expect("it was not renamed")
+    }
+}
+
+/// Backups of formats 1 and 2 do not note their names, and only their manifests can show it.
+fn is_renamed(name: &str, folder: &Listing, manifest: Option<&Manifest>) -> bool {
+    let Some(parsed) = Name::parse(name) else { return true };
+    let is_anothers = |it: &Manifest| {
+        it.last_id != parsed.id
+            || it.layout.home().0 != parsed.tenant.0
+            || it.format == Format::FIRST && !name.starts_with(&written(civil_time(it.taken_at)))
+    };
+    let mut noted = folder.files.keys().filter_map(|file| file.strip_suffix(NAME_SUFFIX));
+    noted.any(|noted| noted != name) || manifest.is_some_and(is_anothers)
+}
+
+fn civil_time(at: UnixMicros) -> DateTime {
+    Offset::UTC.to_datetime(Timestamp::from_microsecond(at.0).unwrap_or_default())
+}
+
+fn written(time: DateTime) -> String {
+    time.strftime(TIME_FORMAT).to_string()
+}
+
+/// A renamed backup's manifest says which tenant it is of, though not of which cluster.
+fn may_be_later(renamed: &Manifest, other: &Manifest, is_any_tenant_meant: bool) -> bool {
+    if renamed.layout.home() == other.layout.home() {
+        renamed.last_id > other.last_id
+    } else {
+        is_any_tenant_meant && renamed.taken_at >= other.taken_at
+    }
+}
+
+impl Series {
+    pub fn folder(&self) -> Address {
+        self.root.join(&self.database)
+    }
+
+    /// Of the branch that is written to.
+    fn lineage(&self) -> String {
+        let branch = self.writer.branches.last().map(|id| format!(".{id:08x}"));
+        format!("{:08x}{}-{}", self.writer.cluster, branch.unwrap_or_default(), self.tenant)
+    }
+
+    pub fn has(&self, name: &str) -> bool {
+        Name::parse(name)
+            .is_some_and(|it| it.tenant == self.tenant && it.rank(Some(&self.writer)).is_some())
+    }
+
+    /// BRANCH-1.
+    fn may_remove(&self, name: &str) -> bool {
+        let is_last = Name::parse(name).is_some_and(|it| it.is_on_last_branch(&self.writer));
+        self.has(name) && (is_last || self.writer.branches.are_adopted)
+    }
+
+    /// Of a new backup, in a folder that has `others`.
+    pub(crate) fn name(&self, at: UnixMicros, id: u64, others: &[String]) -> String {
+        let (lineage, others) = (self.lineage(), others.iter().filter_map(|it| Name::parse(it)));
+        let after = |it: Name| it.time.saturating_add(SignedDuration::from_secs(1));
+        let strangers = others.filter(|it| it.lineage != lineage);
+        let time = strangers.map(after).fold(civil_time(at), DateTime::max);
+        format!("{}-{lineage}-{id:x}", written(time))
+    }
+}
+
+/// The series that was last added to comes first, and what is not a backup's name comes last. The
+/// backups of `writer` are in the order of its branches, and come before those of its twins.
+fn latest_first(mut names: Vec<String>, writer: Option<&Writer>) -> Vec<String> {
+    let series =
+        |it: &Name| (it.cluster, it.branch.filter(|_| it.rank(writer).is_none()), it.tenant);
+    let mut last_times = BTreeMap::<_, DateTime>::new();
+    for name in names.iter().filter_map(|name| Name::parse(name)) {
+        let last = last_times.entry(series(&name)).or_insert(name.time);
+        *last = name.time.max(*last);
+    }
+    names.sort_by_cached_key(|name| {
+        Reverse(Name::parse(name).map(|it| {
+            (!it.is_twins(writer), last_times[&series(&it)], series(&it), it.rank(writer), it.id)
+        }))
+    });
+    names
+}
+
+fn unordered(one: &Address, other: &Address, reason: &str) -> Error {
+    Error::Refused(format!(
+        "cannot tell whether {one} or {other} is the latest, since {reason}; name the one to restore"
+    ))
+}
+
+fn is_covered(backup: &Name, tombstones: &[Tombstone]) -> bool {
+    tombstones.iter().any(|it| it.covers(&Tombstone::of(backup)))
+}
+
+impl Backups {
+    /// Marks a root as the place for backups, and sees that every node that is up finds the mark.
+    pub async fn claim(&self, root: &Address) -> Result<()> {
+        let nonce = self.cluster.env().random_u64();
+        let text = format!("Rookery keeps backups here, and only while this file is. {nonce:x}\n");
+        self.backup_store.put(&root.join(MARKER), text.clone().into()).await?;
+        let (question, nodes) = (Question::Marker(root.clone()), self.cluster.network().linked());
+        let answers = join_all(nodes.iter().map(|it| self.ask::<Result<String>>(it.id, &question)));
+        for (node, answer) in nodes.iter().zip(answers.await) {
+            match answer {
+                Some(Err(error)) => {
+                    return Err(Error::BackupStore(format!("at node {}, {error}", node.name)));
+                }
+                Some(Ok(seen)) if seen != text => {
+                    let name = &node.name;
+                    return Err(Error::BackupStore(format!(
+                        "node {name} has a {root} of its own; share one"
+                    )));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// A directory whose file system is not mounted must not be taken for an empty one.
+    pub(crate) async fn read_marker(&self, root: &Address) -> Result<String> {
+        let marker = self.backup_store.get(&root.join(MARKER)).await?.ok_or_else(|| {
+            Error::BackupStore(format!(
+                "{root} lacks its file {MARKER}; every node must see the same place, which `rookery \
+                 fleet backups --to` sets up"
+            ))
+        })?;
+        Ok(String::from_utf8_lossy(&marker).into_owned())
+    }
+
+    pub(crate) async fn names(
+        &self,
+        folder: &Address,
+        writer: Option<&Writer>,
+    ) -> Result<Vec<String>> {
+        Ok(latest_first(self.backup_store.list(folder).await?.folders, writer))
+    }
+
+    /// `None` if it was never finished, or is being removed.
+    async fn entry(&self, folder: &Address, name: String) -> Result<Option<Entry>> {
+        let address = folder.join(&name);
+        let listing = self.backup_store.list(&address).await?;
+        let manifest = match Manifest::read(&*self.backup_store, &address, &listing, manifest::NAME)
+            .await
+        {
+            Ok(None) => return Ok(None),
+            Ok(Some((manifest, _))) => Ok(manifest),
+            // Asked only now, since it may have been removed while it was being read.
+            Err(Error::Refused(_)) if self.has_tombstone(folder, &name).await? => return Ok(None),
+            Err(refusal @ Error::Refused(_)) => Err(refusal),
+            Err(error) => return Err(error),
+        };
+        let is_renamed = is_renamed(&name, &listing, manifest.as_ref().ok());
+        Ok(Some(Entry { name, address, manifest, is_renamed }))
+    }
+
+    /// `None` if it was never finished. One that is damaged is refused.
+    async fn open(&self, folder: &Address, name: &str) -> Result<Option<Found>> {
+        let address = folder.join(name);
+        let listing = self.backup_store.list(&address).await?;
+        let opened =
+            Manifest::read(&*self.backup_store, &address, &listing, manifest::NAME).await?;
+        Ok(opened.map(|(manifest, checksum)| Found {
+            name: name.to_owned(),
+            is_renamed: is_renamed(name, &listing, Some(&manifest)),
+            source: Source { address, checksum },
+            manifest,
+        }))
+    }
+
+    async fn has_tombstone(&self, folder: &Address, name: &str) -> Result<bool> {
+        let tombstones = Tombstone::all_in(&self.backup_store.list(folder).await?);
+        Ok(Name::parse(name).is_some_and(|name| is_covered(&name, &tombstones)))
+    }
+
+    /// The backups in a database's folder whose names are `wanted`, the latest first.
+    pub async fn list(
+        &self,
+        folder: &Address,
+        writer: Option<&Writer>,
+        wanted: impl Fn(&str) -> bool,
+    ) -> Result<Vec<Entry>> {
+        let mut search = Search::default();
+        loop {
+            let mut entries = Vec::<Entry>::new();
+            for name in self.names(folder, writer).await? {
+                if !wanted(&name) {
+                    continue;
+                }
+                match self.entry(folder, name.clone()).await? {
+                    None if entries.iter().all(|it| it.is_renamed) => search.passed_over.push(name),
+                    entry => entries.extend(entry),
+                }
+            }
+            if !self.must_look_again(folder, &mut search).await? {
+                entries.sort_by_key(|it| it.is_renamed);
+                return Ok(entries);
+            }
+        }
+    }
+
+    /// K8. Whether a folder that was passed over may have held the latest backup when this look began.
+    async fn must_look_again(&self, folder: &Address, search: &mut Search) -> Result<bool> {
+        if search.passed_over.is_empty() {
+            return Ok(false);
+        }
+        let listing = self.backup_store.list(folder).await?;
+        let (tombstones, known) = (Tombstone::all_in(&listing), search.given_up.len());
+        let is_given_up = |name: &String| {
+            !listing.folders.contains(name)
+                || Name::parse(name).is_some_and(|it| is_covered(&it, &tombstones))
+        };
+        search.given_up.extend(search.passed_over.drain(..).filter(is_given_up));
+        search.looks += 1;
+        match search.given_up.len() > known {
+            true if search.looks == LOOKS_MAX => Err(Error::Interrupted(format!(
+                "the backups at {folder} are replaced faster than they can be read"
+            ))),
+            is_news => Ok(is_news),
+        }
+    }
+
+    /// The backup at an address, or if that is a database's folder, the latest there, of `series` if one
+    /// is meant. If that one is damaged, or may have been renamed, no older one is quietly taken for it.
+    pub async fn find(
+        &self,
+        at: &Address,
+        writer: Option<&Writer>,
+        series: Option<&Series>,
+    ) -> Result<(Source, Manifest)> {
+        if let Some((manifest, checksum)) = Manifest::open(&*self.backup_store, at).await? {
+            return Ok((Source { address: at.clone(), checksum }, manifest));
+        }
+        let mut search = Search::default();
+        let (names, mut latest, mut renamed) = loop {
+            let (names, mut latest, mut renamed) =
+                (self.names(at, writer).await?, None, Vec::new());
+            for name in &names {
+                let is_meant = series.is_none_or(|it| it.has(name));
+                let found = match Name::parse(name).map(|_| is_meant && latest.is_none()) {
+                    Some(false) => continue,
+                    Some(true) => self.open(at, name).await?,
+                    None => match self.open(at, name).await {
+                        Err(Error::Refused(_)) => continue,
+                        opened => opened?,
+                    },
+                };
+                match found {
+                    Some(found) if found.is_renamed => renamed.push(found),
+                    Some(found) => latest = Some(found),
+                    None if latest.is_none() => search.passed_over.push(name.clone()),
+                    None => {}
+                }
+            }
+            if !self.must_look_again(at, &mut search).await? {
+                break (names, latest, renamed);
+            }
+        };
+        if let Some(found) = &latest {
+            self.check_branch(at, found, &names, writer, series).await?;
+        }
+        if series.is_none() {
+            renamed.sort_by_key(|it| it.manifest.last_id);
+            latest = match latest {
+                Some(found) => Some(self.correct_for_clocks(at, found, &names).await?),
+                None => renamed.pop(),
+            };
+        }
+        let Found { source, manifest, .. } = latest.ok_or_else(|| {
+            Error::Refused(format!(
+                "there is no finished backup at {at}; `rookery db backups` lists them"
+            ))
+        })?;
+        match renamed.iter().find(|it| may_be_later(&it.manifest, &manifest, series.is_none())) {
+            Some(later) => Err(Error::Refused(format!(
+                "the backup {} was renamed, and may be later than {}; name the one to restore",
+                later.source.address, source.address
+            ))),
+            None => Ok((source, manifest)),
+        }
+    }
+
+    /// BRANCH-3. A branch that is not the asker's may be a test bed's, or may be the later life of the
+    /// cluster that is being recovered. Only on its own last branch is the asker sure not to want it.
+    async fn check_branch(
+        &self,
+        folder: &Address,
+        latest: &Found,
+        names: &[String],
+        writer: Option<&Writer>,
+        series: Option<&Series>,
+    ) -> Result<()> {
+        let (chosen, address) = (latest.parsed_name(), &latest.source.address);
+        if writer.is_some_and(|it| chosen.is_on_last_branch(it)) {
+            return Ok(());
+        } else if chosen.is_twins(writer) {
+            return Err(Error::Refused(format!(
+                "the backup {address} was taken by another copy of this cluster; name it if it is meant"
+            )));
+        }
+        let is_rival = |it: Name| {
+            (it.cluster == chosen.cluster && it.branch != chosen.branch)
+                && it.rank(writer).is_none()
+                && series.is_none_or(|series| series.tenant == it.tenant)
+        };
+        for name in names.iter().filter(|name| Name::parse(name).is_some_and(is_rival)) {
+            let Some(rival) = self.entry(folder, name.clone()).await? else { continue };
+            let adoption = folder.join(&format!("{}{ADOPTED_SUFFIX}", chosen.lineage));
+            if chosen.rank(writer).is_none() && self.backup_store.get(&adoption).await?.is_some() {
+                return Ok(());
+            }
+            return Err(unordered(
+                address,
+                &rival.address,
+                "a copy of the cluster may have taken one",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Format 1 named a backup by the clock alone. But each of its directories counted its tenants, and
+    /// gave a name to one only after the last to have it was dropped.
+    async fn correct_for_clocks(
+        &self,
+        folder: &Address,
+        mut latest: Found,
+        names: &[String],
+    ) -> Result<Found> {
+        if latest.manifest.format > Format::FIRST {
+            return Ok(latest);
+        }
+        let directory = |it: &Name| (it.cluster, it.tenant.0 >> PartitionId::SERIAL_BITS);
+        for (name, other) in names.iter().filter_map(|name| Some((name, Name::parse(name)?))) {
+            let chosen = latest.parsed_name();
+            let is_counted_alike = directory(&other) == directory(&chosen);
+            if is_counted_alike && other.tenant <= chosen.tenant || other.branch.is_some() {
+                continue;
+            }
+            match self.open(folder, name).await?.filter(|it| !it.is_renamed) {
+                Some(later) if is_counted_alike => latest = later,
+                Some(other) => {
+                    let reason = "an earlier build ordered them only by its clocks";
+                    return Err(unordered(&latest.source.address, &other.source.address, reason));
+                }
+                None => {}
+            }
+        }
+        Ok(latest)
+    }
+
+    /// The customer whose database it was, if it had one and the backup says so.
+    pub async fn owner(&self, source: &Source) -> Result<Option<String>> {
+        let name = self.backup_store.get(&source.address.join(OWNER)).await?;
+        Ok(name.map(|name| String::from_utf8_lossy(&name).into_owned()))
+    }
+
+    /// Its id, and its manifest unless another is to be taken: because it is damaged, or is on an earlier
+    /// branch, from which another cluster may remove it.
+    pub(crate) async fn latest(&self, series: &Series) -> Result<(u64, Option<Manifest>)> {
+        let names = self.names(&series.folder(), Some(&series.writer)).await?;
+        for name in names.into_iter().filter(|name| series.has(name)) {
+            let entry = self.entry(&series.folder(), name).await?;
+            if let Some(entry) = entry.filter(|it| !it.is_renamed) {
+                let name = Name::parse(&entry.name).expect("it is of the series");
+                let manifest =
+                    entry.manifest.ok().filter(|_| name.is_on_last_branch(&series.writer));
+                return Ok((name.id, manifest));
+            }
+        }
+        Ok((0, None))
+    }
+
+    /// Of a folder that may be damaged or unfinished.
+    async fn was_renamed(&self, folder: &Address, name: &str) -> Result<bool> {
+        match self.open(folder, name).await {
+            Ok(Some(found)) => Ok(found.is_renamed),
+            Ok(None) | Err(Error::Refused(_)) => {
+                Ok(is_renamed(name, &self.backup_store.list(&folder.join(name)).await?, None))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// K3. What an interrupted backup left behind goes as soon as a later one has been finished.
+    pub(crate) async fn prune(&self, series: &Series, keep: u32) -> Result<()> {
+        assert!(keep > 0);
+        let (folder, mut kept) = (series.folder(), 0);
+        let listing = self.backup_store.list(&folder).await?;
+        let mut tombstones = Tombstone::all_in(&listing);
+        let adoption = format!("{}{ADOPTED_SUFFIX}", series.lineage());
+        match (series.writer.branches.are_adopted, listing.files.contains_key(&adoption)) {
+            (true, false) => self.backup_store.put(&folder.join(&adoption), Bytes::new()).await?,
+            (false, true) => self.backup_store.remove(&folder.join(&adoption)).await?,
+            _ => {}
+        }
+        let names = latest_first(listing.folders, Some(&series.writer));
+        for name in names.into_iter().filter(|name| series.may_remove(name)) {
+            let parsed = Name::parse(&name).expect("it is of the series");
+            // One under a tombstone may look sound, but someone else is about to remove it.
+            let is_given_up = is_covered(&parsed, &tombstones);
+            if !is_given_up
+                && kept < keep
+                && let Some(entry) = self.entry(&folder, name.clone()).await?
+            {
+                kept += u32::from(entry.manifest.is_ok() && !entry.is_renamed);
+                continue;
+            } else if kept == 0 || self.was_renamed(&folder, &name).await? {
+                continue;
+            }
+            if !is_given_up {
+                let of = if kept == keep { Tombstone::of_all_through } else { Tombstone::of };
+                let tombstone = of(&parsed);
+                self.backup_store.put(&folder.join(&tombstone.to_string()), Bytes::new()).await?; // K5
+                tombstones.push(tombstone);
+            }
+            self.discard(&folder.join(&name)).await?;
+        }
+        for tombstone in &tombstones {
+            if tombstones.iter().any(|wider| wider != tombstone && wider.covers(tombstone)) {
+                self.backup_store.remove(&folder.join(&tombstone.to_string())).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn series(tenant: u64) -> Series {
+        let (root, database) = (Address::parse("/vault").unwrap(), "shop".into());
+        let writer = Writer { cluster: 7, branches: Default::default() };
+        Series { root, database, writer, tenant: TenantId(tenant) }
+    }
+
+    #[test]
+    fn no_clock_decides_which_backup_is_the_latest() {
+        let mut names = Vec::new();
+        for (tenant, id, day) in [(5, 0xff, 900), (2, 9, 3), (2, 10, 1), (1, 4, 1), (5, 0x100, 0)] {
+            let name = series(tenant).name(UnixMicros(day * 86_400_000_000), id, &names);
+            names.push(name.clone());
+            assert_eq!(latest_first(names.clone(), None)[0], name);
+        }
+    }
+
+    #[test]
+    fn a_name_that_somebody_chose_is_in_no_series() {
+        let own = series(2).name(UnixMicros(0), 9, &[]);
+        assert_eq!(own, "19700101T000000Z-00000007-t2-9");
+        for chosen in ["before-migration-2027", "kept-00000007-t2-a", &format!("{own}-2027")] {
+            assert_eq!(latest_first(vec![chosen.into(), own.clone()], None)[0], own);
+            assert!(!series(2).has(chosen));
+        }
+    }
+}

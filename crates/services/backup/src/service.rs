@@ -1,0 +1,160 @@
+//! What nodes ask of each other for backups, and how many of those a node works on at once.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rookery_cluster::{Cluster, LeaderService};
+use rookery_coordinator::Coordinator;
+use rookery_layout::{Layout, PartitionId};
+use rookery_runtime::{Caller, NodeId, Service, ServiceId, format};
+use rookery_transaction::Leader;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, oneshot};
+
+use crate::{Address, BackupStore, Backups, Error, Order, Placed, Result, Site, Source};
+
+/// Each holds a few chunks in memory. They all share the node's pace, so more would be no faster.
+const TASKS_MAX: usize = 4;
+const TURN_POLL: Duration = Duration::from_millis(100);
+const SEARCH_MAX: Duration = Duration::from_secs(5);
+const QUESTION_PATIENCE: Duration = Duration::from_secs(20);
+
+/// Work for a partition's leader. It is answered with a [`Result`] when it is done, be that in hours.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Task {
+    Take(Order),
+    /// The rows of one of the manifest's parts.
+    Load(Source, usize),
+    Unite(Layout),
+    /// These two are for the home.
+    NoteRestored,
+    IsRestored,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Question {
+    /// `Option<u64>`
+    Revision(PartitionId),
+    /// `Result<String>`
+    Marker(Address),
+    /// `Result<bool>`: whether anything is in that folder.
+    Has(Address),
+    /// `Site`
+    Site,
+}
+
+/// A task outlives a caller that fails, so the caller's successor has to wait for it.
+pub(crate) struct Turns {
+    busy: Mutex<BTreeSet<PartitionId>>,
+    slots: Semaphore,
+    /// Held for as long as a chunk is in memory that is far larger than they should be.
+    pub oversized: tokio::sync::Mutex<()>,
+}
+
+struct Services(Arc<Backups>);
+
+impl Backups {
+    pub fn start(
+        cluster: Arc<Cluster>,
+        coordinator: Arc<Coordinator>,
+        backup_store: Arc<dyn BackupStore>,
+        site: Site,
+    ) -> Arc<Backups> {
+        let (busy, oversized) = Default::default();
+        let turns = Turns { busy, slots: Semaphore::new(TASKS_MAX), oversized };
+        let backups =
+            Arc::new(Backups { cluster: cluster.clone(), coordinator, backup_store, site, turns });
+        let services = Arc::new(Services(backups.clone()));
+        cluster.serve(ServiceId::Backup, services.clone());
+        cluster.network().serve(ServiceId::BackupStore, services);
+        backups
+    }
+
+    pub(crate) async fn assign<T: DeserializeOwned>(
+        &self,
+        (partition, hints): &Placed,
+        task: &Task,
+    ) -> Result<T> {
+        let request = format::encode(task).into();
+        let call = self.cluster.call(*partition, hints, ServiceId::Backup, request, SEARCH_MAX);
+        let (_, reply) = call.await.map_err(|error| Error::Interrupted(error.to_string()))?;
+        format::decode(&reply).map_err(|error| Error::Interrupted(error.to_string()))?
+    }
+
+    /// `None` if the node does not answer.
+    pub(crate) async fn ask<T: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        question: &Question,
+    ) -> Option<T> {
+        let call = self.cluster.network().call(
+            node,
+            ServiceId::BackupStore,
+            format::encode(question).into(),
+        );
+        format::decode(&self.cluster.env().timeout(QUESTION_PATIENCE, call).await.ok()?.ok()?).ok()
+    }
+
+    async fn perform(&self, leader: &Arc<Leader>, caller: &Caller, task: Task) -> Vec<u8> {
+        while !self.turns.busy.lock().insert(leader.partition()) {
+            self.cluster.env().sleep(TURN_POLL).await;
+        }
+        let _slot = self.turns.slots.acquire().await;
+        let work = async {
+            match task {
+                _ if caller.link.is_broken() => Vec::new(),
+                Task::Take(order) => format::encode(&self.take(leader, &order).await),
+                Task::Load(source, part) => format::encode(&self.load(leader, &source, part).await),
+                Task::Unite(layout) => format::encode(
+                    &self.coordinator.unite(leader, layout).await.map_err(Error::from),
+                ),
+                Task::NoteRestored => {
+                    format::encode(&leader.note_restored().await.map_err(Error::from))
+                }
+                Task::IsRestored => {
+                    format::encode(&leader.is_restored().await.map_err(Error::from))
+                }
+            }
+        };
+        let reply = self.cluster.env().contain(Box::pin(work).as_mut()).await;
+        self.turns.busy.lock().remove(&leader.partition());
+        let bug = || Err::<(), _>(Error::Refused("it met a bug in Rookery".into()));
+        reply.unwrap_or_else(|_| format::encode(&bug()))
+    }
+}
+
+#[async_trait]
+impl LeaderService for Services {
+    async fn answer(&self, leader: Arc<Leader>, caller: Caller, request: Bytes) -> Bytes {
+        let Ok(task) = format::decode(&request) else { return Bytes::new() };
+        let (backups, (sender, reply)) = (self.0.clone(), oneshot::channel());
+        // On a task of its own, where nothing cancels it and it is not metered as the tenant's load.
+        self.0.cluster.env().spawn(async move {
+            _ = sender.send(backups.perform(&leader, &caller, task).await);
+        });
+        reply.await.unwrap_or_default().into()
+    }
+}
+
+#[async_trait]
+impl Service for Services {
+    async fn answer(&self, _: Caller, request: Bytes) -> Bytes {
+        match format::decode(&request) {
+            Ok(Question::Revision(partition)) => {
+                format::encode(&self.0.cluster.revision_at_rest(partition).await).into()
+            }
+            Ok(Question::Marker(root)) => format::encode(&self.0.read_marker(&root).await).into(),
+            Ok(Question::Has(folder)) => {
+                format::encode(&self.0.backup_store.list(&folder).await.map(|it| !it.is_empty()))
+                    .into()
+            }
+            Ok(Question::Site) => format::encode(&self.0.site).into(),
+            Err(_) => Bytes::new(),
+        }
+    }
+}

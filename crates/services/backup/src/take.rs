@@ -1,0 +1,262 @@
+//! Taking a backup, unless the latest one will do.
+//!
+//! It will if every partition still has the *revision* that the manifest names. That is first asked
+//! of the replicas' disks, which wakes nobody (R8). Every commit that a client has been told of is in
+//! the logs of a majority, so if all replicas have applied their whole logs and have that revision,
+//! there has been none since. If any is away or behind, the tenant is woken and its leaders are asked.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join};
+use rookery_coordinator::{Export, Inventory};
+use rookery_kv::{IndexId, KeyRange, Pair};
+use rookery_layout::{Layout, PartitionId, Quota};
+use rookery_runtime::UnixMicros;
+use rookery_transaction::Leader;
+use serde::{Deserialize, Serialize};
+
+use crate::chunk::{CHUNK_BYTES, Chunk, Page};
+use crate::manifest::{self, Manifest};
+use crate::series::{NAME_SUFFIX, OWNER};
+use crate::service::{Question, Task};
+use crate::{Address, Backups, Error, Placed, Result, Series};
+
+/// In [`id_after`]. Far fewer than a term has, since a restore skips all terms up to its backup's id.
+const IDS_PER_TERM: u64 = 1 << 24;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Order {
+    pub series: Series,
+    pub customer: Option<String>,
+    pub quota: Quota,
+    pub need: Need,
+    /// How many backups stay. At least one.
+    pub keep: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Need {
+    /// One that has every commit so far, or else is younger than this.
+    Within(Duration),
+    /// One that has every commit so far.
+    Current,
+    /// A new one, even if nothing has changed.
+    Fresh,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The latest is young enough for this much longer.
+    NotDue(Duration),
+    Unchanged,
+    Taken,
+}
+
+impl Need {
+    /// A backup from the future is due, so that a clock that was wrong holds none up.
+    fn not_due(self, latest: Option<&Manifest>, now: UnixMicros) -> Option<Outcome> {
+        let Need::Within(period) = self else { return None };
+        let age = Duration::from_micros(now.0.checked_sub(latest?.taken_at.0)?.try_into().ok()?);
+        period.checked_sub(age).map(Outcome::NotDue)
+    }
+}
+
+impl Backups {
+    /// Returns once a backup that meets the need is durable. `partitions` begin with the home.
+    pub async fn back_up(&self, order: &Order, partitions: &[Placed]) -> Result<Outcome> {
+        let (_, latest) = self.candidate(order).await?;
+        let outcome = match order.need.not_due(latest.as_ref(), self.cluster.env().wall_clock()) {
+            Some(not_due) => not_due,
+            None if self.rests_as_in(latest, partitions).await => Outcome::Unchanged,
+            None => self.assign(&partitions[0], &Task::Take(order.clone())).await?,
+        };
+        // A bucket may well forbid removing, and the backup is no worse for that.
+        if let Err(error) = self.prune(&order.series, order.keep).await {
+            tracing::warn!(tenant = %order.series.tenant, %error, "older backups stay for now");
+        }
+        Ok(outcome)
+    }
+
+    /// The id of the latest backup, and its manifest if that might make another needless.
+    async fn candidate(&self, order: &Order) -> Result<(u64, Option<Manifest>)> {
+        self.read_marker(&order.series.root).await?;
+        let (id, latest) = self.latest(&order.series).await?;
+        Ok((id, latest.filter(|it| order.need != Need::Fresh && it.quota == order.quota)))
+    }
+
+    async fn rests_as_in(&self, latest: Option<Manifest>, partitions: &[Placed]) -> bool {
+        let Some(Manifest { parts, .. }) = latest else { return false };
+        let replicas = parts.iter().flat_map(|&(id, revision)| {
+            let holders = partitions.iter().filter(move |it| it.0 == id).flat_map(|it| &it.1);
+            holders.map(move |&node| (node, id, revision))
+        });
+        let answers = Vec::from_iter(replicas.map(|(node, id, revision)| async move {
+            self.ask(node, &Question::Revision(id)).await == Some(Some(revision))
+        }));
+        parts.iter().all(|part| partitions.iter().any(|it| it.0 == part.0))
+            && !join_all(answers).await.contains(&false)
+    }
+
+    /// At the home's leader.
+    pub(crate) async fn take(&self, home: &Arc<Leader>, order: &Order) -> Result<Outcome> {
+        let (latest_id, latest) = self.candidate(order).await?;
+        let taken_at = self.cluster.env().wall_clock();
+        if let Some(not_due) = order.need.not_due(latest.as_ref(), taken_at) {
+            return Ok(not_due);
+        }
+        let (export, mut inventories) = (self.coordinator.export(home).await?, Vec::new());
+        for &partition in &export.layout.scheme.partitions {
+            inventories.push((partition, export.inventory(partition).await?));
+        }
+        let parts = Vec::from_iter(inventories.iter().map(|(id, it)| (*id, it.revision)));
+        if latest.is_some_and(|latest| latest.parts == parts) {
+            return Ok(Outcome::Unchanged);
+        }
+        let id = id_after(latest_id, export.id, home.term());
+        let others = self.names(&order.series.folder(), None).await?;
+        let name = order.series.name(taken_at, id, &others);
+        let folder = order.series.folder().join(&name);
+        self.backup_store.put(&folder.join(&format!("{name}{NAME_SUFFIX}")), Bytes::new()).await?;
+        if let Some(customer) = &order.customer {
+            self.backup_store.put(&folder.join(OWNER), customer.clone().into()).await?;
+        }
+        let chunks = match self.copy(&export, &inventories, &folder).await {
+            Ok(chunks) => chunks,
+            Err(error) => {
+                // If this fails too, the next backup that succeeds clears it away.
+                _ = self.discard(&folder).await;
+                return Err(error);
+            }
+        };
+        let manifest = Manifest {
+            format: self.cluster.format(),
+            database: order.series.database.clone(),
+            quota: order.quota,
+            taken_at,
+            used_bytes: counted_bytes(&export.layout, &inventories),
+            layout: (*export.layout).clone(),
+            parts,
+            last_id: id,
+            chunks,
+        };
+        // It would be listed, push a sound backup out, and be refused when it was needed.
+        if !manifest.is_sound() {
+            _ = self.discard(&folder).await;
+            return Err(manifest::damaged(&folder, "its layout makes no sense"));
+        }
+        self.backup_store.put(&folder.join(manifest::NAME), manifest.seal()).await?; // K1
+        let (tenant, bytes) = (order.series.tenant, manifest.stored_bytes());
+        tracing::info!(%tenant, bytes, "a backup is durable");
+        Ok(Outcome::Taken)
+    }
+
+    async fn copy(
+        &self,
+        export: &Export,
+        inventories: &[(PartitionId, Inventory)],
+        folder: &Address,
+    ) -> Result<Vec<Chunk>> {
+        let (mut reader, mut chunks) = (Reader::new(export, inventories).await?, Vec::new());
+        let mut next = reader.next_chunk().await?;
+        while let Some((part, pages)) = next {
+            let file = folder.join(&Chunk::name(chunks.len()));
+            let store = async {
+                let (chunk, bytes) =
+                    self.cluster.env().offload(move || Chunk::pack(part, pages)).await;
+                self.backup_store.put(&file, bytes).await.map(|()| chunk)
+            };
+            let chunk;
+            (chunk, next) = try_join(store, reader.next_chunk()).await?;
+            chunks.push(chunk);
+        }
+        Ok(chunks)
+    }
+}
+
+/// A home's ids go back when its disks do. But the `latest` backup was there before the export that
+/// has the id `drawn`, and so is older. Attempts that saw the same one still differ, and keep their order.
+fn id_after(latest: u64, drawn: u64, term: u64) -> u64 {
+    let step = term * IDS_PER_TERM + drawn % IDS_PER_TERM;
+    if drawn > latest { drawn } else { latest.saturating_add(step) }
+}
+
+/// What counts against the tenant's size, in which a copied index is only once.
+fn counted_bytes(layout: &Layout, inventories: &[(PartitionId, Inventory)]) -> u64 {
+    let others = inventories.iter().filter(|(partition, _)| *partition != layout.home());
+    let copies = others.flat_map(|(_, it)| &it.sizes).filter(|it| layout.is_copied(*it.0));
+    let copied_bytes: u64 = copies.map(|(_, size)| size.bytes.max(0) as u64).sum();
+    inventories.iter().map(|(_, it)| it.used_bytes).sum::<u64>() - copied_bytes
+}
+
+/// What is left to read of one index at one partition.
+struct Stretch {
+    /// As in [`Chunk`].
+    part: Option<usize>,
+    partition: PartitionId,
+    index: IndexId,
+    rest: KeyRange,
+}
+
+/// Goes through an export: first what every partition has, and then each partition's own.
+struct Reader<'a> {
+    export: &'a Export,
+    /// Read ahead, since it says what to leave out.
+    catalog: Option<Vec<Pair>>,
+    /// The next is last.
+    stretches: Vec<Stretch>,
+}
+
+impl<'a> Reader<'a> {
+    async fn new(export: &'a Export, inventories: &[(PartitionId, Inventory)]) -> Result<Self> {
+        let (home, mut catalog, mut rest) = (export.layout.home(), Vec::new(), KeyRange::ALL);
+        while !rest.is_empty() {
+            catalog.extend(export.read(home, IndexId::CATALOG, &mut rest).await?);
+        }
+        let mut passed_over: BTreeSet<_> = rookery_sql::remove_temporary(&mut catalog)
+            .map_err(|error| Error::Refused(error.message.to_string()))?;
+        passed_over.insert(IndexId::CATALOG);
+        let mut stretches = Vec::new();
+        for (part, (partition, inventory)) in inventories.iter().enumerate() {
+            let homes_own = IndexId::TENANTS_OWN.iter().filter(|_| *partition == home);
+            for &index in homes_own
+                .chain(&inventory.indexes)
+                .filter(|it| !passed_over.contains(&it.without_overflow()))
+            {
+                let part = (!export.layout.is_copied(index.without_overflow())).then_some(part);
+                if part.is_some() || *partition == home {
+                    stretches.push(Stretch {
+                        part,
+                        partition: *partition,
+                        index,
+                        rest: KeyRange::ALL,
+                    });
+                }
+            }
+        }
+        stretches.sort_by_key(|it| std::cmp::Reverse((it.part, it.index)));
+        Ok(Reader { export, catalog: Some(catalog), stretches })
+    }
+
+    async fn next_chunk(&mut self) -> Result<Option<(Option<usize>, Vec<Page>)>> {
+        if let Some(catalog) = self.catalog.take().filter(|rows| !rows.is_empty()) {
+            return Ok(Some((None, vec![Page::new(IndexId::CATALOG, catalog)])));
+        }
+        let (mut part, mut pages, mut bytes) = (None, Vec::new(), 0);
+        while let Some(stretch) = self.stretches.last_mut()
+            && (pages.is_empty() || stretch.part == part && bytes < CHUNK_BYTES)
+        {
+            let rows =
+                self.export.read(stretch.partition, stretch.index, &mut stretch.rest).await?;
+            if !rows.is_empty() {
+                let page = Page::new(stretch.index, rows);
+                (part, bytes) = (stretch.part, bytes + page.size_bytes());
+                pages.push(page);
+            }
+            self.stretches.pop_if(|stretch| stretch.rest.is_empty());
+        }
+        Ok((!pages.is_empty()).then_some((part, pages)))
+    }
+}

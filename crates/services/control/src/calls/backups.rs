@@ -1,0 +1,298 @@
+//! The calls about backups, on any node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use futures::future::try_join_all;
+use rookery_backup::{Address, Backups, Entry, Hold, Manifest, Series, Source};
+use rookery_runtime::format;
+
+use super::CHANGE_PATIENCE;
+use super::databases::{check_name, summary};
+use crate::agent::Agent;
+use crate::api::{
+    Backup, BackupSchedule, CreateDatabase, CreatedDatabase, Database, FleetBackups, OrderBackup,
+    RestoreDatabase,
+};
+use crate::directory::{Archive, ArchiveRequest, Request, Restore};
+use crate::orders::Call;
+use crate::record::{BackupJob, FleetSettings, SettingsChange};
+use crate::{Control, Error, Result, Scope};
+
+const KEEP_MAX: u32 = 1000;
+const FINDS_MAX: usize = 3;
+/// A hold whose order had no answer is asked about for at least a day.
+const ENQUIRY_PAUSE: Duration = Duration::from_secs(5);
+const ENQUIRIES_MAX: usize = 24 * 720;
+
+/// The hold of an order to restore. If it is dropped unsettled, because the order had no answer or its
+/// caller has left, it is released as soon as every directory says that it has no such restore.
+struct Held {
+    agent: Arc<Agent>,
+    backups: Arc<Backups>,
+    call: Option<Call>,
+    /// Of the new database.
+    name: String,
+    source: Source,
+    hold: Hold,
+    is_settled: bool,
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        if self.is_settled {
+            return;
+        }
+        let (agent, backups, call) = (self.agent.clone(), self.backups.clone(), self.call.take());
+        let (source, hold) = (self.source.clone(), self.hold);
+        let question =
+            Request::Archive(ArchiveRequest::NeedsHold { name: self.name.clone(), hold });
+        self.agent.cluster.env().spawn(async move {
+            for _ in 0..ENQUIRIES_MAX {
+                agent.cluster.env().sleep(ENQUIRY_PAUSE).await;
+                // ORDER-2: until it is closed, the order may yet be committed.
+                if call.as_ref().is_some_and(|it| agent.calls.numbers().contains(&it.number)) {
+                    continue;
+                }
+                let ask = |cell| agent.ask_directory::<bool>(cell, &question, CHANGE_PATIENCE);
+                match try_join_all(agent.cells().into_iter().map(ask)).await {
+                    Ok(needs) if needs.contains(&true) => return,
+                    Ok(_) => return backups.release(&source, hold).await,
+                    Err(_) => {}
+                }
+            }
+        });
+    }
+}
+
+impl Control {
+    /// Makes whatever change is asked for, once the nodes of this cell have shown that they see the place.
+    pub async fn schedule_backups(&self, order: BackupSchedule) -> Result<FleetBackups> {
+        if order.keep.is_some_and(|keep| !(1..=KEEP_MAX).contains(&keep)) {
+            return Err(Error::Invalid(format!("keep from 1 to {KEEP_MAX} backups")));
+        }
+        // It needs every cell, and a call that fails for want of one must not have changed anything.
+        let mut failing = self.list_databases(&Scope::Operator).await?;
+        failing.retain(|database| database.failure.is_some());
+        let mut policy = self.archive().await?.map(|it| it.policy);
+        let branches = self.mirror.read().branches.clone();
+        let adopted = branches.last().map(|_| order.adopted.unwrap_or(branches.are_adopted));
+        if order.to.is_some() || order.every_seconds.is_some() || order.keep.is_some() {
+            let root =
+                order.to.as_deref().map(Address::parse).transpose().map_err(Error::Invalid)?;
+            if let Some(root) = &root {
+                self.backups.claim(root).await?;
+            }
+            let (period, keep) = (order.every_seconds.map(Duration::from_secs), order.keep);
+            let request = Request::Amend(SettingsChange::Backups { root, period, keep });
+            policy = self.change_fleet_wide::<FleetSettings>(&request).await?.backups;
+        }
+        if let Some(is_meant) = adopted.filter(|&it| it != branches.are_adopted) {
+            self.change_fleet_wide::<()>(&Request::Archive(ArchiveRequest::AdoptBackups(is_meant)))
+                .await?;
+        }
+        let schedule = policy.map(|policy| BackupSchedule {
+            to: Some(policy.root.to_string()),
+            every_seconds: Some(policy.period.unwrap_or_default().as_secs()),
+            keep: Some(policy.keep),
+            adopted,
+        });
+        Ok(FleetBackups { schedule: schedule.unwrap_or_default(), failing })
+    }
+
+    /// Returns once the order is recorded. The backup will have every commit from before this call.
+    pub async fn back_up(&self, scope: &Scope, name: &str, order: OrderBackup) -> Result<Database> {
+        self.archive().await?.ok_or_else(Error::no_vault)?;
+        let id = self.current_in(scope, name).await?.id;
+        let request = Request::Archive(ArchiveRequest::BackUp {
+            name: name.to_owned(),
+            id,
+            is_fresh: order.force,
+        });
+        Ok(summary(&self.order(&request).await?))
+    }
+
+    /// What the directory has of a database at this moment. It wakes nothing.
+    pub async fn state_of(&self, scope: &Scope, name: &str) -> Result<Database> {
+        Ok(summary(&*self.current_in(scope, name).await?))
+    }
+
+    /// Those of the database that has this name now, the latest first.
+    pub async fn backups_of(&self, scope: &Scope, name: &str) -> Result<Vec<Backup>> {
+        let record = self.current_in(scope, name).await?;
+        let Some(archive) = self.archive().await? else { return Ok(Vec::new()) };
+        let (series, writer) = (archive.series(&record), Some(&archive.writer));
+        let entries = self.backups.list(&series.folder(), writer, |name| series.has(name)).await?;
+        Ok(entries.into_iter().map(describe).collect())
+    }
+
+    /// All that are under a name or an address: of dropped databases too, and of other clusters.
+    pub async fn backups_at(&self, place: &str) -> Result<Vec<Backup>> {
+        let folder = self.locate(place).await?;
+        let writer = Archive::of(&self.mirror.read()).map(|it| it.writer);
+        let entries = self.backups.list(&folder, writer.as_ref(), |_| true).await?;
+        Ok(entries.into_iter().map(describe).collect())
+    }
+
+    /// Returns once the database is recorded. It is then filled whatever crashes, and served when full.
+    pub async fn restore_database(
+        &self,
+        scope: &Scope,
+        order: RestoreDatabase,
+        request_key: Option<&[u8]>,
+    ) -> Result<CreatedDatabase> {
+        let RestoreDatabase { name, from, size_bytes, tps, customer } = order;
+        let customer = scope.owner(customer)?;
+        check_name("database", &name)?;
+        self.learn_branch().await?;
+        let series = self.series_meant(scope, &from, &name).await?;
+        let (place, chance) = (self.locate(&from).await?, self.cluster.env().random_u64());
+        let key = request_key.map_or_else(|| chance.to_be_bytes().into(), <[u8]>::to_vec);
+        let hold = Hold::of_attempt(&format::encode(&(&name, &customer, key)), chance);
+        let (held, manifest) = self.hold_backup(&place, series.as_ref(), &name, hold).await?;
+        let source = held.source.clone();
+        let order = CreateDatabase {
+            name,
+            customer,
+            size_bytes: size_bytes.unwrap_or(manifest.quota.size_bytes.max(manifest.used_bytes)),
+            tps: tps.unwrap_or(manifest.quota.tps),
+        };
+        let is_by_name_alone = series.is_none() && source.address != place;
+        let checked = self.check_restore(&order, &source, &manifest, is_by_name_alone).await;
+        let checked = checked.and(check_size(size_bytes, &manifest));
+        let partitions = manifest.parts.len();
+        let backup_job = Box::new(BackupJob::Restore { source, partitions, hold });
+        let (granted_tps, stored_bytes) = (manifest.quota.tps, manifest.stored_bytes());
+        let restore = Restore { backup_job, granted_tps, stored_bytes, partitions };
+        let created = match checked {
+            Ok(()) => self.create(scope, order, request_key, Some(restore)).await,
+            Err(refusal) => Err(refusal),
+        };
+        if !matches!(created, Err(Error::Unavailable(_))) {
+            self.settle_hold(held, created.is_ok()).await;
+        }
+        created
+    }
+
+    /// BRANCH-3. A cluster that has just come up on old disks must not take the branch that those were on
+    /// for its own, and another cell may just have begun one.
+    async fn learn_branch(&self) -> Result<()> {
+        if self.archive().await?.is_some() {
+            let check = Request::Archive(ArchiveRequest::CheckSites);
+            self.agent.ask_directory::<()>(self.agent.root(), &check, CHANGE_PATIENCE).await?;
+        }
+        self.catch_up_with_root().await
+    }
+
+    /// Of an order that was answered. If that was a repeat, the restore has the hold of the first.
+    async fn settle_hold(&self, mut held: Held, was_granted: bool) {
+        let Ok(seen) = self.tenants.search(&held.name, None, CHANGE_PATIENCE).await else { return };
+        match seen.and_then(|it| it.record.hold()) {
+            Some(hold) if hold == held.hold => {}
+            None if was_granted => return,
+            _ => self.backups.release(&held.source, held.hold).await,
+        }
+        held.is_settled = true;
+    }
+
+    /// The latest may be removed just as it is found, and is then no longer the latest.
+    async fn hold_backup(
+        &self,
+        place: &Address,
+        series: Option<&Series>,
+        name: &str,
+        hold: Hold,
+    ) -> Result<(Held, Manifest)> {
+        let writer = Archive::of(&self.mirror.read()).map(|it| it.writer);
+        for _ in 0..FINDS_MAX {
+            let (source, manifest) = self.backups.find(place, writer.as_ref(), series).await?;
+            let (agent, backups) = (self.agent.clone(), self.backups.clone());
+            let (name, call) = (name.to_owned(), Call::current());
+            let mut held = Held { agent, backups, call, name, source, hold, is_settled: false };
+            if self.backups.hold(&held.source, hold).await? {
+                return Ok((held, manifest));
+            }
+            held.is_settled = true;
+        }
+        Err(Error::Unavailable(format!("the backups at {place} are being removed; try again")))
+    }
+
+    async fn check_restore(
+        &self,
+        order: &CreateDatabase,
+        source: &Source,
+        manifest: &Manifest,
+        is_by_name_alone: bool,
+    ) -> Result<()> {
+        if manifest.format > self.format_in_force().await? {
+            let format = manifest.format;
+            return Err(Error::Refused(format!(
+                "the backup is in {format}; see `rookery fleet upgrade`"
+            )));
+        }
+        if let Some(customer) = order.customer.as_ref().filter(|_| is_by_name_alone)
+            && let Some(owner) = self.backups.owner(source).await?.filter(|it| it != customer)
+        {
+            return Err(Error::Refused(format!(
+                "the latest backup there is of a database of customer {owner:?}; if it is meant for \
+                 {customer:?}, give its whole address, {}",
+                source.address
+            )));
+        }
+        Ok(self.backups.check_shared(source).await?)
+    }
+
+    /// A name means the database that has it now, unless that is the one being made. A customer can
+    /// mean nothing else, since the rest of a name's backups may be those of its earlier owners.
+    async fn series_meant(&self, scope: &Scope, from: &str, new: &str) -> Result<Option<Series>> {
+        let (database, backup) = from.split_once('/').map_or((from, None), |it| (it.0, Some(it.1)));
+        if *scope == Scope::Operator && (backup.is_some() || from == new) {
+            return Ok(None);
+        }
+        let archive = self.archive().await?.ok_or_else(Error::no_vault)?;
+        let seen = self.tenants.search(database, None, CHANGE_PATIENCE).await?;
+        let series = match seen.filter(|seen| scope.reaches(&seen.record)) {
+            Some(seen) => archive.series(&seen.record),
+            None if *scope == Scope::Operator => return Ok(None),
+            None => return Err(Error::no_database(database)),
+        };
+        if backup.is_some_and(|backup| backup.contains('/') || !series.has(backup)) {
+            return Err(Error::not_for_customers());
+        }
+        Ok(Some(series))
+    }
+
+    async fn archive(&self) -> Result<Option<Archive>> {
+        self.mirror.catch_up(CHANGE_PATIENCE).await?;
+        Ok(Archive::of(&self.mirror.read()))
+    }
+
+    async fn locate(&self, place: &str) -> Result<Address> {
+        if place.starts_with('/') || place.contains(':') {
+            return Address::parse(place).map_err(Error::Invalid);
+        }
+        let root = self.archive().await?.ok_or_else(Error::no_vault)?.policy.root;
+        Address::parse(&format!("{root}/{place}")).map_err(Error::Invalid)
+    }
+}
+
+fn check_size(size_bytes: Option<u64>, manifest: &Manifest) -> Result<()> {
+    if size_bytes.is_some_and(|size_bytes| size_bytes < manifest.used_bytes) {
+        let used = ByteSize(manifest.used_bytes).display().si();
+        return Err(Error::Invalid(format!("the backup holds {used}; give a larger size")));
+    }
+    Ok(())
+}
+
+fn describe(Entry { name, address, manifest, .. }: Entry) -> Backup {
+    let sound = manifest.as_ref().ok();
+    Backup {
+        name,
+        address: address.to_string(),
+        unix_seconds: sound.map(|it| it.taken_at.0.div_euclid(1_000_000)),
+        used_bytes: sound.map(|it| it.used_bytes),
+        stored_bytes: sound.map(|it| it.stored_bytes()),
+        flaw: manifest.as_ref().err().map(ToString::to_string),
+    }
+}

@@ -1,0 +1,344 @@
+//! The calls of operators, on any node and over all cells. Status and forgetting need no directory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use rookery_cluster::Members;
+use rookery_runtime::{CellId, NodeId, NodeInfo};
+use serde::{Deserialize, Serialize};
+
+use super::CHANGE_PATIENCE;
+use crate::agent::{Report, Request};
+use crate::api::{
+    Autopilot, DatabaseProfile, FleetPlan, FleetStatus, Forgotten, NodeLoad, NodeName, NodeStatus,
+};
+use crate::cells::CellRequest;
+use crate::lost_disks::GivenUp;
+use crate::{Control, Error, Result, directory};
+
+const STATUS_PATIENCE: Duration = Duration::from_secs(1);
+const CELL_PATIENCE: Duration = Duration::from_secs(3);
+
+const RISK: &str = "if a node that remains came back with an old disk, commits that only the \
+                    forgotten node still had are lost. A partition that is left with one \
+                    replica goes on from that, and loses the commits that it lacks";
+
+/// One disk, as its cell sees it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    node: NodeInfo,
+    answers: bool,
+    draining: bool,
+    is_empty: bool,
+    report: Report,
+    load: Option<NodeLoad>,
+}
+
+/// A cell, as one of its nodes sees it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CellReport {
+    /// The disks that answer come last.
+    nodes: Vec<NodeReport>,
+    /// Its mirror has just caught up. If not, it may lack any node or drain, however long ago those came.
+    is_current: bool,
+}
+
+/// The disks that a cell's nodes have heard of.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Disks {
+    known: Vec<NodeInfo>,
+    running: BTreeSet<NodeId>,
+    /// Those of them that are old, and keep partitions waiting.
+    doubted: BTreeSet<NodeId>,
+}
+
+impl Control {
+    /// The node that is asked.
+    pub async fn node_status(&self) -> NodeStatus {
+        self.report_on(self.agent.me(), Some(self.agent.report().await)).into()
+    }
+
+    pub async fn fleet_status(&self) -> FleetStatus {
+        let CellReport { nodes: mut reports, is_current } = self.status_here().await;
+        let mut cells_not_heard = Vec::new();
+        if !is_current {
+            cells_not_heard.push(self.cell().unwrap_or(CellId::FIRST).0);
+        }
+        for (cell, theirs) in self
+            .agent
+            .ask_cells(self.agent.other_cells(), &CellRequest::Status, CELL_PATIENCE)
+            .await
+        {
+            // Of a cell that does not answer, only its contacts are known.
+            let contacts =
+                || self.agent.contacts(cell).into_iter().map(|it| self.report_on(it, None));
+            let theirs = theirs
+                .unwrap_or_else(|_| CellReport { nodes: contacts().collect(), is_current: false });
+            cells_not_heard.extend((!theirs.is_current).then_some(cell.0));
+            reports.extend(theirs.nodes);
+        }
+        let blockers = BTreeSet::from_iter(reports.iter().flat_map(|it| &it.report.blocked_by));
+        let blockers = Vec::from_iter(blockers.into_iter().map(String::as_str));
+        let advice = (!blockers.is_empty()).then(|| {
+            format!(
+                "Partitions wait for node {}. {}",
+                blockers.join(" and node "),
+                self.agent.advise(&blockers)
+            )
+        });
+        // One line for each machine: the disk that answers, or else its newest.
+        let by_name: BTreeMap<_, _> =
+            reports.into_iter().map(NodeStatus::from).map(|it| (it.id.clone(), it)).collect();
+        let nodes: Vec<NodeStatus> = by_name.into_values().collect();
+        FleetStatus {
+            nodes_in_use: nodes.iter().filter(|node| !node.is_empty || node.sessions > 0).count(),
+            tenants_over_limit: (nodes.iter().flat_map(|node| &node.load))
+                .map(|load| load.tenants_over_limit)
+                .sum(),
+            nodes,
+            cells_not_heard,
+            advice,
+        }
+    }
+
+    pub(crate) async fn status_here(&self) -> CellReport {
+        // Without the directory, the mirror's roster is the best there is.
+        let (caught_up, directory, loads, reports) = tokio::join!(
+            biased;
+            self.mirror.catch_up(STATUS_PATIENCE),
+            directory::ask::<Members>(&self.cluster, &directory::Request::Members, STATUS_PATIENCE),
+            directory::ask(&self.cluster, &directory::Request::Loads, STATUS_PATIENCE),
+            self.agent.ask_all(&Request::Report, STATUS_PATIENCE)
+        );
+        let mut members: Vec<_> = self.mirror.read().members.values().cloned().collect();
+        members.sort_by_key(|member| member.arrival);
+        let silent = members.into_iter().map(|member| self.report_on(member.info, None));
+        let linked = reports.into_iter().map(|(node, report)| self.report_on(node, report.ok()));
+        let loads: BTreeMap<NodeId, NodeLoad> = loads.unwrap_or_default();
+        let with_load = |it: NodeReport| NodeReport { load: loads.get(&it.node.id).cloned(), ..it };
+        let is_current = caught_up.is_ok();
+        let directory = caught_up.and(directory);
+        let by_the_record = |it: NodeReport| {
+            let is_unlisted = |members: &Members| members.all().all(|node| node != it.node.id);
+            let is_empty = it.report.replicas == 0 && directory.as_ref().is_ok_and(is_unlisted);
+            NodeReport { is_empty: it.is_empty || is_empty, ..it }
+        };
+        let nodes = silent.chain(linked.map(with_load)).map(by_the_record).collect();
+        CellReport { nodes, is_current }
+    }
+
+    /// Returns once it is recorded that the node is to hold nothing, or may hold replicas again.
+    pub async fn set_draining(&self, node: &str, draining: bool) -> Result<()> {
+        let request = directory::Request::Drain { node: node.to_owned(), draining };
+        let cell = self.cell_of_stranger(node).await?.or(self.cell()).unwrap_or(CellId::FIRST);
+        self.agent.ask_directory(cell, &request, CHANGE_PATIENCE).await
+    }
+
+    /// Switches the autopilot, if `on` is given. Moves that it has begun are finished either way.
+    pub async fn autopilot(&self, on: Option<bool>) -> Result<Autopilot> {
+        // Each cell has a switch of its own, and none is touched unless all answer.
+        let mut cells: Vec<Autopilot> =
+            self.ask_every_directory(&directory::Request::Autopilot { on: None }).await?;
+        if on.is_some() {
+            let switched = self.ask_every_directory(&directory::Request::Autopilot { on }).await;
+            cells = switched.map_err(|error| {
+                Error::Unavailable(format!("some cells may have been switched, but {error}"))
+            })?;
+        }
+        let on = cells.iter().any(|cell| cell.on);
+        let mut decisions = Vec::from_iter(cells.into_iter().flat_map(|cell| cell.decisions));
+        decisions.sort_by_key(|decision| decision.unix_seconds);
+        Ok(Autopilot { on, decisions })
+    }
+
+    pub async fn fleet_plan(&self) -> Result<FleetPlan> {
+        let plans = self.ask_every_directory(&directory::Request::Plan).await?;
+        plans.into_iter().reduce(FleetPlan::beside).ok_or_else(Error::no_directory)
+    }
+
+    pub async fn profile(&self, name: &str) -> Result<DatabaseProfile> {
+        let request = directory::Request::Profile { name: name.to_owned() };
+        directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await
+    }
+
+    /// Tells every node that answers to stop waiting for the disks of `node` that do not.
+    pub async fn forget(&self, node: &str) -> Result<Forgotten> {
+        let Disks { known: mut roster, mut running, mut doubted } = self.disks_here().await;
+        let mut silent = BTreeMap::new();
+        for (cell, theirs) in
+            self.agent.ask_cells(self.agent.other_cells(), &CellRequest::Disks, CELL_PATIENCE).await
+        {
+            silent.extend(theirs.is_err().then(|| (cell, self.agent.contacts(cell))));
+            let theirs =
+                theirs.unwrap_or(Disks { known: self.agent.contacts(cell), ..Disks::default() });
+            roster.extend(theirs.known);
+            running.extend(theirs.running);
+            doubted.extend(theirs.doubted);
+        }
+        let is_meant = |info: &&NodeInfo| info.name == node;
+        let disks: BTreeSet<NodeId> = roster.iter().filter(is_meant).map(|info| info.id).collect();
+        let gone: Vec<NodeId> = disks.difference(&running).copied().collect();
+        let doubted = Vec::from_iter(&disks & &doubted);
+        if disks.is_empty() {
+            return Err(Error::no_node(node));
+        } else if gone.is_empty() && doubted.is_empty() {
+            return Err(Error::Refused(format!(
+                "node {node} is running; `rookery fleet drain` empties a node that still answers"
+            )));
+        }
+        let (call, _open) = self.agent.current_call();
+        self.agent.confirm(&call, || None).await?;
+        let cell_rpc = CellRequest::Forget(GivenUp { gone, doubted, call: call.clone() });
+        let tell = async |cell| {
+            let patience =
+                if silent.contains_key(&cell) { CELL_PATIENCE } else { CHANGE_PATIENCE * 2 };
+            (
+                cell,
+                self.agent.ask_cell::<Vec<(String, Vec<String>)>>(cell, &cell_rpc, patience).await,
+            )
+        };
+        let mut answers = join_all(self.agent.cells().into_iter().map(&tell)).await;
+        for (cell, _) in
+            answers.iter().filter(|(cell, told)| told.is_err() && Some(*cell) != self.cell())
+        {
+            let is_its_node = self.agent.contacts(*cell).iter().any(|it| it.name == node);
+            if is_its_node && self.agent.is_forgotten(*cell).await {
+                self.give_up_cell(*cell).await?;
+            }
+        }
+        // Nothing is left to tell a cell that has been given up.
+        let listed = self.agent.cells();
+        answers.retain(|(cell, _)| listed.contains(cell));
+        silent.retain(|cell, _| !listed.contains(cell));
+        roster.retain(|known| silent.values().flatten().all(|it| it.name != known.name));
+        let name = |info: &NodeInfo| NodeName::from(info.name.as_str());
+        // Of another cell, this node may know no node but the one that is gone.
+        let unreached = answers.iter().filter(|(_, told)| told.is_err());
+        let unreached = Vec::from_iter(unreached.map(|(cell, _)| format!("all of cell {cell}")));
+        let told = answers.into_iter().flat_map(|(_, told)| told.unwrap_or_default());
+        let (told, at_risk): (BTreeSet<NodeName>, Vec<_>) =
+            told.map(|(name, at_risk)| (name.as_str().into(), at_risk)).unzip();
+        if told.is_empty() {
+            // Each node refuses a call that was held up, and the caller must then hear of that.
+            self.agent.confirm(&call, || None).await?;
+        }
+        let others: BTreeSet<NodeName> =
+            roster.iter().filter(|it| !is_meant(it)).map(name).collect();
+        Ok(Forgotten {
+            node: node.into(),
+            not_told: (others.difference(&told).cloned())
+                .chain(unreached.iter().map(|it| it.as_str().into()))
+                .collect(),
+            told: told.into_iter().collect(),
+            risk: RISK.into(),
+            at_risk: Vec::from_iter(BTreeSet::from_iter(at_risk.into_iter().flatten())),
+        })
+    }
+
+    async fn give_up_cell(&self, cell: CellId) -> Result<()> {
+        let given_up = match cell == self.agent.root() {
+            true => self.replace_root(cell).await,
+            false => self.change_unconfirmed(&directory::Request::GiveUpCell(cell)).await,
+        };
+        given_up.map_err(|error| {
+            Error::Unavailable(format!("the node is forgotten, but its cell is not, since {error}"))
+        })
+    }
+
+    /// HEIR-1.
+    async fn replace_root(&self, lost: CellId) -> Result<()> {
+        for heir in self.agent.cells() {
+            if heir != lost && !self.agent.is_lost(heir).await {
+                let request = directory::Request::Succeed(lost);
+                self.agent.ask_directory::<()>(heir, &request, CHANGE_PATIENCE).await?;
+                break;
+            }
+        }
+        self.mirror.catch_up(CHANGE_PATIENCE).await?;
+        self.spread().await;
+        Ok(())
+    }
+
+    pub(crate) async fn disks_here(&self) -> Disks {
+        let mut known = BTreeMap::new();
+        let mut note = |node: NodeInfo| known.insert((node.id, node.name.clone()), node);
+        self.cluster.network().linked().into_iter().for_each(|node| _ = note(node));
+        let (acquaintances, doubted) = futures::join!(
+            self.agent.ask_all::<Vec<_>>(&Request::Acquaintances, STATUS_PATIENCE),
+            self.agent.ask_all::<Vec<NodeId>>(&Request::Doubted, STATUS_PATIENCE),
+        );
+        for (_, theirs) in acquaintances {
+            theirs.into_iter().flatten().for_each(|node| _ = note(node));
+        }
+        let doubted = doubted.into_iter().flat_map(|(_, theirs)| theirs).flatten().collect();
+        Disks { known: known.into_values().collect(), running: self.agent.linked(), doubted }
+    }
+
+    /// Returns the names of the nodes that were told, each with the databases that it knows to be at risk.
+    pub(crate) async fn forget_here(&self, disks: GivenUp) -> Vec<(String, Vec<String>)> {
+        let answers = self.agent.ask_all(&Request::Forget(disks), CHANGE_PATIENCE).await;
+        answers.into_iter().filter_map(|(node, at_risk)| Some((node.name, at_risk.ok()?))).collect()
+    }
+
+    fn report_on(&self, node: NodeInfo, report: Option<Report>) -> NodeReport {
+        let (mirror, answers) = (self.mirror.read(), report.is_some());
+        let report = report.unwrap_or_else(|| Report {
+            waiting_for: Some("its process, which does not answer".into()),
+            blocked_by: Vec::new(),
+            replicas: mirror.load.get(&node.id).copied().unwrap_or_default(),
+            leaders: 0,
+            holds_directory: false,
+            connections: Default::default(),
+        });
+        let draining = mirror.members.get(&node.id).is_some_and(|member| member.draining);
+        let is_empty = answers && report.replicas == 0;
+        NodeReport { node, answers, draining, is_empty, report, load: None }
+    }
+}
+
+impl From<NodeReport> for NodeStatus {
+    fn from(
+        NodeReport { node, answers, draining, is_empty, report, load }: NodeReport,
+    ) -> NodeStatus {
+        NodeStatus {
+            id: node.name.as_str().into(),
+            up: report.waiting_for.is_none(),
+            answers,
+            zone: node.zone,
+            cell: node.cell.map(|cell| cell.0),
+            replicas: report.replicas,
+            is_empty,
+            leaders: report.leaders,
+            sessions: report.connections.sessions,
+            sessions_retired: report.connections.retired,
+            entered_at_leader: report.connections.entered_at_leader,
+            entered_elsewhere: report.connections.entered_elsewhere,
+            draining,
+            holds_directory: report.holds_directory,
+            waiting_for: report.waiting_for,
+            load,
+        }
+    }
+}
+
+impl FleetPlan {
+    /// The plans of two cells, as one.
+    fn beside(mut self, other: FleetPlan) -> FleetPlan {
+        self.autopilot |= other.autopilot;
+        self.calm_in_seconds = self.calm_in_seconds.max(other.calm_in_seconds);
+        self.nodes_in_use += other.nodes_in_use;
+        self.nodes_planned += other.nodes_planned;
+        self.nodes_min += other.nodes_min;
+        self.bounds.at_least += other.bounds.at_least;
+        self.bounds.by_declared_sizes += other.bounds.by_declared_sizes;
+        self.bounds.by_declared_rates += other.bounds.by_declared_rates;
+        self.bounds.by_plain_sums += other.bounds.by_plain_sums;
+        self.copysets += other.copysets;
+        self.reasons.extend(other.reasons);
+        self.nodes.extend(other.nodes);
+        self.moves_planned += other.moves_planned;
+        self.moves.extend(other.moves);
+        self
+    }
+}

@@ -1,0 +1,111 @@
+//! Putting a newer format in force, once every node runs a build that reads it.
+//!
+//! It takes three rounds: all nodes are asked what they read, then to require it, and only then does
+//! the charter say that it may be written. So a node that was put back to an older build between two
+//! rounds stops the upgrade, rather than being left with what it cannot read. Any of it can be repeated.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use rookery_runtime::format::{Format, FormatError, Formats};
+
+use super::CHANGE_PATIENCE;
+use crate::agent::{self, Agent};
+use crate::api::{FleetFormat, NodeFormat};
+use crate::cells::CellRequest;
+use crate::directory::Request;
+use crate::record::{FleetSettings, SettingsChange};
+use crate::{Control, Error, Result};
+
+const NODE_PATIENCE: Duration = Duration::from_secs(3);
+
+type Stances = Vec<(String, Result<Formats>)>;
+
+impl Control {
+    pub async fn fleet_format(&self) -> Result<FleetFormat> {
+        let describe = |(node, formats): (String, Result<Formats>)| NodeFormat {
+            node: node.as_str().into(),
+            reads: formats.as_ref().ok().map(|it| it.newest.0),
+            requires: formats.ok().map(|it| it.required.0),
+        };
+        let mut nodes =
+            Vec::from_iter(self.require_everywhere(Format::FIRST).await?.into_iter().map(describe));
+        nodes.sort_by(|one, other| one.node.cmp(&other.node));
+        Ok(FleetFormat { in_force: self.format_in_force().await?.0, nodes })
+    }
+
+    /// Puts the newest format that any node reads in force, unless some node is silent or older.
+    pub async fn upgrade(&self) -> Result<FleetFormat> {
+        let stances = self.require_everywhere(Format::FIRST).await?;
+        let newest = stances.iter().filter_map(|(_, it)| Some(it.as_ref().ok()?.newest)).max();
+        let format = newest.unwrap_or_default();
+        check_all_read(stances, format)?;
+        check_all_read(self.require_everywhere(format).await?, format)?;
+        let before = self.fleet_format().await?;
+        let fleet_settings: FleetSettings =
+            self.change_fleet_wide(&Request::Amend(SettingsChange::Format(format))).await?;
+        Ok(FleetFormat { in_force: fleet_settings.format.0, ..before })
+    }
+
+    pub(crate) async fn format_in_force(&self) -> Result<Format> {
+        self.mirror.catch_up(CHANGE_PATIENCE).await?;
+        Ok(self.mirror.read().fleet_settings.format.max(Format::BASE))
+    }
+
+    async fn require_everywhere(&self, format: Format) -> Result<Stances> {
+        self.catch_up_with_root().await?;
+        let (cells, cell_rpc) = (self.agent.cells(), CellRequest::Require(format));
+        let mut all = Stances::new();
+        for (_, theirs) in self.agent.ask_cells::<Stances>(cells, &cell_rpc, CHANGE_PATIENCE).await
+        {
+            all.extend(theirs?);
+        }
+        Ok(all)
+    }
+}
+
+fn check_all_read(stances: Stances, format: Format) -> Result<()> {
+    stances.into_iter().try_for_each(|(node, formats)| match formats {
+        Ok(formats) if formats.newest >= format => Ok(()),
+        Ok(_) => Err(Error::Refused(format!(
+            "node {node} cannot read {format}; restart it on the new build first"
+        ))),
+        Err(error) => Err(Error::Refused(format!(
+            "every node must take part, and of {node} there is this: {error}"
+        ))),
+    })
+}
+
+impl Agent {
+    /// Asks every node on this cell's roster.
+    pub async fn require_here(&self, format: Format) -> Result<Stances> {
+        self.mirror.catch_up(NODE_PATIENCE).await?;
+        let request = agent::Request::Require(format);
+        let asks = self.roster().into_iter().map(|node| async {
+            let answer = agent::ask(&self.cluster, &node, &request, NODE_PATIENCE).await;
+            (node.name, answer)
+        });
+        Ok(join_all(asks).await)
+    }
+
+    pub async fn require(&self, format: Format) -> Result<Formats> {
+        let (machine, before) = (self.machine.clone(), self.machine.formats());
+        if format > before.newest {
+            return Err(FormatError::Newer(format).into());
+        } else if format > before.required {
+            let written = self.cluster.env().offload(move || machine.require_format(format)).await;
+            written
+                .map_err(|error| Error::Unavailable(format!("cannot record {format}: {error}")))?;
+        }
+        Ok(self.machine.formats())
+    }
+
+    /// A node that has joined since the upgrade learns of it here.
+    pub async fn follow_format(&self) {
+        let format = self.mirror.read().fleet_settings.format;
+        match self.require(format).await {
+            Ok(_) => self.cluster.take_up_format(format),
+            Err(error) => tracing::error!(%error, "this node cannot follow the fleet"),
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Tenants' passwords.
+//!
+//! Nothing is stored but hashes. A password is derived from the cluster's secret and the request
+//! that asked for it, so a repeated request recognizes its own tenant and gets the same URL.
+
+use std::fmt;
+use std::num::NonZeroU32;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use ring::pbkdf2;
+use rookery_auth::{Secret, hash, hex, sign};
+use rookery_layout::TenantNonce;
+use rookery_runtime::{Env, format};
+use rookery_transaction::PasswordId;
+use serde::{Deserialize, Serialize};
+
+/// Random passwords need no stretching, but some drivers refuse fewer rounds than this.
+const SCRAM_ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
+const PASSWORD_BYTES: usize = 16;
+const SALT_BYTES: usize = 16;
+
+#[derive(Clone)]
+pub(crate) struct Password {
+    pub text: String,
+    salt: [u8; SALT_BYTES],
+}
+
+impl Password {
+    /// That of the tenant `name`, if the request with this key creates it for `customer`. Keys may be
+    /// easy to guess, so another customer that repeats the request must get another password.
+    pub fn derive(
+        secret: &Secret,
+        customer: Option<&str>,
+        name: &str,
+        request_key: &[u8],
+    ) -> Password {
+        let request = format::encode(&(customer, name, request_key));
+        let seed = sign(&secret.derive("passwords"), &request);
+        let salt = *seed.last_chunk().expect("a signature is longer than a salt");
+        Password { text: hex(&seed[..PASSWORD_BYTES]), salt }
+    }
+
+    /// A random one with the same salt, since a client is told the salt before it shows which
+    /// password it has.
+    pub fn succeeding(former: &Verifier, env: &dyn Env) -> Password {
+        let mut random = [0; PASSWORD_BYTES];
+        env.fill_random(&mut random);
+        Password { text: hex(&random), salt: former.salt }
+    }
+
+    /// RFC 5802, section 3. It computes for about a millisecond.
+    pub fn verifier(&self) -> Verifier {
+        let mut salted = [0; 32];
+        let algorithm = pbkdf2::PBKDF2_HMAC_SHA256;
+        pbkdf2::derive(algorithm, SCRAM_ITERATIONS, &self.salt, self.text.as_bytes(), &mut salted);
+        Verifier {
+            salt: self.salt,
+            stored_key: hash(&sign(&salted, b"Client Key")),
+            server_key: sign(&salted, b"Server Key"),
+        }
+    }
+}
+
+/// What a server needs to check a password by SCRAM-SHA-256. It displays as PostgreSQL stores it.
+/// No password fits the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Verifier {
+    salt: [u8; SALT_BYTES],
+    stored_key: [u8; 32],
+    server_key: [u8; 32],
+}
+
+impl Verifier {
+    pub fn salt(&self) -> &[u8] {
+        &self.salt
+    }
+
+    /// The salt serves as one: no two tenants have the same, and each keeps its own for life.
+    pub fn nonce(&self) -> TenantNonce {
+        TenantNonce(*self.salt.first_chunk().expect("a salt is longer than a nonce"))
+    }
+}
+
+/// Of a verifier as it is displayed.
+pub fn password_id(verifier: &str) -> PasswordId {
+    let digest = hash(verifier.as_bytes());
+    PasswordId(u64::from_be_bytes(*digest.first_chunk().expect("a hash is longer than an id")))
+}
+
+impl fmt::Display for Verifier {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let salt = STANDARD.encode(self.salt);
+        let [stored, server] = [self.stored_key, self.server_key].map(|key| STANDARD.encode(key));
+        write!(f, "SCRAM-SHA-256${SCRAM_ITERATIONS}:{salt}${stored}:{server}")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_verifier_is_that_of_rfc_7677() {
+        let salt = STANDARD.decode("W22ZaJ0SNY7soEsUEjb6gQ==").unwrap().try_into().unwrap();
+        assert_eq!(
+            Password { text: "pencil".into(), salt }.verifier().to_string(),
+            "SCRAM-SHA-256$4096:W22ZaJ0SNY7soEsUEjb6gQ==$\
+             WG5d8oPm3OtcPnkdi4Uo7BkeZkBFzpcXkuLmtbsT4qY=:\
+             wfPLwcE6nTWhTAmQ7tl2KeoiWGPlZqQxSrmfPwDl2dU="
+        );
+    }
+
+    #[test]
+    fn only_the_same_request_gets_the_same_password() {
+        let password =
+            |secret, name, key| Password::derive(&Secret::stretch(secret), None, name, key).text;
+        let first = password(b"one", "shop", b"request");
+        assert_eq!(first, password(b"one", "shop", b"request"));
+        assert_ne!(first, password(b"one", "shop", b"another"));
+        assert_ne!(first, password(b"one", "shopr", b"equest"));
+        assert_ne!(first, password(b"two", "shop", b"request"));
+    }
+}

@@ -1,0 +1,271 @@
+//! Measuring tenants for `sizing`, asking the cutter what it advises, and ordering what pays.
+//!
+//! A cut takes seconds, so this runs beside the autopilot's rounds, for one tenant at a time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rookery_layout::{PartitionId, Scheme, TenantId};
+use rookery_packer::{Amounts, Demand, Load, Profile, Resource, Second};
+use rookery_partitioner::{Cut, Explanation, Goal};
+
+use super::sizing::{Advice, Measures, Watch};
+use super::{Census, ROUND_PAUSE};
+use crate::Result;
+use crate::calls::consult_cutter;
+use crate::directory::DirectoryLeader;
+use crate::directory::rows::Rows;
+use crate::record::{Author, Provenance, TenantRecord};
+
+/// A tenant's present load is its mean over this long.
+const PRESENT_SECONDS: f64 = 10.0;
+/// Load beyond this multiple of its rate is only lent to it. Splitting would spread a flood over its
+/// neighbours' nodes, so that load counts only if it has none, and once it has lasted this long.
+const RATE_PLANNED_FOR: f32 = 1.5;
+const LASTING_SECONDS: f64 = 90.0;
+/// A tenant with fewer transactions a second is nobody's neighbour.
+const NEIGHBOUR_RATE_MIN: f32 = 1.0;
+const CHANCE_DEVIATIONS: f32 = 2.0;
+
+type Watches = BTreeMap<TenantId, Watch>;
+
+impl DirectoryLeader {
+    /// Runs until the term ends.
+    pub(super) async fn keep_resizing(&self) {
+        let mut watches = Watches::new();
+        loop {
+            self.cluster().env().sleep(ROUND_PAUSE.max(self.agent().mirror.survey_pause())).await;
+            if let Err(error) = self.resize_one(&mut watches).await {
+                tracing::info!(%error, "the autopilot could not change a layout");
+            }
+        }
+    }
+
+    async fn resize_one(&self, watches: &mut Watches) -> Result<()> {
+        if !self.is_autopilot_on().await? {
+            watches.clear();
+            return Ok(());
+        }
+        let (now, mut former) = (self.cluster().env().now(), std::mem::take(watches));
+        let mut advised = Vec::new();
+        for (record, measures) in self.remarkable_tenants() {
+            // Until its new partitions have carried their load for a while, they seem to need no nodes.
+            if record.splitting && !measures.is_held {
+                self.packing().calm.disturb(now);
+            }
+            let watch = former.remove(&record.id).unwrap_or(Watch::new(now));
+            let watch = watches.entry(record.id).or_insert(watch);
+            if record.splitting {
+                watch.start_over(now);
+            }
+            let advice = watch.advise(now, &measures).filter(|_| !record.is_moving());
+            advised.extend(advice.map(|advice| (record, measures, advice)));
+        }
+        let neediest = advised.into_iter().max_by(|a, b| a.1.tightest.1.total_cmp(&b.1.tightest.1));
+        let Some((record, measures, advice)) = neediest else { return Ok(()) };
+        let objection = self.follow(&record, &measures, advice).await;
+        let (now, watch) = (self.cluster().env().now(), watches.entry(record.id));
+        let watch = watch.or_insert(Watch::new(now));
+        let is_news = watch.refuse(now, advice);
+        match objection? {
+            None => watch.start_over(now),
+            Some(why) if is_news => {
+                self.log_decision(format!("leave {} alone", record.name), why).await?
+            }
+            Some(_) => {}
+        }
+        Ok(())
+    }
+
+    fn remarkable_tenants(&self) -> Vec<(Arc<TenantRecord>, Measures)> {
+        let (nodes, now) = (self.nodes_to_pack(), self.cluster().env().wall_clock());
+        let capacities: Vec<_> =
+            nodes.into_iter().filter_map(|node| Some((node.id, node.capacity?))).collect();
+        let ceilings = capacities.iter().filter_map(|(node, capacity)| {
+            let stored = self.packing().outlooks.get(node)?.1.in_use.of(Resource::Storage);
+            capacity.ceilings(stored)
+        });
+        let Some(ceilings) = ceilings.reduce(|one, other| one.zip(other, f32::max)) else {
+            return Vec::new();
+        };
+        let rooms = self.rooms();
+        let (tenants, census) = (self.agent().mirror.tenants(), self.directory.census.lock());
+        let is_busy = |record: &&Arc<TenantRecord>| {
+            let profiles = record.serving().filter_map(|it| census.profile(it.id));
+            is_neighbour(profiles, census.now())
+        };
+        let is_crowded = tenants.iter().filter(is_busy).nth(1).is_some();
+        let remarkable = |record: Arc<TenantRecord>| {
+            let (nodes, is_held) = (capacities.len(), record.is_held(now));
+            let measures = measure(&census, &record, ceilings, is_crowded)?;
+            let room = rooms.iter().map(|it| it.of(measures.tightest.0)).fold(0.0, f32::max);
+            let measures = Measures { nodes, room, is_held, ..measures };
+            measures.is_remarkable().then_some((record, measures))
+        };
+        tenants.into_iter().filter_map(remarkable).collect()
+    }
+
+    /// The share of each of its ceilings that each node is not using now.
+    fn rooms(&self) -> Vec<Amounts> {
+        let outlooks = self.packing().outlooks.clone().into_iter();
+        let able = outlooks.filter(|&(node, _)| !self.monitor().health.is_strained(node));
+        let rooms = able.filter_map(|(_, (capacity, outlook))| {
+            let ceilings = capacity.ceilings(outlook.in_use.of(Resource::Storage))?;
+            Some(outlook.in_use.zip(ceilings, |amount, ceiling| 1.0 - amount / ceiling))
+        });
+        rooms.collect()
+    }
+
+    /// Orders a new layout, or says why not.
+    async fn follow(
+        &self,
+        record: &TenantRecord,
+        measures: &Measures,
+        advice: Advice,
+    ) -> Result<Option<String>> {
+        let Measures { partitions, tightest: (resource, strain), .. } = *measures;
+        let provenance = Rows::snapshot(&self.leader)?.provenance(record.id).await?;
+        if measures.is_held && provenance.is_none_or(|it| it.explanation.is_none()) {
+            return Ok(Some("an operator chose its layout".into()));
+        }
+        let (name, strain) = (&record.name, percent(strain.into()));
+        let (count, action, need) = match advice {
+            Advice::Split(count) => {
+                let need = format!("a partition takes {strain} of a node's ceiling for {resource}");
+                (count, format!("split {name} into {count} partitions"), need)
+            }
+            Advice::Recut => {
+                let need =
+                    format!("{} of its transactions cross", percent(measures.crossing.into()));
+                (partitions, format!("cut {name} again"), need)
+            }
+            Advice::Merge(count) => {
+                let peak = percent(measures.peak_strain.into());
+                (
+                    count,
+                    format!("merge {name} into {count}"),
+                    format!("at most it has taken {peak} of a node"),
+                )
+            }
+        };
+        let (scheme, explanation, reason) = if count == 1 {
+            (Scheme::hashed(vec![PartitionId(0)]), None, need)
+        } else {
+            let Cut { scheme, is_new, explanation, .. } =
+                consult_cutter(self.cluster(), record, Goal::Partitions(count)).await?;
+            let Explanation { predicted, pays, summary, .. } = &explanation;
+            let is_worth = match advice {
+                Advice::Split(_) => *pays || resource == Resource::Storage,
+                Advice::Recut => {
+                    // With as many partitions as before, the last rival is the present layout.
+                    let both = predicted.zip(explanation.rivals.last()).filter(|_| is_new);
+                    both.is_some_and(|(new, old)| measures.are_bettered_by(&new, &old.figures))
+                }
+                Advice::Merge(_) => is_new && predicted.is_some(),
+            };
+            if !is_worth {
+                return Ok(Some(format!("no layout is worth it, though {need}. {summary}")));
+            }
+            let hope = predicted
+                .map(|it| format!(", and {} should cross", percent(it.cross_partition_share)));
+            (scheme, Some(explanation), need + &hope.unwrap_or_default())
+        };
+        let author = Author::Autopilot { ordered_at: record.ordered_at };
+        let provenance = Provenance { author, explanation, baseline: None };
+        self.order_split(name, record.id, scheme, &provenance).await?;
+        self.log_decision(action, reason).await.map(|()| None)
+    }
+}
+
+/// Whether the tenant with these profiles is busy enough to mind a flood. One that has been counts
+/// for as long as it is in use at all, since it may be the flood that has slowed it.
+fn is_neighbour<'a>(profiles: impl Iterator<Item = &'a Profile>, now: Second) -> bool {
+    let rate = |it: &Profile| {
+        let [present, lasting] = [PRESENT_SECONDS, LASTING_SECONDS].map(|span| it.mean(now, span));
+        let former = if it.is_in_use(now) { it.peak(now) } else { Load::default() };
+        present.max(lasting).max(former).transactions
+    };
+    profiles.map(rate).sum::<f32>() >= NEIGHBOUR_RATE_MIN
+}
+
+/// All but what is the same for every tenant. `None` until each partition has a profile.
+fn measure(
+    census: &Census,
+    record: &TenantRecord,
+    ceilings: Amounts,
+    is_crowded: bool,
+) -> Option<Measures> {
+    let profiles: Option<Vec<_>> = record.serving().map(|it| census.profile(it.id)).collect();
+    let (profiles, now) = (profiles?, census.now());
+    let rate = |profile: &Profile| profile.mean(now, PRESENT_SECONDS).transactions;
+    let transactions: f32 = profiles.iter().map(|it| rate(it)).sum();
+    let planned = (record.quota.tps as f32 * RATE_PLANNED_FOR / transactions).min(1.0);
+    let strain = |profile: &Profile, load| {
+        let working_set_bytes = profile.working_set_bytes.min(profile.stored_bytes);
+        let demand = Demand::new(profile.stored_bytes, working_set_bytes, [(0, load)].into_iter());
+        demand.peak(true).zip(ceilings, |amount, ceiling| amount / ceiling).greatest()
+    };
+    let present = |it: &&Profile| strain(it, load_to_split_for(it, now, planned, is_crowded));
+    let strains: Vec<_> = profiles.iter().map(present).collect();
+    let (busiest, all) =
+        (profiles.iter().map(|it| rate(it)).fold(0.0, f32::max), transactions.max(1.0));
+    // Arrivals are random, and in a light load one partition is often well ahead by chance.
+    let busiest = busiest - CHANCE_DEVIATIONS * (busiest / PRESENT_SECONDS as f32).sqrt();
+    Some(Measures {
+        partitions: profiles.len(),
+        nodes: 0,
+        room: 0.0,
+        is_held: false,
+        tightest: strains.iter().copied().max_by(|a, b| a.1.total_cmp(&b.1))?,
+        strain: strains.iter().map(|it| it.1).sum(),
+        peak_strain: profiles.iter().map(|it| strain(it, it.peak(now)).1).sum(),
+        transactions,
+        crossing: profiles.iter().map(|it| it.crossing * rate(it)).sum::<f32>() / all,
+        unevenness: busiest * profiles.len() as f32 / all,
+    })
+}
+
+/// `planned` is the share of what it does now that is within its tenant's rate.
+fn load_to_split_for(profile: &Profile, now: Second, planned: f32, is_crowded: bool) -> Load {
+    let [lasting, present] = [LASTING_SECONDS, PRESENT_SECONDS].map(|span| profile.mean(now, span));
+    let lent = if is_crowded { Load::default() } else { lasting.min(present) };
+    // A bulk load will end, and a split would abort it.
+    if present.is_bulk() { Load::default() } else { lent.max(present * planned) }
+}
+
+fn percent(share: f64) -> String {
+    format!("{:.1}%", 100.0 * share)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_neighbour_that_slows_down_is_still_one_until_it_stops() {
+        let (mut profile, mut now) = (Profile::default(), Second(1e9));
+        let mut counts_after = |seconds: f64, transactions| {
+            now.0 += seconds;
+            profile.record(now, seconds, Load { transactions, ..Load::default() });
+            is_neighbour([&profile].into_iter(), now)
+        };
+        assert!(!counts_after(90.0, 0.4));
+        assert!(counts_after(15.0, 2.0));
+        assert!(counts_after(45.0, 0.4));
+        assert!(!counts_after(25.0, 0.0));
+    }
+
+    #[test]
+    fn a_bulk_load_is_no_reason_to_split_while_it_runs_or_after() {
+        let (mut profile, mut now) = (Profile::default(), Second(1e9));
+        let mut cores_after = |seconds: f64, leader_cores, transactions, rows_written| {
+            now.0 += seconds;
+            let load = Load { leader_cores, transactions, rows_written, ..Load::default() };
+            profile.record(now, seconds, load);
+            load_to_split_for(&profile, now, 1.0, false).leader_cores.round()
+        };
+        assert_eq!(cores_after(90.0, 8.0, 3.0, 2e5), 0.0);
+        assert_eq!(cores_after(15.0, 1.0, 500.0, 5e3), 1.0);
+        assert_eq!(cores_after(15.0, 8.0, 4e3, 4e4), 8.0);
+    }
+}

@@ -1,0 +1,122 @@
+//! Turning each round's readings into what the packer judges nodes by, and showing that to operators.
+
+use std::collections::BTreeMap;
+
+use rookery_packer::{self as packer, CpuUse, Health, Vitals};
+use rookery_runtime::NodeId;
+
+use super::handovers::Handovers;
+use super::latency::{RecentLatency, Served};
+use crate::api::NodeLoad;
+use crate::directory::DirectoryLeader;
+use crate::machine::Readings;
+
+/// Fewer writes of the log than this say nothing of a disk.
+const LOG_WRITES_MIN: u64 = 5;
+/// What each round keeps of a node's usual round trip.
+const ROUND_TRIP_MEMORY: f32 = 0.7;
+
+/// What the autopilot knows of how its nodes serve, in the present term.
+#[derive(Default)]
+pub struct Monitor {
+    pub(super) health: Health,
+    pub(super) latency: RecentLatency,
+    pub(super) handovers: Handovers,
+    nodes: BTreeMap<NodeId, Latest>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Latest {
+    vitals: Vitals,
+    cpu: CpuUse,
+    usual_round_trip: f32,
+}
+
+impl Monitor {
+    pub(super) fn usual_round_trip(&self, node: NodeId) -> f32 {
+        self.nodes.get(&node).map_or(0.0, |it| it.usual_round_trip)
+    }
+}
+
+impl DirectoryLeader {
+    pub(in crate::directory) fn monitor(&self) -> parking_lot::MutexGuard<'_, Monitor> {
+        self.directory.monitor.lock()
+    }
+
+    /// `asked` has the cores that each node's replicas asked of it. A node that was too slow to answer
+    /// is still judged, by its peers' probes.
+    pub(super) fn take_vitals(
+        &self,
+        answers: &[(NodeId, Readings)],
+        asked: &BTreeMap<NodeId, f32>,
+    ) {
+        let probes = answers.iter().flat_map(|(_, it)| it.round_trips.iter().copied());
+        let (round_trips, now) = (packer::round_trips(probes), self.cluster().env().now());
+        let (mates, monitor) = (self.agent().mates(), &mut *self.monitor());
+        let mut nodes = BTreeMap::new();
+        for node in mates.into_iter().map(|node| node.id) {
+            let (round_trip, usual) =
+                (round_trips.get(&node).copied(), monitor.usual_round_trip(node));
+            let usual_round_trip =
+                round_trip.map_or(usual, |new| new + (usual - new) * ROUND_TRIP_MEMORY);
+            let vitals = Vitals { round_trip, ..Vitals::default() };
+            let mut latest = Latest { vitals, usual_round_trip, ..Latest::default() };
+            if let Some((_, readings)) = answers.iter().find(|it| it.0 == node) {
+                let served = served(readings);
+                latest.complete(readings, &served, asked.get(&node).copied().unwrap_or_default());
+                monitor.latency.add(now, node, &served);
+            }
+            tracing::debug!(%node, vitals = ?latest.vitals, cpu = ?latest.cpu);
+            nodes.insert(node, latest);
+        }
+        monitor.health.observe(now, &nodes.iter().map(|(&node, it)| (node, it.vitals)).collect());
+        monitor.nodes = nodes;
+    }
+
+    pub(in crate::directory) fn loads(&self) -> BTreeMap<NodeId, NodeLoad> {
+        let nodes = self.monitor().nodes.clone().into_iter();
+        let load = |(node, Latest { vitals, cpu, usual_round_trip })| {
+            let slope = self.directory.census.lock().processors.line(node, false).slope;
+            let Monitor { health, latency, .. } = &*self.monitor();
+            let (recent, millis) = (latency.summary(node, usual_round_trip), |it: f32| it * 1e3);
+            let load = NodeLoad {
+                leads_directory: node == self.cluster().network().me(),
+                slow: health.slowness(node).map(|slowness| slowness.to_string()),
+                strained: health.is_strained(node),
+                utilization: vitals.utilization,
+                own_cores: cpu.own_cores,
+                stolen_share: cpu.stolen_share,
+                waiting_threads: cpu.waiting_threads,
+                demand: vitals.demand,
+                slope,
+                round_trip_ms: vitals.round_trip.map(millis),
+                flush_ms: vitals.flush.map(millis),
+                service_p99_ms: vitals.service_time.map(millis),
+                tenants_active: recent.active,
+                tenants_over_limit: recent.over_limit,
+            };
+            (node, load)
+        };
+        nodes.map(load).collect()
+    }
+}
+
+impl Latest {
+    fn complete(&mut self, readings: &Readings, served: &Served, asked_cores: f32) {
+        let (vitals, writes) = (&mut self.vitals, &readings.log_writes);
+        let round = served.summary(vitals.round_trip.unwrap_or(self.usual_round_trip));
+        let flush = writes.quantile(0.5).filter(|_| writes.transactions() >= LOG_WRITES_MIN);
+        (vitals.flush, vitals.service_time) = (flush.map(|it| it as f32), round.service_time);
+        vitals.over_limit = round.over_limit as f32 / round.active.max(1) as f32;
+        if let Some(cpu) = readings.cpu_use {
+            vitals.note_processors(&cpu);
+            (vitals.demand, self.cpu) = (asked_cores / cpu.cores, cpu);
+        }
+    }
+}
+
+fn served(readings: &Readings) -> Served {
+    let active = readings.partitions.iter().filter(|it| it.latencies.transactions() > 0);
+    let partitions = active.map(|it| (it.partition, it.latencies.clone())).collect();
+    Served { commits: readings.commits.clone(), partitions }
+}

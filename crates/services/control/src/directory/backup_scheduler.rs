@@ -1,0 +1,300 @@
+//! Seeing backups and restores through, at the directory's leader.
+//!
+//! One that was asked for is a [`BackupJob`] in its tenant's record, which the steward tries until it is
+//! done or has failed for good. So it survives any crash. The schedule needs no record: the vault says
+//! when each tenant was last backed up, and the [`Calendar`] only saves asking it again too soon.
+//!
+//! V1. A restored tenant is created with its chore, and nobody is let in while it has that.
+//! V2. The chore ends only once every partition has committed all its rows and the layout.
+//! V3. The backup is held before the chore is recorded, and released before it ends.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use rookery_backend::discard_leftovers;
+use rookery_backup::{
+    self as backup, Hold, Need, Order, Outcome, Placed, Series, Site, Source, Writer,
+};
+use rookery_layout::TenantId;
+use rookery_runtime::Moment;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use super::reconciler::Task;
+use super::rows::{Rows, SHARED};
+use super::{DirectoryLeader, reply};
+use crate::mirror::State;
+use crate::record::{BackupJob, BackupPolicy, Change, TenantRecord};
+use crate::{Error, Result};
+
+const SCHEDULED_AT_ONCE_MAX: usize = 16;
+const TICK: Duration = Duration::from_millis(500);
+/// The tenants are gone through ten times a period, and at least this often. A scheduled backup that
+/// has failed is tried again then.
+const SWEEP_PAUSE_MAX: Duration = Duration::from_secs(60);
+
+/// Each is answered with the type that its comment names.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ArchiveRequest {
+    /// `TenantRecord`, once the order is recorded.
+    BackUp { name: String, id: TenantId, is_fresh: bool },
+    /// `()`, once the fleet's backups go to a branch that was begun at this site, or to a later one.
+    BeginBranch(Site),
+    /// `()`
+    AdoptBackups(bool),
+    /// `bool`: whether that tenant is being restored under this hold, or ever will be by an order whose
+    /// call has been closed.
+    NeedsHold { name: String, hold: Hold },
+    /// `()`, once the cell has begun a branch if it has to.
+    CheckSites,
+}
+
+pub struct Calendar {
+    /// When each tenant is next due, under the policy that was last seen.
+    due: Mutex<(Option<BackupPolicy>, BTreeMap<TenantId, Moment>)>,
+    slots: Arc<Semaphore>,
+}
+
+impl Default for Calendar {
+    fn default() -> Calendar {
+        Calendar { due: Mutex::default(), slots: Arc::new(Semaphore::new(SCHEDULED_AT_ONCE_MAX)) }
+    }
+}
+
+/// A fleet's policy, with the branch that it is carried out on.
+#[derive(Clone)]
+pub struct Archive {
+    pub policy: BackupPolicy,
+    pub writer: Writer,
+}
+
+impl Archive {
+    pub fn of(mirror: &State) -> Option<Archive> {
+        let policy = mirror.fleet_settings.backups.clone()?;
+        let writer = Writer { cluster: policy.cluster, branches: mirror.branches.clone() };
+        Some(Archive { policy, writer })
+    }
+
+    pub fn series(&self, record: &TenantRecord) -> Series {
+        let (root, database) = (self.policy.root.clone(), record.name.to_string());
+        Series { root, database, writer: self.writer.clone(), tenant: record.id }
+    }
+}
+
+fn placed(record: &TenantRecord) -> Vec<Placed> {
+    record.serving().map(|it| (it.id, it.holders().collect())).collect()
+}
+
+impl DirectoryLeader {
+    pub(super) async fn answer_as_archivist(&self, request: ArchiveRequest) -> Bytes {
+        match request {
+            ArchiveRequest::BackUp { name, id, is_fresh } => {
+                reply(self.order_backup(&name, id, is_fresh).await)
+            }
+            ArchiveRequest::BeginBranch(at) => reply(self.begin_branch(at).await),
+            ArchiveRequest::AdoptBackups(is_meant) => {
+                reply(self.amend_branches(|it| it.are_adopted = is_meant).await)
+            }
+            ArchiveRequest::NeedsHold { name, hold } => reply(self.needs_hold(&name, hold).await),
+            ArchiveRequest::CheckSites => reply(self.check_sites().await),
+        }
+    }
+
+    async fn order_backup(&self, name: &str, id: TenantId, is_fresh: bool) -> Result<TenantRecord> {
+        let (mut rows, mut record) = self.lock_tenant(name, |it| it.id == id).await?;
+        if record.is_restoring() {
+            return rows.conclude(Err(Error::restoring(name))).await;
+        }
+        let is_fresh = is_fresh
+            || matches!(
+                record.backup_job.as_deref(),
+                Some(BackupJob::Backup { is_fresh: true, .. })
+            );
+        record.backup_job = Some(Box::new(BackupJob::Backup { order: rows.draw()?, is_fresh }));
+        rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
+        self.nudge_steward();
+        Ok(record)
+    }
+
+    /// It waits for the lock of an order that is being committed.
+    async fn needs_hold(&self, name: &str, hold: Hold) -> Result<bool> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let record = rows.record(name).await?;
+        rows.conclude(Ok(record.is_some_and(|it| it.hold() == Some(hold)))).await
+    }
+
+    pub(super) async fn do_chore(self, seen: Arc<TenantRecord>) -> Result<()> {
+        match seen.backup_job.as_deref() {
+            Some(&BackupJob::Backup { is_fresh, .. }) => {
+                let need = if is_fresh { Need::Fresh } else { Need::Current };
+                match self.back_up(&seen, need).await {
+                    Err(error @ backup::Error::Interrupted(_)) => Err(error.into()),
+                    outcome => self.conclude_chore(&seen, outcome.err().map(failed_backup)).await,
+                }
+            }
+            Some(
+                BackupJob::Restore { source, partitions, .. }
+                | BackupJob::UnheldRestore { source, partitions },
+            ) => self.restore(&seen, source, *partitions).await,
+            _ => Ok(()),
+        }
+    }
+
+    async fn back_up(&self, record: &TenantRecord, need: Need) -> backup::Result<Outcome> {
+        self.check_sites().await.map_err(|it| backup::Error::Interrupted(it.to_string()))?;
+        let archive = Archive::of(&self.agent().mirror.read());
+        let archive =
+            archive.ok_or_else(|| backup::Error::Refused(Error::no_vault().to_string()))?;
+        let (series, customer) =
+            (archive.series(record), record.customer.as_deref().map(Into::into));
+        let order =
+            Order { series, customer, quota: record.quota, need, keep: archive.policy.keep };
+        self.directory.backups.back_up(&order, &placed(record)).await
+    }
+
+    /// The tenant's record, locked, unless its chore is no longer the one that was seen.
+    async fn still(&self, seen: &TenantRecord) -> Result<Option<(Rows, TenantRecord)>> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let record = rows.tenant(&seen.name).await?;
+        Ok(record
+            .filter(|it| (it.id, &it.backup_job) == (seen.id, &seen.backup_job))
+            .map(|it| (rows, it)))
+    }
+
+    async fn conclude_chore(&self, seen: &TenantRecord, failure: Option<BackupJob>) -> Result<()> {
+        let Some((rows, mut record)) = self.still(seen).await? else { return Ok(()) };
+        record.backup_job = failure.map(Box::new);
+        if let Some(reason) = record.failure() {
+            tracing::warn!(tenant = %record.id, "a backup or a restore has failed: {reason}");
+        }
+        rows.publish(&self.directory.feed, Change::Tenant(record)).await?;
+        // Or the steward would find the same chore there, and do it again.
+        self.agent().mirror.catch_up(crate::node_sync::PATIENCE).await
+    }
+
+    async fn restore(&self, seen: &TenantRecord, source: &Source, partitions: usize) -> Result<()> {
+        let Some(record) = self.provide(seen, partitions).await? else { return Ok(()) };
+        let failure = match self.directory.backups.restore(source, &placed(&record)).await {
+            Ok(()) => self.discard_leftovers(&record).await.map(|()| None)?,
+            Err(backup::Error::Refused(reason)) => Some(BackupJob::FailedRestore(reason)),
+            Err(error) => return Err(error.into()),
+        };
+        if let Some(BackupJob::Restore { hold, .. }) = seen.backup_job.as_deref() {
+            self.directory.backups.release_order(source, *hold).await; // V3
+        }
+        if failure.is_some() {
+            return self.conclude_chore(seen, failure).await;
+        }
+        let Some((rows, mut record)) = self.still(seen).await? else { return Ok(()) };
+        record.backup_job = None; // V2
+        tracing::info!(tenant = %record.id, "a tenant has been restored");
+        rows.publish(&self.directory.feed, Change::Tenant(record)).await
+    }
+
+    /// What cannot be dropped stays for good. It must keep nobody from their rows.
+    async fn discard_leftovers(&self, record: &TenantRecord) -> Result<()> {
+        let (home, hints) = (record.home().id, Vec::from_iter(record.home().holders()));
+        let outcome = discard_leftovers(self.cluster(), record.account(), home, &hints).await;
+        let silence = || Error::Unavailable("the restored database is not answering".into());
+        if let Err(reason) = outcome.ok_or_else(silence)? {
+            tracing::warn!(tenant = %record.id, "a restore has kept a temporary type for good, in {reason}");
+        }
+        Ok(())
+    }
+
+    /// Gives a tenant that is being restored as many partitions as its backup has.
+    async fn provide(
+        &self,
+        seen: &TenantRecord,
+        partitions: usize,
+    ) -> Result<Option<TenantRecord>> {
+        let Some((mut rows, mut record)) = self.still(seen).await? else { return Ok(None) };
+        if record.partitions.len() == partitions {
+            return rows.conclude(Ok(Some(record))).await;
+        }
+        let (members, mut reservations) = (rows.members(SHARED).await?, Vec::new());
+        while record.partitions.len() < partitions {
+            let fleet = self.fleet(members.clone());
+            let (born, reservation) =
+                self.conceive_beside(&mut rows, &fleet, &record.partitions).await?;
+            record.partitions.push(born);
+            reservations.push(reservation);
+        }
+        let fleet = self.fleet(members);
+        let nonce = record.account().nonce;
+        try_join_all(record.partitions[1..].iter().map(|it| self.found(it, nonce, &fleet))).await?;
+        rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
+        reservations.into_iter().for_each(|reservation| reservation.hand_to_mirror());
+        Ok(Some(record))
+    }
+
+    /// Runs until the term ends.
+    pub(super) async fn keep_calendar(&self) {
+        let (env, calendar, mut sweep_at) =
+            (self.cluster().env(), &self.directory.calendar, Moment::default());
+        loop {
+            env.sleep(TICK).await;
+            let policy = self.agent().mirror.read().fleet_settings.backups.clone();
+            if policy.is_some()
+                && let Err(error) = self.check_sites().await
+            {
+                tracing::debug!(%error, "could not check where the nodes run");
+            }
+            let period = policy.as_ref().and_then(|policy| policy.period);
+            if calendar.due.lock().0 != policy {
+                (*calendar.due.lock(), sweep_at) = ((policy, BTreeMap::new()), env.now());
+            }
+            let Some(period) = period.filter(|_| env.now() >= sweep_at) else { continue };
+            sweep_at = env.now() + (period / 10).min(SWEEP_PAUSE_MAX);
+            for name in self.tenants_due() {
+                let slot = calendar.slots.clone().acquire_owned().await;
+                let record = self.agent().mirror.tenant(&name);
+                let Some(record) = record.filter(|it| !it.is_restoring()) else { continue };
+                let (office, task) = (self.clone(), Task::BackupJob(record.id));
+                let work = async move {
+                    let _slot = slot;
+                    office.back_up_on_schedule(&record, period).await
+                };
+                self.launch(task, work).await;
+            }
+        }
+    }
+
+    /// It also forgets those that have been dropped.
+    fn tenants_due(&self) -> Vec<Arc<str>> {
+        let (mut tenants, now) = (self.agent().mirror.tenants(), self.cluster().env().now());
+        let due = &mut self.directory.calendar.due.lock().1;
+        due.retain(|_, at| *at > now);
+        tenants.retain(|record| !due.contains_key(&record.id) && !record.has_chore_to_do());
+        tenants.iter().map(|record| record.name.clone()).collect()
+    }
+
+    async fn back_up_on_schedule(&self, seen: &TenantRecord, period: Duration) -> Result<()> {
+        let (began, due) = (self.cluster().env().now(), &self.directory.calendar.due);
+        let policy = due.lock().0.clone();
+        let outcome = self.back_up(seen, Need::Within(period)).await;
+        if let (Ok(outcome), (current, due)) = (&outcome, &mut *due.lock())
+            && *current == policy
+        {
+            due.insert(
+                seen.id,
+                began + if let Outcome::NotDue(rest) = *outcome { rest } else { period },
+            );
+        }
+        match (outcome, seen.backup_job.as_deref()) {
+            (Err(error), None) => self.conclude_chore(seen, Some(failed_backup(error))).await,
+            (Ok(Outcome::Taken | Outcome::Unchanged), Some(BackupJob::FailedBackup(_))) => {
+                self.conclude_chore(seen, None).await
+            }
+            (outcome, _) => Ok(outcome.map(drop)?),
+        }
+    }
+}
+
+fn failed_backup(error: backup::Error) -> BackupJob {
+    BackupJob::FailedBackup(error.to_string())
+}

@@ -1,0 +1,43 @@
+//! Changing what holds for the whole fleet, at the root.
+
+use std::time::Duration;
+
+use super::DirectoryLeader;
+use super::rows::{EXCLUSIVE, Rows};
+use crate::record::{BackupPolicy, Change, FleetSettings, SettingsChange, Subject};
+use crate::{Error, Result};
+
+const BACKUP_PERIOD: Duration = Duration::from_secs(24 * 3600);
+const BACKUPS_KEPT: u32 = 7;
+
+impl DirectoryLeader {
+    pub(super) async fn amend(&self, amendment: SettingsChange) -> Result<FleetSettings> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let mut fleet_settings = match rows.latest(&Subject::FleetSettings, EXCLUSIVE).await? {
+            Some(Change::FleetSettings(fleet_settings)) => fleet_settings,
+            _ => FleetSettings::default(),
+        };
+        match amendment {
+            SettingsChange::Format(format) => {
+                fleet_settings.format = fleet_settings.format.max(format)
+            }
+            SettingsChange::Backups { root, period, keep } => {
+                let Some(root) =
+                    root.or_else(|| Some(fleet_settings.backups.as_ref()?.root.clone()))
+                else {
+                    return rows.conclude(Err(Error::no_vault())).await;
+                };
+                let policy = fleet_settings.backups.get_or_insert_with(|| BackupPolicy {
+                    root: root.clone(),
+                    period: Some(BACKUP_PERIOD),
+                    keep: BACKUPS_KEPT,
+                    cluster: self.cluster().env().random_u64() as u32,
+                });
+                (policy.root, policy.keep) = (root, keep.unwrap_or(policy.keep));
+                policy.period = period.or(policy.period).filter(|period| !period.is_zero());
+            }
+        }
+        rows.publish(&self.directory.feed, Change::FleetSettings(fleet_settings.clone())).await?;
+        Ok(fleet_settings)
+    }
+}

@@ -1,0 +1,184 @@
+//! What stands before every call that needs a token: who calls, whether they may, and the record of it.
+//!
+//! A call is the operator's unless it is listed in [`FOR_CUSTOMERS`], and the handler of each that is
+//! takes the caller's [`Scope`].
+
+use axum::body::{Body, to_bytes};
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use rookery_auth::Origin;
+use serde_json::{Map, Value};
+
+use super::{BODY_BYTES_MAX, LAYOUT_BYTES_MAX, Shared};
+use crate::api::{AuditEntry, Failure};
+use crate::calls::{CHANGE_PATIENCE, CHECK_PATIENCE};
+use crate::{Bearer, Control, Error, Result, Scope};
+
+const FOR_CUSTOMERS: [(&str, &str); 22] = [
+    ("GET", "/v1/databases"),
+    ("POST", "/v1/databases"),
+    ("GET", "/v1/databases/{name}"),
+    ("PATCH", "/v1/databases/{name}"),
+    ("DELETE", "/v1/databases/{name}"),
+    ("POST", "/v1/databases/{name}/passwords"),
+    ("DELETE", "/v1/databases/{name}/passwords"),
+    ("PUT", "/v1/databases/{name}/connections"),
+    ("GET", "/v1/databases/{name}/activity"),
+    ("GET", "/v1/databases/{name}/sessions"),
+    ("GET", "/v1/databases/{name}/aborts"),
+    ("GET", "/v1/databases/{name}/usage"),
+    ("GET", "/v1/search"),
+    ("GET", "/v1/databases/{name}/state"),
+    ("GET", "/v1/databases/{name}/backups"),
+    ("POST", "/v1/databases/{name}/backups"),
+    ("POST", "/v1/restores"),
+    ("GET", "/v1/quota"),
+    ("GET", "/v1/quota/{customer}"),
+    ("GET", "/v1/tokens"),
+    ("POST", "/v1/tokens"),
+    ("DELETE", "/v1/tokens/{id}"),
+];
+/// All that the audit log keeps of a body. The rest may be a tenant's keys, or somebody's secret.
+const AUDITED_FIELDS: [&str; 14] = [
+    "name",
+    "customer",
+    "operator",
+    "databases",
+    "size_bytes",
+    "tps",
+    "partition",
+    "partitions",
+    "to",
+    "cell",
+    "on",
+    "from",
+    "every_seconds",
+    "keep",
+];
+/// They name no tenant, and are needed most from a node that is alone.
+const METRICS: &str = "/metrics";
+/// Nor does this, which says what the node waits for.
+const NODE_STATUS: &str = "/v1/node";
+const AUDITED_CHARACTERS_MAX: usize = 200;
+const NEEDS_TLS: &str = "this API needs TLS: use https:// on the same port, or the `rookery` command. \
+                         The token that you sent was not looked at, but others may have seen it";
+
+pub async fn guard(State(control): Shared, request: Request, next: Next) -> Response {
+    let origin = request.extensions().get::<Origin>().copied();
+    let mut entry = AuditEntry {
+        unix_micros: control.cluster.env().wall_clock().0,
+        node: control.agent.me().name,
+        address: origin.map(|origin| origin.address.to_string()).unwrap_or_default(),
+        token: None,
+        customer: None,
+        method: abridge(request.method().as_str()),
+        path: abridge(request.uri().path()),
+        details: String::new(),
+        status: None,
+    };
+    let response = if origin.is_some_and(|origin| origin.needs_tls) {
+        Error::Forbidden(NEEDS_TLS.into()).into_response()
+    } else if let Some(bearer) = token(&request).and_then(|token| control.recognize(token)) {
+        entry.token = Some(bearer.token.to_string());
+        entry.customer = bearer.scope.customer().map(str::to_owned);
+        let response = serve(&control, &bearer, request, next, &mut entry).await;
+        (Extension(bearer), response).into_response()
+    } else {
+        unauthorized()
+    };
+    record(&control, AuditEntry { status: Some(response.status().as_u16()), ..entry }).await;
+    response
+}
+
+async fn serve(
+    control: &Control,
+    bearer: &Bearer,
+    mut request: Request,
+    next: Next,
+    entry: &mut AuditEntry,
+) -> Result<Response> {
+    if control.is_too_eager(&bearer.scope) {
+        let error = "this customer is calling too often; try again in a second".into();
+        return Ok((StatusCode::TOO_MANY_REQUESTS, Json(Failure { error })).into_response());
+    }
+    let route = request.extensions().get().map_or("", MatchedPath::as_str);
+    if bearer.scope != Scope::Operator
+        && !FOR_CUSTOMERS.contains(&(request.method().as_str(), route))
+    {
+        return Err(Error::not_for_customers());
+    }
+    if !request.method().is_safe() {
+        if bearer.read_only {
+            return Err(Error::Forbidden("this token may only read".into()));
+        }
+        // The body comes first, or one that is held back would outlast its token's revocation.
+        let (head, body) = request.into_parts();
+        let bytes_max =
+            if bearer.scope == Scope::Operator { LAYOUT_BYTES_MAX } else { BODY_BYTES_MAX };
+        let Ok(body) = to_bytes(body, bytes_max).await else {
+            let error = format!("the body was cut short, or has more than {bytes_max} bytes");
+            return Ok((StatusCode::PAYLOAD_TOO_LARGE, Json(Failure { error })).into_response());
+        };
+        entry.details = details(&body);
+        if !control.may_still_change(bearer, CHANGE_PATIENCE).await? {
+            return Ok(unauthorized());
+        }
+        // The caller may hang up, or this node die, with the change made and no answer to record.
+        record(control, entry.clone()).await;
+        request = Request::from_parts(head, Body::from(body));
+    } else {
+        let is_valid = match route {
+            METRICS => true,
+            NODE_STATUS => control.is_valid_by_mirror(bearer).await?,
+            _ => control.is_still_valid(bearer, CHECK_PATIENCE).await?,
+        };
+        if !is_valid {
+            return Ok(unauthorized());
+        }
+    }
+    request.extensions_mut().insert(bearer.scope.clone());
+    Ok(next.run(request).await)
+}
+
+/// A call that comes from no address was passed on by another node, which records it.
+async fn record(control: &Control, entry: AuditEntry) {
+    if !entry.address.is_empty() {
+        control.audit(entry).await;
+    }
+}
+
+fn token(request: &Request) -> Option<&str> {
+    let header = request.headers().get(header::AUTHORIZATION)?.to_str().ok()?;
+    let (scheme, token) = header.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
+fn unauthorized() -> Response {
+    let error = "the token is missing, or is not this cluster's".into();
+    let challenge = [(header::WWW_AUTHENTICATE, "Bearer")];
+    (StatusCode::UNAUTHORIZED, challenge, Json(Failure { error })).into_response()
+}
+
+fn details(body: &[u8]) -> String {
+    let body = if body.len() <= BODY_BYTES_MAX { body } else { &[] };
+    let fields: Map<String, Value> = serde_json::from_slice(body).unwrap_or_default();
+    let detail = |&name: &&str| {
+        let value = fields.get(name).filter(|value| !value.is_null())?;
+        Some(format!("{name}={}", abridge(&value.to_string())))
+    };
+    Vec::from_iter(AUDITED_FIELDS.iter().filter_map(detail)).join(" ")
+}
+
+/// Short, and safe to show on a terminal. A token that was given in place of an id is left out.
+fn abridge(text: &str) -> String {
+    let shown = |character: char| if character.is_ascii_graphic() { character } else { '?' };
+    let hide = |part: &str| match part.len() > 64 && part.starts_with("rk_") {
+        true => "rk_...".to_owned(),
+        false => part.to_owned(),
+    };
+    let text = Vec::from_iter(text.split('/').map(hide)).join("/");
+    text.chars().take(AUDITED_CHARACTERS_MAX).map(shown).collect()
+}

@@ -1,0 +1,190 @@
+//! The control plane: which tenants and nodes exist, and which nodes keep whose replicas.
+//!
+//! The truth is the `directory`: rows in one partition, replicated like any tenant's and changed
+//! by ordinary transactions at its leader, so no single process matters. Every node follows the
+//! directory's feed of changes into a `mirror`, which is all that a gateway needs, so tenants go
+//! on while the directory is down (R12). An `agent` on every node does what only that node can.
+//!
+//! [`Control`] offers the `calls` of customers and operators on any node, and [`http`] is a thin
+//! layer over it. Everything else uses only `Env`, `Network` and `Cluster` (R7).
+//!
+//! The directory's leader also runs the autopilot, which moves tenants by what each node's
+//! `machine` reports them to use.
+//!
+//! All of that is one cell. A large fleet has several, and `cells` is how they reach each other.
+
+mod agent;
+pub mod api;
+mod bootstrap;
+mod calls;
+mod cells;
+mod clock;
+mod connections;
+mod credentials;
+mod damage;
+mod directory;
+mod error;
+pub mod http;
+mod isolation;
+mod local_state;
+mod lost_disks;
+mod machine;
+mod mirror;
+mod names;
+mod nested_lock;
+mod node_sync;
+mod orders;
+mod placement;
+mod probes;
+mod rebuilding;
+mod record;
+mod revocations;
+mod salvage;
+mod strays;
+mod strikes;
+mod tenants;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rookery_auth::Keyring;
+use rookery_backup::{BackupStore, Backups, Site};
+use rookery_cluster::Cluster;
+use rookery_coordinator::Coordinator;
+use rookery_runtime::{Moment, NodeInfo, ServiceId};
+use rookery_storage::Store;
+
+pub use calls::{Bearer, Gauge, Scope};
+pub use cells::{CELL_NODES_DEFAULT, directory_of};
+pub use connections::{Connections, Entered};
+pub use credentials::password_id;
+pub use damage::Prospect;
+pub use error::{Error, Result};
+pub use machine::{Commons, Machine};
+pub use names::{NAME_LIFETIME, NameSettings, Names};
+pub use strikes::Strikes;
+pub use tenants::{Edition, Tenant, Tenants};
+
+use crate::agent::Agent;
+use crate::directory::Directory;
+use crate::local_state::LocalState;
+use crate::mirror::Mirror;
+
+pub struct Settings {
+    /// The same on every node. Passwords and the operator's token are derived from it.
+    pub keyring: Keyring,
+    /// The `host:port` in the URLs that customers are given.
+    pub public_address: String,
+    /// With these, each database has a host of its own instead.
+    pub names: Option<NameSettings>,
+    pub urls_require_tls: bool,
+    /// The nodes that this one was told to join, and has no link to at the moment.
+    pub absent_seeds: Box<dyn Fn() -> Vec<String> + Send + Sync>,
+    pub machine: Arc<dyn Machine>,
+    /// About how many nodes make a cell.
+    pub cell_nodes: usize,
+    pub backup_store: Arc<dyn BackupStore>,
+    pub site: Site,
+}
+
+/// One node's part of the control plane, and its door to the rest.
+pub struct Control {
+    cluster: Arc<Cluster>,
+    coordinator: Arc<Coordinator>,
+    backups: Arc<Backups>,
+    mirror: Arc<Mirror>,
+    agent: Arc<Agent>,
+    tenants: Arc<Tenants>,
+    keyring: Keyring,
+    /// By customer, for those that have called in the last two seconds.
+    calls_paid_until: Mutex<BTreeMap<Arc<str>, Moment>>,
+    gauges: Mutex<Vec<Gauge>>,
+    pub strikes: Arc<Strikes>,
+    pub names: Option<Arc<Names>>,
+    public_address: String,
+    urls_require_tls: bool,
+}
+
+impl Control {
+    /// Blocks while it loads the mirror from `store`, in which it owns the keys from `0xFF` on.
+    pub fn start(
+        cluster: Arc<Cluster>,
+        coordinator: Arc<Coordinator>,
+        store: Arc<dyn Store>,
+        settings: Settings,
+    ) -> rookery_storage::Result<Arc<Control>> {
+        let local_state = LocalState::new(cluster.env().clone(), store);
+        let joining = cells::Joining::new(&cluster, &local_state, settings.cell_nodes)?;
+        let (machine, has_names) = (settings.machine.clone(), settings.names.is_some());
+        let mirror = Mirror::start(cluster.clone(), local_state.clone(), machine, has_names)?;
+        let agent = Agent::new(
+            cluster.clone(),
+            mirror.clone(),
+            local_state,
+            joining,
+            settings.absent_seeds,
+            settings.machine,
+        )?;
+        cluster.network().serve(ServiceId::Agent, agent.clone());
+        let backups = Backups::start(
+            cluster.clone(),
+            coordinator.clone(),
+            settings.backup_store,
+            settings.site,
+        );
+        let directory = Directory::service(agent.clone(), coordinator.clone(), backups.clone());
+        cluster.serve(ServiceId::Directory, directory);
+        cluster.env().spawn(node_sync::run(agent.clone()));
+        cluster.env().spawn(rebuilding::watch(agent.clone()));
+        cluster.env().spawn(strays::watch(agent.clone()));
+        cluster.env().spawn(lost_disks::watch(agent.clone()));
+        cluster.env().spawn(isolation::watch(agent.clone()));
+        cells::start(&agent);
+        let control = Arc::new(Control {
+            tenants: Arc::new(Tenants::new(agent.clone(), coordinator.clone())),
+            names: settings.names.map(|names| Arc::new(Names::new(agent.clone(), names))),
+            strikes: Arc::new(Strikes::new(cluster.env().clone())),
+            cluster,
+            coordinator,
+            backups,
+            mirror,
+            agent,
+            keyring: settings.keyring,
+            calls_paid_until: Mutex::default(),
+            urls_require_tls: settings.urls_require_tls,
+            gauges: Mutex::default(),
+            public_address: settings.public_address,
+        });
+        let (agent, tenants) = (control.agent.clone(), control.tenants());
+        control.cluster.env().spawn(isolation::make_up_for_absences(agent, tenants));
+        control
+            .cluster
+            .network()
+            .serve(ServiceId::Cell, cells::CellRequest::service(control.clone()));
+        Ok(control)
+    }
+
+    fn withdrawer(&self) -> revocations::Withdrawer<'_> {
+        revocations::Withdrawer { agent: &self.agent, coordinator: &self.coordinator }
+    }
+
+    fn names(&self) -> Result<&Names> {
+        let refusal = || Error::Unavailable("the node has no --dns-zone; give all the same".into());
+        self.names.as_deref().ok_or_else(refusal)
+    }
+
+    /// The nodes that this one's disk tells of, in any cell. There are none on a blank disk.
+    pub fn known_nodes(&self) -> Vec<NodeInfo> {
+        let contacts = self.agent.cells().into_iter().flat_map(|cell| self.agent.contacts(cell));
+        contacts.chain(self.agent.roster()).chain(self.agent.visitors()).collect()
+    }
+
+    pub fn connections(&self) -> Arc<Connections> {
+        self.agent.connections.clone()
+    }
+
+    pub fn tenants(&self) -> Arc<Tenants> {
+        self.tenants.clone()
+    }
+}

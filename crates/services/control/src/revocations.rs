@@ -1,0 +1,77 @@
+//! Having a tenant's own partitions record the end of a password, or a suspension.
+//!
+//! WITHDRAW-1. A transaction may run at any partition, so the order is answered once all have it.
+//! WITHDRAW-2. The home has it first, and only then is the list of partitions read. A split copies what
+//!     the home has to its new partitions before it moves a row. So neither can miss the other.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use rookery_coordinator::Coordinator;
+use rookery_transaction::Revocations;
+
+use crate::agent::Agent;
+use crate::calls::CHANGE_PATIENCE;
+use crate::directory::Request;
+use crate::record::{PartitionRecord, TenantRecord};
+use crate::{Error, Result};
+
+/// Long enough for a partition to elect a leader.
+const LEADER_PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct Withdrawer<'a> {
+    pub agent: &'a Agent,
+    pub coordinator: &'a Arc<Coordinator>,
+}
+
+impl Withdrawer<'_> {
+    /// `record` is from this cell's mirror.
+    pub async fn withdraw(&self, record: &TenantRecord, more: Revocations) -> Result<()> {
+        let all = self.tell(record, record.home(), more).await?;
+        self.agent.mirror.catch_up(CHANGE_PATIENCE).await?;
+        match self.agent.mirror.tenant(&record.name).filter(|now| now.id == record.id) {
+            Some(record) => self.tell_the_rest(&record, all).await,
+            None => Err(Error::Unavailable(format!(
+                "database {:?} has just been dropped, or has changed cells; try again",
+                record.name
+            ))),
+        }
+    }
+
+    /// Gives every partition that `record` lists what its home has, and `more`.
+    pub async fn spread(&self, record: &TenantRecord, more: Revocations) -> Result<()> {
+        self.tell_the_rest(record, self.tell(record, record.home(), more).await?).await
+    }
+
+    /// Whether the tenant is suspended now.
+    pub async fn ask_root(&self, record: &TenantRecord) -> Result<Revocations> {
+        let request = Request::Suspension(record.id);
+        let suspension =
+            self.agent.ask_directory(self.agent.root(), &request, CHANGE_PATIENCE).await?;
+        Ok(Revocations { suspension, ..Revocations::default() })
+    }
+
+    /// One that is retired serves nobody, unless a split takes it back.
+    async fn tell_the_rest(&self, record: &TenantRecord, all: Revocations) -> Result<()> {
+        let rest = record.serving().skip(1).filter(|_| all != Revocations::default());
+        try_join_all(rest.map(|it| self.tell(record, it, all.clone()))).await.map(drop)
+    }
+
+    async fn tell(
+        &self,
+        record: &TenantRecord,
+        partition: &PartitionRecord,
+        more: Revocations,
+    ) -> Result<Revocations> {
+        record.visitors().iter().for_each(|node| self.agent.cluster.network().introduce(node));
+        let hints = Vec::from_iter(partition.holders());
+        self.coordinator.withdraw(partition.id, &hints, more, LEADER_PATIENCE).await.ok_or_else(|| {
+            Error::Unavailable(format!(
+                "partition {} of database {:?} has no leader to record who may log in; try again, \
+                 or see `rookery fleet status`",
+                partition.id.0, record.name
+            ))
+        })
+    }
+}

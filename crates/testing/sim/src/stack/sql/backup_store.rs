@@ -1,0 +1,130 @@
+//! A place for backups that never loses a file, takes its time, and may be out of order.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rookery_backup::{Address, BackupStore, Error, Listing, Result};
+use rookery_runtime::SharedEnv;
+
+/// Most requests are quick, and a few are slow enough for much to happen meanwhile.
+const LATENCIES_MS: &[u64] = &[0, 1, 1, 1, 2, 2, 5, 40];
+const STALL_POLL: Duration = Duration::from_millis(1);
+
+/// The latencies to draw from, for each way of a request.
+#[derive(Clone, Copy)]
+pub struct Speed {
+    /// While there are none, reads wait.
+    pub reads_ms: &'static [u64],
+    pub writes_ms: &'static [u64],
+}
+
+impl Default for Speed {
+    fn default() -> Speed {
+        Speed { reads_ms: LATENCIES_MS, writes_ms: LATENCIES_MS }
+    }
+}
+
+/// What all nodes see.
+#[derive(Default)]
+pub struct Files {
+    pub by_address: Mutex<BTreeMap<String, Bytes>>,
+    /// The odds that a request fails, before or after it has had its effect. Zero means never.
+    pub failure_odds: AtomicU32,
+    pub speed: Mutex<Speed>,
+    /// While this is set, whoever asks for rows waits.
+    pub withholds_rows: AtomicBool,
+    /// The same, for whoever would remove a file.
+    pub withholds_removals: AtomicBool,
+    /// The next to list this folder sets `withholds_listing`, and waits until that is cleared.
+    pub folder_to_withhold: Mutex<Option<String>>,
+    pub withholds_listing: AtomicBool,
+}
+
+/// One node's way there.
+pub struct SimulatedVault(pub SharedEnv, pub Arc<Files>);
+
+impl SimulatedVault {
+    async fn travel(&self, latencies_ms: fn(Speed) -> &'static [u64]) -> Result<()> {
+        let choices = loop {
+            let choices = latencies_ms(*self.1.speed.lock());
+            if !choices.is_empty() {
+                break choices;
+            }
+            self.0.sleep(STALL_POLL).await;
+        };
+        let latency_ms = choices[self.0.random_u64() as usize % choices.len()];
+        self.0.sleep(Duration::from_millis(latency_ms)).await;
+        match self.0.random_u64().checked_rem(self.1.failure_odds.load(Relaxed).into()) {
+            Some(0) => Err(Error::BackupStore("the vault is out of order".into())),
+            _ => Ok(()),
+        }
+    }
+
+    async fn read<T>(&self, look: impl FnOnce(&BTreeMap<String, Bytes>) -> T) -> Result<T> {
+        self.travel(|speed| speed.reads_ms).await?;
+        let answer = look(&self.1.by_address.lock());
+        self.travel(|speed| speed.reads_ms).await.map(|()| answer)
+    }
+
+    async fn write(&self, change: impl FnOnce(&mut BTreeMap<String, Bytes>)) -> Result<()> {
+        self.travel(|speed| speed.writes_ms).await?;
+        change(&mut self.1.by_address.lock());
+        self.travel(|speed| speed.writes_ms).await
+    }
+}
+
+#[async_trait]
+impl BackupStore for SimulatedVault {
+    async fn put(&self, file: &Address, bytes: Bytes) -> Result<()> {
+        self.write(|files| drop(files.insert(file.to_string(), bytes))).await
+    }
+
+    async fn get(&self, file: &Address) -> Result<Option<Bytes>> {
+        while self.1.withholds_rows.load(Relaxed) && file.to_string().ends_with(".rows") {
+            self.0.sleep(STALL_POLL).await;
+        }
+        self.read(|files| files.get(&file.to_string()).cloned()).await
+    }
+
+    async fn list(&self, folder: &Address) -> Result<Listing> {
+        if self.1.folder_to_withhold.lock().take_if(|it| *it == folder.to_string()).is_some() {
+            self.1.withholds_listing.store(true, Relaxed);
+            while self.1.withholds_listing.load(Relaxed) {
+                self.0.sleep(STALL_POLL).await;
+            }
+        }
+        self.read(|all| {
+            let (prefix, mut folders, mut files) =
+                (format!("{folder}/"), BTreeSet::new(), BTreeMap::new());
+            for (address, bytes) in all {
+                match address.strip_prefix(&prefix).map(|rest| (rest, rest.split_once('/'))) {
+                    Some((_, Some((name, _)))) => drop(folders.insert(name.to_owned())),
+                    Some((name, None)) => drop(files.insert(name.to_owned(), bytes.len() as u64)),
+                    None => {}
+                }
+            }
+            Listing { folders: Vec::from_iter(folders), files }
+        })
+        .await
+    }
+
+    async fn remove(&self, file: &Address) -> Result<()> {
+        while self.1.withholds_removals.load(Relaxed) {
+            self.0.sleep(STALL_POLL).await;
+        }
+        self.write(|files| drop(files.remove(&file.to_string()))).await
+    }
+
+    /// File by file, as in a bucket.
+    async fn remove_folder(&self, folder: &Address) -> Result<()> {
+        for name in self.list(folder).await?.files.keys() {
+            self.remove(&folder.join(name)).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,796 @@
+//! What bounds the bytes that a tenant makes a node store: the disk, its size, and its customer's quota.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use axum::body::Body;
+use axum::http::{Request, Response, StatusCode, header};
+use bytes::Bytes;
+use futures::future::{join, pending};
+use rookery_control::Scope::{self, Operator};
+use rookery_control::api::{
+    BackupSchedule, CreateDatabase, CreatedDatabase, Cut, Database, IssueToken, OrderBackup,
+    ResizeDatabase, RestoreDatabase, SplitDatabase,
+};
+use rookery_control::{Control, Result, http};
+use rookery_layout::PartitionId;
+use rookery_runtime::{Caller, Env, Service, ServiceId};
+use rookery_storage::{Room, Store};
+use rookery_transaction::Leader;
+use tower::ServiceExt;
+
+use super::{SqlSession, SqlStack, Tenant, name, secret};
+use crate::fleet::Fleet;
+use crate::run;
+use crate::stack::Session;
+use crate::world::{Process, World};
+
+const MACHINES: usize = 3;
+const MB: u64 = 1_000_000;
+const RESERVE_BYTES: i64 = 16 << 20;
+/// Long enough for every node to hear of a change.
+const REST: Duration = Duration::from_secs(2);
+
+struct Scene {
+    fleet: Arc<Fleet>,
+    stack: SqlStack,
+}
+
+fn play<F: Future<Output = ()> + Send + 'static>(act: impl FnOnce(Scene) -> F + Send + 'static) {
+    let (world, stack) = (World::new(0), SqlStack::new(1, MACHINES));
+    let outside = Process::new(&world, String::new());
+    let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
+    let scene = Scene { fleet: fleet.clone(), stack };
+    world.block_on(&outside, async move {
+        run::start(&scene.fleet).await;
+        scene.fleet.stack.found(&scene.fleet).await;
+        scene.call(|it| async move { it.autopilot(Some(false)).await }).await.unwrap();
+        let order = BackupSchedule {
+            to: Some("/vault".into()),
+            every_seconds: Some(0),
+            ..Default::default()
+        };
+        scene.call(|it| async move { it.schedule_backups(order).await }).await.unwrap();
+        act(scene).await;
+    });
+    run::end(&fleet);
+}
+
+fn ann() -> Scope {
+    Scope::Customer("ann".into())
+}
+
+/// Adds rows of ten kilobytes each, which compress only so far.
+fn add(rows: usize) -> String {
+    format!(
+        "INSERT INTO t (body) SELECT repeat(md5(random()::text), 312) FROM generate_series(1, {rows})"
+    )
+}
+
+impl Scene {
+    async fn call<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        call: impl FnOnce(Arc<Control>) -> F + Send + 'static,
+    ) -> Result<T> {
+        self.stack.control(&self.fleet, call).await.unwrap()
+    }
+
+    fn enter(&self, created: CreatedDatabase) -> SqlSession {
+        let (credentials, tenants) = (created.url.parse().unwrap(), &self.stack.listing.tenants);
+        tenants.lock().push(Tenant { credentials, partitions: Vec::new(), split: None });
+        let tenant = tenants.lock().len() - 1;
+        SqlSession::new(&self.fleet, &self.stack.listing, tenant)
+    }
+
+    /// The next tenant, with a table `t`.
+    async fn create(&self, tenant: usize, size_bytes: u64, partitions: usize) -> SqlSession {
+        let order = CreateDatabase { name: name(tenant), size_bytes, tps: 100, customer: None };
+        let created = self.call(|it| async move { it.create_database(&ann(), order, None).await });
+        let mut session = self.enter(created.await.unwrap());
+        self.fleet.outside.sleep(REST).await;
+        session.run_script("CREATE TABLE t (id serial PRIMARY KEY, body text)").await.unwrap();
+        if partitions > 1 {
+            let order = SplitDatabase { partitions, by: Cut::Hash };
+            let split =
+                self.call(move |it| async move { it.split_database(&name(tenant), order).await });
+            split.await.unwrap();
+            self.settle(tenant).await;
+        }
+        session
+    }
+
+    async fn settle(&self, tenant: usize) -> Database {
+        let settled = || async {
+            let state =
+                self.call(move |it| async move { it.state_of(&Operator, &name(tenant)).await });
+            let is_busy = |it: &Database| it.backing_up || it.restoring || it.moves_running > 0;
+            state.await.ok().filter(|it| it.failure.is_some() || !is_busy(it))
+        };
+        let state = self.fleet.insist("settle", settled).await;
+        self.fleet.outside.sleep(REST).await;
+        state
+    }
+
+    async fn used_bytes(&self, tenant: usize) -> u64 {
+        let shown =
+            self.call(move |it| async move { it.show_database(&Operator, &name(tenant)).await });
+        shown.await.unwrap().used_bytes
+    }
+
+    async fn resize(&self, scope: Scope, size_bytes: u64) -> Result<Database> {
+        let order = ResizeDatabase { size_bytes: Some(size_bytes), tps: None };
+        self.call(move |it| async move { it.resize_database(&scope, &name(1), order).await }).await
+    }
+
+    async fn resize_over_http(&self, token: &str, field: &str, value: u64) -> StatusCode {
+        self.answer_to_resize(token, format!(r#"{{"{field}": {value}}}"#)).await.status()
+    }
+
+    async fn answer_to_resize(&self, token: &str, body: String) -> Response<Body> {
+        let request = Request::patch(format!("/v1/databases/{}", name(1)))
+            .header(header::AUTHORIZATION, format!("Bearer {token}"))
+            .header(header::CONTENT_TYPE, "application/json")
+            .body(Body::from(body));
+        let call = |control| http::router(control).oneshot(request.unwrap());
+        self.stack.control(&self.fleet, call).await.unwrap().unwrap()
+    }
+
+    async fn token_of_ann(&self) -> String {
+        let order =
+            IssueToken { customer: None, operator: false, read_only: false, label: "".into() };
+        self.call(|it| async move { it.issue_token(&ann(), order).await }).await.unwrap().token
+    }
+
+    /// Has every awake leader of a database's partition keep what `take` returns, for [`REST`].
+    fn at_each_leader<T: Send, F: Future<Output = T> + Send + 'static>(
+        &self,
+        take: impl Fn(Arc<Leader>) -> F,
+    ) {
+        for node in self.fleet.machines().filter_map(|machine| self.fleet.node(machine)) {
+            let leaders = node.cluster.leaders().into_iter();
+            for leader in leaders.filter(|leader| !leader.partition().is_directory()) {
+                let (process, taking) = (node.process.clone(), take(leader));
+                node.process.clone().run(async move {
+                    let _kept = taking.await;
+                    process.sleep(REST).await;
+                });
+            }
+        }
+    }
+
+    async fn back_up(&self) {
+        let order = OrderBackup { force: false };
+        self.call(move |it| async move { it.back_up(&Operator, &name(1), order).await })
+            .await
+            .unwrap();
+        assert_eq!(self.settle(1).await.failure, None);
+    }
+
+    async fn restore(&self) -> Result<CreatedDatabase> {
+        let (name, from) = (name(2), name(1));
+        let order = RestoreDatabase { name, from, size_bytes: None, tps: None, customer: None };
+        self.call(|it| async move { it.restore_database(&ann(), order, None).await }).await
+    }
+
+    async fn set_room(&self, machine: usize, spare_bytes: i64) {
+        let (reserve_bytes, is_exhausted) = (RESERVE_BYTES as u64, spare_bytes <= -RESERVE_BYTES);
+        let room = Room { spare_bytes, reserve_bytes, is_exhausted };
+        self.fleet.node(machine).unwrap().store.set_room(room);
+        self.fleet.outside.sleep(REST).await;
+    }
+}
+
+async fn states(session: &mut SqlSession, scripts: &[&str]) -> String {
+    let mut states = Vec::new();
+    for script in scripts {
+        states.push(session.state_after(script).await);
+    }
+    states.join(" ")
+}
+
+#[test]
+fn any_replicas_full_disk_refuses_growth_first_and_deletes_never() {
+    for (machine, partitions) in (0..MACHINES).flat_map(|it| [(it, 1), (it, 2)]) {
+        play(async move |scene| {
+            let mut large = scene.create(1, 1000 * MB, partitions).await;
+            let mut small = scene.create(2, 1000 * MB, 1).await;
+            large.run_script(&add(500)).await.unwrap();
+            let (update, delete) =
+                ("UPDATE t SET body = upper(body) WHERE id = 500", "DELETE FROM t WHERE id < 9");
+            let scripts = [&add(1), update, delete, "SELECT count(*) FROM t"];
+            for (spare_bytes, of_large, of_small) in [
+                (RESERVE_BYTES, "ok ok ok ok", "ok"),
+                (0, "53100 ok ok ok", "ok"),
+                (-RESERVE_BYTES / 4, "53100 53100 ok ok", "ok"),
+                (-RESERVE_BYTES / 4 * 3, "53100 53100 ok ok", "53100"),
+            ] {
+                scene.set_room(machine, spare_bytes).await;
+                assert_eq!(states(&mut large, &scripts).await, of_large, "with {spare_bytes}");
+                assert_eq!(small.state_after(&add(1)).await, of_small, "with {spare_bytes}");
+            }
+            let staged = format!("BEGIN; {}", add(2000));
+            let scripts = [&staged, "ROLLBACK", "DELETE FROM t WHERE id < 400", "TRUNCATE t"];
+            assert_eq!(states(&mut large, &scripts).await, "53100 ok ok ok");
+            assert_eq!(small.state_after("DROP TABLE t").await, "ok");
+            scene.set_room(machine, RESERVE_BYTES).await;
+            assert_eq!(states(&mut large, &[&add(1), &add(1000)]).await, "ok 53100");
+        });
+    }
+}
+
+/// Among other tenants, a transaction is staged half a megabyte at a time.
+#[test]
+fn a_large_transaction_of_a_small_database_logs_nothing_in_the_reserve() {
+    play(async |scene| {
+        let mut session = scene.create(1, 1000 * MB, 1).await;
+        scene.stack.settled(&scene.fleet, 1).await.unwrap();
+        scene.set_room(1, 0).await;
+        assert_eq!(session.state_after(&add(1)).await, "ok");
+        let (_, leader) = scene.fleet.leader_of(scene.fleet.stack.partitions(1)[0]).unwrap();
+        assert!(leader.admit_growth(MB / 2).is_err());
+    });
+}
+
+#[test]
+fn a_delete_whose_keys_the_disks_cannot_take_is_refused_and_holds_no_smaller_one_up() {
+    play(async |scene| {
+        let mut session = scene.create(1, 1000 * MB, 1).await;
+        let fill = "CREATE TABLE k (n int, key text, PRIMARY KEY (n, key));
+            INSERT INTO k SELECT n, repeat('x', 1000) FROM generate_series(1, 12000) n";
+        session.run_script(fill).await.unwrap();
+        let all = "DELETE FROM k WHERE n > 0";
+        let open = format!("BEGIN; {all}");
+        scene.set_room(1, 0).await;
+        assert_eq!(session.state_after(all).await, "53100");
+        scene.fleet.outside.sleep(REST).await;
+        assert_eq!(session.state_after("DELETE FROM k WHERE n < 2000").await, "ok");
+
+        scene.set_room(1, -RESERVE_BYTES).await;
+        assert_eq!(session.state_after("DELETE FROM k WHERE n < 2500").await, "ok");
+        scene.set_room(2, -RESERVE_BYTES).await;
+        assert_eq!(states(&mut session, &[&open, "ROLLBACK"]).await, "53100 ok");
+        let scripts =
+            ["DELETE FROM k WHERE n < 3000", "DELETE FROM k WHERE n < 2505", "DROP TABLE k"];
+        assert_eq!(states(&mut session, &scripts).await, "53100 ok ok");
+    });
+}
+
+#[test]
+fn a_reader_does_not_keep_deletes_from_freeing_a_disk_that_is_nearly_full() {
+    play(async |scene| {
+        let mut session = scene.create(1, 1000 * MB, 1).await;
+        let fill = "CREATE TABLE k (n int, key text, PRIMARY KEY (n, key));
+            INSERT INTO k SELECT n, repeat('x', 1000) FROM generate_series(1, 5000) n";
+        session.run_script(fill).await.unwrap();
+        let mut reader = SqlSession::new(&scene.fleet, &scene.stack.listing, 1);
+        reader.run_script("BEGIN READ ONLY; SELECT count(*) FROM k").await.unwrap();
+        session.run_script("DELETE FROM k WHERE n > 0").await.unwrap();
+        scene.fleet.outside.sleep(REST).await;
+        let made = |machine| scene.fleet.node(machine).unwrap().store.temporary_files_made();
+        let files_made = || (0..MACHINES).map(made).sum::<usize>();
+        let before = files_made();
+        for machine in 0..MACHINES {
+            scene.set_room(machine, -RESERVE_BYTES / 4 * 3).await;
+        }
+        assert!(files_made() > before, "its snapshot is still in the store");
+        let rows = reader.query("SELECT count(*) FROM k", false).await.unwrap();
+        assert_eq!(rows, [[Some("5000".to_owned())]]);
+    });
+}
+
+#[test]
+fn a_replica_whose_disk_is_exhausted_catches_up_only_once_it_has_room() {
+    play(async |scene| {
+        let mut session = scene.create(1, 1000 * MB, 1).await;
+        let follower = 1;
+        let node = scene.fleet.node(follower).unwrap();
+        node.process.set_paused(true);
+        scene.fleet.outside.sleep(5 * REST).await;
+        let write = async || {
+            let mut session = SqlSession::new(&scene.fleet, &scene.stack.listing, 1);
+            crate::stack::Session::enter_by(&mut session, 0);
+            session.run_script(&add(300)).await.ok()
+        };
+        scene.fleet.insist("write without it", write).await;
+        scene.set_room(follower, -RESERVE_BYTES).await;
+        let before = node.store.written_bytes();
+        node.process.set_paused(false);
+        scene.fleet.outside.sleep(5 * REST).await;
+        assert!(node.store.written_bytes() - before < MB);
+        scene.set_room(follower, RESERVE_BYTES).await;
+        session.count("t").await;
+        let has_caught_up = async || (node.store.written_bytes() - before > 2 * MB).then_some(());
+        scene.fleet.insist("catch up", has_caught_up).await;
+    });
+}
+
+#[test]
+fn open_transactions_stage_only_so_much_between_them() {
+    play(async |scene| {
+        let mut first = scene.create(1, 10 * MB, 1).await;
+        let mut second = SqlSession::new(&scene.fleet, &scene.stack.listing, 1);
+        let churn = |times| format!("{}; DELETE FROM t WHERE id > 0;", add(900)).repeat(times);
+        assert_eq!(first.state_after(&format!("BEGIN; {}", churn(12))).await, "53100");
+        let fill = "CREATE TABLE u AS SELECT repeat('x', 9999) FROM generate_series(1, 900); DROP TABLE u;";
+        let (most, more) = (format!("BEGIN; {}", fill.repeat(6)), churn(4));
+        assert_eq!(states(&mut first, &["ROLLBACK", &most]).await, "ok ok");
+        assert_eq!(second.state_after(&more).await, "53100");
+        assert_eq!(first.state_after("COMMIT").await, "ok");
+        assert_eq!(second.state_after(&more).await, "ok");
+    });
+}
+
+#[test]
+fn idempotency_keys_count_toward_the_size_also_once_restored() {
+    for partitions in [1, 2] {
+        play(async move |scene| {
+            let mut session = scene.create(1, MB, partitions).await;
+            let claim = |keys: std::ops::Range<usize>| {
+                let set = |key| format!("SET LOCAL rookery.idempotency_key = '{key:08000}';");
+                format!("BEGIN; {} COMMIT", String::from_iter(keys.map(|key| set(key).repeat(2))))
+            };
+            let scripts = [&claim(0..100), &claim(100..200), "ROLLBACK"];
+            assert_eq!(states(&mut session, &scripts).await, "ok 53100 ok");
+            let used_bytes = scene.used_bytes(1).await;
+            assert!((800_000..810_000).contains(&used_bytes), "{used_bytes}");
+            scene.back_up().await;
+            let mut copy = scene.enter(scene.restore().await.unwrap());
+            scene.settle(2).await;
+            assert_eq!(scene.used_bytes(2).await, used_bytes);
+            assert_eq!(copy.state_after(&claim(7..8)).await, "RK001");
+        });
+    }
+}
+
+#[test]
+fn a_full_database_takes_an_idempotency_key_only_with_a_delete() {
+    for partitions in [1, 2] {
+        play(async move |scene| {
+            let mut session = scene.create(1, 10 * MB, partitions).await;
+            session.run_script(&add(40)).await.unwrap();
+            scene.resize(Operator, scene.used_bytes(1).await - 100_000).await.unwrap();
+            let keyed =
+                |sql| format!("BEGIN; SET LOCAL rookery.idempotency_key = '{sql}'; {sql}; COMMIT");
+            let (update, delete) =
+                (keyed("UPDATE t SET body = body"), keyed("DELETE FROM t WHERE id = 1"));
+            let scripts =
+                [&*update, "ROLLBACK", &delete, &delete, "ROLLBACK", &keyed("TRUNCATE t")];
+            assert_eq!(states(&mut session, &scripts).await, "53100 ok ok RK001 ok ok");
+        });
+    }
+}
+
+#[test]
+fn a_statement_that_outlasts_a_resize_commits_only_within_the_new_size() {
+    for partitions in [1, 2] {
+        play(async move |scene| {
+            let mut session = scene.create(1, 10 * MB, partitions).await;
+            let slow = format!("{} WHERE (SELECT pg_sleep(5)) IS NOT NULL", add(30));
+            for (sizes, expected) in [(&[1000, MB][..], "ok"), (&[MB / 2], "53100")] {
+                let resize = async {
+                    scene.fleet.outside.sleep(REST).await;
+                    for &size_bytes in sizes {
+                        scene.resize(ann(), size_bytes).await.unwrap();
+                    }
+                };
+                assert_eq!(futures::join!(session.state_after(&slow), resize).0, expected);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_customer_cannot_hold_more_than_the_size_that_its_quota_counts() {
+    for partitions in [1, 2] {
+        play(async move |scene| {
+            let mut session = scene.create(1, 10 * MB, partitions).await;
+            assert_eq!(session.state_after(&format!("BEGIN; {}", add(300))).await, "ok");
+            scene.resize(ann(), MB).await.unwrap();
+            assert_eq!(session.state_after("COMMIT").await, "53100");
+
+            scene.resize(ann(), 10 * MB).await.unwrap();
+            session.run_script(&add(300)).await.unwrap();
+            let refusal = scene.resize(ann(), MB).await.unwrap_err();
+            assert!(refusal.to_string().contains("the database holds 3.0 MB"), "{refusal}");
+
+            scene.resize(Operator, 1).await.unwrap();
+            scene.back_up().await;
+            let size_bytes = scene.restore().await.unwrap().database.size_bytes;
+            assert_eq!(size_bytes, scene.used_bytes(1).await);
+        });
+    }
+}
+
+#[test]
+fn a_commit_and_a_shrinking_that_leaves_it_no_room_do_not_both_succeed() {
+    play(async |scene| {
+        let (mut session, mut ends) = (scene.create(1, 10 * MB, 1).await, Vec::new());
+        for step in 0..40 {
+            assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
+            let commit = async {
+                scene.fleet.outside.sleep(step * step * Duration::from_micros(200)).await;
+                session.state_after("COMMIT").await == "ok"
+            };
+            let (is_committed, resized) = join(commit, scene.resize(ann(), MB / 100)).await;
+            let size_bytes = scene.settle(1).await.size_bytes;
+            assert_eq!(size_bytes, if resized.is_ok() { MB / 100 } else { 10 * MB });
+            assert!(scene.used_bytes(1).await <= size_bytes, "at step {step}");
+            ends.push(is_committed);
+            scene.resize(ann(), 10 * MB).await.unwrap();
+            session.run_script("DELETE FROM t").await.unwrap();
+        }
+        assert!(ends[0] && !ends[ends.len() - 1], "the race was missed: {ends:?}");
+    });
+}
+
+/// A snapshot keeps the gate closed, so neither count of the shrinking has the commit.
+#[test]
+fn a_commit_that_waits_at_the_gate_is_judged_by_a_size_that_came_meanwhile() {
+    for partitions in [1, 2] {
+        play(async move |scene| {
+            let mut session = scene.create(1, 10 * MB, partitions).await;
+            for (size_bytes, state) in [(MB, "ok"), (MB / 7, "53100")] {
+                assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
+                scene.at_each_leader(|leader| async move {
+                    let mut reader = leader.begin(None).unwrap();
+                    assert!(reader.close_gate(REST).await.unwrap());
+                    reader
+                });
+                scene.fleet.outside.sleep(REST / 10).await;
+                let resize = async {
+                    scene.fleet.outside.sleep(REST / 10).await;
+                    scene.resize(ann(), size_bytes).await.unwrap();
+                };
+                assert_eq!(join(session.state_after("COMMIT"), resize).await.0, state);
+                assert!(scene.used_bytes(1).await <= size_bytes, "in {partitions}");
+            }
+        });
+    }
+}
+
+/// Across partitions, a commit that has been judged may not have reached any log yet.
+#[test]
+fn a_shrinking_waits_for_a_commit_that_has_passed_the_gate() {
+    play(async |scene| {
+        scene.create(1, 10 * MB, 2).await.run_script(&add(10)).await.unwrap();
+        let began = scene.fleet.outside.now();
+        scene.at_each_leader(|leader| async move {
+            let (transaction, anchor_guard) = leader.anchor(None).await.unwrap();
+            anchor_guard.pass_gate().await.unwrap();
+            (transaction, anchor_guard)
+        });
+        scene.fleet.outside.sleep(REST / 10).await;
+        scene.resize(ann(), MB).await.unwrap();
+        // A machine's clock may run fast.
+        assert!(scene.fleet.outside.now() - began > REST / 2);
+    });
+}
+
+/// So a commit stays while one of its other partitions has no leader.
+#[test]
+fn a_commit_that_never_leaves_the_gate_holds_up_no_resize_and_lets_no_shrinking_stand() {
+    play(async |scene| {
+        scene.create(1, 10 * MB, 2).await.run_script(&add(10)).await.unwrap();
+        scene.at_each_leader(|leader| async move {
+            let (_transaction, anchor_guard) = leader.anchor(None).await.unwrap();
+            anchor_guard.pass_gate().await.unwrap();
+            pending::<()>().await;
+        });
+        scene.fleet.outside.sleep(REST / 10).await;
+        let began = scene.fleet.outside.now();
+        scene.resize(ann(), 20 * MB).await.unwrap();
+        assert!(scene.fleet.outside.now() - began < Duration::from_secs(5));
+        let refusal = scene.resize(ann(), MB).await.unwrap_err();
+        assert!(refusal.to_string().contains("its commits are held up"), "{refusal}");
+        assert_eq!(scene.settle(1).await.size_bytes, 20 * MB);
+    });
+}
+
+#[test]
+fn a_shrinking_that_is_taken_back_undoes_no_later_resize() {
+    play(async |scene| {
+        scene.create(1, 10 * MB, 2).await.run_script(&add(10)).await.unwrap();
+        let (customer, operator) = (scene.token_of_ann().await, secret().operator_token());
+        scene.at_each_leader(|leader| async move {
+            let (_transaction, anchor_guard) = leader.anchor(None).await.unwrap();
+            anchor_guard.pass_gate().await.unwrap();
+            pending::<()>().await;
+        });
+        scene.fleet.outside.sleep(REST / 10).await;
+        assert_eq!(
+            scene.resize_over_http(&customer, "size_bytes", MB).await,
+            StatusCode::SERVICE_UNAVAILABLE
+        );
+        assert_eq!(scene.settle(1).await.size_bytes, 10 * MB);
+
+        let later = async {
+            scene.fleet.outside.sleep(REST / 2).await;
+            scene.resize_over_http(&operator, "size_bytes", 50 * MB).await
+        };
+        let answers = join(scene.resize_over_http(&customer, "size_bytes", MB), later).await;
+        assert_eq!(answers, (StatusCode::SERVICE_UNAVAILABLE, StatusCode::OK));
+        assert_eq!(scene.settle(1).await.size_bytes, 50 * MB);
+    });
+}
+
+/// `Retry-After` says that nothing was changed.
+#[test]
+fn a_shrinking_that_stands_is_not_answered_as_void() {
+    play(async |scene| {
+        drop(scene.create(1, 10 * MB, 1).await);
+        let customer = scene.token_of_ann().await;
+        scene.at_each_leader(|leader| async move {
+            let (_transaction, anchor_guard) = leader.anchor(None).await.unwrap();
+            anchor_guard.pass_gate().await.unwrap();
+            pending::<()>().await;
+        });
+        scene.fleet.outside.sleep(REST / 10).await;
+        let later = async {
+            scene.fleet.outside.sleep(REST / 2).await;
+            scene.resize_over_http(&customer, "tps", 99).await
+        };
+        let body = format!(r#"{{"size_bytes": {MB}}}"#);
+        let (answer, later) = join(scene.answer_to_resize(&customer, body), later).await;
+        assert_eq!((answer.status(), later), (StatusCode::SERVICE_UNAVAILABLE, StatusCode::OK));
+        assert_eq!(scene.settle(1).await.size_bytes, MB);
+        assert_eq!(answer.headers().get(header::RETRY_AFTER), None);
+    });
+}
+
+/// The call's own way back is then refused, since the new rate came later.
+#[test]
+fn a_shrinking_that_was_outgrown_is_taken_back_though_another_call_has_overtaken_it() {
+    play(async |scene| {
+        let mut session = scene.create(1, 10 * MB, 1).await;
+        let (customer, mut raced) = (scene.token_of_ann().await, 0);
+        for step in 0..40 {
+            assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
+            // It keeps the call open for long enough to be overtaken.
+            scene.at_each_leader(|leader| async move {
+                let (transaction, anchor_guard) = leader.anchor(None).await.unwrap();
+                anchor_guard.pass_gate().await.unwrap();
+                (transaction, anchor_guard)
+            });
+            let others = async {
+                scene.fleet.outside.sleep(step * step * Duration::from_micros(50)).await;
+                let is_committed = session.state_after("COMMIT").await == "ok";
+                scene.fleet.outside.sleep(REST / 4).await;
+                assert_eq!(scene.resize_over_http(&customer, "tps", 99).await, StatusCode::OK);
+                is_committed
+            };
+            let (status, is_committed) =
+                join(scene.resize_over_http(&customer, "size_bytes", MB / 100), others).await;
+            raced += usize::from(is_committed && status == StatusCode::SERVICE_UNAVAILABLE);
+            scene.fleet.outside.sleep(REST).await;
+            let settled = scene.settle(1).await;
+            assert_eq!(
+                settled.size_bytes,
+                if is_committed { 10 * MB } else { MB / 100 },
+                "at step {step}"
+            );
+            assert_eq!(settled.tps, 99, "at step {step}");
+            let order = ResizeDatabase { size_bytes: Some(10 * MB), tps: Some(100) };
+            let reset = move |it: Arc<Control>| async move {
+                it.resize_database(&Operator, &name(1), order).await
+            };
+            scene.call(reset).await.unwrap();
+            session.run_script("DELETE FROM t").await.unwrap();
+        }
+        assert!(raced > 0, "the race was missed");
+    });
+}
+
+/// An open bug: see the README's known issues.
+#[test]
+#[should_panic(expected = "was undone")]
+fn a_shrinking_that_is_taken_back_at_once_undoes_no_later_resize() {
+    play(async |scene| {
+        let mut session = scene.create(1, 10 * MB, 1).await;
+        let (customer, operator) = (scene.token_of_ann().await, secret().operator_token());
+        for step in 1..100 {
+            assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
+            let others = async {
+                scene.fleet.outside.sleep(step * Duration::from_micros(100)).await;
+                let later = scene.resize_over_http(&operator, "size_bytes", 50 * MB);
+                join(session.state_after("COMMIT"), later).await.1
+            };
+            let (shrunk, later) =
+                join(scene.resize_over_http(&customer, "size_bytes", MB / 100), others).await;
+            let size_bytes = scene.settle(1).await.size_bytes;
+            if (shrunk, later) == (StatusCode::CONFLICT, StatusCode::OK) {
+                assert_eq!(size_bytes, 50 * MB, "the resize was undone at step {step}");
+            }
+            scene.resize(Operator, 10 * MB).await.unwrap();
+            session.run_script("DELETE FROM t").await.unwrap();
+        }
+    });
+}
+
+/// An open bug: see the README's known issues.
+#[test]
+#[should_panic(expected = "kept its rate")]
+fn a_shrinking_that_the_steward_takes_back_leaves_no_new_rate() {
+    play(async |scene| {
+        let mut session = scene.create(1, 10 * MB, 1).await;
+        let customer = scene.token_of_ann().await;
+        for step in 0..40 {
+            assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
+            scene.at_each_leader(|leader| async move {
+                let (transaction, anchor_guard) = leader.anchor(None).await.unwrap();
+                anchor_guard.pass_gate().await.unwrap();
+                (transaction, anchor_guard)
+            });
+            let others = async {
+                scene.fleet.outside.sleep(step * step * Duration::from_micros(50)).await;
+                session.state_after("COMMIT").await;
+                scene.fleet.outside.sleep(REST / 4).await;
+                scene.resize_over_http(&customer, "size_bytes", MB / 50).await
+            };
+            let body = format!(r#"{{"size_bytes": {}, "tps": 77}}"#, MB / 100);
+            join(scene.answer_to_resize(&customer, body), others).await;
+            scene.fleet.outside.sleep(REST).await;
+            let Database { size_bytes, tps, .. } = scene.settle(1).await;
+            assert_ne!((size_bytes, tps), (10 * MB, 77), "it kept its rate at step {step}");
+            scene.resize(Operator, 10 * MB).await.unwrap();
+            assert_eq!(scene.resize_over_http(&customer, "tps", 100).await, StatusCode::OK);
+            session.run_script("DELETE FROM t").await.unwrap();
+        }
+    });
+}
+
+/// Gets each request only after [`REST`].
+struct Late(Arc<dyn Service>, Arc<Process>);
+
+#[async_trait]
+impl Service for Late {
+    async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
+        self.1.sleep(REST).await;
+        self.0.answer(caller, request).await
+    }
+}
+
+/// An open bug: see the README's known issues.
+#[test]
+#[should_panic(expected = "both succeeded")]
+fn a_commit_that_is_on_its_way_throughout_a_shrinking_is_judged_by_the_new_size() {
+    play(async |scene| {
+        let fleet = &scene.fleet;
+        drop(scene.create(1, 10 * MB, 1).await);
+        let shown = scene.call(|it| async move { it.show_database(&Operator, &name(1)).await });
+        let home = PartitionId(shown.await.unwrap().partitions[0].id);
+        let (leader, _) = fleet.leader_of(home).unwrap();
+        let mut session = SqlSession::new(fleet, &scene.stack.listing, 1);
+        session.enter_by((leader + 1) % MACHINES);
+        assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
+        let process = fleet.node(leader).unwrap().process;
+        fleet.wires.wrap_service(leader, ServiceId::Backend, |it| Arc::new(Late(it, process)));
+        let resize = async {
+            fleet.outside.sleep(REST / 10).await;
+            scene.resize(ann(), MB / 100).await
+        };
+        let (state, resized) = join(session.state_after("COMMIT"), resize).await;
+        let held = scene.used_bytes(1).await;
+        assert!(state != "ok" || resized.is_err(), "both succeeded, and it holds {held} bytes");
+    });
+}
+
+#[test]
+fn a_restore_that_does_not_fit_is_refused_or_else_given_up() {
+    play(async |scene| {
+        scene.create(1, 1000 * MB, 1).await.run_script(&add(500)).await.unwrap();
+        scene.back_up().await;
+        scene.set_room(1, 1000).await;
+        let refusal = scene.restore().await.unwrap_err();
+        assert!(refusal.to_string().contains("no room for the backup"), "{refusal}");
+
+        scene.set_room(1, RESERVE_BYTES).await;
+        let withholds_rows = &scene.stack.listing.files.withholds_rows;
+        withholds_rows.store(true, Relaxed);
+        scene.restore().await.unwrap();
+        scene.set_room(1, 0).await;
+        withholds_rows.store(false, Relaxed);
+        scene.fleet.outside.sleep(20 * REST).await;
+        assert!(scene.settle(2).await.failure.unwrap().contains("has no room for it"));
+    });
+}
+
+#[test]
+fn a_restore_takes_none_of_the_reserve_however_little_it_has_loaded() {
+    play(async |scene| {
+        scene.create(1, 1000 * MB, 1).await.run_script(&add(50)).await.unwrap();
+        scene.back_up().await;
+        let withholds_rows = &scene.stack.listing.files.withholds_rows;
+        withholds_rows.store(true, Relaxed);
+        scene.restore().await.unwrap();
+        scene.set_room(1, 0).await;
+        withholds_rows.store(false, Relaxed);
+        scene.fleet.outside.sleep(20 * REST).await;
+        assert!(scene.settle(2).await.failure.unwrap().contains("has no room for it"));
+    });
+}
+
+#[test]
+fn a_large_row_is_backed_up_in_pieces_and_comes_back_whole() {
+    for partitions in [1, 2] {
+        play(async move |scene| {
+            let mut session = scene.create(1, 1000 * MB, partitions).await;
+            let script = "ALTER TABLE t ADD a text, ADD n int, ADD b text; INSERT INTO t (n) VALUES (1), (2), (3)";
+            session.run_script(script).await.unwrap();
+            for column in ["body", "a", "b"] {
+                let set = format!(
+                    "UPDATE t SET {column} = repeat('{column}' || id, 3000000 / id / id / id)"
+                );
+                session.run_script(&set).await.unwrap();
+            }
+            scene.back_up().await;
+            let files = scene.stack.listing.files.by_address.lock().clone();
+            for (name, file) in files.iter().filter(|it| it.0.ends_with(".rows")) {
+                let unpacked_bytes = u32::from_le_bytes(*file.first_chunk().unwrap());
+                assert!(unpacked_bytes < 10 << 20, "{name} has {unpacked_bytes}");
+            }
+            let mut copy = scene.enter(scene.restore().await.unwrap());
+            scene.settle(2).await;
+            assert_eq!(scene.used_bytes(2).await, scene.used_bytes(1).await);
+            let sums = "SELECT id, n, md5(body), md5(a), md5(b) FROM t ORDER BY id";
+            copy.run_script("").await.unwrap();
+            assert_eq!(
+                copy.query(sums, false).await.unwrap(),
+                session.query(sums, false).await.unwrap()
+            );
+            copy.run_script("UPDATE t SET a = 'small'; DELETE FROM t").await.unwrap();
+            assert_eq!(scene.used_bytes(2).await, 0);
+        });
+    }
+}
+
+/// The commit comes at one moment after another, and the crash as soon as the new size is recorded.
+#[test]
+fn a_shrinking_is_counted_again_though_the_node_that_took_the_call_crashes() {
+    const SMALL: u64 = MB / 100;
+    play(async |scene| {
+        let (fleet, listing) = (&*scene.fleet, &scene.stack.listing);
+        let control = |machine| listing.nodes.lock()[&machine].control.clone();
+        drop(scene.create(1, 10 * MB, 1).await);
+        let mut raced = 0;
+        for step in 0..30 {
+            scene.used_bytes(1).await;
+            let (witness, _) = fleet.leader_of(PartitionId::ROOT).unwrap();
+            let asked = (witness + 1 + step as usize % 2) % MACHINES;
+            listing.pool.lock().clear();
+            let mut session = SqlSession::new(&scene.fleet, listing, 1);
+            session.enter_by(witness);
+            session.run_script("DELETE FROM t").await.unwrap();
+            assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
+            let order = ResizeDatabase { size_bytes: Some(SMALL), tps: None };
+            let (caller, watcher, env) = (control(asked), control(witness), fleet.outside.clone());
+            let resize = async move { caller.resize_database(&ann(), &name(1), order).await };
+            let commit = async {
+                fleet.outside.sleep(step * Duration::from_micros(500)).await;
+                session.state_after("COMMIT").await == "ok"
+            };
+            let crash = async {
+                let is_shrunk = |it: Database| it.size_bytes == SMALL;
+                let shrunk = async move {
+                    while !watcher.state_of(&Operator, &name(1)).await.is_ok_and(is_shrunk) {
+                        env.sleep(Duration::from_micros(200)).await;
+                    }
+                };
+                let seen = fleet.outside.timeout(REST, fleet.on(witness, |_| shrunk)).await;
+                fleet.crash(asked);
+                seen.is_ok()
+            };
+            let (_, (is_committed, was_shrunk)) =
+                join(fleet.on(asked, |_| resize), join(commit, crash)).await;
+            raced += usize::from(is_committed && was_shrunk);
+            fleet.start(asked);
+            fleet.outside.sleep(REST * 5).await;
+            let size_bytes = scene.settle(1).await.size_bytes;
+            assert!(scene.used_bytes(1).await <= size_bytes, "at step {step}");
+            assert!(is_committed || !was_shrunk || size_bytes == SMALL, "at step {step}");
+            scene.resize(ann(), 10 * MB).await.unwrap();
+        }
+        assert!(raced > 0, "the race was missed");
+    });
+}

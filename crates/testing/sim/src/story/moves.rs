@@ -1,0 +1,457 @@
+//! Stories of moves that must end, whatever their tenant does, and without keeping its readers waiting.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{join, join_all};
+use rookery_checker::Failure;
+use rookery_kv::{self as kv, ColumnId, IndexId, Transaction, cells};
+use rookery_layout::PartitionId;
+use rookery_transaction::{GlobalTxnId, Leader};
+
+use super::handovers::leader;
+use super::inside::{create, once};
+use super::unlocked::connect;
+use super::{reshape, schedules, split, spread};
+use crate::fleet::Fleet;
+use crate::scenario::Workload;
+use crate::stack::{Cut, Place};
+
+const INSTANT: Duration = Duration::from_millis(1);
+
+async fn await_that(fleet: &Fleet, is_so: impl Fn() -> bool) {
+    while !is_so() {
+        fleet.outside.sleep(INSTANT).await;
+    }
+}
+
+/// Splits the tenant and merges it again, while a client repeats each script and another only reads.
+/// Returns how many of the scripts have committed.
+async fn split_and_merge_under(fleet: &Arc<Fleet>, scripts: &[String]) -> usize {
+    const READ_MAX: Duration = Duration::from_millis(500);
+    let commits = AtomicUsize::new(0);
+    for slots in [vec![0, 1, 2], vec![0]] {
+        let moving = split(fleet, Cut::by_row(slots)).shared();
+        let write = async |script: &String| {
+            let mut session = connect(fleet, 3, "SELECT").await;
+            while moving.peek().is_none() {
+                match session.query(script, false).await {
+                    Ok(_) => _ = commits.fetch_add(1, Relaxed),
+                    Err(failure) => assert!(matches!(failure, Failure::Refused(_))),
+                }
+            }
+        };
+        let read = async {
+            let mut session = connect(fleet, 3, "SELECT").await;
+            while moving.peek().is_none() {
+                let reading = session.run_script("BEGIN; SELECT FROM items WHERE id = 0; COMMIT");
+                fleet.outside.timeout(READ_MAX, reading).await.expect("it was held up").unwrap();
+                fleet.outside.sleep(20 * INSTANT).await;
+            }
+        };
+        futures::join!(moving.clone(), join_all(scripts.iter().map(write)), read);
+    }
+    commits.into_inner()
+}
+
+/// MOVE-8. Any one of the statements writes more than a batch.
+#[test]
+fn a_move_ends_though_its_tenant_writes_faster_than_it_catches_up() {
+    const COUNTERS: &str = "CREATE TABLE counters (id int PRIMARY KEY, count int);
+        INSERT INTO counters SELECT id, 0 FROM generate_series(0, 79) id";
+    once((Workload::Sql, 0), async |fleet| {
+        let mut session = connect(&fleet, 3, COUNTERS).await;
+        let add = |client: usize| {
+            let (first, last) = (20 * client, 20 * client + 19);
+            format!("UPDATE counters SET count = count + 1 WHERE id BETWEEN {first} AND {last}")
+        };
+        let commits = split_and_merge_under(&fleet, &[0, 1, 2, 3].map(add)).await;
+        let sum = session.query("SELECT sum(count) FROM counters", false).await.unwrap();
+        assert_eq!(sum[0][0], Some((20 * commits).to_string()));
+        session.run_script("DROP TABLE counters").await.unwrap();
+    });
+}
+
+/// MOVE-8. Every key is new, so a round that is left to end leaves a longer one.
+#[test]
+fn a_move_slows_writers_within_the_round_in_which_they_outrun_it() {
+    const LOAD: &str = "INSERT INTO events SELECT FROM generate_series(1, 6000)";
+    const APPEND: &str = "INSERT INTO events SELECT FROM generate_series(1, 200)";
+    once((Workload::Sql, 0), async |fleet| {
+        let mut session = connect(&fleet, 3, "CREATE TABLE events (id serial PRIMARY KEY)").await;
+        let home = leader(&fleet, 0).await;
+        let open_round = || home.state().shadowing.map(|it| it.open_round);
+        session.run_script(&format!("BEGIN; {LOAD}")).await.unwrap();
+        let appending = async {
+            await_that(&fleet, || open_round().is_some()).await;
+            session.run_script("COMMIT").await.unwrap();
+            let loaded_in = open_round().unwrap();
+            while !home.is_throttled() {
+                assert!(open_round().unwrap() <= loaded_in + 1, "the round of the load has ended");
+                session.run_script(APPEND).await.unwrap();
+                fleet.outside.sleep(20 * INSTANT).await;
+            }
+        };
+        join(split(&fleet, Cut::by_row(vec![0, 1])), appending).await;
+        session.run_script("DROP TABLE events").await.unwrap();
+    });
+}
+
+/// Splits a table of 200 rows and any `outliers`. From early in its bulk copy until `is_enough`, a client
+/// inserts the next keys much faster than they are copied.
+async fn split_while_appending(
+    fleet: &Arc<Fleet>,
+    outliers: u64,
+    is_enough: impl Fn(&Leader) -> bool,
+) {
+    let append = |first: u64, rows: u64| {
+        format!("INSERT INTO events SELECT generate_series({first}, {})", first + rows - 1)
+    };
+    let create = "CREATE TABLE events (id int PRIMARY KEY)";
+    let fill = format!("{create}; {}; {}", append(0, 200), append(1 << 30, outliers));
+    let (mut session, home) = (connect(fleet, 3, &fill).await, leader(fleet, 0).await);
+    let appending = async {
+        let is_copying = || home.state().sizes.iter().any(|it| it.0.is_shadow() && it.1.rows > 10);
+        await_that(fleet, is_copying).await;
+        let mut rows = 200;
+        while !is_enough(&home) {
+            assert!(rows < 20_000, "the copy keeps following them");
+            session.run_script(&append(rows, 20)).await.unwrap();
+            rows += 20;
+        }
+        rows
+    };
+    let ((), rows) = join(split(fleet, Cut::by_row(vec![0, 1])), appending).await;
+    let found = session.query("SELECT count(*), max(id) FROM events WHERE id < 1 << 30", false);
+    assert_eq!(found.await.unwrap()[0], [rows, rows - 1].map(|it| Some(it.to_string())));
+    assert_eq!(session.count("events").await, Some(rows + outliers));
+    session.run_script("DROP TABLE events").await.unwrap();
+}
+
+fn is_in_first_round(home: &Leader) -> bool {
+    home.state().shadowing.is_some_and(|it| it.closed_round() == 0)
+}
+
+/// BULK-3.
+#[test]
+fn a_bulk_copy_leaves_rows_that_are_appended_to_the_next_round() {
+    once((Workload::Sql, 0), async |fleet| {
+        let has_ended = |home: &Leader| {
+            assert!(!home.is_throttled(), "it follows them until their writer is slowed");
+            !is_in_first_round(home)
+        };
+        split_while_appending(&fleet, 0, has_ended).await;
+    });
+}
+
+/// MOVE-8. The new keys are not the last, as in an index that starts with a customer or a status.
+#[test]
+fn a_bulk_copy_slows_writers_that_insert_just_ahead_of_it() {
+    once((Workload::Sql, 0), async |fleet| {
+        let is_slowed = |home: &Leader| {
+            assert!(is_in_first_round(home), "they did not keep ahead");
+            home.is_throttled()
+        };
+        split_while_appending(&fleet, 1, is_slowed).await;
+    });
+}
+
+/// MOVE-8. The new rows outnumber those that are copied, but keep no copy from ending.
+#[test]
+fn a_bulk_copy_of_wide_rows_slows_nobody_who_appends_small_ones() {
+    const DOCS: &str = "CREATE TABLE docs (id serial PRIMARY KEY, doc text);
+        INSERT INTO docs (doc) SELECT repeat('x', 32000) FROM generate_series(1, 1200)";
+    const APPEND: &str = "INSERT INTO docs (doc) SELECT '' FROM generate_series(1, 20)";
+    once((Workload::Sql, 0), async |fleet| {
+        let (mut session, home) = (connect(&fleet, 3, DOCS).await, leader(&fleet, 0).await);
+        let appending = async {
+            let is_copying =
+                || home.state().sizes.iter().any(|it| it.0.is_shadow() && it.1.bytes > 200_000);
+            await_that(&fleet, is_copying).await;
+            let began = fleet.outside.now();
+            while is_in_first_round(&home) {
+                assert!(!home.is_throttled(), "it is slowed for nothing");
+                session.run_script(APPEND).await.unwrap();
+                fleet.outside.sleep(20 * INSTANT).await;
+            }
+            assert!(fleet.outside.now() - began > Duration::from_secs(4), "too short to be judged");
+        };
+        join(split(&fleet, Cut::by_row(vec![0, 1])), appending).await;
+        session.run_script("DROP TABLE docs").await.unwrap();
+    });
+}
+
+/// MOVE-8. An index is reloaded in every round, so that no handover is even tried.
+#[test]
+fn a_bulk_copy_that_is_no_smaller_than_the_last_is_a_stall() {
+    const INDEX: IndexId = IndexId(99);
+    once((Workload::Kv, 0), async |fleet| {
+        let home = leader(&fleet, 0).await;
+        let reload = async |keys: u8| {
+            let [mut emptying, mut filling] = [(); 2].map(|()| home.begin(None).unwrap());
+            emptying.discard(INDEX);
+            emptying.commit(None).await.unwrap();
+            for key in 0..keys {
+                filling.insert(INDEX, &[key], cells::single(b"row")).await.unwrap();
+            }
+            filling.commit(None).await.unwrap();
+        };
+        let reloading = async {
+            await_that(&fleet, || home.state().shadowing.is_some()).await;
+            let mut reloaded_in = 0;
+            while !home.is_throttled() {
+                // This lock comes between any two transactions of the move.
+                let mut pause = home.begin(None).unwrap();
+                let round = pause.enter_move().await.unwrap().unwrap().open_round;
+                assert!(round < 10, "round follows round, and nobody is slowed");
+                if std::mem::replace(&mut reloaded_in, round) != round {
+                    reload(3).await;
+                }
+                drop(pause);
+                fleet.outside.sleep(INSTANT).await;
+            }
+            reload(0).await;
+        };
+        join(split(&fleet, Cut::by_row(vec![0, 1])), reloading).await;
+    });
+}
+
+/// OVERFLOW-5.
+#[test]
+fn a_move_leaves_large_rows_with_just_their_pieces_though_they_keep_changing() {
+    const DOCS: &str = "CREATE TABLE docs (id int PRIMARY KEY, doc text, sum text);
+        INSERT INTO docs SELECT generate_series(0, 5), doc, md5(doc) FROM repeat('x', 2500000) doc";
+    const CHECK: &str =
+        "SELECT count(*), sum((length(doc) + 131071) / 131072) FROM docs WHERE md5(doc) = sum";
+    once((Workload::Sql, 0), async |fleet| {
+        let mut session = connect(&fleet, 3, DOCS).await;
+        let rewrite = |id: usize| {
+            let new = "repeat(md5(random()::text), 10000 + (random() * 60000)::int)";
+            format!(
+                "UPDATE docs SET doc = new, sum = md5(new) FROM (SELECT {new} new) it WHERE id = {id}"
+            )
+        };
+        split_and_merge_under(&fleet, &[0, 3, 5].map(rewrite)).await;
+        let found = session.query(CHECK, false).await.unwrap();
+        let home = leader(&fleet, 0).await;
+        let stored = fleet.moved_keys(fleet.leader_of(home.partition()).unwrap().0, &home);
+        let pieces = stored.iter().filter(|it| it.0.is_overflow()).map(|it| it.1).sum::<usize>();
+        assert_eq!(found[0], [6, pieces].map(|it| Some(it.to_string())));
+        session.run_script("DROP TABLE docs").await.unwrap();
+    });
+}
+
+/// OVERFLOW-5. The writer stays open until a row has been copied, and holds up the handover.
+#[test]
+fn a_move_leaves_no_pieces_of_rows_that_shrank_after_they_were_copied() {
+    const DOCS: &str = "CREATE TABLE docs (id int PRIMARY KEY, doc text);
+        INSERT INTO docs SELECT generate_series(0, 11), repeat('x', 500000)";
+    once((Workload::Sql, 0), async |fleet| {
+        let (mut session, home) = (connect(&fleet, 3, DOCS).await, leader(&fleet, 0).await);
+        session.run_script("BEGIN; UPDATE docs SET doc = 'x'").await.unwrap();
+        let shrinking = async {
+            let has_copy =
+                || home.state().sizes.iter().any(|it| it.0.is_shadow() && it.1.bytes > 500_000);
+            await_that(&fleet, has_copy).await;
+            session.run_script("COMMIT").await.unwrap();
+        };
+        join(split(&fleet, Cut::by_row(vec![0, 1])), shrinking).await;
+        let home = leader(&fleet, 0).await;
+        let stored = fleet.moved_keys(fleet.leader_of(home.partition()).unwrap().0, &home);
+        let pieces = stored.iter().filter(|it| it.0.is_overflow()).map(|it| it.1).sum::<usize>();
+        assert_eq!((session.count("docs WHERE doc = 'x'").await, pieces), (Some(12), 0));
+        session.run_script("DROP TABLE docs").await.unwrap();
+    });
+}
+
+/// THROTTLE-2.
+#[test]
+fn a_writer_that_a_move_slows_heeds_its_lock_timeout() {
+    const WRITE: &str = "SET lock_timeout = '200ms'; UPDATE items SET twin = twin WHERE id = 0";
+    once((Workload::Sql, 0), async |fleet| {
+        for slots in [vec![0, 1], vec![0]] {
+            let (mut session, home) = (connect(&fleet, 3, "SELECT").await, leader(&fleet, 0).await);
+            // It keeps the move from ending.
+            let (mut writer, anchor_guard) = home.anchor(None).await.unwrap();
+            writer.intend_to_write().await.unwrap();
+            let writing = async {
+                await_that(&fleet, || home.state().shadowing.is_some()).await;
+                for partition in home.layout().partitions() {
+                    fleet.leader_of(partition).unwrap().1.throttle(Duration::from_secs(2));
+                }
+                assert_eq!(session.state_after(WRITE).await, "55P03");
+                drop((writer, anchor_guard));
+            };
+            join(split(&fleet, Cut::by_row(slots)), writing).await;
+        }
+    });
+}
+
+/// MOVE-8. Each reload is more than a batch.
+#[test]
+fn a_move_ends_though_tables_are_reloaded_again_and_again() {
+    const TABLES: [&str; 2] = ["one", "two"];
+    once((Workload::Sql, 0), async |fleet| {
+        let create = TABLES.map(|it| format!("CREATE TABLE {it} (id int PRIMARY KEY)"));
+        let mut session = connect(&fleet, 3, &create.join(";")).await;
+        let reload = |it| format!("TRUNCATE {it}; INSERT INTO {it} SELECT generate_series(1, 50)");
+        split_and_merge_under(&fleet, &TABLES.map(reload)).await;
+        for table in TABLES {
+            assert_eq!(session.count(table).await, Some(50));
+        }
+        session.run_script("DROP TABLE one, two").await.unwrap();
+    });
+}
+
+/// CATCH-UP-3. The parent changes partitions under the fence.
+#[test]
+fn a_large_family_is_carried_before_the_handover_and_not_in_it() {
+    const NOTES: i64 = 6000;
+    once((Workload::Sql, 0), async |fleet| {
+        reshape(&fleet, fleet.stack.partitions(0)[0], &[2]).await;
+        let fill = format!(
+            "INSERT INTO items (id, birth, twin, family) VALUES (99, 0, 99, 0);
+            INSERT INTO notes (item) SELECT 99 FROM generate_series(1, {NOTES})"
+        );
+        let (mut session, home) = (connect(&fleet, 3, &fill).await, leader(&fleet, 0).await);
+        session.run_script("BEGIN; UPDATE items SET family = 1 WHERE id = 99").await.unwrap();
+        let cut = Cut { rows: Place::ByColumn { changes: true }, ..Cut::by_row(vec![0, 1]) };
+        let watching = async {
+            await_that(&fleet, || home.anchor(None).now_or_never().is_none()).await;
+            session.run_script("COMMIT").await.unwrap();
+            let large_shadows = || {
+                let sizes = home.state().sizes.clone();
+                sizes.iter().filter(|(index, size)| index.is_shadow() && size.rows >= NOTES).count()
+            };
+            let before = large_shadows();
+            await_that(&fleet, || large_shadows() < before).await;
+            assert!(home.state().shadowing.is_some(), "the handover has carried them");
+        };
+        join(split(&fleet, cut), watching).await;
+        let listed = session.query("SELECT FROM notes WHERE item = 99", false).await.unwrap();
+        assert_eq!(listed.len() as i64, NOTES);
+        session.run_script("DELETE FROM items WHERE id = 99").await.unwrap();
+    });
+}
+
+/// MOVE-8. The reader does not heed its nudge, as if it were in a very long call.
+#[test]
+fn a_move_is_called_off_rather_than_abort_a_reader() {
+    once((Workload::Sql, 0), async |fleet| {
+        let home = leader(&fleet, 0).await;
+        let (mut reader, anchor_guard) = home.anchor(None).await.unwrap();
+        reader.enlist(Arc::new(|| {})).unwrap();
+        fleet.stack.order_split(0, Cut::by_row(vec![0, 1]));
+        let has_begun = async || {
+            fleet.stack.pursue_split(&fleet, 0).await;
+            home.state().shadowing
+        };
+        fleet.insist("begin", has_begun).await;
+        let ending = await_that(&fleet, || home.state().shadowing.is_none());
+        fleet.outside.timeout(Duration::from_secs(180), ending).await.expect("it never ends");
+        assert!(home.layout().is_whole() && !home.is_throttled());
+        assert_eq!(reader.reconfirm().await, Ok(()));
+        drop((reader, anchor_guard));
+        split(&fleet, Cut::by_row(vec![0, 1])).await;
+    });
+}
+
+#[test]
+fn a_leader_hands_over_only_once_a_slow_reader_has_given_way() {
+    once((Workload::Kv, 0), async |fleet| {
+        let home = leader(&fleet, 0).await;
+        let mut reader = home.begin(None).unwrap();
+        reader.enlist(Arc::new(|| {})).unwrap();
+        let give_way = async {
+            fleet.outside.sleep(Duration::from_secs(20)).await;
+            assert_eq!(reader.open_view().and_then(|()| reader.keep_view()), Ok(()));
+        };
+        join(reshape(&fleet, home.partition(), &[1, 2, 0]), give_way).await;
+    });
+}
+
+/// It waits for a lock at its anchor, so it has told no other partition that it writes.
+#[test]
+fn a_leader_does_not_take_a_writer_that_has_only_read_there_for_a_reader() {
+    const READ: &str = "BEGIN; SELECT FROM items WHERE id = 0; SELECT FROM items WHERE id = 1";
+    const WRITE: &str = "UPDATE items SET twin = twin WHERE id = 0";
+    once((Workload::Sql, 0), async |fleet| {
+        spread(&fleet, Place::ByKey).await;
+        let mut holder = connect(&fleet, 3, &format!("BEGIN; {WRITE}")).await;
+        let (mut waiter, other) = (connect(&fleet, 3, READ).await, leader(&fleet, 1).await);
+        let mut heirs = other.voters().into_iter().filter_map(|it| fleet.machine_of(it));
+        let moving = async {
+            fleet.outside.sleep(100 * INSTANT).await;
+            reshape(&fleet, other.partition(), &[heirs.find(|&it| it != 1).unwrap()]).await;
+            assert!(other.drains_given_up() > 1, "the transaction was not in the way");
+            holder.run_script("ROLLBACK").await.unwrap();
+        };
+        let (written, ()) = join(waiter.query(WRITE, false), moving).await;
+        assert!(matches!(written, Err(Failure::Refused(_))), "{written:?}");
+        waiter.run_script("ROLLBACK").await.unwrap();
+    });
+}
+
+/// MOVE-9.
+#[test]
+fn the_home_has_abandoned_a_move_by_the_time_that_it_says_so() {
+    for seed in schedules() {
+        once((Workload::Kv, seed), async |fleet| {
+            let home = leader(&fleet, 0).await;
+            let (mut writer, anchor_guard) = home.anchor(None).await.unwrap();
+            writer.intend_to_write().await.unwrap();
+            fleet.stack.order_split(0, Cut::by_row(vec![0, 1, 2]));
+            fleet.stack.pursue_split(&fleet, 0).await;
+            await_that(&fleet, || home.state().shadowing.is_some()).await;
+            fleet.stack.cancel_split(&fleet, 0).await;
+            assert_eq!(home.state().shadowing, None);
+            drop((writer, anchor_guard));
+            split(&fleet, Cut::by_row(vec![0, 1, 2])).await;
+        });
+    }
+}
+
+/// The partitions are in no layout yet, so nobody looks for deadlocks there.
+#[test]
+fn a_move_does_not_deadlock_with_that_of_a_deposed_leader() {
+    once((Workload::Kv, 0), async |fleet| {
+        let owner = GlobalTxnId { id: 1, anchor: fleet.stack.partitions(0)[0] };
+        let (one, other) = (leader(&fleet, 1).await, leader(&fleet, 2).await);
+        let deposed = async {
+            let mut first = one.join(owner, None, None).await.unwrap();
+            first.enter_move().await.unwrap();
+            await_that(&fleet, || !one.waits(Duration::from_millis(100)).is_empty()).await;
+            let mut second = other.join(owner, None, None).await.unwrap();
+            let mut entering = Box::pin(second.enter_move());
+            assert!((&mut entering).now_or_never().is_none(), "there was no deadlock");
+            entering.await.unwrap();
+        };
+        join(deposed, split(&fleet, Cut::by_row(vec![0, 1, 2]))).await;
+    });
+}
+
+/// OVERFLOW-4.
+#[test]
+fn updates_of_different_columns_do_not_take_a_row_past_its_limit() {
+    const APART: PartitionId = PartitionId(99);
+    const INDEX: IndexId = IndexId(99);
+    let patch = |column, bytes| {
+        let mut patch = Vec::new();
+        cells::push(&mut patch, (ColumnId(column), Some(&vec![7; bytes])));
+        patch
+    };
+    once((Workload::Kv, 0), async move |fleet| {
+        create(&fleet, APART).await;
+        let leader = fleet.leader_of(APART).unwrap().1;
+        let ([mut maker, mut first, mut second], row) =
+            ([(); 3].map(|()| leader.begin(None).unwrap()), patch(0, 1));
+        maker.insert(INDEX, b"k", row.clone()).await.unwrap();
+        maker.commit(None).await.unwrap();
+        first.update(INDEX, b"k", &row, patch(1, 2 << 20)).await.unwrap();
+        let growing = second.update(INDEX, b"k", &row, patch(2, kv::ROW_BYTES_MAX - (1 << 20)));
+        let (grown, committed) = join(growing, first.commit(None)).await;
+        assert!(matches!((grown, committed), (Err(kv::Error::TooLarge(_)), Ok(()))));
+    });
+}

@@ -1,0 +1,176 @@
+//! What one tenant may spend now: three token buckets, and what a credit buys.
+
+use std::time::Duration;
+
+use rookery_runtime::Moment;
+
+/// A credit buys a transaction that holds one of its leader's threads for this long,
+pub const CREDIT_CPU: Duration = Duration::from_millis(5);
+/// and writes this much to the log.
+pub const CREDIT_LOG_BYTES: f64 = 8192.0;
+
+/// A tenant can save up this much of its declared rate, so that its own bursts do not wait.
+const SAVINGS_SECONDS: f64 = 0.5;
+/// And this much of its ration, or it would lose what comes in while the head of its line naps.
+const RATION_SAVINGS_SECONDS: f64 = 0.01;
+const SAVINGS_MIN: f64 = 8.0;
+/// Long statements get a third of a thread however low the ration. Turns keep that from doing
+/// harm, and a strain that has some other cause must not stop them.
+const LONG_CREDITS_PER_SECOND_MIN: f64 = 67.0;
+/// And a MiB of log a second. They hold locks meanwhile, for which the whole tenant may be waiting.
+const LOG_CREDITS_PER_SECOND_MIN: f64 = 128.0;
+/// Transactions still begin while this much log is owed, and long statements wait for all of it. So a
+/// tenant's bulk load gives way to its own small transactions.
+const LOG_DEBT_MAX: f64 = 384.0;
+/// The time over which an appetite is averaged.
+const APPETITE_SECONDS: f64 = 0.15;
+
+/// Each balance is in credits, is filled at the ration, and may be in debt.
+pub struct TokenBuckets {
+    /// For beginnings, and the CPU of transactions that are not long.
+    ordinary: f64,
+    /// Kept apart, so that a tenant's scans leave it its declared rate.
+    long: f64,
+    /// Log is paid for once it is written, by holding up whatever comes next.
+    log: f64,
+    log_bytes_paid: u64,
+    filled_at: Moment,
+    /// Log written since the last survey.
+    log_used: f64,
+    appetite: f64,
+    pub used_at: Moment,
+}
+
+/// Each with its price.
+#[derive(Clone, Copy)]
+pub enum Purchase {
+    Beginning(f64),
+    /// CPU beyond a transaction's first credit. It holds locks, so it goes on, and others wait.
+    Overrun(f64),
+    /// The same for one that has overrun so far that it must wait itself.
+    Extension(f64),
+}
+
+impl Purchase {
+    pub fn credits(self) -> f64 {
+        let (Purchase::Beginning(credits)
+        | Purchase::Overrun(credits)
+        | Purchase::Extension(credits)) = self;
+        credits
+    }
+}
+
+impl TokenBuckets {
+    pub fn new(now: Moment, log_bytes: u64) -> TokenBuckets {
+        TokenBuckets {
+            ordinary: f64::INFINITY,
+            long: f64::INFINITY,
+            log: f64::INFINITY,
+            log_bytes_paid: log_bytes,
+            filled_at: now,
+            log_used: 0.0,
+            appetite: 0.0,
+            used_at: now,
+        }
+    }
+
+    /// Takes in the meter's reading of log bytes.
+    pub fn count_log(&mut self, log_bytes: u64) {
+        let credits = log_bytes.saturating_sub(self.log_bytes_paid) as f64 / CREDIT_LOG_BYTES;
+        self.log_bytes_paid = self.log_bytes_paid.max(log_bytes);
+        self.log_used += credits;
+        self.log -= credits;
+    }
+
+    /// What was used while there was no ration was lent, and is not owed.
+    pub fn forgive(&mut self) {
+        [self.ordinary, self.long, self.log] = [f64::INFINITY; 3];
+    }
+
+    /// Adds what has come in, at a ration that is a `multiple` of the declared rate.
+    pub fn fill(&mut self, now: Moment, tps: f64, multiple: f64) {
+        let seconds = (now - self.filled_at).as_secs_f64();
+        self.filled_at = self.filled_at.max(now);
+        let rate = tps * multiple;
+        let savings = SAVINGS_MIN.max(tps * SAVINGS_SECONDS).max(rate * RATION_SAVINGS_SECONDS);
+        self.ordinary = savings.min(self.ordinary + rate * seconds);
+        self.long = savings.min(self.long + rate.max(LONG_CREDITS_PER_SECOND_MIN) * seconds);
+        self.log = savings.min(self.log + rate.max(LOG_CREDITS_PER_SECOND_MIN) * seconds);
+    }
+
+    pub fn buy(&mut self, purchase: Purchase) -> bool {
+        let (is_bought, balance) = match purchase {
+            Purchase::Beginning(_) => {
+                (self.ordinary > 0.0 && self.log > -LOG_DEBT_MAX, &mut self.ordinary)
+            }
+            Purchase::Overrun(_) => (true, &mut self.ordinary),
+            Purchase::Extension(_) => (self.long > 0.0 && self.log > 0.0, &mut self.long),
+        };
+        if is_bought {
+            *balance -= purchase.credits();
+        }
+        is_bought
+    }
+
+    /// Takes in the last `seconds`, and returns the tenant's use as a multiple of its rate.
+    pub fn survey(&mut self, now: Moment, seconds: f64, tps: f64, credits_used: f64) -> f64 {
+        let used = credits_used.max(std::mem::take(&mut self.log_used));
+        if used > 0.0 {
+            self.used_at = now;
+        }
+        let weight = 1.0 - (-seconds / APPETITE_SECONDS).exp();
+        self.appetite += weight * (used / seconds / tps - self.appetite);
+        self.appetite
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many transactions begin in ten seconds at 100 tps and twice that as a ration, if one is
+    /// tried every 100 us, and each writes `log_bytes`. `rival` is tried as often.
+    fn begun(log_bytes: u64, rival: Option<Purchase>) -> u64 {
+        let (mut buckets, mut begun) = (TokenBuckets::new(Moment::default(), 0), 0);
+        for tick in 0..100_000 {
+            let now = Moment(Duration::from_micros(tick * 100));
+            buckets.count_log(begun * log_bytes);
+            buckets.fill(now, 100.0, 2.0);
+            rival.map(|purchase| buckets.buy(purchase));
+            begun += u64::from(buckets.buy(Purchase::Beginning(1.0)));
+        }
+        begun
+    }
+
+    #[test]
+    fn a_flood_gets_its_ration() {
+        assert!((2000..2060).contains(&begun(100, None)));
+    }
+
+    #[test]
+    fn large_writes_cannot_hide_behind_a_small_rate() {
+        assert!((200..250).contains(&begun(10 * CREDIT_LOG_BYTES as u64, None)));
+    }
+
+    #[test]
+    fn a_bulk_write_does_not_stop_a_small_tenant_for_long() {
+        let mut buckets = TokenBuckets::new(Moment::default(), 0);
+        buckets.fill(Moment::default(), 20.0, 1.5);
+        buckets.count_log(10 << 20);
+        let may_go_on = |&second: &u64| {
+            buckets.fill(Moment(Duration::from_secs(second)), 20.0, 1.5);
+            buckets.buy(Purchase::Extension(1.0))
+        };
+        assert_eq!((0..).find(may_go_on), Some(10));
+    }
+
+    #[test]
+    fn nor_can_work_that_overruns() {
+        assert!(begun(100, Some(Purchase::Overrun(0.01))) < 1060);
+    }
+
+    #[test]
+    fn a_tenant_s_own_scans_take_nothing_from_its_transactions() {
+        assert!((2000..2060).contains(&begun(100, Some(Purchase::Extension(1.0)))));
+    }
+}

@@ -1,0 +1,219 @@
+//! The task that owns the host: events in, effects out, and no decision of its own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::{BoxFuture, OptionFuture};
+use rookery_layout::PartitionId;
+use rookery_multiraft::{
+    DiskOrigin, Effect, Envelope, Event, Host, Job, Purpose, StartupScan, TICK,
+};
+use rookery_runtime::{Caller, Moment, NodeId, Service, ServiceId, format};
+use rookery_storage::{Log, Store};
+use rookery_transaction::Leader;
+use tokio::sync::mpsc;
+
+use crate::Cluster;
+use crate::dispatch::Found;
+use crate::room::Reporter;
+
+/// Events that share one round of effects, and so their envelopes and their log write.
+const BATCH_EVENTS_MAX: usize = 1024;
+/// A timer may end a little early, and is not set again for less than this.
+const ALARM_MIN: Duration = Duration::from_micros(20);
+const TICKS_PER_TENDING: u64 = 10;
+
+pub(crate) type Question = Box<dyn FnOnce(&Host) + Send>;
+
+#[derive(Clone)]
+pub(crate) struct Disk {
+    pub log: Arc<dyn Log>,
+    pub store: Arc<dyn Store>,
+}
+
+pub(crate) async fn run(
+    cluster: Arc<Cluster>,
+    disk: Disk,
+    origin: DiskOrigin,
+    mut events: mpsc::UnboundedReceiver<Event>,
+    mut questions: mpsc::UnboundedReceiver<Question>,
+) {
+    let (env, surveyed) = (&cluster.env, disk.clone());
+    let survey =
+        match env.offload(move || StartupScan::take(&*surveyed.log, &*surveyed.store)).await {
+            Ok(survey) => survey,
+            Err(error) => return cluster.fail(error),
+        };
+    let mut host = Host::new(cluster.network.me(), origin, survey, env.random_u64(), env.now());
+    cluster.network.serve(ServiceId::Replication, Arc::new(Inbox(cluster.clone())));
+    env.spawn(tick(cluster.clone()));
+    let mut batch = Vec::new();
+    let mut alarm: Option<(Moment, BoxFuture<'static, ()>)> = None;
+    while cluster.failure.get().is_none() {
+        tokio::select! {
+            biased;
+            Some(question) = questions.recv() => {
+                // The process may have been paused, and the host must notice that before it answers.
+                host.step(env.now(), Event::Alarm);
+                question(&host);
+            }
+            _ = events.recv_many(&mut batch, BATCH_EVENTS_MAX) => {}
+            Some(()) = OptionFuture::from(alarm.as_mut().map(|(_, timer)| timer)) => {
+                alarm = None;
+                batch.push(Event::Alarm);
+            }
+        }
+        let now = env.now();
+        for event in batch.drain(..) {
+            host.step(now, event);
+        }
+        for effect in host.flush() {
+            cluster.carry_out(effect, &disk);
+        }
+        // An alarm that is too early does no harm, so most deadlines need no timer of their own.
+        if let Some(deadline) = host.deadline()
+            && alarm.as_ref().is_none_or(|&(set_for, _)| deadline < set_for)
+        {
+            alarm = Some((deadline, env.sleep((deadline - now).max(ALARM_MIN))));
+        }
+    }
+    for leader in std::mem::take(&mut *cluster.leaders.write()).values() {
+        leader.on_deposed();
+    }
+}
+
+async fn tick(cluster: Arc<Cluster>) {
+    let linked = || Vec::from_iter(cluster.network.linked().iter().map(|node| node.id));
+    let mut reporter = Reporter::default();
+    for ticks in 1_u64.. {
+        let told = linked();
+        reporter.tick(&cluster, &told, ticks);
+        cluster.tell(Event::Tick { linked: told.clone() });
+        cluster.pace.review(cluster.env.now());
+        if ticks.is_multiple_of(TICKS_PER_TENDING) {
+            let now = cluster.env.now();
+            cluster.leaders.read().values().for_each(|leader| leader.tend(now));
+            cluster.former_leaders.lock().retain(|_, leaders| {
+                leaders.retain(|leader| leader.strong_count() > 0);
+                !leaders.is_empty()
+            });
+            cluster.waiting.lock().retain(|_, waiters| {
+                waiters.retain(|waiter| !waiter.is_closed());
+                !waiters.is_empty()
+            });
+        }
+        // No election can start until the host has heard that the leader's node is gone.
+        let change = async {
+            cluster.call_lost.notified().await;
+            while linked() == told {
+                cluster.call_lost.notified().await;
+            }
+        };
+        cluster.env.timeout(TICK, change).await.ok();
+    }
+}
+
+impl Cluster {
+    fn carry_out(self: &Arc<Self>, effect: Effect, disk: &Disk) {
+        match effect {
+            Effect::Send { to, envelope } => {
+                self.network.send(to, ServiceId::Replication, format::encode(&envelope).into());
+            }
+            Effect::Run(job) => match job.copied_bytes() {
+                Some((partition, bytes, purpose)) => {
+                    self.leader(partition).inspect(|leader| leader.meter().count_copy(bytes));
+                    self.run_paced(job, bytes, purpose, disk.clone());
+                }
+                None => self.run(job, disk.clone()),
+            },
+            Effect::Leading { partition, term, state } => {
+                let (env, store, host) =
+                    (self.env.clone(), disk.store.clone(), self.events.clone());
+                let leader =
+                    Leader::new(partition, term, state, env, store, self.disks.clone(), host);
+                self.leaders.write().insert(partition, leader.clone());
+                self.answer_waiters(partition, &Found::Here(leader));
+            }
+            Effect::Applied { view, commands } => {
+                self.leading(view.partition).on_applied(view, commands)
+            }
+            Effect::Confirmed { partition, round } => self.leading(partition).on_confirmed(round),
+            Effect::Partners { partition, nodes } => self.leading(partition).on_partners(nodes),
+            Effect::Witness { partition, word } => match word {
+                Some(word) => drop(self.witnessed.write().insert(partition, word)),
+                None => drop(self.witnessed.write().remove(&partition)),
+            },
+            Effect::Deposed { partition } => {
+                let leader = self.leading(partition);
+                leader.on_deposed();
+                if !leader.is_idle() {
+                    self.former_leaders
+                        .lock()
+                        .entry(partition)
+                        .or_default()
+                        .push(Arc::downgrade(&leader));
+                }
+                self.leaders.write().remove(&partition);
+            }
+            Effect::Elsewhere { partition, leader } => {
+                self.answer_waiters(partition, &Found::Elsewhere(leader))
+            }
+            Effect::Gone { partition } => self.answer_waiters(partition, &Found::Gone),
+        }
+    }
+
+    fn run(self: &Arc<Self>, job: Job, disk: Disk) {
+        let (cluster, began) = (self.clone(), job.writes_log().then(|| self.env.now()));
+        self.env.offload_boxed(Box::new(move || match job.run(&*disk.log, &*disk.store) {
+            Ok(done) => {
+                began.inspect(|&began| cluster.delays.log_writes.count(cluster.env.now() - began));
+                cluster.tell(Event::Done(done));
+            }
+            Err(error) => cluster.fail(error),
+        }));
+    }
+
+    fn run_paced(self: &Arc<Self>, job: Job, bytes: usize, purpose: Purpose, disk: Disk) {
+        let cluster = self.clone();
+        self.env.spawn(async move {
+            cluster.rest(cluster.env.now(), bytes, purpose).await;
+            cluster.run(job, disk);
+        });
+    }
+
+    fn leading(&self, partition: PartitionId) -> Arc<Leader> {
+        self.leaders.read().get(&partition).expect("the host reports only while it leads").clone()
+    }
+
+    pub(crate) fn answer_waiters(&self, partition: PartitionId, found: &Found) {
+        for waiter in self.waiting.lock().remove(&partition).into_iter().flatten() {
+            let _ = waiter.send(found.clone());
+        }
+    }
+}
+
+struct Inbox(Arc<Cluster>);
+
+#[async_trait]
+impl Service for Inbox {
+    /// Says how far this node has applied a partition's log.
+    async fn answer(&self, _: Caller, request: Bytes) -> Bytes {
+        let Ok(partition) = format::decode(&request) else { return Bytes::new() };
+        format::encode(&self.0.ask(move |host| host.applied(partition)).await).into()
+    }
+
+    fn receive(&self, from: NodeId, message: Bytes) {
+        match format::decode::<Envelope>(&message) {
+            Ok(mut envelope) => {
+                // Its leaders did not count with a node that was away, and now catch it up.
+                if self.0.room().is_some_and(|room| room.is_exhausted) {
+                    envelope.shed_bulk();
+                }
+                self.0.tell(Event::Received { from, envelope });
+            }
+            Err(error) => tracing::warn!(%from, %error, "dropped a message from a peer"),
+        }
+    }
+}

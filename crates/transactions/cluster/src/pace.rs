@@ -1,0 +1,247 @@
+//! How fast this node may copy, so that its tenants hardly notice.
+//!
+//! All copies on a node share one rate: rows that change partition, and snapshots that are sent or
+//! taken in. The rate follows the p99 of the statements that the node runs. While nothing is copied,
+//! that p99 is learned as the *calm* one. While something is, the rate falls by a third whenever the
+//! p99 of the last second or so is well above calm, and grows by a fifth whenever it is not.
+//!
+//! A copy never stops altogether. If the p99 stays high at the least rate, copying is not the cause,
+//! and calm rises to meet it. A repair that lasts is a danger, so repairs go before moves, and have a
+//! higher least rate.
+
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rookery_multiraft::Purpose;
+use rookery_runtime::Moment;
+
+const MIB: f64 = 1024.0 * 1024.0;
+const BYTES_PER_SECOND_MIN: f64 = 4.0 * MIB;
+const REPAIR_BYTES_PER_SECOND_MIN: f64 = 32.0 * MIB;
+const BYTES_PER_SECOND_FIRST: f64 = 16.0 * MIB;
+const BYTES_PER_SECOND_MAX: f64 = 1024.0 * MIB;
+/// However many copies share the rate, none waits so long that its other side gives up.
+const WAIT_MAX: Duration = Duration::from_millis(500);
+const BURST: Duration = Duration::from_millis(12);
+const BURST_BYTES_MAX: usize = 2 << 20;
+
+/// The rate is reviewed after this many statements, or after this long with fewer.
+const SAMPLES_MIN: u32 = 1000;
+const WINDOW: std::ops::Range<Duration> = Duration::from_millis(250)..Duration::from_secs(1);
+/// With fewer statements than this in a window, there is nobody to disturb.
+const IDLE_SAMPLES_MAX: u32 = 5;
+
+/// Latencies are counted by *level*. Each doubling, from a microsecond up, is this many of them.
+const LEVELS_PER_DOUBLING: u32 = 8;
+const LEVELS: usize = 24 * LEVELS_PER_DOUBLING as usize;
+/// About one and a half times calm.
+const LEVELS_TOLERATED: f64 = 4.5;
+/// Or this much more than calm. A copy mostly delays commits, and a transaction has only one.
+const MICROS_TOLERATED: f64 = 5000.0;
+/// A p99 that stays further below calm shows that calm was learned at a bad time, such as a failover.
+const LEVELS_BELOW_CALM_MAX: f64 = 3.0;
+const CALM_LEARNING_RATE: f64 = 0.125;
+/// One window's p99 is ten statements, and says little by itself.
+const PRESENT_LEARNING_RATE: f64 = 0.4;
+
+pub struct CopyThrottle {
+    statements: [AtomicU32; LEVELS],
+    throttle: Mutex<Throttle>,
+}
+
+struct Throttle {
+    bytes_per_second: f64,
+    /// When all that has been charged is paid for, and when the repairs among it are.
+    free_at: Moment,
+    repairs_free_at: Moment,
+    /// The p99 when nothing is copied, and lately.
+    levels: Option<(f64, f64)>,
+    window_began: Moment,
+    window_bytes: usize,
+}
+
+impl Default for CopyThrottle {
+    fn default() -> CopyThrottle {
+        let (free_at, repairs_free_at, levels, window_began, window_bytes) = Default::default();
+        let bytes_per_second = BYTES_PER_SECOND_FIRST;
+        let throttle = Throttle {
+            bytes_per_second,
+            free_at,
+            repairs_free_at,
+            levels,
+            window_began,
+            window_bytes,
+        };
+        CopyThrottle {
+            statements: [const { AtomicU32::new(0) }; LEVELS],
+            throttle: throttle.into(),
+        }
+    }
+}
+
+impl CopyThrottle {
+    /// Notes how long a tenant's statement took.
+    pub fn observe(&self, latency: Duration) {
+        let micros = (latency.as_micros() as u64).max(LEVELS_PER_DOUBLING.into());
+        let doublings = micros.ilog2();
+        let part = (micros >> (doublings - LEVELS_PER_DOUBLING.ilog2())) as u32;
+        let level = doublings * LEVELS_PER_DOUBLING + part % LEVELS_PER_DOUBLING;
+        self.statements[(level as usize).min(LEVELS - 1)].fetch_add(1, Relaxed);
+    }
+
+    /// How much a copy should take in one go. Statements may wait behind all of it.
+    pub fn burst_bytes(&self) -> usize {
+        let bytes = self.throttle.lock().bytes_per_second * BURST.as_secs_f64();
+        (bytes as usize).min(BURST_BYTES_MAX)
+    }
+
+    /// Charges for a piece of a copy that began at `began`, and says when the next may.
+    pub(crate) fn charge(&self, began: Moment, bytes: usize, purpose: Purpose) -> Moment {
+        let throttle = &mut *self.throttle.lock();
+        let pay = |free_at: &mut Moment, bytes_per_second: f64| {
+            let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_second);
+            *free_at = ((*free_at).max(began) + cost).min(began + WAIT_MAX);
+            *free_at
+        };
+        throttle.window_bytes += bytes;
+        let (rate, repairs_free_at) = (throttle.bytes_per_second, &mut throttle.repairs_free_at);
+        let free_at = pay(&mut throttle.free_at, rate);
+        match purpose {
+            Purpose::Move => free_at,
+            Purpose::Repair => pay(repairs_free_at, rate.max(REPAIR_BYTES_PER_SECOND_MIN)),
+        }
+    }
+
+    pub(crate) fn review(&self, now: Moment) {
+        let mut throttle = self.throttle.lock();
+        let window = now - throttle.window_began;
+        let samples: u32 = self.statements.iter().map(|count| count.load(Relaxed)).sum();
+        if window < if samples < SAMPLES_MIN { WINDOW.end } else { WINDOW.start } {
+            return;
+        }
+        let (mut faster, mut p99_level) = (0, 0.0);
+        for (level, count) in self.statements.iter().enumerate() {
+            if faster < samples - samples / 100 {
+                p99_level = level as f64;
+            }
+            faster += count.swap(0, Relaxed);
+        }
+        let copied = std::mem::take(&mut throttle.window_bytes) as f64 / window.as_secs_f64();
+        throttle.window_began = now;
+        throttle.bytes_per_second = match samples {
+            ..=IDLE_SAMPLES_MAX => BYTES_PER_SECOND_MAX,
+            _ => throttle.next_rate(p99_level, copied),
+        };
+    }
+}
+
+impl Throttle {
+    fn next_rate(&mut self, p99_level: f64, copied_per_second: f64) -> f64 {
+        // A node that was idle, as a new leader's may have been, has yet to learn what calm is.
+        let is_unchecked =
+            copied_per_second > 0.0 && self.bytes_per_second > BYTES_PER_SECOND_FIRST;
+        if self.levels.is_none() && is_unchecked {
+            return BYTES_PER_SECOND_MIN;
+        }
+        let (calm_level, present_level) = self.levels.get_or_insert((p99_level, p99_level));
+        *present_level += (p99_level - *present_level) * PRESENT_LEARNING_RATE;
+        *calm_level = calm_level.min(*present_level + LEVELS_BELOW_CALM_MAX);
+        let micros = |level: f64| (level / f64::from(LEVELS_PER_DOUBLING)).exp2();
+        let is_high = |level: f64| {
+            level > *calm_level + LEVELS_TOLERATED
+                && micros(level) > micros(*calm_level) + MICROS_TOLERATED
+        };
+        let (is_disturbed, has_eased) = (is_high(*present_level), !is_high(p99_level));
+        if copied_per_second == 0.0 || is_disturbed && self.bytes_per_second == BYTES_PER_SECOND_MIN
+        {
+            *calm_level += (p99_level - *calm_level) * CALM_LEARNING_RATE;
+        }
+        // A rate that the copies do not reach would have to fall a long way before they felt it.
+        let rate = match is_disturbed {
+            _ if copied_per_second == 0.0 => BYTES_PER_SECOND_FIRST,
+            // The average still has a spike in it, which has been answered already.
+            true if has_eased => self.bytes_per_second,
+            true => self.bytes_per_second.min(copied_per_second) / 1.5,
+            false => self.bytes_per_second * 1.2,
+        };
+        rate.clamp(BYTES_PER_SECOND_MIN, BYTES_PER_SECOND_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A node on which time passes, whose statements take as long as a function of its copying says.
+    #[derive(Default)]
+    struct Node {
+        pace: CopyThrottle,
+        now: Moment,
+    }
+
+    impl Node {
+        /// Returns the MiB a second that were copied, on average.
+        fn run(&mut self, seconds: u32, copies: bool, latency_ms: impl Fn(f64) -> f64) -> f64 {
+            let mut total_mib = 0.0;
+            for _ in 0..seconds {
+                let (end, mut mib) = (self.now + Duration::from_secs(1), 0.0);
+                while copies && self.now < end {
+                    (self.now, mib) =
+                        (self.pace.charge(self.now, 1 << 20, Purpose::Move), mib + 1.0);
+                }
+                let latency = Duration::from_secs_f64(latency_ms(mib) / 1000.0);
+                (0..if latency.is_zero() { 0 } else { 2000 })
+                    .for_each(|_| self.pace.observe(latency));
+                (self.now, total_mib) = (self.now.max(end), total_mib + mib);
+                self.pace.review(self.now);
+            }
+            total_mib / f64::from(seconds)
+        }
+    }
+
+    #[test]
+    fn a_copy_keeps_below_the_rate_at_which_tenants_suffer() {
+        let mut node = Node::default();
+        let knee_at_50_mib = |mib| if mib > 50.0 { 20.0 } else { 4.0 };
+        node.run(10, false, knee_at_50_mib);
+        let rate = node.run(100, true, knee_at_50_mib);
+        assert!((25.0..50.0).contains(&rate), "{rate}");
+    }
+
+    #[test]
+    fn a_node_that_begins_to_serve_in_the_midst_of_a_copy_does_not_take_that_for_calm() {
+        let mut node = Node::default();
+        node.run(3, true, |_| 0.0);
+        node.run(2, true, |_| 500.0);
+        let rate = node.run(100, true, |mib| if mib > 50.0 { 20.0 } else { 4.0 });
+        assert!((20.0..50.0).contains(&rate), "{rate}");
+    }
+
+    #[test]
+    fn a_repair_waits_neither_for_moves_nor_for_a_high_p99() {
+        let mut node = Node::default();
+        node.run(10, false, |_| 4.0);
+        node.run(5, true, |_| 40.0);
+        let began = node.now;
+        for _ in 0..320 {
+            node.pace.charge(node.now, 1 << 20, Purpose::Move);
+            node.now = node.pace.charge(node.now, 1 << 20, Purpose::Repair);
+        }
+        assert!(node.now - began < Duration::from_secs(11), "{:?}", node.now - began);
+    }
+
+    #[test]
+    fn an_idle_node_copies_at_full_speed() {
+        assert!(Node::default().run(10, true, |_| 0.0) > 500.0);
+    }
+
+    #[test]
+    fn a_copy_is_not_blamed_for_long_for_what_it_does_not_cause() {
+        let mut node = Node::default();
+        node.run(10, false, |_| 4.0);
+        let rate = node.run(10, true, |_| 40.0);
+        assert!((4.0..8.0).contains(&rate), "{rate}");
+        assert!(node.run(40, true, |_| 40.0) > 100.0);
+    }
+}

@@ -1,0 +1,616 @@
+//! Bringing shadows up to date with the keys that were written in one round, a batch at a time.
+//!
+//! A batch does not replay changes. For each key it reads the row wherever the old layout may have
+//! it, and makes the shadows hold that row at its destination and nowhere else. So it does no harm
+//! to do a key twice, and it does not matter how often or in what order the row had changed.
+//!
+//! CATCH-UP-1. After each batch, all that is under a parent in the shadows is in that parent's
+//!             partition, as [`rookery_layout::Placement::UnderParent`] promises. An entry goes where
+//!             its parent is, and a parent that arrives at a partition gathers its entries.
+//! CATCH-UP-2. A row on its way between two sources may be read at both. A key that stays at both is
+//!             two rows, of which a shadow could hold only one, so the move fails until one is deleted.
+//! CATCH-UP-3. One key may bring a large row, or any number of entries. While the tenant waits, a batch
+//!             gives up at either. What it has written by then breaks CATCH-UP-1, and must be undone.
+//!
+//! Keys come in order of rank, so that rows find their parents there. One that does not is only
+//! placed less well.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use rookery_kv::{self as kv, IndexId, IndexSize};
+use rookery_layout::{Destination, Owners, PartitionId, Placement, Scheme, Transition};
+use rookery_transaction::{
+    Changes, IndexKey, LocalTransaction, PIECES_AT_ONCE, ShadowStep, Shadowing, piece_keys,
+    whole_bytes,
+};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::branches::Branches;
+use crate::bulk_copy::{LARGE_BYTES, check_sendable};
+use crate::op::{Answer, Op};
+
+/// The last batch is done while the tenant waits.
+const BATCH_KEYS_MAX: usize = 4096;
+pub(crate) const BATCH_BYTES: usize = 1 << 20;
+/// What carrying an entry to its parent counts for besides its bytes.
+const GATHERED_OVERHEAD_BYTES: usize = BATCH_BYTES / BATCH_KEYS_MAX;
+/// A row that keeps changing partitions is hardly caught between two this often in a row.
+const LOOKS_FOR_DUPLICATES: usize = 4;
+
+/// What the tenant's partitions say of one round.
+pub(crate) struct Round {
+    pub backlog: Backlog,
+    pub replaced: BTreeSet<IndexId>,
+    /// All that the tenant has now.
+    pub indexes: BTreeSet<IndexId>,
+}
+
+/// What is still to be done about one round's changes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Backlog {
+    /// The indexes with keys to catch up on, in order of rank, and the next key in the first.
+    written: Vec<IndexId>,
+    start: Vec<u8>,
+    /// Those whose shadows have been emptied for a bulk copy, with about how many rows each has.
+    pub to_copy: BTreeMap<IndexId, u64>,
+}
+
+/// How much one batch may do (CATCH-UP-3).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effort {
+    Any,
+    Brief,
+}
+
+/// What one batch has taken off the backlog, and about what it has written.
+pub(crate) struct Batch {
+    pub keys: usize,
+    pub bytes: usize,
+}
+
+/// What a move's transaction asks of one partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Ask {
+    Enter,
+    Step(ShadowStep),
+    Changes(u32),
+    ChangedKeys {
+        round: u32,
+        indexes: Vec<IndexId>,
+        start: Vec<u8>,
+        keys_max: usize,
+    },
+    CountChangedKeys(u32, Vec<IndexId>),
+    CountShadowRows(Vec<IndexId>),
+    CountShadowBytes(Vec<IndexId>),
+    /// With whether the first of them may have a large row. Only the first of a batch may, or the
+    /// home would be sent one by each source.
+    Rows(Vec<IndexKey>, bool),
+    Has(Vec<IndexKey>),
+    /// The same, once the commits that are prepared there have been decided.
+    StillHas(Vec<IndexKey>),
+    Assign(Vec<IndexKey>, Vec<SharedRow>),
+    /// With the last key that was taken there.
+    TakePrefixed(Vec<IndexKey>, Option<IndexKey>),
+    Pieces(Vec<IndexKey>),
+    AssignPieces(Vec<IndexKey>, Vec<Option<ByteBuf>>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Done,
+    /// With how often the partition has been salvaged.
+    Entered(Option<Shadowing>, u64),
+    Changes(Box<Changes>),
+    /// And whether they are all.
+    Keys(Vec<IndexKey>, bool),
+    Counts(Vec<usize>),
+    Rows(Vec<Option<ByteBuf>>),
+    Has(Vec<bool>),
+    Taken(Vec<(IndexKey, ByteBuf)>),
+}
+
+/// A key that was written, and its row now, with the source that has that.
+type Change = (IndexKey, Option<(ByteBuf, PartitionId)>);
+/// The partitions whose shadows have a floating key.
+type Holders = BTreeMap<IndexKey, Owners>;
+/// A copied row is in memory once, however many partitions it is for.
+type SharedRow = Option<Arc<ByteBuf>>;
+type Assignments = BTreeMap<PartitionId, (Vec<IndexKey>, Vec<SharedRow>)>;
+
+/// A row with cells out of line, whose pieces have yet to follow it.
+struct LargeRow {
+    pieces: Vec<IndexKey>,
+    source: PartitionId,
+    targets: Owners,
+}
+
+impl LargeRow {
+    fn new(
+        (index, key): (IndexId, &[u8]),
+        row: &[u8],
+        source: PartitionId,
+        targets: &[PartitionId],
+    ) -> Option<LargeRow> {
+        let pieces = piece_keys(index, key, row);
+        (!pieces.is_empty()).then(|| LargeRow { pieces, source, targets: targets.into() })
+    }
+}
+
+impl Backlog {
+    pub fn has_keys(&self) -> bool {
+        !self.written.is_empty()
+    }
+
+    fn position(&self, index: IndexId) -> usize {
+        self.written.iter().position(|&it| it == index).expect("its keys were asked for")
+    }
+}
+
+impl Branches {
+    /// Says how far the move has come at these partitions, if they agree, and how often they have
+    /// been salvaged in all.
+    pub async fn enter_move(
+        &mut self,
+        all: &[PartitionId],
+    ) -> kv::Result<(Option<Shadowing>, u64)> {
+        let (mut stages, mut salvages) = (Vec::new(), 0);
+        for reply in self.ask_all(all, Ask::Enter).await? {
+            let Reply::Entered(shadowing, own) = reply else { unreachable!("it was asked for") };
+            stages.push(shadowing);
+            salvages += own;
+        }
+        stages.dedup();
+        Ok((if let [agreed] = stages[..] { agreed } else { None }, salvages))
+    }
+
+    pub async fn survey_round(&mut self, transition: &Transition, round: u32) -> kv::Result<Round> {
+        let (all, mut sum) = (transition.partitions(), Changes::default());
+        for reply in self.ask_all(&all, Ask::Changes(round)).await? {
+            let Reply::Changes(changes) = reply else { unreachable!("it was asked for") };
+            sum.written.extend(changes.written);
+            sum.replaced.extend(changes.replaced);
+            changes.rows.into_iter().for_each(|it| *sum.rows.entry(it.0).or_default() += it.1);
+        }
+        // Its rows are not counted.
+        sum.rows.insert(IndexId::CATALOG, 1);
+        let is_rebuilt = |index: &IndexId| !transition.targets(*index).is_empty();
+        let rows = |index: &IndexId| sum.rows.get(index).copied().unwrap_or(0);
+        sum.replaced.retain(is_rebuilt);
+        // An index that was dropped has no rows for others to be beside.
+        let filled = sum.replaced.iter().copied().filter(|it| rows(it) > 0);
+        sum.replaced.append(&mut transition.with_followers(filled.collect()));
+        let mut written = Vec::from_iter(sum.written.difference(&sum.replaced).copied());
+        written.retain(is_rebuilt);
+        written.sort_by_key(|&index| transition.rank(index));
+        let to_copy = sum.replaced.iter().map(|it| (*it, rows(it))).filter(|it| it.1 > 0).collect();
+        let backlog = Backlog { written, start: Vec::new(), to_copy };
+        Ok(Round { backlog, replaced: sum.replaced, indexes: sum.rows.into_keys().collect() })
+    }
+
+    /// About how many keys a round would leave to catch up with, if it closed now.
+    pub async fn count_backlog(
+        &mut self,
+        transition: &Transition,
+        round: u32,
+    ) -> kv::Result<usize> {
+        let indexes = self.survey_round(transition, round).await?.backlog.written;
+        Ok(self.count_changed_keys(transition, round, &indexes).await?.into_iter().sum())
+    }
+
+    pub async fn count_changed_keys(
+        &mut self,
+        transition: &Transition,
+        round: u32,
+        indexes: &[IndexId],
+    ) -> kv::Result<Vec<usize>> {
+        self.count(&transition.from, indexes, Ask::CountChangedKeys(round, indexes.to_vec())).await
+    }
+
+    pub async fn count_shadow_rows(
+        &mut self,
+        transition: &Transition,
+        indexes: &[IndexId],
+    ) -> kv::Result<Vec<usize>> {
+        self.count(&transition.to, indexes, Ask::CountShadowRows(indexes.to_vec())).await
+    }
+
+    pub async fn count_shadow_bytes(
+        &mut self,
+        transition: &Transition,
+        indexes: &[IndexId],
+    ) -> kv::Result<Vec<usize>> {
+        self.count(&transition.to, indexes, Ask::CountShadowBytes(indexes.to_vec())).await
+    }
+
+    /// For each index, over a scheme's partitions. Copies count once.
+    async fn count(
+        &mut self,
+        scheme: &Scheme,
+        indexes: &[IndexId],
+        ask: Ask,
+    ) -> kv::Result<Vec<usize>> {
+        let (mut partitions, mut totals) = (scheme.partitions.clone(), vec![0; indexes.len()]);
+        partitions.sort_unstable();
+        for reply in self.ask_all(&partitions, ask).await? {
+            let Reply::Counts(counts) = reply else { unreachable!("they were asked for") };
+            for ((total, count), &index) in totals.iter_mut().zip(counts).zip(indexes) {
+                let is_copied = *scheme.placement(index) == Placement::Copied;
+                *total = if is_copied { count.max(*total) } else { count + *total };
+            }
+        }
+        Ok(totals)
+    }
+
+    /// Has the commit empty the shadows of the indexes that a round has replaced.
+    pub async fn discard_shadows(&mut self, all: &[PartitionId], round: &Round) -> kv::Result<()> {
+        for &partition in all {
+            for index in &round.replaced {
+                self.post(partition, Op::Discard(index.shadow())).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a batch of keys off the backlog. Returns `None` if it is too much for an [`Effort::Brief`].
+    pub async fn catch_up(
+        &mut self,
+        transition: &Transition,
+        round: u32,
+        backlog: &mut Backlog,
+        keys_max: usize,
+        effort: Effort,
+    ) -> kv::Result<Option<Batch>> {
+        let keys_max = keys_max.min(BATCH_KEYS_MAX);
+        let (keys, is_all) = self.changed_keys(transition, round, backlog, keys_max).await?;
+        let count = keys.len();
+        let changes = self.read_changes(transition, keys, effort).await?;
+        if changes.is_empty() && count > 0 {
+            return Ok(None);
+        }
+        match changes.last().filter(|_| !is_all || changes.len() < count) {
+            Some(((index, key), _)) => {
+                backlog.written.drain(..backlog.position(*index));
+                backlog.start = kv::KeyRange::successor(key);
+            }
+            None => backlog.written.clear(),
+        }
+        let (keys, bytes) = (changes.len(), changes.iter().map(size_bytes).sum::<usize>());
+        let gathered_bytes = self.apply_changes(transition, changes, effort).await?;
+        Ok(gathered_bytes.map(|it| Batch { keys, bytes: bytes + it }))
+    }
+
+    /// The next keys of all sources, in order, and whether they are the last.
+    async fn changed_keys(
+        &mut self,
+        transition: &Transition,
+        round: u32,
+        backlog: &Backlog,
+        keys_max: usize,
+    ) -> kv::Result<(Vec<IndexKey>, bool)> {
+        let (indexes, start) = (backlog.written.clone(), backlog.start.clone());
+        let ask = Ask::ChangedKeys { round, indexes, start, keys_max };
+        let ranked = |(index, key): IndexKey| (transition.rank(index), index, key);
+        let (mut keys, mut ends) = (BTreeSet::new(), BTreeSet::new());
+        for reply in self.ask_all(&transition.partitions(), ask).await? {
+            let Reply::Keys(some, is_all) = reply else { unreachable!("they were asked for") };
+            ends.extend(some.last().filter(|_| !is_all).cloned().map(ranked));
+            keys.extend(some.into_iter().map(ranked));
+        }
+        let is_all = ends.is_empty() && keys.len() <= keys_max;
+        let keys = keys.into_iter().take_while(|key| ends.first().is_none_or(|end| key <= end));
+        Ok((keys.take(keys_max).map(|(_, index, key)| (index, key)).collect(), is_all))
+    }
+
+    /// The first of the keys, with their rows.
+    async fn read_changes(
+        &mut self,
+        transition: &Transition,
+        keys: Vec<IndexKey>,
+        effort: Effort,
+    ) -> kv::Result<Vec<Change>> {
+        let mut asked = BTreeMap::<PartitionId, Vec<usize>>::new();
+        for (at, (index, key)) in keys.iter().enumerate() {
+            for source in transition.sources_of_key(*index, key) {
+                asked.entry(source).or_default().push(at);
+            }
+        }
+        let ask = |places: &[usize]| {
+            let may_be_large = places[0] == 0 && effort == Effort::Any;
+            Ask::Rows(places.iter().map(|&at| keys[at].clone()).collect(), may_be_large)
+        };
+        let replies = self.ask_each(asked.iter().map(|it| (*it.0, ask(it.1))).collect()).await?;
+        let mut changes = Vec::from_iter(keys.into_iter().map(|key| (key, None)));
+        let mut repeated = Vec::new();
+        for ((source, places), reply) in asked.into_iter().zip(replies) {
+            let Reply::Rows(rows) = reply else { unreachable!("they were asked for") };
+            changes.truncate(places.get(rows.len()).copied().unwrap_or(usize::MAX));
+            for (at, row) in places.into_iter().zip(rows).filter(|it| it.1.is_some()) {
+                if let Some((key, found)) = changes.get_mut(at)
+                    && std::mem::replace(found, row.map(|row| (row, source))).is_some()
+                {
+                    repeated.push(key.clone());
+                }
+            }
+        }
+        self.refuse_duplicates(transition, repeated).await?;
+        let mut bytes = 0;
+        changes.retain(|change| {
+            let room = bytes < BATCH_BYTES;
+            bytes += size_bytes(change);
+            room
+        });
+        Ok(changes)
+    }
+
+    /// CATCH-UP-2.
+    async fn refuse_duplicates(
+        &mut self,
+        transition: &Transition,
+        mut keys: Vec<IndexKey>,
+    ) -> kv::Result<()> {
+        for _ in 0..LOOKS_FOR_DUPLICATES {
+            if keys.is_empty() {
+                break;
+            }
+            let mut holders = vec![0; keys.len()];
+            for reply in self.ask_all(&transition.partitions(), Ask::StillHas(keys.clone())).await?
+            {
+                let Reply::Has(has) = reply else { unreachable!("it was asked for") };
+                holders.iter_mut().zip(has).for_each(|(count, has)| *count += usize::from(has));
+            }
+            keys = keys.into_iter().zip(holders).filter(|it| it.1 > 1).map(|it| it.0).collect();
+        }
+        let Some((index, _)) = keys.first() else { return Ok(()) };
+        let (home, keys) = (self.anchor(), keys.len());
+        tracing::error!(%home, ?index, keys, "a move cannot go on while two rows have one key");
+        Err(kv::Error::Interrupted)
+    }
+
+    /// Returns what [`Branches::gather_in_shadows`] does.
+    async fn apply_changes(
+        &mut self,
+        transition: &Transition,
+        changes: Vec<Change>,
+        effort: Effort,
+    ) -> kv::Result<Option<usize>> {
+        let destination = |((index, key), row): &Change| {
+            row.as_ref().map(|(row, _)| transition.destination(*index, key, row))
+        };
+        let destinations = Vec::from_iter(changes.iter().map(destination));
+        let own = changes
+            .iter()
+            .map(|it| it.0.clone())
+            .filter(|it| transition.to.placement(it.0).floats());
+        let parents = destinations.iter().filter_map(|destination| match destination {
+            Some(Destination::Beside(parent, key)) => Some((*parent, key.clone().into())),
+            _ => None,
+        });
+        let mut holders = self.holders(transition, own.chain(parents).collect()).await?;
+        let (mut assignments, mut arrivals) = (Assignments::new(), Vec::new());
+        let mut large_rows = Vec::new();
+        for ((change, found), destination) in changes.into_iter().zip(destinations) {
+            let (index, key) = (change.0, &change.1);
+            let (row, source) = found.map(|(row, source)| (Arc::new(row), source)).unzip();
+            let wanted = match destination {
+                None => Owners::new(),
+                Some(Destination::Everywhere) => transition.targets(index),
+                Some(Destination::Partition(partition)) => [partition][..].into(),
+                Some(Destination::Beside(parent, parent_key)) => {
+                    let holder = holders[&(parent, parent_key.into())].first().copied();
+                    [holder.unwrap_or_else(|| transition.place_orphan(key))][..].into()
+                }
+            };
+            let former = match holders.get_mut(&change) {
+                Some(holders) => std::mem::replace(holders, wanted.clone()),
+                None => transition
+                    .to
+                    .owner_of_key(index, key)
+                    .map_or_else(|| transition.targets(index), only),
+            };
+            for &partition in former.iter().filter(|it| !wanted.contains(it)) {
+                assign(&mut assignments, partition, (index.shadow(), key.clone()), None);
+            }
+            for &partition in &wanted {
+                assign(&mut assignments, partition, (index.shadow(), key.clone()), row.clone());
+            }
+            if let Some((row, source)) = row.zip(source) {
+                large_rows.extend(LargeRow::new((index, key), &row, source, &wanted));
+            }
+            if let (&[partition], true) = (&wanted[..], former != wanted) {
+                arrivals.extend(
+                    transition.to.under(index).map(|it| ((it.shadow(), key.clone()), partition)),
+                );
+            }
+        }
+        self.assign(assignments).await?;
+        for row in &large_rows {
+            self.copy_pieces(row).await?;
+        }
+        self.gather_in_shadows(transition, arrivals.into_iter().collect(), effort).await
+    }
+
+    async fn holders(
+        &mut self,
+        transition: &Transition,
+        keys: BTreeSet<IndexKey>,
+    ) -> kv::Result<Holders> {
+        let mut holders = Holders::from_iter(keys.into_iter().map(|key| (key, Owners::new())));
+        if let Some((index, _)) = holders.keys().next() {
+            let shadows = holders.keys().map(|(index, key)| (index.shadow(), key.clone()));
+            let targets = transition.targets(*index);
+            let replies = self.ask_all(&targets, Ask::Has(shadows.collect())).await?;
+            for (partition, reply) in targets.into_iter().zip(replies) {
+                let Reply::Has(has) = reply else { unreachable!("it was asked for") };
+                holders.values_mut().zip(has).filter(|it| it.1).for_each(|it| it.0.push(partition));
+            }
+        }
+        Ok(holders)
+    }
+
+    /// CATCH-UP-1. `arrivals` says where the keys with each of some prefixes now belong. Returns what
+    /// it has carried, in bytes, unless it has given up (CATCH-UP-3).
+    async fn gather_in_shadows(
+        &mut self,
+        transition: &Transition,
+        arrivals: BTreeMap<IndexKey, PartitionId>,
+        effort: Effort,
+    ) -> kv::Result<Option<usize>> {
+        let (mut partitions, mut bytes) = (transition.partitions(), 0);
+        partitions.retain(|it| transition.to.partitions.contains(it));
+        let mut last_taken = BTreeMap::<PartitionId, IndexKey>::new();
+        while !arrivals.is_empty() && !partitions.is_empty() {
+            let ask = |&partition: &PartitionId| {
+                let elsewhere = arrivals.iter().filter(|it| *it.1 != partition);
+                let prefixes = elsewhere.map(|it| it.0.clone()).collect();
+                (partition, Ask::TakePrefixed(prefixes, last_taken.get(&partition).cloned()))
+            };
+            let (mut assignments, mut unfinished) = (Assignments::new(), Owners::new());
+            let mut large_rows = Vec::new();
+            let replies = self.ask_each(partitions.iter().map(ask).collect()).await?;
+            for (partition, reply) in partitions.into_iter().zip(replies) {
+                let Reply::Taken(rows) = reply else { unreachable!("they were asked for") };
+                unfinished.extend((!rows.is_empty()).then_some(partition));
+                last_taken.extend(rows.last().map(|(key, _)| (partition, key.clone())));
+                for (key, row) in rows {
+                    bytes += key.1.len() + whole_bytes(&row) + GATHERED_OVERHEAD_BYTES;
+                    // No key of a parent starts with another's.
+                    let parent =
+                        arrivals.range(..=key.clone()).next_back().expect("it has a prefix");
+                    large_rows.extend(LargeRow::new(
+                        (key.0, &key.1),
+                        &row,
+                        partition,
+                        &[*parent.1],
+                    ));
+                    assign(&mut assignments, *parent.1, key, Some(row.into()));
+                }
+            }
+            if effort == Effort::Brief && bytes > BATCH_BYTES {
+                return Ok(None);
+            }
+            self.assign(assignments).await?;
+            for row in large_rows {
+                self.copy_pieces(&row).await?;
+                let none = vec![None; row.pieces.len()];
+                self.ask_all(&[row.source], Ask::AssignPieces(row.pieces, none)).await?;
+            }
+            partitions = unfinished;
+        }
+        Ok(Some(bytes))
+    }
+
+    async fn assign(&mut self, assignments: Assignments) -> kv::Result<()> {
+        let is_large = |row: &Arc<ByteBuf>| row.len() >= LARGE_BYTES;
+        let has_large = assignments.values().flat_map(|it| &it.1).flatten().any(is_large);
+        let asks = assignments.into_iter().map(|(it, (keys, rows))| (it, Ask::Assign(keys, rows)));
+        let (mut asks, at_once) =
+            (Vec::from_iter(asks).into_iter(), if has_large { 1 } else { usize::MAX });
+        while asks.len() > 0 {
+            self.ask_each(asks.by_ref().take(at_once).collect()).await?;
+        }
+        Ok(())
+    }
+
+    /// OVERFLOW-5. The row itself must have been assigned.
+    async fn copy_pieces(&mut self, row: &LargeRow) -> kv::Result<()> {
+        for keys in row.pieces.chunks(PIECES_AT_ONCE) {
+            let reply = self.ask_all(&[row.source], Ask::Pieces(keys.to_vec())).await?.pop();
+            let Some(Reply::Rows(pieces)) = reply else { unreachable!("they were asked for") };
+            for &target in &row.targets {
+                self.ask_all(&[target], Ask::AssignPieces(keys.to_vec(), pieces.clone())).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn ask_all(&mut self, partitions: &[PartitionId], ask: Ask) -> kv::Result<Vec<Reply>> {
+        self.ask_each(partitions.iter().map(|&it| (it, ask.clone())).collect()).await
+    }
+
+    async fn ask_each(&mut self, asks: Vec<(PartitionId, Ask)>) -> kv::Result<Vec<Reply>> {
+        let answers = self.call_each(asks.into_iter().map(|it| (it.0, it.1.into())).collect());
+        let reply = |answer| match answer {
+            Answer::Move(reply) => *reply,
+            _ => unreachable!("a move asked"),
+        };
+        Ok(answers.await?.into_iter().map(reply).collect())
+    }
+}
+
+impl From<Ask> for Op {
+    fn from(ask: Ask) -> Op {
+        Op::Move(Box::new(ask))
+    }
+}
+
+impl Ask {
+    pub async fn answer(self, at: &mut LocalTransaction) -> kv::Result<Reply> {
+        Ok(match self {
+            Ask::Enter => {
+                Reply::Entered(at.enter_move().await?, at.leader().state().applied.salvages())
+            }
+            Ask::Step(step) => {
+                at.set_shadow_step(&step);
+                Reply::Done
+            }
+            Ask::Changes(round) => Reply::Changes(Box::new(at.changes(round).await?)),
+            Ask::ChangedKeys { round, indexes, start, keys_max } => {
+                let (keys, is_all) = at.changed_keys(round, indexes, start, keys_max).await?;
+                Reply::Keys(keys, is_all)
+            }
+            Ask::CountChangedKeys(round, indexes) => {
+                Reply::Counts(at.count_changed_keys(round, indexes).await?)
+            }
+            Ask::CountShadowRows(indexes) => measure_shadows(at, &indexes, |size| size.rows),
+            Ask::CountShadowBytes(indexes) => measure_shadows(at, &indexes, |size| size.bytes),
+            Ask::Rows(keys, may_be_large) => {
+                let rows = at.read_rows(&keys, may_be_large).await?;
+                rows.iter().flatten().try_for_each(|row| check_sendable(row))?;
+                Reply::Rows(rows.into_iter().map(|row| row.map(ByteBuf::from)).collect())
+            }
+            Ask::Has(keys) => Reply::Has(at.has_rows(&keys).await?),
+            Ask::StillHas(keys) => {
+                at.leader().await_rows().await?;
+                Reply::Has(at.has_rows(&keys).await?)
+            }
+            Ask::Assign(keys, rows) => {
+                let rows = rows.into_iter().map(|row| row.map(Arc::unwrap_or_clone));
+                at.assign(&keys, rows.collect()).await.map(|()| Reply::Done)?
+            }
+            Ask::TakePrefixed(prefixes, after) => {
+                Reply::Taken(at.take_prefixed(&prefixes, after, BATCH_KEYS_MAX).await?)
+            }
+            Ask::Pieces(keys) => Reply::Rows(at.read_pieces(&keys).await?),
+            Ask::AssignPieces(keys, pieces) => {
+                at.assign_pieces(keys.into_iter().zip(pieces)).await.map(|()| Reply::Done)?
+            }
+        })
+    }
+}
+
+fn measure_shadows(
+    at: &LocalTransaction,
+    indexes: &[IndexId],
+    measure: fn(&IndexSize) -> i64,
+) -> Reply {
+    let state = at.leader().state();
+    let amount = |index: &IndexId| state.sizes.get(&index.shadow()).map_or(0, measure);
+    Reply::Counts(indexes.iter().map(|it| amount(it).max(0) as usize).collect())
+}
+
+fn assign(all: &mut Assignments, partition: PartitionId, key: IndexKey, row: SharedRow) {
+    let (keys, rows) = all.entry(partition).or_default();
+    keys.push(key);
+    rows.push(row);
+}
+
+fn only(partition: PartitionId) -> Owners {
+    [partition][..].into()
+}
+
+fn size_bytes(((_, key), row): &Change) -> usize {
+    key.len() + row.as_ref().map_or(0, |(row, _)| whole_bytes(row))
+}

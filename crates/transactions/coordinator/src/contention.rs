@@ -1,0 +1,179 @@
+//! What a tenant's home keeps so that its transactions do not abort each other: the serial lock, and
+//! what was learned of them.
+//!
+//! No answer depends on either, so they are no part of a transaction's party, and whoever cannot
+//! reach the home goes on without them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rookery_kv::{self as kv, IndexId};
+use rookery_layout::PartitionId;
+use rookery_runtime::Moment;
+use rookery_transaction::{GlobalTxnId, Leader, SoftLockRequest, SoftWait};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::Coordinator;
+use crate::participant::{Request, reply};
+
+const HOME_SEARCH_MAX: Duration = Duration::from_millis(100);
+/// Well within the time for which a holder may be idle.
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(25);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Ask {
+    TakeSerialLock(SoftLockRequest, Vec<IndexId>),
+    RenewSerialLock(GlobalTxnId, BTreeSet<IndexId>),
+    /// With whether it has been renewed, since word of that may come later than this.
+    FreeSerialLock(GlobalTxnId, bool),
+    Predictions,
+    StorePredictions {
+        former: Option<ByteBuf>,
+        bytes: ByteBuf,
+    },
+}
+
+impl Ask {
+    pub async fn answer(self, leader: &Arc<Leader>) -> Bytes {
+        match self {
+            Ask::TakeSerialLock(applicant, indexes) => {
+                reply(leader.take_serial_lock(applicant, &indexes).await)
+            }
+            Ask::RenewSerialLock(owner, indexes) => {
+                leader.renew_serial_lock(owner, indexes.into_iter());
+                reply(Ok(()))
+            }
+            Ask::FreeSerialLock(owner, is_renewed) => {
+                if is_renewed {
+                    leader.renew_serial_lock(owner, std::iter::empty());
+                }
+                leader.free_serial_lock(owner);
+                reply(Ok(()))
+            }
+            Ask::Predictions => reply(leader.predictions().await),
+            Ask::StorePredictions { former, bytes } => {
+                reply(leader.store_predictions(former, bytes).await)
+            }
+        }
+    }
+}
+
+/// Dropping it frees the lock.
+pub struct SerialLock {
+    owner: GlobalTxnId,
+    home: Home,
+    may_hold: bool,
+}
+
+enum Home {
+    Here(Arc<Leader>),
+    Elsewhere {
+        coordinator: Arc<Coordinator>,
+        partition: PartitionId,
+        renewed_at: Moment,
+        is_renewed: bool,
+        /// What the home has yet to hear that it uses.
+        indexes: BTreeSet<IndexId>,
+    },
+}
+
+impl Coordinator {
+    /// For a transaction that is anchored at `leader`, and is about to use `indexes`. One that is
+    /// [`SoftWait::Unrelated`] has nothing to free, and a late word to do so could end its next wait.
+    pub async fn take_serial_lock(
+        self: &Arc<Self>,
+        leader: &Arc<Leader>,
+        applicant: SoftLockRequest,
+        indexes: Vec<IndexId>,
+    ) -> (Option<SerialLock>, kv::Result<SoftWait>) {
+        let (partition, owner) = (leader.layout().home(), applicant.owner);
+        let is_here = partition == leader.partition();
+        let home = match is_here {
+            true => Home::Here(leader.clone()),
+            false => Home::Elsewhere {
+                coordinator: self.clone(),
+                partition,
+                renewed_at: self.env.now(),
+                is_renewed: false,
+                indexes: BTreeSet::new(),
+            },
+        };
+        // Made first, so that if this future is dropped the wait is ended.
+        let mut lock = SerialLock { owner, home, may_hold: true };
+        let wait = match is_here {
+            true => leader.take_serial_lock(applicant, &indexes).await,
+            false => self.ask_briefly(partition, Ask::TakeSerialLock(applicant, indexes)).await,
+        };
+        lock.may_hold = wait != Ok(SoftWait::Unrelated);
+        (lock.may_hold.then_some(lock), wait)
+    }
+
+    pub async fn predictions(&self, leader: &Leader) -> kv::Result<Option<ByteBuf>> {
+        match leader.layout().home() {
+            home if home == leader.partition() => leader.predictions().await,
+            home => self.ask_briefly(home, Ask::Predictions).await,
+        }
+    }
+
+    /// See [`Leader::store_predictions`].
+    pub async fn store_predictions(
+        &self,
+        leader: &Arc<Leader>,
+        former: Option<ByteBuf>,
+        bytes: Vec<u8>,
+    ) -> kv::Result<bool> {
+        let bytes = ByteBuf::from(bytes);
+        match leader.layout().home() {
+            home if home == leader.partition() => leader.store_predictions(former, bytes).await,
+            home => {
+                self.ask(home, &Request::Contention(Ask::StorePredictions { former, bytes })).await
+            }
+        }
+    }
+
+    async fn ask_briefly<T: DeserializeOwned>(&self, home: PartitionId, ask: Ask) -> kv::Result<T> {
+        self.locate(home, &[], &Request::Contention(ask), HOME_SEARCH_MAX)
+            .await
+            .map_err(|_| kv::Error::LeaderLost)?
+            .1
+    }
+
+    fn ask_in_background(self: &Arc<Self>, home: PartitionId, ask: Ask) {
+        let coordinator = self.clone();
+        self.env.spawn(async move { drop(coordinator.ask_briefly::<()>(home, ask).await) });
+    }
+}
+
+impl SerialLock {
+    /// Says that its holder is not idle, and uses these indexes too.
+    pub fn renew(&mut self, used: impl Iterator<Item = IndexId>) {
+        match &mut self.home {
+            Home::Here(leader) => leader.renew_serial_lock(self.owner, used),
+            Home::Elsewhere { coordinator, partition, renewed_at, is_renewed, indexes } => {
+                indexes.extend(used);
+                if coordinator.env.now() - *renewed_at >= RENEWAL_INTERVAL {
+                    (*renewed_at, *is_renewed) = (coordinator.env.now(), true);
+                    let ask = Ask::RenewSerialLock(self.owner, std::mem::take(indexes));
+                    coordinator.ask_in_background(*partition, ask);
+                }
+            }
+        }
+    }
+}
+
+impl Drop for SerialLock {
+    fn drop(&mut self) {
+        match &self.home {
+            _ if !self.may_hold => {}
+            Home::Here(leader) => leader.free_serial_lock(self.owner),
+            Home::Elsewhere { coordinator, partition, is_renewed, .. } => {
+                coordinator
+                    .ask_in_background(*partition, Ask::FreeSerialLock(self.owner, *is_renewed));
+            }
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Looking for rows outside any transaction. What is seen is a hint, and never part of an answer.
+
+use std::sync::Arc;
+
+use futures::future::{join_all, try_join_all};
+use rookery_kv::{
+    self as kv, Access, Direction, IndexId, KeyRange, Scan, Sees, Transaction, cells,
+};
+use rookery_layout::{KeyHash, Layout, Owners, PartitionId};
+use rookery_transaction::{Leader, Tally};
+use serde_bytes::ByteBuf;
+
+use crate::Coordinator;
+use crate::branches::Branches;
+use crate::participant::Request;
+
+const KEYS_PER_REQUEST: usize = 1024;
+/// Reading this many costs about as much as the detour that they come with.
+const NEIGHBOURS_MAX: usize = 512;
+/// Longer cells are no keys, and are left out, as is all that follows so many bytes of others.
+const CELL_BYTES_MAX: usize = 64;
+const ROW_BYTES_MAX: usize = 512;
+
+impl Coordinator {
+    /// The short cells of each of these rows, or none for one that was not found.
+    pub async fn glance(
+        &self,
+        layout: &Layout,
+        keys: &[(IndexId, ByteBuf)],
+    ) -> kv::Result<Vec<ByteBuf>> {
+        let mut rows = vec![ByteBuf::new(); keys.len()];
+        for (keys, rows) in keys.chunks(KEYS_PER_REQUEST).zip(rows.chunks_mut(KEYS_PER_REQUEST)) {
+            let request = Request::Glance(keys.to_vec());
+            let asks =
+                layout.partitions().into_iter().map(|it| self.ask::<Vec<ByteBuf>>(it, &request));
+            for answer in try_join_all(asks).await? {
+                rows.iter_mut()
+                    .zip(answer)
+                    .filter(|it| !it.1.is_empty())
+                    .for_each(|it| *it.0 = it.1);
+            }
+        }
+        Ok(rows)
+    }
+}
+
+impl Branches {
+    /// Where a floating row is at the moment, found without joining any partition.
+    pub async fn probe(&mut self, index: IndexId, key: &[u8]) -> kv::Result<Option<PartitionId>> {
+        if self.here()?.has(index, key, Sees::Everything).await? {
+            return Ok(Some(self.anchor()));
+        }
+        let (request, partitions) =
+            (Request::Probe(index, key.to_vec().into()), &self.layout.scheme.partitions);
+        let others: Owners = partitions.iter().copied().filter(|&it| it != self.anchor()).collect();
+        let lookups_fanned_out = u64::from(others.len() > 1);
+        self.terms.site.leader.count(Tally { lookups_fanned_out, ..Tally::default() });
+        let asks = others.iter().map(|&it| self.terms.coordinator.ask::<bool>(it, &request));
+        let answers = join_all(asks).await;
+        Ok(others.into_iter().zip(answers).find(|it| it.1 == Ok(true)).map(|it| it.0))
+    }
+}
+
+pub(crate) async fn probe(leader: &Arc<Leader>, index: IndexId, key: &[u8]) -> kv::Result<bool> {
+    leader.begin(None)?.has(index, key, Sees::Everything).await
+}
+
+pub(crate) async fn neighbours(
+    leader: &Arc<Leader>,
+    index: IndexId,
+    start: Vec<u8>,
+) -> kv::Result<Vec<KeyHash>> {
+    let mut scan = Scan {
+        index,
+        range: KeyRange { start, end: None },
+        direction: Direction::Forward,
+        access: Access::UNLOCKED,
+        sees: Sees::Everything,
+        limit: Some(NEIGHBOURS_MAX),
+    };
+    let rows = leader.begin(None)?.scan(&mut scan).await?;
+    Ok(rows.iter().map(|(key, _)| KeyHash::of(key)).collect())
+}
+
+pub(crate) async fn rows(
+    leader: &Arc<Leader>,
+    keys: Vec<(IndexId, ByteBuf)>,
+) -> kv::Result<Vec<ByteBuf>> {
+    let (mut transaction, mut rows) = (leader.begin(None)?, Vec::new());
+    for (index, key) in keys {
+        let row = transaction.get(index, &key, Access::UNLOCKED, Sees::Everything).await?;
+        let mut short = Vec::new();
+        for cell in cells::iter(row.as_deref().unwrap_or_default()) {
+            if short.len() < ROW_BYTES_MAX && cell.1.is_some_and(|it| it.len() <= CELL_BYTES_MAX) {
+                cells::push(&mut short, cell);
+            }
+        }
+        rows.push(short.into());
+    }
+    Ok(rows)
+}

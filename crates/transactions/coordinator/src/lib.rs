@@ -1,0 +1,178 @@
+//! Transactions across partitions, and moving rows between them.
+//!
+//! A transaction runs at the leader of one partition, its *anchor*. In a tenant with one partition
+//! that is all there is to it. In a split tenant the anchor routes each read and write by the
+//! layout (`split`, `router`, `merge`, `prefetch`) to a `branches` of ordinary local transactions, one at each partition that
+//! it touches (`member`, `participant`, `op`). They hold the locks and the writes, so two-phase locking works
+//! across partitions as it does within one. What is left is what no one partition can do:
+//!
+//! - committing at all of them or none, in one round of replication (`commit`);
+//! - a consistent snapshot, so that a reader can give way (`snapshot`);
+//! - finding deadlocks, and finishing commits whose anchor is gone (`site`, `deadlock`).
+//!
+//! Rows that are keyed by surrogate ids float, and would need every partition for an insert or for a
+//! look at their children. They are spared that by `fresh` and `parents`.
+//!
+//! A new layout is built beside the old one and then handed over to (`relayout`, `bulk_copy`, `catch_up`).
+//!
+//! Left out: a transaction keeps the anchor of its first row that is no copy, so a later statement
+//! whose rows lie elsewhere pays a round trip for each read. And only the anchor borrows hot rows.
+
+mod branches;
+mod bulk_copy;
+mod catch_up;
+mod commit;
+mod contention;
+mod deadlock;
+mod export;
+mod fresh;
+mod glance;
+mod member;
+mod merge;
+mod op;
+mod parents;
+mod participant;
+mod prefetch;
+mod relayout;
+mod report;
+mod router;
+mod sequence;
+mod site;
+mod size;
+mod snapshot;
+mod split;
+mod tenant;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rookery_admission::Shares;
+use rookery_cluster::{Cluster, RouteError};
+use rookery_kv as kv;
+use rookery_layout::PartitionId;
+use rookery_runtime::panic::Mutex;
+use rookery_runtime::{NodeId, ServiceId, SharedEnv, format};
+use rookery_transaction::GlobalTxnId;
+use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
+
+pub use contention::SerialLock;
+pub use deadlock::AdvisoryWaitEdge;
+pub use export::{Export, Inventory};
+use participant::{Notice, Request};
+pub use relayout::Progress;
+pub use report::{PartitionReport, Report};
+pub use tenant::{Begun, Redirect, TenantTransaction};
+
+/// How long a request looks for a partition's leader.
+const SEARCH_MAX: Duration = Duration::from_secs(5);
+/// Before a question is put again, if its leader has handed over without answering it.
+const HEIR_PAUSE: Duration = Duration::from_millis(2);
+
+/// One node's part in all transactions across partitions.
+pub struct Coordinator {
+    cluster: Arc<Cluster>,
+    env: SharedEnv,
+    /// By partition and term. Those of former leaders stay for as long as they have readers.
+    sites: Mutex<BTreeMap<(PartitionId, u64), Arc<site::CoordinatorState>>>,
+    /// The split transactions that are anchored on this node.
+    anchored: Mutex<BTreeMap<GlobalTxnId, Weak<snapshot::SharedBranches>>>,
+    evaluator: OnceLock<kv::Evaluator>,
+    shares: OnceLock<Arc<Shares>>,
+    batch_rows_max: AtomicUsize,
+    /// The streams of bulk copies that this node is the source of.
+    streams: Semaphore,
+    /// BULK-2.
+    large_batch: Semaphore,
+}
+
+impl Coordinator {
+    pub fn start(cluster: &Arc<Cluster>) -> Arc<Coordinator> {
+        let (env, (sites, anchored, evaluator, shares)) =
+            (cluster.env().clone(), Default::default());
+        let coordinator = Arc::new(Coordinator {
+            cluster: cluster.clone(),
+            env,
+            sites,
+            anchored,
+            evaluator,
+            shares,
+            batch_rows_max: usize::MAX.into(),
+            streams: Semaphore::new(bulk_copy::STREAMS_PER_NODE_MAX),
+            large_batch: Semaphore::new(1),
+        });
+        let service = Arc::new(participant::Services(coordinator.clone()));
+        cluster.serve(ServiceId::Participant, service.clone());
+        cluster.network().serve(ServiceId::Coordinator, service);
+        coordinator
+    }
+
+    /// Says who runs the fragments that scans bring along, which this crate cannot read.
+    pub fn evaluate_with(&self, evaluator: kv::Evaluator) {
+        self.evaluator.get_or_init(|| evaluator);
+    }
+
+    /// Has the work of transactions that are anchored elsewhere charged to their tenants here.
+    pub fn pace_with(&self, shares: Arc<Shares>) {
+        self.shares.get_or_init(|| shares);
+    }
+
+    /// Asks a partition's leader, and says which node that was.
+    async fn locate<T: DeserializeOwned>(
+        &self,
+        partition: PartitionId,
+        hints: &[NodeId],
+        request: &Request,
+        patience: Duration,
+    ) -> Result<(NodeId, kv::Result<T>), RouteError> {
+        let request = format::encode(request).into();
+        let (node, reply) =
+            self.cluster.call(partition, hints, ServiceId::Participant, request, patience).await?;
+        Ok((node, decode_reply(&reply)?))
+    }
+
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        partition: PartitionId,
+        request: &Request,
+    ) -> kv::Result<T> {
+        let give_up = self.env.now() + SEARCH_MAX;
+        loop {
+            let located = self.locate(partition, &[], request, SEARCH_MAX).await;
+            match located.map_err(|_| kv::Error::LeaderLost)?.1 {
+                Err(kv::Error::LeaderLost)
+                    if request.is_of_a_reader() && self.env.now() < give_up =>
+                {
+                    self.env.sleep(HEIR_PAUSE).await;
+                }
+                answer => return answer,
+            }
+        }
+    }
+
+    /// Asks the node at which a transaction has joined the partition.
+    async fn ask_at<T: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        partition: PartitionId,
+        request: &Request,
+    ) -> Result<kv::Result<T>, RouteError> {
+        let request = format::encode(request).into();
+        decode_reply(&self.cluster.call_at(node, partition, ServiceId::Participant, request).await?)
+    }
+
+    fn notify(&self, node: NodeId, notice: &Notice) {
+        self.cluster.network().send(node, ServiceId::Coordinator, format::encode(notice).into());
+    }
+
+    fn me(&self) -> NodeId {
+        self.cluster.network().me()
+    }
+}
+
+fn decode_reply<T: DeserializeOwned>(reply: &Bytes) -> Result<kv::Result<T>, RouteError> {
+    format::decode(reply).map_err(|_| RouteError::Lost)
+}

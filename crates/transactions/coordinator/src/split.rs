@@ -1,0 +1,841 @@
+//! A transaction in a split tenant: each read and write goes to the partitions that own its key.
+//! The `router` works out which those are.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use rookery_kv::{
+    self as kv, Access, IndexId, IndexSize, KeyRange, Pair, Read, Savepoint, Scan, SchemaVersion,
+    Sees, SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId,
+    TransactionStatus, Wait,
+};
+use rookery_layout::{Destination, KeyHash, Owners, PartitionId, Placement};
+use rookery_runtime::{Moment, NodeId};
+use rookery_transaction::{CommitRecord, GlobalTxnId};
+use serde::de::DeserializeOwned;
+use tokio::sync::MutexGuard;
+
+use crate::branches::{Branches, Mode};
+use crate::fresh::{self, FreshKeys, Origin};
+use crate::merge::Merge;
+use crate::op::{Answer, Lookup, Mark, Op};
+use crate::participant::Request;
+use crate::router::{AnchorChoice, Router, lookup, post_each};
+use crate::sequence::Spares;
+use crate::site::CoordinatorState;
+use crate::size::Growth;
+use crate::snapshot::SharedBranches;
+use crate::{Coordinator, Redirect};
+
+const MERGES_MAX: usize = 4;
+/// A gateway would forget the keys of a larger index before it met them again.
+const SIGHTED_ROWS_MAX: i64 = 2 << 20;
+const LOCKED_SCAN_ROWS_MAX: i64 = 10_000;
+
+pub(crate) struct SplitTransaction {
+    cell: Arc<SharedBranches>,
+    coordinator: Arc<Coordinator>,
+    site: Arc<CoordinatorState>,
+    router: Router,
+    /// What was asked for without waiting, and goes to the party before anything else does.
+    unsent: VecDeque<Unsent>,
+    savepoints: usize,
+    spares: Spares,
+    /// It has drawn at its anchor. A home that is asked from elsewhere confirms each draw itself.
+    drew_here: bool,
+    pub(crate) growth: Growth,
+    borrowed: Option<Borrowed>,
+    id: Option<TransactionId>,
+    /// When it began, until the throttle of a move has let it write.
+    unadmitted_since: Option<Moment>,
+    lock_timeout: Option<Duration>,
+    has_passed_gate: bool,
+    pub owner: GlobalTxnId,
+    pub wrote: bool,
+    pub read_only: bool,
+    pub session_has_waited: bool,
+}
+
+/// The row that was last read for an update, if the anchor has it on loan.
+struct Borrowed {
+    index: IndexId,
+    key: Vec<u8>,
+    rivals: Vec<Vec<u8>>,
+}
+
+enum Unsent {
+    Mark(Mark),
+    Discard(IndexId),
+    Abandon,
+    /// Members must know which of their locks were undone before the transaction waits anywhere.
+    Undo,
+}
+
+impl Drop for SplitTransaction {
+    fn drop(&mut self) {
+        self.cell.signals.ended.notify_one();
+    }
+}
+
+impl SplitTransaction {
+    pub fn new(branches: Branches, mooring: AnchorChoice) -> SplitTransaction {
+        let (coordinator, site) = (branches.terms.coordinator.clone(), branches.terms.site.clone());
+        let (layout, anchor, (whereabouts, displaced, merges, prefetch, detour)) =
+            (branches.layout.clone(), branches.anchor(), Default::default());
+        let (drawn, vouchers, fresh, parents) = Default::default();
+        let growth = Growth::new(branches.terms.account.map(|it| it.quota.size_bytes));
+        let router = Router {
+            layout,
+            anchor,
+            whereabouts,
+            displaced,
+            merges,
+            prefetch,
+            mooring,
+            detour,
+            drawn,
+            vouchers,
+            fresh,
+            parents,
+        };
+        SplitTransaction {
+            growth,
+            owner: branches.terms.owner,
+            unadmitted_since: Some(branches.terms.began),
+            lock_timeout: None,
+            has_passed_gate: false,
+            cell: branches.enrol(),
+            coordinator,
+            site,
+            router,
+            unsent: VecDeque::new(),
+            savepoints: 0,
+            spares: Spares::default(),
+            drew_here: false,
+            borrowed: None,
+            id: None,
+            wrote: false,
+            read_only: false,
+            session_has_waited: false,
+        }
+    }
+
+    pub fn report_idle(&self) {
+        _ = self.cell.branches.try_lock().map(|branches| branches.report_idle());
+    }
+
+    /// Stops looking for a better anchor, and says whether one was found.
+    pub fn pin_anchor(&mut self) -> AnchorChoice {
+        std::mem::replace(&mut self.router.mooring, AnchorChoice::Fast)
+    }
+
+    /// Whether it has so far needed only copies, and so could as well be anchored anywhere.
+    pub fn is_unattached(&self) -> bool {
+        self.router.mooring.is_open() && !self.wrote
+    }
+
+    pub fn set_adrift(&mut self) {
+        self.router.mooring = AnchorChoice::Adrift;
+    }
+
+    pub fn has_detour(&self) -> bool {
+        self.router.detour.is_some() || matches!(self.router.mooring, AnchorChoice::BetterAt(_))
+    }
+
+    /// Call it before anything else.
+    pub fn hear_witness(&mut self, node: NodeId, term: u64) {
+        if let Ok(mut branches) = self.cell.branches.try_lock() {
+            branches.hear_witness(node, term);
+        }
+    }
+
+    pub async fn confirm_sequences(&mut self, witness: Option<(NodeId, u64)>) {
+        if std::mem::take(&mut self.drew_here) {
+            self.cell.branches.lock().await.confirm_anchor_again(witness);
+        }
+    }
+
+    /// Locks on a whole large table are sure to be in a writer's way, and slow to let go of.
+    async fn give_way_before(&mut self, scan: &Scan) -> kv::Result<()> {
+        if self.read_only
+            && scan.limit.is_none()
+            && scan.range == KeyRange::ALL
+            && !self.router.layout.is_copied(scan.index)
+            && self.site.size(scan.index).rows > LOCKED_SCAN_ROWS_MAX
+        {
+            self.pin_anchor();
+            Box::pin(self.branches().await?.give_way()).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn await_schema(&self) -> kv::Result<()> {
+        let is_in_snapshot = self.cell.signals.schema.lock().is_some();
+        if is_in_snapshot { Ok(()) } else { self.site.leader.await_schema().await }
+    }
+
+    pub async fn detour(&mut self) -> Option<Redirect> {
+        if let (AnchorChoice::BetterAt(_), Some((id, drawn))) =
+            (self.router.mooring, self.router.drawn)
+        {
+            self.spares.take_back(id, drawn);
+            self.router.vouchers = FreshKeys::default();
+            self.give_back_spares().await;
+        }
+        self.router.detour.take()
+    }
+
+    /// For a detour to a floating row: the keys that follow it in its partition.
+    pub async fn neighbours(&mut self, detour: &Redirect) -> Vec<KeyHash> {
+        let &Redirect { partition, ref layout, index, ref locator } = detour;
+        if !layout.scheme.placement(index).floats() || self.site.size(index).rows > SIGHTED_ROWS_MAX
+        {
+            return Vec::new();
+        }
+        let request = Request::Neighbours(index, locator.clone().into());
+        self.coordinator.ask(partition, &request).await.unwrap_or_default()
+    }
+
+    pub async fn give_back_spares(&mut self) {
+        self.spares.give_back(&self.coordinator, self.router.layout.home()).await;
+    }
+
+    pub fn abandon_writes(&mut self) {
+        self.unsent.push_back(Unsent::Abandon);
+    }
+
+    pub fn mark(&mut self, mark: Mark) {
+        self.router.merges.clear();
+        (self.router.prefetch, self.spares) = Default::default();
+        self.unsent.push_back(Unsent::Mark(mark));
+    }
+
+    pub fn set_lock_timeout(&mut self, limit: Option<Duration>) {
+        self.lock_timeout = limit;
+        self.mark(Mark::LockTimeout(limit));
+    }
+
+    pub async fn branches(&mut self) -> kv::Result<MutexGuard<'_, Branches>> {
+        Ok(self.enter().await?.0)
+    }
+
+    async fn enter(&mut self) -> kv::Result<(MutexGuard<'_, Branches>, &mut Router)> {
+        let mut branches = self.cell.branches.lock().await;
+        branches.check()?;
+        // If this is cancelled, what is left must not be lost.
+        while let Some(unsent) = self.unsent.front() {
+            match *unsent {
+                Unsent::Mark(mark) => branches.mark(mark),
+                Unsent::Abandon => branches.abandon_writes(),
+                Unsent::Undo if branches.mode != Mode::Writing => {}
+                Unsent::Undo => {
+                    let holders = branches.members_that(|_, it| it.touched && !it.queue.is_empty());
+                    Box::pin(branches.broadcast(&holders, Op::Flush)).await?;
+                }
+                Unsent::Discard(index) => {
+                    for partition in branches.layout.partitions() {
+                        Box::pin(branches.post(partition, Op::Discard(index)))
+                            .await
+                            .inspect_err(|it| branches.disband(it.clone()))?;
+                    }
+                }
+            }
+            self.unsent.pop_front();
+        }
+        Ok((branches, &mut self.router))
+    }
+
+    /// Its growth is judged as it passes the gate, and it may already have done so by the former size.
+    pub fn set_size(&mut self, size_bytes: u64) {
+        if self.growth.set_size(size_bytes) {
+            self.has_passed_gate = false;
+        }
+    }
+
+    pub async fn pass_gate(&mut self) -> kv::Result<()> {
+        if !self.has_passed_gate {
+            self.growth.check(&self.coordinator, &self.site).await?;
+            self.branches().await?.pass_gate().await?;
+            self.has_passed_gate = true;
+        }
+        Ok(())
+    }
+
+    pub async fn commit(&mut self, receipt: Option<CommitRecord>) -> kv::Result<()> {
+        self.pass_gate().await?;
+        self.branches().await?.commit(receipt).await
+    }
+
+    async fn grow(&mut self, index: IndexId, bytes: i64) -> kv::Result<()> {
+        self.growth.add(index, bytes, (&self.coordinator, &self.site)).await
+    }
+
+    async fn enter_to_write(&mut self) -> kv::Result<(MutexGuard<'_, Branches>, &mut Router)> {
+        self.wrote = true;
+        self.router.merges.retain(|merge| merge.scan().sees == Sees::EarlierStatements);
+        self.enter().await
+    }
+
+    async fn read(&mut self, scan: &mut Scan, fragment: Option<&[u8]>) -> kv::Result<Vec<Pair>> {
+        if scan.range.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.give_way_before(scan).await?;
+        let (mut branches, router) = self.enter().await?;
+        let Scan { index, access, sees, .. } = *scan;
+        if !access.writes().is_empty() {
+            branches.intend_to_write().await?;
+        }
+        let owners =
+            router.owners_of_range(&mut branches, index, &scan.range, (access, sees)).await?;
+        if router.layout.is_copied(index) {
+            if !router.reads_copy(index, access) {
+                router.route(&owners)?;
+                branches
+                    .lock_each(&owners, access, Op::LockRange(index, scan.range.clone(), access))
+                    .await?;
+            }
+            let rows;
+            (rows, scan.range) = branches.read_copy(Op::Scan(scan.clone())).await?.into_rows();
+            return Ok(rows);
+        }
+        router.route_key(&owners, index, &scan.range.start)?;
+        let known = router.merges.iter().position(|merge| merge.continues(scan, fragment));
+        if let (&[owner], None, None) = (&owners[..], known, fragment) {
+            let rows;
+            (rows, scan.range) = branches.call(owner, Op::Scan(scan.clone())).await?.into_rows();
+            return Ok(rows);
+        }
+        let rounds = if access == Access::UNLOCKED && router.may_move(index) { 2 } else { 1 };
+        let new = || Merge::new(scan, fragment, &owners, rounds);
+        let mut merge = known.map_or_else(new, |at| router.merges.remove(at));
+        let rows = merge.next(&mut branches, scan).await?;
+        if !scan.range.is_empty() {
+            router.merges.truncate(MERGES_MAX - 1);
+            router.merges.insert(0, merge);
+        }
+        if router.may_remember(index, access, sees)
+            && rows.first().is_some_and(|it| router.layout.owners_of_key(index, &it.1.0).len() > 1)
+        {
+            rows.iter().for_each(|(partition, (key, _))| router.remember(index, key, *partition));
+        }
+        Ok(rows.into_iter().map(|(_, row)| row).collect())
+    }
+
+    pub async fn call_home(&mut self, op: Op) -> kv::Result<Answer> {
+        let home = self.router.layout.home();
+        self.router.route(&[home])?;
+        self.enter_to_write().await?.0.call(home, op).await
+    }
+
+    /// For what is done outside the transaction, and so must not be done twice.
+    async fn ask_home<T: DeserializeOwned>(&mut self, request: Request) -> kv::Result<T> {
+        self.pin_anchor();
+        self.give_back_spares().await;
+        self.coordinator.ask(self.router.layout.home(), &request).await
+    }
+}
+
+impl Branches {
+    /// Puts the party where its participants' notices can reach it.
+    pub fn enrol(self) -> Arc<SharedBranches> {
+        let (coordinator, owner, signals) =
+            (self.terms.coordinator.clone(), self.terms.owner, self.signals.clone());
+        let cell = Arc::new(SharedBranches { branches: self.into(), signals });
+        coordinator.anchored.lock().insert(owner, Arc::downgrade(&cell));
+        cell
+    }
+
+    /// Where a new row belongs. One that has nothing to be beside stays near the transaction.
+    pub async fn destination(&mut self, destination: Destination) -> kv::Result<Owners> {
+        let (index, key) = match destination {
+            Destination::Partition(partition) => return Ok([partition][..].into()),
+            Destination::Everywhere => return Ok(self.layout.partitions()),
+            Destination::Beside(index, key) => (index, key),
+        };
+        let layout = self.layout.clone();
+        let scheme = &layout.scheme;
+        // A parent whose key says where it belongs is there.
+        if let Some(partition) =
+            scheme.locator(index, &key).and_then(|it| scheme.locate(index, &it))
+        {
+            return Ok([partition][..].into());
+        }
+        let mut owners = layout.owners_of_key(index, &key);
+        if owners.len() > 1 {
+            let lookup =
+                Lookup { index, key: key.into(), access: Access::UNLOCKED, sees: Sees::Everything };
+            owners = self
+                .find(&owners, Op::Get(lookup))
+                .await?
+                .map(|(partition, _)| partition)
+                .into_iter()
+                .collect();
+        }
+        Ok([owners.first().copied().unwrap_or(self.anchor())][..].into())
+    }
+
+    /// Asks the anchor, and then the other owners at once, until one has a row.
+    pub async fn find(
+        &mut self,
+        owners: &[PartitionId],
+        op: Op,
+    ) -> kv::Result<Option<(PartitionId, Vec<u8>)>> {
+        let (own, others): (Owners, Owners) =
+            owners.iter().copied().partition(|&it| it == self.anchor());
+        if let [anchor] = own[..]
+            && let Some(row) = self.call(anchor, op.clone()).await?.into_row()
+        {
+            return Ok(Some((anchor, row)));
+        }
+        self.tally.lookups_fanned_out +=
+            u64::from(others.len() > 1 && self.terms.account.is_some());
+        let answers = Box::pin(self.broadcast(&others, op)).await?;
+        Ok(others.into_iter().zip(answers).find_map(|(it, answer)| Some((it, answer.into_row()?))))
+    }
+
+    /// Write locks are taken in one order everywhere, or two transactions would deadlock over them.
+    pub async fn lock_each(
+        &mut self,
+        owners: &[PartitionId],
+        access: Access,
+        op: Op,
+    ) -> kv::Result<Vec<Answer>> {
+        if access.writes().is_empty() {
+            return self.broadcast(owners, op).await;
+        }
+        self.intend_to_write().await?;
+        let mut answers = Vec::new();
+        for &partition in owners {
+            answers.push(self.call(partition, op.clone()).await?);
+        }
+        Ok(answers)
+    }
+
+    /// Reads a copy, which makes the transaction depend on no partition in particular.
+    pub async fn read_copy(&mut self, op: Op) -> kv::Result<Answer> {
+        let anchor = self.anchor();
+        let marks =
+            self.members.get(&anchor).map(|it| (it.touched, it.visited)).unwrap_or_default();
+        let answer = self.call(anchor, op).await;
+        self.members.entry(anchor).and_modify(|it| (it.touched, it.visited) = marks);
+        answer
+    }
+}
+
+#[async_trait]
+impl Transaction for SplitTransaction {
+    fn begin_statement(&mut self) {
+        (self.router.displaced, self.router.parents.gathered) = (false, false);
+        self.router.vouchers.forget_chance();
+        self.mark(Mark::BeginStatement);
+    }
+
+    async fn intend_to_write(&mut self) -> kv::Result<()> {
+        // THROTTLE-2. The party is left free, so that it can give way.
+        if let Some(began) = self.unadmitted_since.filter(|_| self.site.leader.is_throttled()) {
+            Box::pin(self.site.leader.await_throttle(began, self.lock_timeout)).await?;
+        }
+        self.unadmitted_since = None;
+        self.branches().await?.intend_to_write().await?;
+        self.site.stock_ids(&self.coordinator, self.router.layout.home()).await
+    }
+
+    async fn get(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+        sees: Sees,
+    ) -> kv::Result<Option<Vec<u8>>> {
+        let (mut branches, router) = self.enter().await?;
+        let found = router.get(&mut branches, lookup(index, key, access, sees)).await?;
+        if !access.writes().is_empty() {
+            let rivals = branches.here()?.rivals(index, key).to_vec();
+            drop(branches);
+            self.borrowed =
+                (!rivals.is_empty()).then(|| Borrowed { index, key: key.to_vec(), rivals });
+        }
+        Ok(found.map(|(_, row)| row))
+    }
+
+    async fn scan(&mut self, scan: &mut Scan) -> kv::Result<Vec<Pair>> {
+        self.read(scan, None).await
+    }
+
+    fn rivals(&self, index: IndexId, key: &[u8]) -> &[Vec<u8>] {
+        let is_asked = |it: &&Borrowed| (it.index, &it.key[..]) == (index, key);
+        self.borrowed.as_ref().filter(is_asked).map_or(&[], |it| &it.rivals)
+    }
+
+    fn vouch(&mut self, index: IndexId, key: &[u8]) {
+        // A vouch that is left out only makes the answer wait.
+        if self.borrowed.take_if(|it| (it.index, &it.key[..]) == (index, key)).is_some()
+            && let Ok(mut branches) = self.cell.branches.try_lock()
+            && let Ok(here) = branches.here()
+        {
+            here.vouch(index, key);
+        }
+    }
+
+    /// Unlike other marks it comes within a statement, whose scans and reads ahead must go on.
+    fn set_plain_read(&mut self, is_plain: bool) {
+        if let Some(Unsent::Mark(Mark::PlainRead(_))) = self.unsent.back() {
+            self.unsent.pop_back();
+        }
+        self.unsent.push_back(Unsent::Mark(Mark::PlainRead(is_plain)));
+    }
+
+    fn declare_random(&mut self, key: &[u8]) {
+        self.router.vouchers.add(key.to_vec(), Origin::Chance);
+    }
+
+    fn spread(&mut self) -> Option<&mut dyn Spread> {
+        Some(self)
+    }
+
+    async fn lock(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+        wait: Wait,
+    ) -> kv::Result<bool> {
+        if wait == Wait::Yes && !self.router.reads_copy(index, access) {
+            return self.get(index, key, access, Sees::Everything).await.map(|_| true);
+        }
+        let (mut branches, router) = self.enter().await?;
+        if wait != Wait::Yes {
+            branches.intend_to_write().await?;
+        }
+        let op = Op::Lock(lookup(index, key, access, Sees::Everything), wait);
+        if router.reads_copy(index, access) {
+            return Ok(branches.read_copy(op).await?.is_true());
+        }
+        let mut owners =
+            router.owners_of_key(&mut branches, index, key, (access, Sees::Everything)).await?;
+        router.route_key(&owners, index, key)?;
+        // Another's claim is only where the row is. Locks that were taken elsewhere before meeting it
+        // would stay, and have others skip the row long after that claim had ended.
+        if owners.len() > 1 && router.layout.scheme.placement(index).floats() {
+            let holder = Box::pin(branches.probe(index, key)).await?;
+            owners.sort_by_key(|&partition| Some(partition) != holder);
+        }
+        for partition in owners {
+            if !branches.call(partition, op.clone()).await?.is_true() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn unclaim(&mut self, index: IndexId, key: &[u8]) -> kv::Result<()> {
+        let (mut branches, router) = self.enter().await?;
+        router.prefetch.forget(index, key);
+        let owners = router.layout.owners_of_key(index, key);
+        let anchor = router.anchor;
+        let holders = branches
+            .members_that(|it, member| owners.contains(&it) && (member.touched || it == anchor));
+        branches.broadcast(&holders, Op::Unclaim(index, key.to_vec().into())).await.map(drop)
+    }
+
+    async fn claims(
+        &mut self,
+        index: IndexId,
+        range: &KeyRange,
+        delay: Duration,
+    ) -> kv::Result<Vec<(KeyRange, Access)>> {
+        let (mut branches, router) = self.enter().await?;
+        let op = Op::Claims(index, range.clone(), delay);
+        let answers = if router.layout.is_copied(index) {
+            vec![branches.read_copy(op).await?]
+        } else {
+            let look = (Access::UNLOCKED, Sees::EarlierStatements);
+            let owners = router.owners_of_range(&mut branches, index, range, look).await?;
+            router.route_key(&owners, index, &range.start)?;
+            branches.broadcast(&owners, op).await?
+        };
+        let ranges = |answer| if let Answer::Ranges(ranges) = answer { ranges } else { Vec::new() };
+        Ok(answers.into_iter().flat_map(ranges).collect())
+    }
+
+    async fn complete_locks(&mut self) -> kv::Result<()> {
+        let session_has_waited = self.session_has_waited;
+        let mut branches = self.branches().await?;
+        branches.flush().await?;
+        branches.certify(session_has_waited).await
+    }
+
+    async fn lock_range(
+        &mut self,
+        index: IndexId,
+        range: &KeyRange,
+        access: Access,
+    ) -> kv::Result<()> {
+        let (mut branches, router) = self.enter().await?;
+        let op = Op::LockRange(index, range.clone(), access);
+        if router.reads_copy(index, access) {
+            return branches.read_copy(op).await.map(drop);
+        }
+        let owners =
+            router.owners_of_range(&mut branches, index, range, (access, Sees::Everything)).await?;
+        router.route(&owners)?;
+        branches.lock_each(&owners, access, op).await.map(drop)
+    }
+
+    async fn try_lock_range(
+        &mut self,
+        index: IndexId,
+        range: &KeyRange,
+        access: Access,
+    ) -> kv::Result<bool> {
+        let (mut branches, router) = self.enter().await?;
+        branches.intend_to_write().await?;
+        let op = Op::TryLockRange(index, range.clone(), access);
+        if router.reads_copy(index, access) {
+            return Ok(branches.read_copy(op).await?.is_true());
+        }
+        let owners =
+            router.owners_of_range(&mut branches, index, range, (access, Sees::Everything)).await?;
+        router.route(&owners)?;
+        for partition in owners {
+            if !branches.call(partition, op.clone()).await?.is_true() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> kv::Result<()> {
+        self.grow(index, (key.len() + row.len()) as i64).await?;
+        self.site.stock_ids(&self.coordinator, self.router.layout.home()).await?;
+        let (mut branches, router) = self.enter_to_write().await?;
+        router.insert(&mut branches, index, key, row).await
+    }
+
+    async fn update(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        old: &[u8],
+        patch: Vec<u8>,
+    ) -> kv::Result<()> {
+        self.grow(index, kv::cells::merge(old, &patch).len() as i64 - old.len() as i64).await?;
+        let (mut branches, router) = self.enter_to_write().await?;
+        if router.layout.scheme.placement(index).is_moved_by(&patch)
+            && !router.is_parent(index)
+            && Box::pin(router.rehome(&mut branches, index, key, &patch)).await?
+        {
+            return Ok(());
+        }
+        let holders = router.holders(&mut branches, index, key).await?;
+        router.prefetch.forget(index, key);
+        let op = Op::Update {
+            index,
+            key: key.to_vec().into(),
+            old: old.to_vec().into(),
+            patch: patch.into(),
+        };
+        post_each(&mut branches, &holders, op).await
+    }
+
+    async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> kv::Result<()> {
+        self.growth.free(index, (key.len() + old.len()) as i64);
+        let (mut branches, router) = self.enter_to_write().await?;
+        router.delete(&mut branches, index, key, old).await
+    }
+
+    fn discard(&mut self, index: IndexId) {
+        self.wrote = true;
+        self.growth.free(index, self.site.size(index).bytes);
+        self.unsent.push_back(Unsent::Discard(index));
+    }
+
+    fn savepoint(&mut self) -> Savepoint {
+        self.mark(Mark::Savepoint);
+        self.savepoints += 1;
+        self.growth.save(Savepoint(self.savepoints));
+        Savepoint(self.savepoints)
+    }
+
+    fn rollback_to(&mut self, savepoint: Savepoint) {
+        let Router { whereabouts, parents, vouchers, fresh, .. } = &mut self.router;
+        (*whereabouts, *parents, *vouchers, *fresh) = Default::default();
+        self.savepoints = savepoint.0;
+        self.growth.restore(savepoint);
+        self.mark(Mark::RollbackTo(savepoint));
+        self.unsent.push_back(Unsent::Undo);
+    }
+
+    fn keep_locks(&mut self, savepoint: Savepoint) {
+        self.mark(Mark::KeepLocks(savepoint));
+    }
+
+    fn release(&mut self, savepoint: Savepoint) {
+        self.savepoints = savepoint.0 - 1;
+        self.mark(Mark::Release(savepoint));
+    }
+
+    fn schema_version(&mut self) -> kv::Result<SchemaVersion> {
+        let present = self.site.leader.schema_version();
+        Ok(self.cell.signals.schema.lock().unwrap_or(present))
+    }
+
+    async fn read_catalog(&mut self) -> kv::Result<(SchemaVersion, Vec<Pair>)> {
+        self.branches().await?.here()?.read_catalog().await
+    }
+
+    fn size(&self, index: IndexId) -> IndexSize {
+        match self.router.layout.is_copied(index) {
+            true => self.site.leader.state().sizes.get(&index).copied().unwrap_or_default(),
+            false => self.site.size(index),
+        }
+    }
+
+    fn unique_id(&mut self) -> kv::Result<u64> {
+        self.site.unique_id(self.router.layout.home())
+    }
+
+    async fn sequence_next(
+        &mut self,
+        id: SequenceId,
+        rule: &SequenceRule,
+    ) -> kv::Result<Option<i64>> {
+        if self.router.drawn.is_some() {
+            self.pin_anchor();
+        }
+        self.drew_here |= self.router.anchor == self.router.layout.home();
+        let places = (&*self.coordinator, &self.site.leader, self.router.layout.home());
+        let Some(drawn) = self.spares.draw(places, id, rule).await? else { return Ok(None) };
+        self.router.drawn = Some((id, drawn));
+        self.router.vouchers.add(fresh::key_of(drawn.value), Origin::Sequence(drawn.streak));
+        Ok(Some(drawn.value))
+    }
+
+    async fn sequence_state(&mut self, id: SequenceId) -> kv::Result<Option<SequenceState>> {
+        let state: Option<SequenceState> = self.ask_home(Request::SequenceState(id)).await?;
+        let (mut branches, router) = self.enter().await?;
+        if state.is_some() || branches.mode != Mode::Snapshot {
+            return Ok(state);
+        }
+        match branches.call(router.layout.home(), Op::SequenceInView(id)).await? {
+            Answer::Sequence(state) => Ok(state),
+            _ => unreachable!("it was asked for"),
+        }
+    }
+
+    async fn sequence_set(&mut self, id: SequenceId, state: SequenceState) -> kv::Result<()> {
+        self.ask_home(Request::SequenceSet(id, state)).await
+    }
+
+    async fn sequence_discard(&mut self, id: SequenceId) -> kv::Result<()> {
+        self.call_home(Op::DiscardSequence(id)).await.map(drop)
+    }
+
+    async fn id(&mut self) -> kv::Result<TransactionId> {
+        if let Some(id) = self.id {
+            return Ok(id);
+        }
+        let Answer::Id(id) = self.call_home(Op::Id).await? else {
+            unreachable!("it was asked for")
+        };
+        Ok(*self.id.insert(id))
+    }
+
+    fn id_if_assigned(&self) -> Option<TransactionId> {
+        self.id
+    }
+
+    fn has_writes(&self) -> bool {
+        self.wrote
+    }
+
+    async fn status_of(&mut self, id: TransactionId) -> kv::Result<TransactionStatus> {
+        self.ask_home(Request::StatusOf(id)).await
+    }
+
+    async fn yield_now(&mut self) {
+        self.coordinator.env.yield_now().await;
+    }
+}
+
+#[async_trait]
+impl Spread for SplitTransaction {
+    fn is_remote(&self, index: IndexId, range: &KeyRange) -> bool {
+        let Router { layout, anchor, .. } = &self.router;
+        !layout.is_copied(index)
+            && layout.owners_of_range(index, range)[..] != [*anchor]
+            && !self.router.is_likely_here(index, range)
+    }
+
+    fn expects_here(&self, index: IndexId) -> bool {
+        let Router { layout, mooring, .. } = &self.router;
+        let placement = layout.scheme.placement(index);
+        let has_family = placement.floats() || matches!(placement, Placement::ByKey { .. });
+        has_family && *mooring == AnchorChoice::Fast
+    }
+
+    fn partitions_for(&self, index: IndexId, stretch: &kv::Stretch) -> Vec<u64> {
+        let layout = &self.router.layout;
+        let owners = match stretch {
+            _ if layout.is_copied(index) => Owners::new(),
+            kv::Stretch::Point(key) => layout.owners_of_key(index, key),
+            kv::Stretch::Range(range) => layout.owners_of_range(index, range),
+        };
+        owners.iter().map(|partition| partition.0).collect()
+    }
+
+    async fn partitions_touched(&mut self) -> kv::Result<Vec<u64>> {
+        let visited = self.branches().await?.members_that(|_, member| member.visited);
+        Ok(visited.iter().map(|partition| partition.0).collect())
+    }
+
+    fn partition_count(&self) -> usize {
+        self.router.layout.partitions().len()
+    }
+
+    async fn recount(&mut self) {
+        self.site.recount(&self.coordinator).await;
+    }
+
+    async fn prefetch_reads(&mut self, reads: Vec<Read>) -> kv::Result<()> {
+        let (mut branches, router) = self.enter().await?;
+        router.prefetch_reads(&mut branches, reads).await
+    }
+
+    async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> kv::Result<Vec<Pair>> {
+        self.read(scan, Some(fragment)).await
+    }
+
+    async fn fold(
+        &mut self,
+        scan: &Scan,
+        fragment: &[u8],
+        rests: &mut Vec<KeyRange>,
+    ) -> kv::Result<Vec<Pair>> {
+        // The first call locks the whole range at each partition, so no row can move from one that
+        // has counted it to one that has not.
+        assert!(scan.limit.is_none() && scan.access.writes().is_empty());
+        self.give_way_before(scan).await?;
+        let (mut branches, router) = self.enter().await?;
+        let (index, how) = (scan.index, (scan.access, scan.sees));
+        let owners = router.owners_of_range(&mut branches, index, &scan.range, how).await?;
+        router.route_key(&owners, scan.index, &scan.range.start)?;
+        rests.resize(owners.len(), scan.range.clone());
+        let open: Vec<_> =
+            owners.into_iter().zip(rests).filter(|(_, rest)| !rest.is_empty()).collect();
+        let ops = open.iter().map(|(partition, rest)| {
+            let scan = Scan { range: KeyRange::clone(rest), ..scan.clone() };
+            (*partition, Op::Evaluate(scan, fragment.to_vec().into()))
+        });
+        let answers = branches.call_each(ops.collect()).await?;
+        let rows = open.into_iter().zip(answers).flat_map(|((_, rest), answer)| {
+            let rows;
+            (rows, *rest) = answer.into_rows();
+            rows
+        });
+        Ok(rows.collect())
+    }
+}

@@ -1,0 +1,321 @@
+//! A tenant's transaction, whether or not the tenant is split.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use rookery_kv::{self as kv, IndexId, Transaction};
+use rookery_layout::{Account, KeyHash, Layout, PartitionId};
+use rookery_runtime::NodeId;
+use rookery_transaction::{CommitRecord, GlobalTxnId, Leader, LocalTransaction, PresentLeaders};
+
+use crate::Coordinator;
+use crate::branches::Branches;
+use crate::op::{Answer, Mark, Op};
+use crate::participant::Request;
+use crate::router::AnchorChoice;
+use crate::split::SplitTransaction;
+
+/// Dropping it rolls it back. The methods are those of [`LocalTransaction`].
+pub struct TenantTransaction(Kind);
+
+#[expect(clippy::large_enum_variant, reason = "the large variant is the common one")]
+enum Kind {
+    Whole(LocalTransaction),
+    Split(Box<SplitTransaction>),
+}
+
+#[expect(clippy::large_enum_variant, reason = "the large variant is the common one")]
+pub enum Begun {
+    Here(TenantTransaction),
+    /// The partition has no part in the tenant any longer. This is its home.
+    Elsewhere(PartitionId),
+}
+
+/// Why a transaction is better begun at another partition: its first key has this locator, or if
+/// the index floats, is this.
+pub struct Redirect {
+    pub partition: PartitionId,
+    pub layout: Arc<Layout>,
+    pub index: IndexId,
+    pub locator: Vec<u8>,
+}
+
+impl Coordinator {
+    /// Begins a transaction anchored at `leader`. If it is `loose`, and the first row that it needs
+    /// turns out to be elsewhere, it fails, and [`TenantTransaction::pin_anchor`] says where that is.
+    pub async fn begin(
+        self: &Arc<Self>,
+        leader: &Arc<Leader>,
+        account: Account,
+        loose: bool,
+    ) -> kv::Result<Begun> {
+        self.attend(leader);
+        let (mut transaction, anchor_guard) = leader.anchor(Some(account)).await?;
+        let layout = anchor_guard.layout();
+        if layout.is_whole() && layout.home() == leader.partition() {
+            transaction.pin_anchor(anchor_guard);
+            transaction.reach_leaders_by(self.clone());
+            return Ok(Begun::Here(TenantTransaction(Kind::Whole(transaction))));
+        }
+        if !layout.scheme.partitions.contains(&leader.partition()) {
+            return Ok(Begun::Elsewhere(layout.home()));
+        }
+        let site = self.site(leader);
+        site.anchoring.store(true, Ordering::Relaxed);
+        let branches =
+            Branches::new(site, self.clone(), Some(account), (transaction, anchor_guard))?;
+        let split = SplitTransaction::new(
+            branches,
+            if loose { AnchorChoice::Loose } else { AnchorChoice::Fast },
+        );
+        Ok(Begun::Here(TenantTransaction(Kind::Split(Box::new(split)))))
+    }
+}
+
+#[async_trait]
+impl PresentLeaders for Coordinator {
+    async fn sequence_state(
+        &self,
+        partition: PartitionId,
+        id: kv::SequenceId,
+    ) -> kv::Result<Option<kv::SequenceState>> {
+        self.ask(partition, &Request::SequenceState(id)).await
+    }
+
+    async fn status_of(
+        &self,
+        partition: PartitionId,
+        id: kv::TransactionId,
+    ) -> kv::Result<kv::TransactionStatus> {
+        self.ask(partition, &Request::StatusOf(id)).await
+    }
+}
+
+impl TenantTransaction {
+    pub fn kv(&mut self) -> &mut dyn Transaction {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole,
+            Kind::Split(split) => &mut **split,
+        }
+    }
+
+    pub fn kv_ref(&self) -> &dyn Transaction {
+        match &self.0 {
+            Kind::Whole(whole) => whole,
+            Kind::Split(split) => &**split,
+        }
+    }
+
+    /// The tenant may have been resized since the transaction began.
+    pub fn set_size(&mut self, size_bytes: u64) {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.set_size(size_bytes),
+            Kind::Split(split) => split.set_size(size_bytes),
+        }
+    }
+
+    pub fn spread_ref(&self) -> Option<&dyn kv::Spread> {
+        if let Kind::Split(split) = &self.0 { Some(&**split) } else { None }
+    }
+
+    /// Ties the transaction to its anchor. If it has already failed for want of a better one,
+    /// returns that instead.
+    pub fn pin_anchor(&mut self) -> Option<PartitionId> {
+        let Kind::Split(split) = &mut self.0 else { return None };
+        if let AnchorChoice::BetterAt(partition) = split.pin_anchor() {
+            Some(partition)
+        } else {
+            None
+        }
+    }
+
+    /// Instead of [`TenantTransaction::pin_anchor`], for one that has needed only copies. Says if it has.
+    pub fn drift(&mut self) -> bool {
+        let Kind::Split(split) = &mut self.0 else { return false };
+        split.is_unattached().then(|| split.set_adrift()).is_some()
+    }
+
+    pub fn has_detour(&self) -> bool {
+        matches!(&self.0, Kind::Split(split) if split.has_detour())
+    }
+
+    /// If the statement would have been better at another anchor, why.
+    pub async fn detour(&mut self) -> Option<Redirect> {
+        if let Kind::Split(split) = &mut self.0 { split.detour().await } else { None }
+    }
+
+    /// Other floating rows that are where a detour leads, so that they need none of their own.
+    pub async fn neighbours(&mut self, detour: &Redirect) -> Vec<KeyHash> {
+        let Kind::Split(split) = &mut self.0 else { return Vec::new() };
+        split.neighbours(detour).await
+    }
+
+    /// A split transaction starts with locks even so: a snapshot would pause every writer, and most
+    /// readers are done before they are in anyone's way. It takes one before a long scan.
+    pub fn declare_read_only(&mut self) {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.declare_read_only(),
+            Kind::Split(split) => split.read_only = true,
+        }
+    }
+
+    pub fn set_lock_timeout(&mut self, limit: Option<Duration>) {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.set_lock_timeout(limit),
+            Kind::Split(split) => split.set_lock_timeout(limit),
+        }
+    }
+
+    pub fn advise(&mut self, advice: kv::Advice) {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.advise(advice),
+            Kind::Split(split) => split.mark(Mark::Advise(advice)),
+        }
+    }
+
+    pub async fn claim_idempotency_key(&mut self, key: &str) -> kv::Result<()> {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.claim_idempotency_key(key).await.map(drop),
+            Kind::Split(split) if split.read_only => Err(kv::Error::ReadOnly),
+            Kind::Split(split) => {
+                split.intend_to_write().await?;
+                let claim = Op::ClaimIdempotencyKey(key.to_owned());
+                if let Answer::Growth(bytes) = split.call_home(claim).await? {
+                    split.growth.add_key(bytes);
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// Call it before a statement is planned, which reads the catalog without locks.
+    pub async fn open_statement(&mut self) -> kv::Result<()> {
+        match &self.0 {
+            Kind::Whole(_) => Ok(()),
+            Kind::Split(split) => split.await_schema().await,
+        }
+    }
+
+    /// Waits for the statement's last writes, so that their waits and errors are the statement's.
+    /// Unless the step `goes_on`, to a commit or a statement, the same round confirms the transaction.
+    pub async fn close_statement(&mut self, goes_on: bool) -> kv::Result<()> {
+        let Kind::Split(split) = &mut self.0 else { return Ok(()) };
+        Box::pin(async {
+            split.give_back_spares().await;
+            let mut branches = split.branches().await?;
+            if goes_on { branches.flush().await } else { branches.confirm().await }
+        })
+        .await
+    }
+
+    /// Waits for the readers that have overtaken it. Call it before a commit, after the last statement.
+    pub async fn certify(&mut self) -> kv::Result<()> {
+        match &mut self.0 {
+            Kind::Whole(whole) if !whole.has_writes() => Ok(()),
+            Kind::Whole(whole) => Box::pin(whole.certify()).await,
+            Kind::Split(split) => {
+                let has_waited = split.session_has_waited;
+                Box::pin(async { split.branches().await?.certify(has_waited).await }).await
+            }
+        }
+    }
+
+    /// Says that its session may have waited for an advisory lock. That is another transaction's wait,
+    /// but this one can have been overtaken for it.
+    pub fn note_session_wait(&mut self) {
+        if let Kind::Split(split) = &mut self.0 {
+            split.session_has_waited = true;
+        }
+    }
+
+    /// Says that its client has been silent for [`rookery_transaction::IDLE_AFTER`].
+    pub fn report_idle(&self) {
+        match &self.0 {
+            Kind::Whole(whole) => whole.leader().note_idle(whole.owner()),
+            Kind::Split(split) => split.report_idle(),
+        }
+    }
+
+    /// Has every partition hear now of a rollback to a savepoint.
+    pub async fn send_marks(&mut self) -> kv::Result<()> {
+        match &mut self.0 {
+            Kind::Whole(_) => Ok(()),
+            Kind::Split(split) => Box::pin(split.branches()).await.map(drop),
+        }
+    }
+
+    /// For a statement that has failed, and whose writes will therefore be rolled back.
+    pub fn abandon_statement(&mut self) {
+        if let Kind::Split(split) = &mut self.0 {
+            split.abandon_writes();
+        }
+    }
+
+    /// Call it after every statement, before its result goes out.
+    pub async fn confirm(&mut self) -> kv::Result<()> {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.confirm().await,
+            Kind::Split(split) => Box::pin(async { split.branches().await?.confirm().await }).await,
+        }
+    }
+
+    pub fn hear_witness(&mut self, node: NodeId, term: u64) {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.hear_witness(node, term),
+            Kind::Split(split) => split.hear_witness(node, term),
+        }
+    }
+
+    pub async fn confirm_sequences(&mut self, witness: Option<(NodeId, u64)>) {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.confirm_sequences(witness),
+            Kind::Split(split) => split.confirm_sequences(witness).await,
+        }
+    }
+
+    /// Shows that all its locks still stand, however long it has been idle.
+    pub async fn reconfirm(&mut self) -> kv::Result<()> {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.reconfirm().await,
+            Kind::Split(split) => {
+                Box::pin(async { split.branches().await?.reconfirm().await }).await
+            }
+        }
+    }
+
+    pub fn owner(&self) -> GlobalTxnId {
+        match &self.0 {
+            Kind::Whole(whole) => whole.owner(),
+            Kind::Split(split) => split.owner,
+        }
+    }
+
+    pub fn is_split(&self) -> bool {
+        matches!(self.0, Kind::Split(_))
+    }
+
+    pub fn has_writes(&self) -> bool {
+        match &self.0 {
+            Kind::Whole(whole) => whole.has_writes(),
+            Kind::Split(split) => split.wrote,
+        }
+    }
+
+    /// The part of a commit of writes that can still be given up, which ends the transaction.
+    /// Nothing but [`TenantTransaction::commit`] may follow it.
+    pub async fn pass_gate(&mut self) -> kv::Result<()> {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.pass_gate().await,
+            Kind::Split(split) => Box::pin(split.pass_gate()).await,
+        }
+    }
+
+    pub async fn commit(self, receipt: Option<CommitRecord>) -> kv::Result<()> {
+        match self.0 {
+            Kind::Whole(whole) => whole.commit(receipt).await,
+            Kind::Split(mut split) => Box::pin(async { split.commit(receipt).await }).await,
+        }
+    }
+}

@@ -1,0 +1,306 @@
+//! Where a transaction starts, and the two things that can hold it up there.
+//!
+//! Every transaction of a tenant is *anchored* at one of its partitions, from its beginning until
+//! its commit is applied everywhere. That gives each partition two levers:
+//!
+//! - The **fence** stops new transactions from anchoring. With every fence up and nothing anchored,
+//!   the layout can change under nobody. So a transaction sees one layout from start to end.
+//! - The **gate** stops commits. A commit passes it once it holds all its locks, before it frees
+//!   any, and is inside until it is applied everywhere. With every gate closed and empty, the
+//!   partitions' views together are one consistent state, with no clock or version to tell so.
+//!
+//! Both are in memory, so a new leader starts with every unfinished commit in its rows inside the
+//! gate, and with the fence up if one of them changes the layout (hazard H4).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_kv::{self as kv, IndexId};
+use rookery_layout::{Account, Layout};
+use rookery_runtime::Moment;
+
+use crate::leader::Shared;
+use crate::prepared::STUCK_AFTER;
+use crate::{GlobalTxnId, Leader, LocalTransaction};
+
+pub(crate) const LAYOUT: IndexId = IndexId(6);
+
+/// Later snapshots share a pause until it is this old, and must then let the writers through.
+const SHARED_PAUSE_MAX: Duration = Duration::from_millis(30);
+/// Pauses this long are a busy tenant's. Its readers are slow rather than idle, and a snapshot would
+/// not get a writer through soon. So writers then wait for readers some times as long as a pause.
+const DEAR_PAUSE_MIN: Duration = Duration::from_millis(10);
+const DEAR_PAUSES_WAITED: u32 = 4;
+const DEAR_WAIT_MAX: Duration = Duration::from_millis(100);
+const DEAR_FOR: Duration = Duration::from_secs(2);
+/// How long a fence waits for transactions that have only read, before they must give way.
+const FENCE_READERS_AFTER: Duration = Duration::from_millis(40);
+/// Across partitions that takes several round trips, after the call that is under way. A fence that
+/// aborts writers waits this long for it, and then fails. It never aborts a reader.
+const GIVING_WAY_MAX: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct Barriers {
+    /// Whether each anchored transaction is inside the gate.
+    anchored: BTreeMap<GlobalTxnId, bool>,
+    inside: usize,
+    /// Who has closed the gate, and until when.
+    closures: Vec<(GlobalTxnId, Moment)>,
+    closed_at: Moment,
+    /// How long the gate stayed closed the last two times.
+    pauses: [Duration; 2],
+    pub fence: Option<GlobalTxnId>,
+}
+
+impl Barriers {
+    pub fn anchor(&mut self, owner: GlobalTxnId, inside: bool) {
+        let was_inside = self.anchored.insert(owner, inside) == Some(true);
+        self.inside = self.inside + usize::from(inside) - usize::from(was_inside);
+    }
+
+    pub fn leave(&mut self, owner: GlobalTxnId) {
+        self.inside -= usize::from(self.anchored.remove(&owner) == Some(true));
+    }
+
+    /// Takes back whatever `owner` has closed, and returns whether there was anything.
+    pub fn lift(&mut self, owner: GlobalTxnId) -> bool {
+        let closures = self.closures.len();
+        self.closures.retain(|&(closer, _)| closer != owner);
+        self.fence.take_if(|fence| *fence == owner).is_some() || self.closures.len() < closures
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.anchored.is_empty() && !self.is_watched()
+    }
+
+    pub fn is_watched(&self) -> bool {
+        self.fence.is_some() || !self.closures.is_empty()
+    }
+
+    /// Whether a writer that has `waited` for a reader should have all writers paused for it.
+    pub fn is_worth_a_pause(&self, waited: Duration, now: Moment) -> bool {
+        let pause = self.pauses[0].min(self.pauses[1]);
+        let is_dear = pause >= DEAR_PAUSE_MIN && now - self.closed_at < DEAR_FOR;
+        !is_dear || waited >= (pause * DEAR_PAUSES_WAITED).min(DEAR_WAIT_MAX)
+    }
+
+    fn is_closed(&mut self, now: Moment) -> bool {
+        self.closures.retain(|&(_, until)| now < until);
+        !self.closures.is_empty()
+    }
+
+    fn is_closed_by(&self, owner: GlobalTxnId) -> bool {
+        self.closures.iter().any(|&(closer, _)| closer == owner)
+    }
+
+    /// The anchored transactions but `owner` that are not committing.
+    fn running(&self, owner: GlobalTxnId) -> Vec<GlobalTxnId> {
+        let running = self.anchored.iter().filter(|&(&it, &inside)| it != owner && !inside);
+        running.map(|(&it, _)| it).collect()
+    }
+}
+
+/// A transaction's place at its anchor, which it keeps until this is dropped.
+pub struct AnchorGuard {
+    leader: Arc<Leader>,
+    owner: GlobalTxnId,
+    layout: Arc<Layout>,
+    has_left: bool,
+}
+
+impl Leader {
+    /// Begins a transaction that is anchored here, under the layout that the anchorage holds.
+    pub async fn anchor(
+        self: &Arc<Self>,
+        account: Option<Account>,
+    ) -> kv::Result<(LocalTransaction, AnchorGuard)> {
+        let mut give_up = None;
+        let (transaction, layout) = self
+            .until(|shared| {
+                // It was let in before the drain began.
+                if shared.drain.is_closed {
+                    return None;
+                }
+                if shared.barriers.fence.is_some() {
+                    let now = self.env.now();
+                    return (now >= *give_up.get_or_insert(now + STUCK_AFTER))
+                        .then_some(Err(kv::Error::StaleLayout));
+                }
+                if shared.layout.half_moved_from.is_some() {
+                    return Some(Err(kv::Error::Disk(Layout::HALF_MOVED.into())));
+                }
+                Some(self.open_transaction(shared, None, account).map(|transaction| {
+                    shared.barriers.anchor(transaction.owner(), false);
+                    (transaction, shared.layout.clone())
+                }))
+            })
+            .await??;
+        let anchor_guard = AnchorGuard {
+            leader: self.clone(),
+            owner: transaction.owner(),
+            layout,
+            has_left: false,
+        };
+        Ok((transaction, anchor_guard))
+    }
+
+    /// Returns once the commits that are inside the gate now are applied everywhere, or have failed.
+    /// One that needs a partition without a leader stays inside for as long, so this gives up.
+    pub async fn await_commits(&self) -> kv::Result<()> {
+        let mut inside = self.lock()?.barriers.anchored.clone();
+        let have_left = |shared: &mut Shared| {
+            inside.retain(|owner, was| *was && shared.barriers.anchored.get(owner) == Some(&true));
+            inside.is_empty().then_some(())
+        };
+        let waited = self.env.timeout(STUCK_AFTER, self.until(have_left)).await;
+        waited.unwrap_or(Err(kv::Error::LeaderLost))
+    }
+}
+
+impl AnchorGuard {
+    pub fn layout(&self) -> &Arc<Layout> {
+        &self.layout
+    }
+
+    /// For a transaction that reads a snapshot from now on, and so minds no change of layout.
+    pub fn leave(&self) {
+        if let Ok(mut shared) = self.leader.lock() {
+            self.leave_locked(&mut shared);
+        }
+    }
+
+    /// For one who has the leader's mutex anyway, and spares the drop taking it again.
+    pub(crate) fn leave_for_good(&mut self, shared: &mut Shared) {
+        self.leave_locked(shared);
+        self.has_left = true;
+    }
+
+    fn leave_locked(&self, shared: &mut Shared) {
+        shared.barriers.leave(self.owner);
+        if shared.barriers.is_watched() {
+            self.leader.changed();
+        }
+    }
+
+    /// For one that has left, and wants to write after all.
+    pub async fn rejoin(&self) -> kv::Result<()> {
+        let rejoin = |shared: &mut Shared| {
+            if shared.layout.version != self.layout.version {
+                return Some(Err(kv::Error::StaleLayout));
+            }
+            shared
+                .barriers
+                .fence
+                .is_none()
+                .then(|| shared.barriers.anchor(self.owner, false))
+                .map(Ok)
+        };
+        self.leader.until(rejoin).await?
+    }
+
+    pub async fn pass_gate(&self) -> kv::Result<()> {
+        let pass = |shared: &mut Shared| {
+            match shared.barriers.anchored.get(&self.owner) {
+                None => return Some(Err(kv::Error::StaleLayout)),
+                Some(true) => return Some(Ok(())),
+                Some(false) => {}
+            }
+            let closed =
+                shared.barriers.is_watched() && shared.barriers.is_closed(self.leader.env.now());
+            (!closed).then(|| shared.barriers.anchor(self.owner, true)).map(Ok)
+        };
+        self.leader.until(pass).await?
+    }
+}
+
+impl Drop for AnchorGuard {
+    fn drop(&mut self) {
+        if !self.has_left {
+            self.leave();
+        }
+    }
+}
+
+/// What a transaction does at each partition to take a snapshot, or to change the layout.
+impl LocalTransaction {
+    /// Closes the gate and waits until it is empty. Returns false if that is not to be had now.
+    /// It reopens by itself after `limit`, which voids the snapshot that closed it.
+    pub async fn close_gate(&mut self, limit: Duration) -> kv::Result<bool> {
+        let (leader, owner, now) = (&self.leader, self.owner(), self.leader.env.now());
+        {
+            let barriers = &mut leader.lock()?.barriers;
+            if !barriers.is_closed(now) {
+                barriers.closed_at = now;
+            } else if now - barriers.closed_at > SHARED_PAUSE_MAX {
+                return Ok(false);
+            }
+            barriers.closures.push((owner, now + limit));
+        }
+        let emptied = |shared: &mut Shared| {
+            let held = shared.barriers.is_closed(leader.env.now())
+                && shared.barriers.is_closed_by(owner)
+                && shared.check_unwounded(owner).is_ok();
+            (!held || shared.barriers.inside == 0).then_some(held)
+        };
+        leader.until(emptied).await
+    }
+
+    /// Returns whether the gate has been closed all along, at the one true leader (H4).
+    pub async fn reopen_gate(&mut self) -> kv::Result<bool> {
+        let held = {
+            let barriers = &mut self.leader.lock()?.barriers;
+            // A closure that has run out still held, if no commit has come by to notice.
+            let held = barriers.is_closed_by(self.owner());
+            barriers.closures.retain(|&(closer, _)| closer != self.owner());
+            if held && barriers.closures.is_empty() {
+                barriers.pauses = [self.leader.env.now() - barriers.closed_at, barriers.pauses[0]];
+            }
+            held
+        };
+        self.leader.changed();
+        self.reconfirm().await.map(|()| held)
+    }
+
+    /// Raises the fence, and waits for at most `patience` until nothing else is anchored here.
+    /// With `force`, writers that still run by then are aborted, and readers get time to give way.
+    /// The fence stays up until it is lowered or this transaction is over.
+    pub async fn raise_fence(&mut self, patience: Duration, force: bool) -> kv::Result<bool> {
+        let (leader, owner, began) = (&self.leader, self.owner(), self.leader.env.now());
+        let drained = |shared: &mut Shared| {
+            let waited = leader.env.now() - began;
+            if *shared.barriers.fence.get_or_insert(owner) != owner {
+                return (waited >= patience).then_some(false);
+            }
+            for running in shared.barriers.running(owner) {
+                if waited
+                    >= FENCE_READERS_AFTER.max(shared.locks.patience(running).min(patience / 2))
+                {
+                    leader.ask_to_give_way(shared, running);
+                }
+                let is_doomed = force && waited >= patience && shared.locks.is_writer(running);
+                if is_doomed && shared.barriers.anchored.contains_key(&running) {
+                    shared.barriers.leave(running);
+                    leader.wound_locked(shared, running, kv::Error::StaleLayout);
+                }
+            }
+            let drained = shared.barriers.anchored.keys().all(|&it| it == owner);
+            let awaits_readers =
+                force && waited < GIVING_WAY_MAX && !shared.barriers.running(owner).is_empty();
+            (drained || !awaits_readers && waited >= patience * (1 + u32::from(force)))
+                .then_some(drained)
+        };
+        leader.until(drained).await
+    }
+
+    pub fn lower_fence(&mut self) -> kv::Result<()> {
+        self.leader.lock()?.barriers.lift(self.owner());
+        self.leader.changed();
+        Ok(())
+    }
+
+    /// The fence must be up here and at every other partition, and the commit must be prepared.
+    pub fn set_layout(&mut self, layout: &Layout) {
+        self.put_record(LAYOUT, &[], layout);
+    }
+}

@@ -1,0 +1,73 @@
+//! Waits for a writer that may never go on.
+//!
+//! A transaction that has written keeps all its locks. Its application may be waiting for a pooled
+//! connection, while all of those wait here for locks that PostgreSQL does not take. No lock table
+//! sees that cycle, so such waits are bounded: a query overtakes, and anything else is refused.
+//!
+//! IDLE-1. No holder loses a lock. So whatever the clocks say, they only choose who waits or fails.
+
+use std::time::Duration;
+
+use rookery_kv::{self as kv, Direction};
+use rookery_runtime::Moment;
+
+use crate::leader::Shared;
+use crate::read::Reader;
+use crate::{GlobalTxnId, Leader};
+
+/// A query that cannot give way waits at least this long for writers before it overtakes them. It is
+/// long, since one that goes on to write what they have locked fails if it has not waited.
+pub const OVERTAKE_AFTER: Duration = Duration::from_secs(15);
+/// The same if no writer here is idle. They may yet be waiting for one that is idle elsewhere.
+const OVERTAKE_BUSY_AFTER: Duration = Duration::from_secs(60);
+/// A wait for an idle transaction may be refused after this long.
+pub(crate) const REFUSE_AFTER: Duration = Duration::from_secs(20);
+/// A transaction is idle once its client has sent nothing for this long.
+pub const IDLE_AFTER: Duration = Duration::from_secs(15);
+/// Its anchor then says so this often, and is believed for twice as long.
+pub const IDLE_NOTICE_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Leader {
+    pub fn note_idle(&self, owner: GlobalTxnId) {
+        let mut shared = self.shared();
+        if shared.open.contains_key(&owner) && shared.locks.is_writer(owner) {
+            shared.idle.insert(owner, self.env.now());
+        }
+    }
+
+    /// Whether an idle transaction holds `waiter` up, where on PostgreSQL it would not.
+    pub(crate) async fn waits_in_vain(&self, waiter: GlobalTxnId) -> kv::Result<bool> {
+        let (waits, view) = {
+            let mut shared = self.lock()?;
+            let (idle, is_whole) = (shared.idle_writers(self.env.now()), shared.layout.is_whole());
+            let waits = Vec::from_iter(
+                idle.filter_map(|it| shared.locks.needless_wait(waiter, it, is_whole)),
+            );
+            (waits, self.view(&mut shared))
+        };
+        let reader = Reader::committed(self, &view);
+        'holders: for keys in waits {
+            for (index, range) in keys {
+                if !reader.scan_inline(index, &range, Direction::Forward, 1).await?.rows.is_empty()
+                {
+                    continue 'holders;
+                }
+            }
+            return Ok(self.lock()?.waiting.contains_key(&waiter));
+        }
+        Ok(false)
+    }
+}
+
+impl Shared {
+    fn idle_writers(&self, now: Moment) -> impl Iterator<Item = GlobalTxnId> {
+        self.idle.iter().filter(move |it| now - *it.1 < 2 * IDLE_NOTICE_INTERVAL).map(|it| *it.0)
+    }
+
+    /// For a query that `began` to wait then. Any idle writer will do, since the query may wait
+    /// for it through others.
+    pub(crate) fn is_time_to_overtake(&self, began: Moment, now: Moment) -> bool {
+        let is_any_idle = self.idle_writers(now).next().is_some();
+        now - began >= if is_any_idle { OVERTAKE_AFTER } else { OVERTAKE_BUSY_AFTER }
+    }
+}

@@ -1,0 +1,80 @@
+//! Strictly serializable transactions at a partition's leader.
+//!
+//! The method is strict two-phase locking, with no timestamps. A transaction locks what it reads
+//! and writes (`locks`), keeps its writes to itself (`buffer`), and commits them as one log entry.
+//! Its locks are freed only once the [`Leader`]'s view has come to include that entry.
+//! So whoever holds a lock finds the latest committed row in the current view, and every view is a
+//! durable state that a reader may keep.
+//!
+//! Locks live only in the leader's memory. A leader lasts one term, and when it ends so do all its
+//! transactions; what became of those that were committing is recorded in rows (`outcome`).
+//!
+//! Readers give way. A transaction that has only read, and is in a writer's way or has waited long
+//! behind one, keeps the current view and lets its locks go. Nothing that it read can have changed
+//! while it held them, so it simply goes on reading there. If it later wants to write, it locks
+//! its reads again and checks that they are unchanged.
+//!
+//! Most applications never retry, so aborts are avoided where they can be. A transaction that is
+//! expected to write is slower to give way, and keeps others like it from reading what it is expected
+//! to write (`soft_locks`).
+//!
+//! A transaction that spans partitions has a [`LocalTransaction`] at each. This crate keeps what a
+//! partition must know of it (`anchor_guard`, `prepared`), and knows nothing of how they are reached.
+//!
+//! A writer of a hot row need not wait for the last one's flush (`early_release`), unless its tenant is split.
+
+mod ahead;
+mod anchor_guard;
+mod atomics;
+mod buffer;
+mod conditional;
+mod counters;
+mod disks;
+mod early_release;
+mod expiry;
+mod handover;
+mod idle;
+mod latency;
+mod leader;
+mod locks;
+mod meter;
+mod old_views;
+mod outcome;
+mod overflow;
+mod predictions;
+mod prepared;
+mod read;
+mod resizes;
+mod restore;
+mod revocations;
+mod searched;
+mod sequence;
+mod shadow;
+mod shadow_copy;
+mod soft_locks;
+mod spill;
+mod staging;
+mod tenancy;
+mod throttle;
+mod transaction;
+mod working_set;
+
+pub use anchor_guard::AnchorGuard;
+pub use counters::Counters;
+pub use disks::Disks;
+pub use handover::{Draining, LeadershipPin, MovePriority, PresentLeaders};
+pub use idle::{IDLE_AFTER, IDLE_NOTICE_INTERVAL, OVERTAKE_AFTER};
+pub use latency::{Latencies, LatencyCounter};
+pub use leader::{Leader, YieldRequest};
+pub use locks::{GlobalTxnId, ListedLock, Reason, Wait};
+pub use meter::{Meter, Usage};
+pub use outcome::{CommitRecord, CommitToken, NOTE_BYTES_MAX, Resolution};
+pub use overflow::{PIECES_AT_ONCE, piece_keys, whole_bytes};
+pub use prepared::{Standing, is_half_moved};
+pub use revocations::{PasswordId, Revocation, Revocations, Suspension};
+pub use rookery_multiraft::{ShadowStep, Shadowing, State, Tally};
+pub use sequence::{Drawn, Streak};
+pub use shadow::{Changes, IndexKey};
+pub use shadow_copy::{CopyBatch, CopyStream};
+pub use soft_locks::{SoftLockRequest, SoftWait};
+pub use transaction::LocalTransaction;

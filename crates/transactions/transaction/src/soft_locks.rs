@@ -1,0 +1,526 @@
+//! Locks that only keep transactions from a conflict that would abort one of them.
+//!
+//! Two transactions that have both shown a row to their clients cannot both write it. So one that is
+//! expected to write what it reads takes an *update lock* first, which excludes only other update
+//! locks. And one that is expected to take several, in no fixed order, takes its tenant's one *serial
+//! lock* until it has them all. What is expected is the caller's business.
+//!
+//! SOFT-1. No answer depends on them. Every row is also locked in the lock table, as without them.
+//! SOFT-2. A wait for one never fails. If it is part of a deadlock, the waiter goes on without.
+//! SOFT-3. A holder that keeps others waiting, and is idle or has had them for long, loses them. Its
+//!         application may be waiting for one of those very others, on a second connection.
+//! SOFT-4. However many are ahead of it, a waiter goes on without once it has reached its [`WaitLimits`].
+//! SOFT-5. One that only guesses, and whose indexes nobody else at the serial lock uses, soon goes on
+//!         without that. Others may be waiting for its answer, as for the refresh of a cache.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rookery_kv::{self as kv, Access, Advice, ColumnId, ColumnSet, IndexId};
+use rookery_runtime::Moment;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use crate::leader::Shared;
+use crate::locks::{LockRequest, LockTable, Role, Span, Verdict};
+use crate::{GlobalTxnId, Leader, Reason, Wait};
+
+/// SOFT-3. A lone waiter may be the holder's second connection. A crowd is an application under load,
+/// whose transactions pause for longer.
+const IDLE_PER_WAITER: Duration = Duration::from_millis(100);
+const IDLE_FOR_WAITERS_MAX: Duration = Duration::from_secs(1);
+/// A holder that is not idle may keep its locks this many times as long.
+const BUSY_FACTOR: u32 = 5;
+/// An update lock keeps out only those that want the same rows, so even one of an unknown kind is
+/// worth this much patience.
+const UPDATE_PATIENCE_MIN: Duration = Duration::from_millis(1500);
+/// SOFT-4. A holder that has not been heard from for this long is stalled, like one that waits.
+const STALLED_AFTER: Duration = Duration::from_millis(100);
+/// SOFT-5. By then the holder has mostly shown what it uses.
+const UNRELATED_WAIT_MAX: Duration = Duration::from_secs(1);
+/// SOFT-5. Of one owner.
+const USED_INDEXES_MAX: usize = 1024;
+/// A waiter looks for a deadlock and for an idle holder this often, and less often in a crowd.
+const CHECK_INTERVAL: Duration = Duration::from_millis(10);
+const WAITERS_PER_CHECK_INTERVAL: usize = 32;
+/// A longer cycle is ended by SOFT-3.
+const CYCLE_LENGTH_MAX: usize = 32;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Update,
+    Serial,
+}
+
+/// SOFT-4. How long a waiter waits.
+#[derive(Clone, Copy)]
+struct WaitLimits {
+    /// Behind holders that are stalled, since the last that freed the lock of its own accord.
+    stalled: Duration,
+    total: Duration,
+}
+
+/// Who asks for one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SoftLockRequest {
+    pub owner: GlobalTxnId,
+    /// SOFT-3. How long it may be idle once it holds the lock.
+    pub patience: Duration,
+    /// No conflict is expected of it. It asks only because too little is known.
+    pub is_guess: bool,
+    /// It has outwaited holders on a guess already, before its conflict came to be expected.
+    pub was_guess: bool,
+    /// How long it has waited already, for locks that share this one's limit.
+    pub waited: Duration,
+    /// SOFT-4. Its session's, if that has one.
+    pub lock_timeout: Option<Duration>,
+}
+
+/// How a request for one went.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SoftWait {
+    None,
+    /// With the number of those that were still waiting afterwards.
+    Queued(usize),
+    /// It took the lock from its holder.
+    Outlasted,
+    /// It does not have the lock.
+    Skipped,
+    /// SOFT-4. Nor does it now. With the number of those that were still waiting.
+    Expired(usize),
+    /// SOFT-5. Nor does it now, but it is to ask again before it uses other indexes.
+    Unrelated,
+}
+
+/// Each owner has one wait at most, and at most `UPDATE_LOCKS_MAX` locks.
+#[derive(Default)]
+pub(crate) struct SoftLocks {
+    table: LockTable,
+    holders: BTreeMap<GlobalTxnId, Holder>,
+    waiters: BTreeMap<GlobalTxnId, Waiter>,
+    /// SOFT-5. Those of each holder's and waiter's statements, since it asked.
+    used_indexes: BTreeMap<GlobalTxnId, BTreeSet<IndexId>>,
+}
+
+struct Holder {
+    since: Moment,
+    heard_at: Moment,
+    patience: Duration,
+}
+
+struct Waiter {
+    claim: LockRequest,
+    since: Moment,
+    waited_before: Duration,
+    patience: Duration,
+    is_guess: bool,
+    /// SOFT-5. So far.
+    is_unrelated: bool,
+    endurance: WaitLimits,
+    stalled: Duration,
+    checked_at: Moment,
+    granted: oneshot::Sender<()>,
+}
+
+/// The update lock that `advice` calls for before `read`, if any.
+///
+/// Two that read the same keys deadlock only if each writes where the other has read. So one that
+/// searches a table and then adds to it need not wait for one that changes a single row.
+pub(crate) fn update_lock_for(
+    read: &LockRequest,
+    advice: &Advice,
+    guesses: bool,
+) -> Option<LockRequest> {
+    let (gaps, rows) = (ColumnSet::of(ColumnId(0)), ColumnSet::of(ColumnId(1)));
+    let expected = advice.upgrades.iter().flatten().filter(|it| it.index == read.index);
+    let parts = expected.map(|upgrade| match read.span {
+        _ if upgrade.inserts => gaps,
+        Span::Key(_) => rows,
+        Span::Range(_) => gaps | rows,
+    });
+    let guessed = if matches!(read.span, Span::Key(_)) { rows } else { gaps | rows };
+    let parts = parts.chain(guesses.then_some(guessed));
+    let parts = parts.reduce(|one, other| one | other).filter(|_| read.reads_rows())?;
+    let mut lock = read.clone();
+    lock.access = Access::new(ColumnSet::NONE, parts);
+    Some(lock)
+}
+
+impl SoftLockRequest {
+    pub(crate) fn for_update_lock(owner: GlobalTxnId, advice: &Advice) -> SoftLockRequest {
+        let patience = advice.patience.max(UPDATE_PATIENCE_MIN);
+        let Advice { is_guess, was_guess, lock_timeout, .. } = *advice;
+        SoftLockRequest {
+            owner,
+            patience,
+            is_guess,
+            was_guess,
+            waited: Duration::ZERO,
+            lock_timeout,
+        }
+    }
+}
+
+impl SoftLocks {
+    pub fn try_acquire(
+        &mut self,
+        owner: GlobalTxnId,
+        claim: LockRequest,
+        patience: Duration,
+        now: Moment,
+    ) -> Result<(), LockRequest> {
+        self.table.set_role(owner, Role::Writer);
+        self.table.try_acquire(owner, claim).map(|()| self.note_holder(owner, patience, now))
+    }
+
+    pub fn renew(&mut self, owner: GlobalTxnId, now: Moment) {
+        self.holders.entry(owner).and_modify(|holder| holder.heard_at = now);
+    }
+
+    /// Frees all that `owner` holds, and ends its wait. Those who wait for it see their queue move.
+    pub fn release(&mut self, owner: GlobalTxnId, now: Moment) {
+        // One that lets go unheard from has got nothing done. It may only be bound for another anchor.
+        let has_worked = self.holders.get(&owner).is_some_and(|it| it.heard_at > it.since);
+        for (&other, waiter) in self.waiters.iter_mut().filter(|it| !it.1.stalled.is_zero()) {
+            if has_worked && self.table.holders(other, &waiter.claim).any(|it| it.0 == owner) {
+                waiter.stalled = Duration::ZERO;
+            }
+        }
+        self.revoke(owner, now);
+    }
+
+    fn revoke(&mut self, owner: GlobalTxnId, now: Moment) {
+        self.holders.remove(&owner);
+        self.used_indexes.remove(&owner);
+        self.waiters.remove(&owner);
+        self.table.release(owner);
+        self.announce(now);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.table.is_empty()
+    }
+
+    /// For holders at other partitions, whose word that they are done may have been lost.
+    pub fn expire(&mut self, now: Moment) {
+        let limit = |it: &Holder| (it.patience + IDLE_FOR_WAITERS_MAX) * BUSY_FACTOR;
+        let silent = self.holders.iter().filter(|(_, it)| now - it.heard_at >= limit(it));
+        Vec::from_iter(silent.map(|it| *it.0)).into_iter().for_each(|it| self.revoke(it, now));
+    }
+
+    pub fn awaited_index(&self, owner: GlobalTxnId) -> Option<IndexId> {
+        Some(self.waiters.get(&owner)?.claim.index)
+    }
+
+    pub fn shrink(&mut self) {
+        self.table.shrink();
+    }
+
+    fn note_holder(&mut self, owner: GlobalTxnId, patience: Duration, now: Moment) {
+        let since = self.holders.get(&owner).map_or(now, |holder| holder.since);
+        self.holders.insert(owner, Holder { since, heard_at: now, patience });
+    }
+
+    fn note_indexes(&mut self, owner: GlobalTxnId, indexes: impl Iterator<Item = IndexId>) {
+        let mut indexes = indexes.peekable();
+        let is_here = || self.holders.contains_key(&owner) || self.waiters.contains_key(&owner);
+        if indexes.peek().is_some() && is_here() {
+            let used = self.used_indexes.entry(owner).or_default();
+            used.extend(indexes.take(USED_INDEXES_MAX.saturating_sub(used.len())));
+        }
+    }
+
+    /// SOFT-5. Whether the waiter is to go on. Once it has met another, it stays for its turn.
+    fn is_excused(&mut self, owner: GlobalTxnId, now: Moment) -> bool {
+        let (waiter, used) = (self.waiters.get_mut(&owner).expect("it waits"), &self.used_indexes);
+        let is_alone = |own| used.iter().all(|(&other, it)| other == owner || it.is_disjoint(own));
+        waiter.is_unrelated = waiter.is_unrelated && used.get(&owner).is_some_and(is_alone);
+        waiter.is_unrelated && waiter.waited(now) >= UNRELATED_WAIT_MAX
+    }
+
+    fn cancel_wait(&mut self, owner: GlobalTxnId, now: Moment) {
+        if self.waiters.remove(&owner).is_some() {
+            match self.holders.contains_key(&owner) {
+                true => self.table.cancel_wait(owner),
+                false => return self.revoke(owner, now),
+            }
+            self.announce(now);
+        }
+    }
+
+    fn announce(&mut self, now: Moment) {
+        while let Some((owner, verdict)) = self.table.verdicts.pop() {
+            if let (Some(waiter), Verdict::Granted) = (self.waiters.remove(&owner), verdict) {
+                self.note_holder(owner, waiter.patience, now);
+                _ = waiter.granted.send(());
+            }
+        }
+    }
+
+    /// It points past the queue, at a holder. That one may itself be waiting in `locks`.
+    fn wait_of(&self, waiter: GlobalTxnId, reason: Reason, locks: &LockTable) -> Option<Wait> {
+        let Waiter { claim, is_guess, .. } = self.waiters.get(&waiter)?;
+        let holder = self.table.holders(waiter, claim).next();
+        let blocker =
+            holder.map(|it| it.0).or_else(|| Some(self.table.wait_of(waiter)?.blocker))?;
+        // A holder that has not been shown the rows will see what the waiter makes of them.
+        let averts_abort = !is_guess && !locks.waits_to_read(blocker, claim);
+        Some(Wait { waiter, blocker, reason, writes: true, may_overtake: false, averts_abort })
+    }
+
+    /// SOFT-3.
+    fn has_outstayed(&self, owner: GlobalTxnId, now: Moment) -> bool {
+        let for_waiters = IDLE_FOR_WAITERS_MAX.min(IDLE_PER_WAITER * self.waiters.len() as u32);
+        self.holders.get(&owner).is_some_and(|&Holder { since, heard_at, patience }| {
+            let limit = patience + for_waiters;
+            now - heard_at >= limit || now - since >= limit * BUSY_FACTOR
+        })
+    }
+
+    /// SOFT-4. Counts the time since the last call, and returns whether the waiter has had enough.
+    fn endure(&mut self, wait: Wait, holder_waits: bool, now: Moment) -> bool {
+        let is_silent = |holder: &Holder| now - holder.heard_at >= STALLED_AFTER;
+        let is_stalled = holder_waits || self.holders.get(&wait.blocker).is_some_and(is_silent);
+        let waiter = self.waiters.get_mut(&wait.waiter).expect("it waits");
+        let checked_at = std::mem::replace(&mut waiter.checked_at, now);
+        if is_stalled {
+            waiter.stalled += now - checked_at;
+        }
+        waiter.stalled >= waiter.endurance.stalled || waiter.waited(now) >= waiter.endurance.total
+    }
+}
+
+impl Waiter {
+    fn waited(&self, now: Moment) -> Duration {
+        self.waited_before + (now - self.since)
+    }
+}
+
+impl Kind {
+    /// One that expects a conflict would fail without the lock. So it outwaits one idle holder, who
+    /// loses first this lock and then its read locks, and it stays long in a queue that moves.
+    fn endurance(self, is_guess: bool, was_guess: bool, limit: Option<Duration>) -> WaitLimits {
+        let (stalled, total) = match (self, is_guess) {
+            (Kind::Serial, true) => (1, 8),
+            (Kind::Update, true) => (2, 8),
+            (_, false) if was_guess => (2, 30),
+            (_, false) => (6, 30),
+        };
+        let total = Duration::from_secs(total).min(limit.unwrap_or(Duration::MAX));
+        WaitLimits { stalled: Duration::from_secs(stalled), total }
+    }
+
+    fn reason(self) -> Reason {
+        match self {
+            Kind::Update => Reason::UpdateLock,
+            Kind::Serial => Reason::SerialLock,
+        }
+    }
+}
+
+impl Shared {
+    fn soft(&mut self, kind: Kind) -> &mut SoftLocks {
+        match kind {
+            Kind::Update => &mut self.update_locks,
+            Kind::Serial => &mut self.serial_lock,
+        }
+    }
+
+    /// Each with when it began.
+    pub(crate) fn soft_waits(&self) -> impl Iterator<Item = (Wait, Moment)> {
+        let both = [(&self.update_locks, Kind::Update), (&self.serial_lock, Kind::Serial)];
+        both.into_iter().flat_map(move |(locks, kind)| {
+            let waiters = locks.waiters.iter();
+            waiters.filter_map(move |(&owner, it)| {
+                Some((locks.wait_of(owner, kind.reason(), &self.locks)?, it.since))
+            })
+        })
+    }
+
+    /// Ends any kind of wait that is part of a deadlock, if it still stands.
+    pub(crate) fn break_wait(&mut self, wait: Wait, among_writers: bool, now: Moment) {
+        match wait.reason {
+            Reason::UpdateLock => self.update_locks.cancel_wait(wait.waiter, now),
+            Reason::SerialLock => self.serial_lock.cancel_wait(wait.waiter, now),
+            _ => self.locks.break_wait(wait, among_writers),
+        }
+    }
+
+    fn any_wait_of(&self, owner: GlobalTxnId) -> Option<Wait> {
+        let soft = |kind| move || self.soft_wait_of(kind, owner);
+        self.locks.wait_of(owner).or_else(soft(Kind::Update)).or_else(soft(Kind::Serial))
+    }
+
+    fn soft_wait_of(&self, kind: Kind, owner: GlobalTxnId) -> Option<Wait> {
+        let locks = if kind == Kind::Update { &self.update_locks } else { &self.serial_lock };
+        locks.wait_of(owner, kind.reason(), &self.locks)
+    }
+
+    /// SOFT-2. If `first` is part of a deadlock at this partition, the wait that is cheapest to end.
+    fn wait_to_break(&self, first: Wait) -> Option<Wait> {
+        let next =
+            |last: &Wait| self.any_wait_of(last.blocker).filter(|it| it.waiter != first.waiter);
+        let path = Vec::from_iter(std::iter::successors(Some(first), next).take(CYCLE_LENGTH_MAX));
+        let is_cycle = path.last()?.blocker == first.waiter;
+        path.into_iter()
+            .filter(|_| is_cycle)
+            .min_by_key(|it| it.cost_of_ending().unwrap_or(u8::MAX))
+    }
+}
+
+/// Ends a wait whose future is dropped.
+struct Waiting<'a>(&'a Leader, Kind, GlobalTxnId);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.shared().soft(self.1).cancel_wait(self.2, self.0.env.now());
+    }
+}
+
+impl Leader {
+    /// The applicant may be anchored at any of the tenant's partitions, and need have no part here.
+    pub async fn take_serial_lock(
+        &self,
+        applicant: SoftLockRequest,
+        indexes: &[IndexId],
+    ) -> kv::Result<SoftWait> {
+        let claim = LockRequest::key(IndexId::CONTENTION, &[], Access::EXCLUSIVE);
+        self.take_soft_lock(Kind::Serial, applicant, claim, indexes).await
+    }
+
+    /// Says that its holder is not idle, and uses `indexes` too.
+    pub fn renew_serial_lock(&self, owner: GlobalTxnId, indexes: impl Iterator<Item = IndexId>) {
+        let lock = &mut self.shared().serial_lock;
+        lock.renew(owner, self.env.now());
+        lock.note_indexes(owner, indexes);
+    }
+
+    pub fn free_serial_lock(&self, owner: GlobalTxnId) {
+        self.shared().serial_lock.release(owner, self.env.now());
+    }
+
+    pub(crate) async fn take_soft_lock(
+        &self,
+        kind: Kind,
+        SoftLockRequest { owner, patience, is_guess, was_guess, waited, lock_timeout }: SoftLockRequest,
+        claim: LockRequest,
+        indexes: &[IndexId],
+    ) -> kv::Result<SoftWait> {
+        let (granted, mut grant) = oneshot::channel();
+        let crowd = {
+            let (mut shared, since) = (self.lock()?, self.env.now());
+            let locks = shared.soft(kind);
+            locks.cancel_wait(owner, since);
+            let Err(claim) = locks.try_acquire(owner, claim, patience, since) else {
+                locks.note_indexes(owner, indexes.iter().copied());
+                return Ok(SoftWait::None);
+            };
+            let waiter = Waiter {
+                claim: claim.clone(),
+                since,
+                waited_before: waited,
+                patience,
+                is_guess,
+                is_unrelated: is_guess,
+                endurance: kind.endurance(is_guess, was_guess, lock_timeout),
+                stalled: Duration::ZERO,
+                checked_at: since,
+                granted,
+            };
+            locks.waiters.insert(owner, waiter);
+            locks.note_indexes(owner, indexes.iter().copied());
+            locks.table.wait(owner, claim);
+            locks.announce(since);
+            locks.waiters.len()
+        };
+        let interval = CHECK_INTERVAL * (1 + crowd / WAITERS_PER_CHECK_INTERVAL) as u32;
+        let (_waiting, mut has_outlasted) = (Waiting(self, kind, owner), false);
+        loop {
+            match self.env.timeout(interval, &mut grant).await {
+                Ok(Ok(())) if has_outlasted => return Ok(SoftWait::Outlasted),
+                Ok(Ok(())) => return Ok(SoftWait::Queued(self.lock()?.soft(kind).waiters.len())),
+                Ok(Err(_)) => return Ok(SoftWait::Skipped),
+                Err(_) => match self.check_soft_wait(kind, owner)? {
+                    SoftWait::Outlasted => has_outlasted = true,
+                    ended @ (SoftWait::Expired(_) | SoftWait::Unrelated) => return Ok(ended),
+                    _ => {}
+                },
+            }
+        }
+    }
+
+    /// Says if it has taken a holder's locks away, or has ended the wait.
+    fn check_soft_wait(&self, kind: Kind, owner: GlobalTxnId) -> kv::Result<SoftWait> {
+        let (mut shared, now) = (self.lock()?, self.env.now());
+        let Some(wait) = shared.soft_wait_of(kind, owner) else {
+            return Ok(SoftWait::None);
+        };
+        if let Some(cheapest) = shared.wait_to_break(wait) {
+            shared.break_wait(cheapest, false, now);
+            self.announce(&mut shared);
+            return Ok(SoftWait::None);
+        }
+        let holder_waits = shared.any_wait_of(wait.blocker).is_some();
+        if holder_waits {
+            shared.soft(kind).renew(wait.blocker, now);
+        }
+        let locks = shared.soft(kind);
+        let has_had_enough = locks.endure(wait, holder_waits, now);
+        let is_first =
+            locks.table.wait_of(owner).is_some_and(|it| it.reason != Reason::QueuedEarlier);
+        let has_outstayed = is_first && locks.has_outstayed(wait.blocker, now);
+        if has_outstayed {
+            locks.revoke(wait.blocker, now);
+            return Ok(SoftWait::Outlasted);
+        }
+        if has_had_enough {
+            locks.cancel_wait(owner, now);
+            return Ok(SoftWait::Expired(locks.waiters.len()));
+        }
+        if locks.is_excused(owner, now) {
+            locks.cancel_wait(owner, now);
+            return Ok(SoftWait::Unrelated);
+        }
+        Ok(SoftWait::None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_layout::PartitionId;
+
+    use super::*;
+
+    #[test]
+    fn only_a_holder_that_has_been_heard_from_moves_the_queue_when_it_leaves() {
+        let [holder, next, last] = [1, 2, 3].map(|id| GlobalTxnId { id, anchor: PartitionId(1) });
+        let (since, patience) = (Moment(Duration::ZERO), Duration::ZERO);
+        let claim = || LockRequest::key(IndexId::CONTENTION, &[], Access::EXCLUSIVE);
+        for is_heard_from in [false, true] {
+            let mut locks = SoftLocks::default();
+            assert!(locks.try_acquire(holder, claim(), patience, since).is_ok());
+            for owner in [next, last] {
+                assert!(locks.try_acquire(owner, claim(), patience, since).is_err());
+                let waiter = Waiter {
+                    claim: claim(),
+                    since,
+                    waited_before: Duration::ZERO,
+                    patience,
+                    is_guess: true,
+                    is_unrelated: false,
+                    endurance: Kind::Serial.endurance(true, false, None),
+                    stalled: STALLED_AFTER,
+                    checked_at: since,
+                    granted: oneshot::channel().0,
+                };
+                locks.waiters.insert(owner, waiter);
+                locks.table.wait(owner, claim());
+            }
+            if is_heard_from {
+                locks.renew(holder, since + STALLED_AFTER);
+            }
+            locks.release(holder, since + STALLED_AFTER);
+            assert_eq!(locks.waiters[&last].stalled.is_zero(), is_heard_from);
+        }
+    }
+}

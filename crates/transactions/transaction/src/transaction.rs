@@ -1,0 +1,1229 @@
+//! One transaction at one leader.
+//!
+//! One that has only read may lose its locks, which is to *give way*. It then reads one view, and
+//! if it goes on to write, it locks its reads again and checks that they have not changed.
+//!
+//! GIVE-WAY-1. The view is taken while the locks still stand, so it agrees with all that was read.
+//! GIVE-WAY-2. A transaction gives way once. The locks that it loses then, and those that it would have
+//!             taken since, are the only record of its reads.
+//! GIVE-WAY-3. Only the columns that a lock names are checked. So a read must name every column that it
+//!             uses, even one that nobody changes without deleting the row.
+//! GIVE-WAY-4. The parts of a transaction across partitions give way together or not at all.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use rookery_kv::{
+    self as kv, Access, Advice, ColumnSet, IndexId, IndexSize, KeyRange, PackedRows, Pair,
+    Savepoint, Scan, SchemaVersion, Sees, SequenceId, SequenceRule, SequenceState, Transaction,
+    TransactionId, TransactionStatus, Wait, cells,
+};
+use rookery_layout::{Account, LayoutVersion};
+use rookery_multiraft::{Command, State, Tally, View};
+use rookery_runtime::{Moment, NodeId, format};
+use tokio::sync::oneshot;
+
+use crate::ahead::ReadAhead;
+use crate::buffer::{Buffer, Pending};
+use crate::conditional::Conditional;
+use crate::early_release::{CommitDependencies, LENDER_BYTES_MAX};
+use crate::handover::PresentLeaders;
+use crate::idle::{IDLE_NOTICE_INTERVAL, REFUSE_AFTER};
+use crate::leader::{Hold, OnApply, RetainedSnapshot, Shared};
+use crate::locks::{GlobalTxnId, LockRequest, Role, Standing};
+use crate::overflow::{INLINE_ROW_BYTES_MAX, may_overflow};
+use crate::prepared::STUCK_AFTER;
+use crate::read::{BATCH_ROWS_MAX, Reader, UnlockedRead};
+use crate::soft_locks::{self, Kind, SoftLockRequest};
+use crate::staging::Staging;
+use crate::{AnchorGuard, CommitRecord, Leader, SoftWait, YieldRequest, sequence};
+
+/// A writer waits this long for a transaction that has only read, which then gives way.
+const WRITER_PATIENCE: Duration = Duration::from_millis(10);
+/// The same across partitions, where giving way takes a while itself.
+const TETHERED_PATIENCE: Duration = Duration::from_millis(5);
+/// A transaction that has only read waits this long for a writer, and then reads around it. It is
+/// the longer of the two because one that goes on to write does better to have waited.
+const READER_PATIENCE: Duration = Duration::from_millis(100);
+/// One that would not wait for a lock waits this long for a holder that is on its way out.
+const PASSING_MAX: Duration = Duration::from_millis(500);
+/// A transaction that reads more than this after giving way can no longer go on to write.
+pub(crate) const UNLOCKED_READS_MAX: usize = 4096;
+const UPDATE_LOCKS_MAX: usize = 256;
+const CALLS_BETWEEN_YIELDS: usize = 256;
+
+/// Dropping it rolls it back.
+pub struct LocalTransaction {
+    pub(crate) leader: Arc<Leader>,
+    /// `None` once a commit has taken it over.
+    pub(crate) hold: Option<Hold>,
+    owner: GlobalTxnId,
+    /// When it began, if a move was under way, which may slow it.
+    began_in_move: Option<Moment>,
+    /// Kept here if this is all of the transaction, and otherwise by whoever coordinates it.
+    anchor_guard: Option<AnchorGuard>,
+    /// Whether it is one part of a transaction across partitions.
+    enlisted: bool,
+    /// The layout that it was begun for, if it has no anchorage here to keep that from changing.
+    pub(crate) layout_version: Option<LayoutVersion>,
+    /// The view that it will keep if the snapshot now being taken succeeds.
+    candidate: Option<Arc<View>>,
+    pub(crate) account: Option<Account>,
+    /// The state as of the last read.
+    pub(crate) state: Arc<State>,
+    /// The tenant's size, worked out at the first write that adds to it.
+    used_bytes: Option<u64>,
+    mode: Mode,
+    pub(crate) buffer: Buffer,
+    pub(crate) dependencies: CommitDependencies,
+    pub(crate) staging: Staging,
+    /// The last lock that it took to write. A row is mostly written right after it was read so.
+    pub(crate) last_claim: Option<LockRequest>,
+    pub(crate) conditional: Conditional,
+    /// It has locked keys for writing that it may only have searched, so its writes are listed.
+    pub(crate) lists_writes: bool,
+    /// The number of the last savepoint that was made or rolled back to.
+    savepoints: usize,
+    unlocked_read: Option<UnlockedRead>,
+    pub(crate) ahead: Option<Box<ReadAhead>>,
+    lock_timeout: Option<Duration>,
+    advice: Advice,
+    /// How many it has asked for.
+    update_locks: usize,
+    /// In the present statement.
+    waited_for_update_locks: Duration,
+    /// It takes no more update locks on a mere guess.
+    has_stopped_guessing: bool,
+    has_waited: bool,
+    pub(crate) waited_for_searches: Duration,
+    /// The last statement behind which it gave up waiting.
+    held_up_by: Option<kv::QueryId>,
+    confirmed: bool,
+    /// Any later round of confirmation serves this transaction too.
+    began_at_round: u64,
+    /// When it last set out to use a sequence, unless [`LocalTransaction::confirm_sequences`] has seen to that.
+    sequence_round: Option<u64>,
+    pub(crate) present_leaders: Option<Arc<dyn PresentLeaders>>,
+    calls: usize,
+}
+
+enum Mode {
+    /// It has only read so far, under locks, and will give way.
+    Reading,
+    Writing,
+    GaveWay(RetainedSnapshot),
+    /// It has promised not to write, and reads one view without locks.
+    ReadOnly(Arc<View>),
+}
+
+/// Ends a wait for a lock whose future is dropped.
+struct Waiting<'a>(&'a Leader, GlobalTxnId);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        if let Ok(mut shared) = self.0.lock()
+            && shared.waiting.remove(&self.1).is_some()
+        {
+            shared.locks.cancel_wait(self.1);
+            self.0.announce(&mut shared);
+        }
+    }
+}
+
+impl LocalTransaction {
+    pub(crate) fn new(
+        leader: Arc<Leader>,
+        owner: GlobalTxnId,
+        shared: &Shared,
+        account: Option<Account>,
+    ) -> LocalTransaction {
+        LocalTransaction {
+            began_at_round: leader.count.load(Ordering::SeqCst),
+            began_in_move: shared.state.shadowing.map(|_| leader.env.now()),
+            leader,
+            hold: Some(Hold { owner, id: None }),
+            owner,
+            anchor_guard: None,
+            enlisted: false,
+            layout_version: None,
+            candidate: None,
+            account,
+            state: shared.state.clone(),
+            used_bytes: None,
+            mode: Mode::Reading,
+            buffer: Buffer::default(),
+            dependencies: CommitDependencies::default(),
+            staging: Staging::default(),
+            last_claim: None,
+            conditional: Conditional::default(),
+            lists_writes: false,
+            savepoints: 0,
+            unlocked_read: None,
+            ahead: None,
+            lock_timeout: None,
+            advice: Advice::default(),
+            update_locks: 0,
+            waited_for_update_locks: Duration::ZERO,
+            has_stopped_guessing: false,
+            has_waited: false,
+            waited_for_searches: Duration::ZERO,
+            held_up_by: None,
+            confirmed: false,
+            sequence_round: None,
+            present_leaders: None,
+            calls: 0,
+        }
+    }
+
+    pub fn owner(&self) -> GlobalTxnId {
+        self.owner
+    }
+
+    pub fn leader(&self) -> &Arc<Leader> {
+        &self.leader
+    }
+
+    /// Makes this the whole of a transaction, in a tenant that has one partition.
+    pub fn pin_anchor(&mut self, anchor_guard: AnchorGuard) {
+        self.anchor_guard = Some(anchor_guard);
+    }
+
+    /// Makes this one part of a transaction across partitions. It then gives way only when told
+    /// to, and while it has only read, a long wait for a lock ends in [`kv::Error::LockTimeout`].
+    pub fn enlist(&mut self, nudge: YieldRequest) -> kv::Result<()> {
+        let mut shared = self.leader.lock()?;
+        // GIVE-WAY-4. A fence or a drain may have come by since it was opened.
+        if shared.viewers.contains(&self.owner) {
+            return Err(kv::Error::StaleLayout);
+        }
+        shared.open.insert(self.owner, Some(nudge));
+        shared.locks.set_role(self.owner, Role::Enlisted);
+        self.enlisted = true;
+        Ok(())
+    }
+
+    /// Promises, before the first read, that the transaction will not write.
+    pub fn declare_read_only(&mut self) {
+        let leader = self.leader.clone();
+        if let Ok(mut shared) = leader.lock_for(self.owner)
+            && self.kept_view(&mut shared).is_none()
+            && matches!(self.mode, Mode::Reading)
+        {
+            self.mode = Mode::ReadOnly(self.current_view(&mut shared));
+            shared.viewers.insert(self.owner);
+            if let Some(anchor_guard) = &mut self.anchor_guard {
+                anchor_guard.leave_for_good(&mut shared);
+            }
+        }
+        self.anchor_guard = None;
+    }
+
+    /// Notes the present view, while every gate is closed.
+    pub fn open_view(&mut self) -> kv::Result<()> {
+        self.candidate = Some(self.leader.view(&mut *self.leader.lock()?));
+        Ok(())
+    }
+
+    pub fn noted_schema(&self) -> Option<SchemaVersion> {
+        self.candidate.as_ref().map(|view| view.state.schema)
+    }
+
+    /// Lets the locks go, and reads the view that was noted from now on.
+    pub fn keep_view(&mut self) -> kv::Result<()> {
+        let view = self.candidate.take().ok_or(kv::Error::LeaderLost)?;
+        let mut shared = self.leader.lock()?;
+        shared.check_unwounded(self.owner)?;
+        assert!(self.enlisted && matches!(self.mode, Mode::Reading), "GIVE-WAY-2, GIVE-WAY-4");
+        let other_statement = shared.locks.opposing_statement(self.owner).or(self.held_up_by);
+        let reads = shared.locks.surrender(self.owner);
+        self.mode = Mode::GaveWay(RetainedSnapshot { view, reads, other_statement });
+        shared.viewers.insert(self.owner);
+        self.leader.announce(&mut shared);
+        Ok(())
+    }
+
+    /// Whether it has taken up the one view that it reads from now on.
+    pub fn reads_one_view(&self) -> bool {
+        matches!(self.mode, Mode::GaveWay(_) | Mode::ReadOnly(_))
+    }
+
+    pub fn account(&self) -> Option<Account> {
+        self.account
+    }
+
+    /// The tenant may have been resized since the transaction began.
+    pub fn set_size(&mut self, size_bytes: u64) {
+        self.account.iter_mut().for_each(|account| account.quota.size_bytes = size_bytes);
+    }
+
+    pub fn set_lock_timeout(&mut self, limit: Option<Duration>) {
+        self.lock_timeout = limit;
+    }
+
+    pub fn advise(&mut self, advice: Advice) {
+        let patience = std::mem::replace(&mut self.advice, advice).patience;
+        self.waited_for_update_locks = Duration::ZERO;
+        let is_news = patience != advice.patience && matches!(self.mode, Mode::Reading);
+        if (is_news || self.update_locks > 0)
+            && let Ok(mut shared) = self.leader.lock()
+        {
+            shared.locks.set_patience(self.owner, advice.patience);
+            shared.update_locks.renew(self.owner, self.leader.env.now());
+        }
+    }
+
+    /// Whether it has waited for a lock here, or has gone ahead of a query that does.
+    pub fn has_waited(&self) -> bool {
+        self.has_waited
+    }
+
+    /// OVERTAKE-2. Call it once all other locks are held, at every partition that was written.
+    pub async fn certify(&mut self) -> kv::Result<()> {
+        loop {
+            let Err(marker) = self.leader.lock_for(self.owner)?.locks.bar_overtaking(self.owner)
+            else {
+                return Ok(());
+            };
+            self.take(marker).await?;
+        }
+    }
+
+    fn update_lock_for(&mut self, read: &LockRequest) -> Option<LockRequest> {
+        let is_locking = matches!(self.mode, Mode::Reading | Mode::Writing);
+        let guesses = self.advice.is_guess && !self.has_stopped_guessing;
+        let lock = soft_locks::update_lock_for(read, &self.advice, guesses);
+        let lock = lock.filter(|_| is_locking && self.update_locks < UPDATE_LOCKS_MAX)?;
+        self.update_locks += 1;
+        Some(lock)
+    }
+
+    async fn take_update_lock(&mut self, claim: LockRequest) {
+        let is_predicted = self.advice.upgrades.iter().flatten().any(|it| it.index == claim.index);
+        // SOFT-4. What began as a guess is worth one wait, whichever lock that was for.
+        let is_new_wait = is_predicted && !self.advice.was_guess;
+        let queued = if is_new_wait { Duration::ZERO } else { self.advice.queued };
+        let waited = queued + self.waited_for_update_locks;
+        let applicant = SoftLockRequest {
+            waited,
+            ..SoftLockRequest::for_update_lock(self.owner, &self.advice)
+        };
+        let began = self.leader.env.now();
+        let wait = self.leader.take_soft_lock(Kind::Update, applicant, claim, &[]).await;
+        self.waited_for_update_locks += self.leader.env.now() - began;
+        // SOFT-4. Or it could wait as long again for each row.
+        match wait {
+            Ok(SoftWait::Expired(_)) if is_predicted => self.update_locks = UPDATE_LOCKS_MAX,
+            Ok(SoftWait::Expired(_)) => self.has_stopped_guessing = true,
+            _ => {}
+        }
+        // If the leader is lost, a transaction that has given way meanwhile can still read.
+        self.has_waited |= wait != Ok(SoftWait::None);
+    }
+
+    /// Must succeed before anything that the transaction has read reaches a client (R1, R3).
+    ///
+    /// Once is enough. It shows that this leader had every commit acknowledged before the
+    /// transaction began, and whatever is read later comes from the same history.
+    pub async fn confirm(&mut self) -> kv::Result<()> {
+        if !self.confirmed
+            && self.leader.lock_for(self.owner)?.confirmed_round <= self.began_at_round
+        {
+            self.reconfirm().await?;
+        }
+        self.repay_unvouched().await
+    }
+
+    /// Takes the `word` of `node` that it saw no term after this leader's when the transaction had begun.
+    /// If the two make a majority, that is all that a round of confirmation would show.
+    pub fn hear_witness(&mut self, node: NodeId, word: u64) {
+        self.confirmed |= self.is_witnessed(node, word);
+    }
+
+    /// Sequences are outside the transaction, so one confirmation at its start is not enough for
+    /// them. If it has used one, this has the next [`LocalTransaction::confirm`] ask again, unless
+    /// `witness` shows that this leader led when the present request was sent.
+    pub fn confirm_sequences(&mut self, witness: Option<(NodeId, u64)>) {
+        if let Some(round) = self.sequence_round.take()
+            && !witness.is_some_and(|(node, term)| self.is_witnessed(node, term))
+        {
+            (self.confirmed, self.began_at_round) = (false, round);
+        }
+    }
+
+    /// Whether its locks stand, and did when `node` gave its `word`.
+    pub fn is_witnessed(&self, node: NodeId, word: u64) -> bool {
+        let stands = |it: &Shared| {
+            it.partners.contains(&(node, word)) && it.check_unwounded(self.owner).is_ok()
+        };
+        self.leader.lock().is_ok_and(|shared| stands(&shared))
+    }
+
+    /// Shows that the transaction's locks still stand (hazard H2).
+    pub async fn reconfirm(&mut self) -> kv::Result<()> {
+        self.leader.confirm().await?;
+        self.confirmed = true;
+        self.leader.lock()?.check_unwounded(self.owner)
+    }
+
+    pub fn has_writes(&self) -> bool {
+        self.id_if_assigned().is_some() || self.buffer.layers.iter().any(|layer| !layer.is_empty())
+    }
+
+    /// The part of a commit that can still be given up. Snapshots then wait for the rest.
+    pub async fn pass_gate(&mut self) -> kv::Result<()> {
+        match &self.anchor_guard {
+            Some(anchor_guard) if matches!(self.mode, Mode::Writing) => {
+                anchor_guard.pass_gate().await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Any error but [`kv::Error::OutcomeUnknown`] means that nothing was applied.
+    pub async fn commit(self, receipt: Option<CommitRecord>) -> kv::Result<()> {
+        let tally = Tally { committed: u64::from(self.account.is_some()), ..Tally::default() };
+        self.commit_counting(receipt, tally).await
+    }
+
+    pub async fn commit_counting(
+        mut self,
+        receipt: Option<CommitRecord>,
+        mut tally: Tally,
+    ) -> kv::Result<()> {
+        if !self.has_writes() {
+            self.confirm().await?;
+            self.end(tally);
+            return Ok(());
+        }
+        let mut lane = self.record_outcome(receipt).await?;
+        self.check_disks()?;
+        self.pass_gate().await?;
+        let anchor_guard = self.anchor_guard.take().filter(|_| matches!(self.mode, Mode::Writing));
+        {
+            let leader = self.leader.clone();
+            let mut shared = leader.lock()?;
+            if self.used_bytes.is_some() {
+                // Others may have taken the room since it first wrote.
+                self.used_bytes = Some(shared.state.used_bytes());
+                self.check_room(self.buffer.net_bytes())?;
+            }
+            tally += std::mem::take(&mut shared.uncounted);
+        }
+        let writes = self.buffer.flatten();
+        let plain = writes.runs.is_empty()
+            && writes.discards.is_empty()
+            && !writes.changes_schema
+            && writes.memory.last_key_value().is_none_or(|(index, _)| !index.is_overflow());
+        let commit = writes.to_commit(tally);
+        self.leader.meter().count_rows(commit.writes.len());
+        let entry = Bytes::from(format::encode(&Command::Commit(commit)));
+        self.leader.meter().bill(self.account, entry.len());
+        let applied = {
+            let mut shared = self.leader.lock()?;
+            shared.check_unwounded(self.owner)?;
+            shared.check_certified(self.owner)?;
+            if plain && entry.len() <= LENDER_BYTES_MAX && anchor_guard.is_some() {
+                shared.lenders.push_back((self.owner, entry.clone()));
+                shared.locks.lend(self.owner);
+                self.leader.announce(&mut shared);
+            }
+            let holds = [self.hold.take(), lane.as_mut().and_then(|lane| lane.hold.take())];
+            self.leader.propose_locked(&mut shared, entry, OnApply::Committed(holds, anchor_guard))
+        };
+        drop(self);
+        applied.await.map_err(|_| kv::Error::OutcomeUnknown)
+    }
+
+    /// Whether it is the whole of a transaction that writes, and so holds its locks to the end.
+    pub(crate) fn is_whole_writer(&self) -> bool {
+        self.anchor_guard.is_some() && matches!(self.mode, Mode::Writing)
+    }
+
+    /// Lets go of all that it holds, unless a commit has taken that over.
+    fn end(&mut self, tally: Tally) {
+        let Some(hold) = self.hold.take() else { return };
+        let runs = self.buffer.layers.iter().flat_map(|layer| &layer.runs);
+        self.unstage(runs.map(|run| run.id).collect());
+        let mut shared = self.leader.shared();
+        shared.uncounted += tally;
+        if let Some(anchor_guard) = &mut self.anchor_guard {
+            anchor_guard.leave_for_good(&mut shared);
+        }
+        self.leader.end(&mut shared, hold);
+    }
+
+    /// The node's consensus waits for the leader's mutex, so that is let go between batches.
+    fn undo_locks(&mut self, savepoint: Savepoint) {
+        if !(1..=self.savepoints).contains(&savepoint.0) {
+            return;
+        }
+        self.savepoints = savepoint.0;
+        self.last_claim = None;
+        self.conditional.keep();
+        let mut left = Some(usize::MAX);
+        while let Some(count) = left {
+            let Ok(mut shared) = self.leader.lock() else { return };
+            left = shared.locks.undo_some(self.owner, savepoint, count);
+            if left.is_none() {
+                // The next rollback need not look at these again.
+                shared.locks.set_savepoint(self.owner, savepoint);
+                shared.locks.cancel_wait(self.owner);
+                self.leader.announce(&mut shared);
+            }
+        }
+    }
+
+    /// Only at its anchor, where whoever coordinates it can see to its loans.
+    fn may_borrow(&self) -> bool {
+        self.anchor_guard.is_some()
+            || self.enlisted
+                && self.account.is_some()
+                && self.owner.anchor == self.leader.partition()
+    }
+
+    /// Takes `claim`, and returns the view to read it in.
+    pub(crate) async fn acquire(&mut self, claim: LockRequest) -> kv::Result<Arc<View>> {
+        self.repay_before(&claim).await?;
+        self.take(claim).await
+    }
+
+    /// The view may lack what this transaction has borrowed.
+    pub(crate) async fn take(&mut self, mut claim: LockRequest) -> kv::Result<Arc<View>> {
+        self.calls += 1;
+        if self.calls.is_multiple_of(CALLS_BETWEEN_YIELDS) {
+            self.yield_now().await;
+        }
+        let only_looks = matches!(self.mode, Mode::ReadOnly(_)) && claim.access.writes().is_empty();
+        if only_looks || claim.access == Access::UNLOCKED {
+            return self.peek();
+        }
+        if !claim.access.writes().is_empty() {
+            self.intend_to_write().await?;
+        }
+        let leader = self.leader.clone();
+        claim = claim.advised(&self.advice);
+        if let Some(lock) = self.update_lock_for(&claim) {
+            Box::pin(self.take_update_lock(lock)).await;
+            claim = claim.for_update();
+        }
+        self.lists_writes |= claim.is_search_to_write();
+        let to_write = (!claim.access.writes().is_empty()).then(|| claim.clone());
+        let mut is_noted = false;
+        loop {
+            let (sender, verdict);
+            {
+                let mut shared = leader.lock_for(self.owner)?;
+                if let Some(view) = self.kept_view(&mut shared) {
+                    assert!(to_write.is_none(), "a write needs its lock");
+                    if let Mode::GaveWay(RetainedSnapshot { reads, .. }) = &mut self.mode
+                        && reads.len() <= UNLOCKED_READS_MAX
+                    {
+                        reads.push(claim);
+                    }
+                    return Ok(view);
+                }
+                if !std::mem::replace(&mut is_noted, true) {
+                    self.conditional.note(&shared.locks, self.owner, &claim, true);
+                }
+                let passing = (claim.passes() && !shared.lenders.is_empty()).then(|| claim.clone());
+                claim = match shared.locks.try_acquire(self.owner, claim) {
+                    Ok(()) => {
+                        if let Some(claim) = passing {
+                            self.dependencies.passed = shared.passed(self.owner, &claim);
+                        }
+                        self.last_claim = to_write.or(self.last_claim.take());
+                        return Ok(self.current_view(&mut shared));
+                    }
+                    Err(claim) => claim,
+                };
+                (sender, verdict) = oneshot::channel();
+                shared.waiting.insert(self.owner, (leader.env.now(), sender));
+                shared.locks.wait(self.owner, claim.clone());
+                leader.announce(&mut shared);
+            }
+            self.has_waited = true;
+            let (began, waited) = (leader.env.now(), self.wait_for(verdict).await);
+            if self.account.is_some() {
+                let lock_wait_micros = (leader.env.now() - began).as_micros() as u64;
+                leader.count(Tally { lock_waits: 1, lock_wait_micros, ..Tally::default() });
+            }
+            waited?;
+        }
+    }
+
+    /// Inserts rows that nobody can be looking for until this transaction has committed.
+    pub async fn insert_unlocked(&mut self, index: IndexId, rows: Vec<Pair>) -> kv::Result<()> {
+        for (key, row) in rows {
+            let growth = IndexSize { rows: 1, bytes: (key.len() + row.len()) as i64 };
+            let claim = LockRequest::key(index, &key, Access::UNLOCKED);
+            self.write(claim, (&key, &[]), Pending::Put(row), growth).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether a row is here at the moment. It takes no lock, and makes the next read of it cheap.
+    pub async fn has(&mut self, index: IndexId, key: &[u8], sees: Sees) -> kv::Result<bool> {
+        self.staging.await_index(index).await?;
+        let view = self.acquire(LockRequest::key(index, key, Access::UNLOCKED)).await?;
+        self.unlocked_read = Some(self.reader(&view, sees).unlocked_read(index, key).await?);
+        Ok(self.reader(&view, sees).get(index, key).await?.is_some())
+    }
+
+    /// No key of `range` beyond this is here, or is being put here. It takes no lock.
+    pub async fn last_key(&mut self, index: IndexId, range: KeyRange) -> kv::Result<Vec<u8>> {
+        self.staging.await_index(index).await?;
+        // In this order, since a commit's rows appear as its locks go.
+        let claimed = self.leader.lock()?.locks.last_claimed(index, &range);
+        let view = self.peek()?;
+        let reader = self.reader(&view, Sees::Everything);
+        let last = reader.scan(index, &range, kv::Direction::Backward, 1).await?.rows.pop();
+        Ok(claimed.max(last.map(|(key, _)| key)).unwrap_or_default())
+    }
+
+    /// The transactions whose locks stand in the way of this one, but for those that have prepared.
+    pub fn holders(
+        &self,
+        index: IndexId,
+        range: KeyRange,
+        access: Access,
+    ) -> kv::Result<BTreeSet<GlobalTxnId>> {
+        let (shared, claim) = (self.leader.lock()?, LockRequest::range(index, range, access));
+        let holders = shared.locks.holders(self.owner, &claim).map(|(holder, _)| holder);
+        Ok(holders.filter(|holder| !shared.prepared.contains_key(holder)).collect())
+    }
+
+    /// Takes a lock only if nobody, not even a reader, is in the way. If so, a read will not wait.
+    pub async fn try_lock(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+    ) -> kv::Result<bool> {
+        if !access.writes().is_empty() {
+            self.intend_to_write().await?;
+        }
+        let (leader, claim) =
+            (self.leader.clone(), LockRequest::key(index, key, access).advised(&self.advice));
+        self.conditional.keep();
+        let mut shared = leader.lock_for(self.owner)?;
+        if let Some(lock) = self.update_lock_for(&claim) {
+            let SoftLockRequest { owner, patience, .. } =
+                SoftLockRequest::for_update_lock(self.owner, &self.advice);
+            if shared.update_locks.try_acquire(owner, lock, patience, leader.env.now()).is_err() {
+                return Ok(false);
+            }
+        }
+        Ok(self.kept_view(&mut shared).is_some()
+            || shared.locks.try_acquire(self.owner, claim).is_ok())
+    }
+
+    /// Takes a lock unless a running writer has it. SKIP LOCKED should notice neither a transaction
+    /// that has only read nor one that has committed, so across partitions those are waited for.
+    async fn lock_unless_taken(&mut self, claim: LockRequest) -> kv::Result<bool> {
+        self.intend_to_write().await?;
+        self.lists_writes |= claim.is_search_to_write();
+        let (leader, owner, began) = (&self.leader, self.owner, self.leader.env.now());
+        self.conditional.note(&leader.lock()?.locks, owner, &claim, false);
+        // Whoever waits for a range has claimed none of its rows. But a claim that keeps out even
+        // those who only count them could starve them, and has a weaker one to fall back on.
+        let goes_first = claim.index >= IndexId::FIRST_USER
+            && !claim.access.writes().overlaps(ColumnSet::EXISTENCE);
+        let take = |shared: &mut Shared| match goes_first {
+            true => shared.locks.try_acquire_first(owner, claim.clone()),
+            false => shared.locks.try_acquire(owner, claim.clone()).is_ok(),
+        };
+        let attempt = |shared: &mut Shared| {
+            if take(shared) {
+                return Some(Ok(true));
+            }
+            shared.locks.clear_readers(owner, &claim, Duration::MAX);
+            let granted = take(shared);
+            leader.announce(shared);
+            let leaving = |(holder, writes): (GlobalTxnId, bool)| {
+                !writes || shared.prepared.contains_key(&holder)
+            };
+            let mut holders = shared.locks.holders(owner, &claim).peekable();
+            // With no holder in the way, it is someone who waits.
+            let passing = holders.peek().is_some() && holders.all(leaving);
+            if granted || !passing {
+                return Some(Ok(granted));
+            }
+            let waited = leader.env.now() - began;
+            // Its client may have been told of its commit, so it must not be taken to hold the lock.
+            match shared.locks.holders(owner, &claim).any(|it| shared.prepared.contains_key(&it.0))
+            {
+                true => (waited >= STUCK_AFTER).then_some(Err(kv::Error::LeaderLost)),
+                false => (waited >= PASSING_MAX).then_some(Ok(false)),
+            }
+        };
+        let is_granted = leader.until(attempt).await??;
+        // The query may have waited for long, and so overtake a transaction that is young.
+        self.has_waited |= is_granted && leader.lock()?.locks.holds_up_a_query(&claim);
+        Ok(is_granted)
+    }
+
+    async fn wait_for(&mut self, mut verdict: oneshot::Receiver<kv::Result<()>>) -> kv::Result<()> {
+        let (leader, env) = (&self.leader, &self.leader.env);
+        let (_waiting, began) = (Waiting(leader, self.owner), env.now());
+        let writing = matches!(self.mode, Mode::Writing);
+        let mut may_be_refused_at = began + REFUSE_AFTER;
+        loop {
+            let patience = match (self.enlisted, writing) {
+                (true, false) => TETHERED_PATIENCE.max(self.advice.patience),
+                (true, true) => TETHERED_PATIENCE,
+                (false, true) => WRITER_PATIENCE,
+                (false, false) => READER_PATIENCE.max(self.advice.patience),
+            };
+            if let Ok(verdict) = env.timeout(patience, &mut verdict).await {
+                return verdict.unwrap_or(Err(kv::Error::LeaderLost));
+            }
+            let overdue = self.lock_timeout.is_some_and(|limit| env.now() - began >= limit);
+            {
+                let mut shared = leader.lock()?;
+                if if writing { overdue } else { self.enlisted } {
+                    self.held_up_by = shared.locks.opposing_statement(self.owner);
+                    return Err(kv::Error::LockTimeout);
+                }
+                if env.now() - began >= STUCK_AFTER && shared.waits_for_stuck(self.owner, env.now())
+                {
+                    return Err(kv::Error::LeaderLost);
+                }
+                if writing {
+                    if !self.enlisted
+                        || shared.barriers.is_worth_a_pause(env.now() - began, env.now())
+                    {
+                        shared.locks.clear_readers_before(self.owner, env.now() - began);
+                    }
+                    if shared.is_time_to_overtake(began, env.now()) {
+                        shared.locks.overtake_all(self.owner);
+                    }
+                } else if shared.waiting.contains_key(&self.owner) {
+                    shared.locks.ask_to_give_way(self.owner);
+                }
+                leader.announce(&mut shared);
+            }
+            if self.account.is_some() && env.now() >= may_be_refused_at {
+                may_be_refused_at = env.now() + IDLE_NOTICE_INTERVAL;
+                if Box::pin(leader.waits_in_vain(self.owner)).await? {
+                    let other_statement = leader.lock()?.locks.opposing_statement(self.owner);
+                    return Err(kv::Error::IdleHolder(other_statement));
+                }
+            }
+        }
+    }
+
+    /// The one view that the transaction reads, if it no longer reads under locks.
+    fn kept_view(&mut self, shared: &mut Shared) -> Option<Arc<View>> {
+        if matches!(self.mode, Mode::Reading)
+            && let Some(kept) = shared.gave_way.remove(&self.owner)
+        {
+            self.mode = Mode::GaveWay(kept);
+        }
+        let view = match &self.mode {
+            Mode::Reading | Mode::Writing => return None,
+            Mode::GaveWay(kept) => &kept.view,
+            Mode::ReadOnly(view) => view,
+        };
+        self.state = view.state.clone();
+        Some(view.clone())
+    }
+
+    fn current_view(&mut self, shared: &mut Shared) -> Arc<View> {
+        if !Arc::ptr_eq(&self.state, &shared.state) {
+            self.state = shared.state.clone();
+        }
+        self.leader.view(shared)
+    }
+
+    /// The view that a read would use now. Without a lock, what it shows may change.
+    pub(crate) fn peek(&mut self) -> kv::Result<Arc<View>> {
+        if let Mode::ReadOnly(view) = &self.mode {
+            return Ok(view.clone());
+        }
+        let leader = self.leader.clone();
+        let mut shared = leader.lock_for(self.owner)?;
+        if let Some(view) = self.kept_view(&mut shared) {
+            return Ok(view);
+        }
+        // R5. A part outlives the layout if its anchor was lost, and this read leaves no lock
+        // whose confirmation would show that.
+        if self.layout_version.is_some_and(|version| version != shared.layout.version) {
+            return Err(kv::Error::StaleLayout);
+        }
+        Ok(self.current_view(&mut shared))
+    }
+
+    pub(crate) fn reader<'a>(&'a self, view: &'a Arc<View>, sees: Sees) -> Reader<'a> {
+        let (layers, unlocked_read) = (self.buffer.visible(sees), self.unlocked_read.as_ref());
+        Reader { leader: &self.leader, view, layers, unlocked_read }
+    }
+
+    /// Locks again what was read before and since giving way, and checks that it has not changed.
+    async fn relock(&mut self, kept: &RetainedSnapshot) -> kv::Result<()> {
+        if let Some(anchor_guard) = &self.anchor_guard {
+            anchor_guard.rejoin().await?;
+        }
+        for claim in &kept.reads {
+            let view = Box::pin(self.acquire(claim.clone())).await?;
+            let (then, now) =
+                (self.reader(&kept.view, Sees::Everything), self.reader(&view, Sees::Everything));
+            if !then.agrees_with(&now, claim).await? {
+                return Err(kv::Error::StaleRead(kept.other_statement));
+            }
+        }
+        Ok(())
+    }
+
+    /// The next step of a scan that locks only as far as it reads.
+    async fn scan_locking_behind(
+        &mut self,
+        scan: &mut Scan,
+        rows_max: usize,
+    ) -> kv::Result<Vec<Pair>> {
+        let Scan { index, direction, access, sees, .. } = *scan;
+        let unlocked = self.peek()?;
+        let mut batch =
+            self.reader(&unlocked, sees).scan(index, &scan.range, direction, rows_max).await?;
+        let passed = batch.take_from(&mut scan.range.clone(), direction);
+        let view =
+            self.acquire(LockRequest::range(index, passed.clone(), access).seeing(sees)).await?;
+        if access != Access::UNLOCKED && view.state.applied != unlocked.state.applied {
+            let through = batch.through.take();
+            batch = self.reader(&view, sees).scan(index, &passed, direction, rows_max).await?;
+            batch.through = batch.through.or(through);
+        }
+        batch.take_from(&mut scan.range, direction);
+        Ok(batch.rows)
+    }
+
+    pub(crate) async fn write(
+        &mut self,
+        claim: LockRequest,
+        (key, old): (&[u8], &[u8]),
+        mut write: Pending,
+        growth: IndexSize,
+    ) -> kv::Result<()> {
+        let index = claim.index;
+        if key.len() > kv::KEY_BYTES_MAX {
+            let (bytes, limit) = (key.len(), kv::KEY_BYTES_MAX);
+            return Err(kv::Error::TooLarge(format!(
+                "index row requires {bytes} bytes, maximum size is {limit}"
+            )));
+        }
+        self.conditional.keep();
+        let covers =
+            |last: &LockRequest| last.is_key(index, key) && last.access.covers(claim.access);
+        let to_list = (self.lists_writes && index >= IndexId::FIRST_USER).then(|| claim.clone());
+        if !self.last_claim.take().is_some_and(|last| covers(&last)) {
+            self.take(claim).await?;
+        }
+        if let Some(write) = to_list.filter(|it| it.access != Access::UNLOCKED) {
+            self.lists_writes = self.leader.lock()?.locks.list_write(self.owner, write);
+        }
+        if index >= IndexId::FIRST_USER && growth.rows > 0 {
+            self.leader.lock()?.locks.set_standing(self.owner, index, key, Standing::Inserted);
+            self.let_searches_end(index, (key, key)).await?;
+        }
+        if index == IndexId::IDEMPOTENCY_KEYS && self.buffer.net_bytes() <= 0 {
+            // A key is set before the deletes that make up for it, so it is judged at the commit.
+            self.used_bytes.get_or_insert_with(|| self.state.used_bytes());
+            self.buffer.statement().net_bytes += growth.bytes;
+            self.buffer.statement().grow(index, growth);
+        } else if index.is_charged() {
+            self.charge(growth.bytes)?;
+            self.buffer.statement().grow(index, growth);
+        }
+        let new_bytes = match &write {
+            Pending::Patch(_) => old.len().saturating_add_signed(growth.bytes as isize),
+            whole => whole.size_bytes(),
+        };
+        if may_overflow(index, old, new_bytes) {
+            write = Box::pin(self.write_overflow((index, key), old, write, new_bytes)).await?;
+        }
+        self.buffer.statement().write(index, key.to_vec(), write);
+        self.keep_within_memory().await
+    }
+
+    pub(crate) fn charge(&mut self, bytes: i64) -> kv::Result<()> {
+        if bytes > 0 {
+            self.check_room(self.buffer.net_bytes() + bytes)?;
+        }
+        self.buffer.statement().net_bytes += bytes;
+        Ok(())
+    }
+
+    fn check_room(&mut self, net_bytes: i64) -> kv::Result<()> {
+        if let Some(Account { quota, .. }) = self.account.filter(|_| net_bytes > 0) {
+            let used_bytes = *self.used_bytes.get_or_insert_with(|| self.state.used_bytes());
+            if used_bytes + net_bytes as u64 > quota.size_bytes {
+                return Err(kv::Error::Full { size_bytes: quota.size_bytes });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for LocalTransaction {
+    fn drop(&mut self) {
+        self.end(Tally::default());
+    }
+}
+
+fn check_row_size(bytes: usize) -> kv::Result<()> {
+    if bytes > kv::ROW_BYTES_MAX {
+        let limit = kv::ROW_BYTES_MAX;
+        return Err(kv::Error::TooLarge(format!(
+            "row is too big: size {bytes}, maximum size {limit}"
+        )));
+    }
+    Ok(())
+}
+
+/// Puts a transaction back as it was if locking its reads again fails or is cancelled, since after
+/// a rollback to a savepoint it may go on reading.
+struct Relocking<'a> {
+    transaction: &'a mut LocalTransaction,
+    kept: Option<RetainedSnapshot>,
+}
+
+impl Drop for Relocking<'_> {
+    fn drop(&mut self) {
+        let Some(kept) = self.kept.take() else { return };
+        let LocalTransaction { leader, owner, mode, last_claim, .. } = self.transaction;
+        (*mode, *last_claim) = (Mode::GaveWay(kept), None);
+        if let Ok(mut shared) = leader.lock() {
+            shared.locks.release(*owner);
+            shared.viewers.insert(*owner);
+            shared.barriers.leave(*owner);
+            leader.announce(&mut shared);
+        }
+    }
+}
+
+#[async_trait]
+impl Transaction for LocalTransaction {
+    fn set_plain_read(&mut self, is_plain: bool) {
+        self.advice.is_plain_read = is_plain;
+    }
+
+    fn begin_statement(&mut self) {
+        self.conditional.keep();
+        self.buffer.begin_statement();
+    }
+
+    async fn intend_to_write(&mut self) -> kv::Result<()> {
+        match self.mode {
+            Mode::Writing => return Ok(()),
+            Mode::ReadOnly(_) => return Err(kv::Error::ReadOnly),
+            Mode::Reading | Mode::GaveWay(_) => {}
+        }
+        // A part of a larger transaction has waited at its anchor.
+        if let Some(began) = self.began_in_move.filter(|_| self.anchor_guard.is_some()) {
+            Box::pin(self.leader.await_throttle(began, self.lock_timeout)).await?;
+        }
+        {
+            let leader = self.leader.clone();
+            let mut shared = leader.lock()?;
+            shared.check_unwounded(self.owner)?;
+            self.kept_view(&mut shared);
+            shared.viewers.remove(&self.owner);
+            shared.locks.set_role(self.owner, Role::Writer);
+            if self.account.is_some() {
+                shared.locks.allow_overtaking(self.owner);
+            }
+        }
+        let Mode::GaveWay(kept) = std::mem::replace(&mut self.mode, Mode::Writing) else {
+            return Ok(());
+        };
+        let mut relocking = Relocking { transaction: self, kept: Some(kept) };
+        let kept = relocking.kept.as_ref().filter(|kept| kept.reads.len() <= UNLOCKED_READS_MAX);
+        relocking.transaction.relock(kept.ok_or(kv::Error::StaleRead(None))?).await?;
+        relocking.kept = None;
+        Ok(())
+    }
+
+    async fn get(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+        sees: Sees,
+    ) -> kv::Result<Option<Vec<u8>>> {
+        self.staging.await_index(index).await?;
+        let updates =
+            !access.writes().is_empty() && !access.writes().overlaps(ColumnSet::EXISTENCE);
+        let row = if updates && self.may_borrow() && index >= IndexId::FIRST_USER {
+            self.borrow(index, key, access, sees).await?
+        } else {
+            let view = self.acquire(LockRequest::key(index, key, access).seeing(sees)).await?;
+            self.reader(&view, sees).get(index, key).await?
+        };
+        let has_rows = index >= IndexId::FIRST_USER && index != IndexId::ADVISORY_LOCKS;
+        if row.is_none() && has_rows && !access.writes().is_empty() {
+            self.leader.lock()?.locks.set_standing(self.owner, index, key, Standing::Absent);
+            self.lists_writes = true;
+        }
+        Ok(row)
+    }
+
+    fn rivals(&self, index: IndexId, key: &[u8]) -> &[Vec<u8>] {
+        self.dependencies.rivals(index, key)
+    }
+
+    fn vouch(&mut self, index: IndexId, key: &[u8]) {
+        self.dependencies.vouch(index, key);
+    }
+
+    async fn scan(&mut self, scan: &mut Scan) -> kv::Result<Vec<Pair>> {
+        let Scan { index, access, limit, .. } = *scan;
+        self.staging.await_index(index).await?;
+        while !scan.range.is_empty() {
+            let rows = match limit {
+                Some(limit) => {
+                    self.scan_locking_behind(scan, limit.clamp(1, BATCH_ROWS_MAX)).await?
+                }
+                None => {
+                    let view =
+                        self.acquire(LockRequest::range(index, scan.range.clone(), access)).await?;
+                    self.scan_locked(scan, view).await?
+                }
+            };
+            if rows.len() == BATCH_ROWS_MAX {
+                self.yield_now().await;
+            }
+            if !rows.is_empty() {
+                return Ok(rows);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    async fn lock(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+        wait: Wait,
+    ) -> kv::Result<bool> {
+        let claim = LockRequest::key(index, key, access);
+        if wait == Wait::Yes {
+            return self.acquire(claim).await.map(|_| true);
+        }
+        self.lock_unless_taken(claim).await
+    }
+
+    async fn unclaim(&mut self, index: IndexId, key: &[u8]) -> kv::Result<()> {
+        self.downgrade(index, key)
+    }
+
+    async fn claims(
+        &mut self,
+        index: IndexId,
+        range: &KeyRange,
+        delay: Duration,
+    ) -> kv::Result<Vec<(KeyRange, Access)>> {
+        let mut shared = self.leader.lock()?;
+        if !delay.is_zero() {
+            shared.searched.add(self.owner, index, range.clone(), self.leader.env.now(), delay);
+        }
+        // One that has prepared may have been answered already, and a search waits for its rows.
+        let counts = |holder| holder != self.owner && !shared.prepared.contains_key(&holder);
+        Ok(shared.locks.written(index, range, counts))
+    }
+
+    async fn complete_locks(&mut self) -> kv::Result<()> {
+        if self.has_writes() { self.certify().await } else { Ok(()) }
+    }
+
+    async fn lock_range(
+        &mut self,
+        index: IndexId,
+        range: &KeyRange,
+        access: Access,
+    ) -> kv::Result<()> {
+        if !range.is_empty() {
+            self.acquire(LockRequest::range(index, range.clone(), access)).await?;
+        }
+        Ok(())
+    }
+
+    async fn try_lock_range(
+        &mut self,
+        index: IndexId,
+        range: &KeyRange,
+        access: Access,
+    ) -> kv::Result<bool> {
+        Ok(range.is_empty()
+            || self.lock_unless_taken(LockRequest::range(index, range.clone(), access)).await?)
+    }
+
+    async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> kv::Result<()> {
+        check_row_size(row.len())?;
+        let growth = IndexSize { rows: 1, bytes: (key.len() + row.len()) as i64 };
+        let claim = LockRequest::key(index, key, Access::EXCLUSIVE);
+        self.write(claim, (key, &[]), Pending::Put(row), growth).await
+    }
+
+    async fn insert_together(&mut self, index: IndexId, rows: &PackedRows) -> kv::Result<bool> {
+        self.insert_packed(index, rows).await
+    }
+
+    async fn update(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        old: &[u8],
+        patch: Vec<u8>,
+    ) -> kv::Result<()> {
+        let columns: ColumnSet = cells::iter(&patch).map(|(column, _)| column).collect();
+        let new_bytes = cells::merge(old, &patch).len();
+        check_row_size(new_bytes)?;
+        let growth = IndexSize { rows: 0, bytes: new_bytes as i64 - old.len() as i64 };
+        let claim = LockRequest::key(index, key, Access::new(ColumnSet::NONE, columns));
+        if patch.is_empty() {
+            return Ok(());
+        }
+        if growth.bytes > 0 && new_bytes > INLINE_ROW_BYTES_MAX {
+            let others_growth = Box::pin(self.lock_growth(index, key, old, &patch)).await?;
+            check_row_size(new_bytes.saturating_add_signed(others_growth))?;
+        }
+        self.write(claim, (key, old), Pending::Patch(patch), growth).await
+    }
+
+    async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> kv::Result<()> {
+        let growth = IndexSize { rows: -1, bytes: -((key.len() + old.len()) as i64) };
+        self.write(
+            LockRequest::key(index, key, Access::EXCLUSIVE),
+            (key, old),
+            Pending::Delete,
+            growth,
+        )
+        .await
+    }
+
+    fn discard(&mut self, index: IndexId) {
+        let freed_bytes = self.size(index).bytes + self.buffer.growth_bytes(index);
+        let layer = self.buffer.statement();
+        layer.net_bytes -= freed_bytes;
+        layer.discards.extend([index, index.overflow()]);
+    }
+
+    fn savepoint(&mut self) -> Savepoint {
+        let savepoint = self.buffer.savepoint();
+        assert!(savepoint.0 <= self.savepoints + 1, "each savepoint is made here");
+        self.savepoints = savepoint.0;
+        self.leader.shared().locks.set_savepoint(self.owner, savepoint);
+        savepoint
+    }
+
+    fn rollback_to(&mut self, savepoint: Savepoint) {
+        let runs = self.buffer.rollback_to(savepoint);
+        self.unstage(runs);
+        self.undo_locks(savepoint);
+    }
+
+    fn keep_locks(&mut self, savepoint: Savepoint) {
+        let locks = &mut self.leader.shared().locks;
+        (savepoint.0..=self.savepoints)
+            .for_each(|it| locks.set_savepoint(self.owner, Savepoint(it)));
+    }
+
+    fn release(&mut self, savepoint: Savepoint) {
+        self.buffer.release(savepoint);
+    }
+
+    fn schema_version(&mut self) -> kv::Result<SchemaVersion> {
+        // If the version has not changed since the last read, it is that of every view in between.
+        let locking = matches!(self.mode, Mode::Reading | Mode::Writing);
+        if locking && self.state.schema == self.leader.atomics.schema() {
+            return Ok(self.state.schema);
+        }
+        Ok(self.peek()?.state.schema)
+    }
+
+    async fn read_catalog(&mut self) -> kv::Result<(SchemaVersion, Vec<Pair>)> {
+        let view = self.peek()?;
+        let reader = Reader::committed(&self.leader, &view);
+        Ok((view.state.schema, reader.all(IndexId::CATALOG).await?))
+    }
+
+    fn size(&self, index: IndexId) -> IndexSize {
+        self.state.sizes.get(&index).copied().unwrap_or_default()
+    }
+
+    fn unique_id(&mut self) -> kv::Result<u64> {
+        self.leader.unique_id()
+    }
+
+    async fn sequence_next(
+        &mut self,
+        id: SequenceId,
+        rule: &SequenceRule,
+    ) -> kv::Result<Option<i64>> {
+        self.sequence_round = Some(self.leader.count.load(Ordering::SeqCst));
+        self.leader.sequence_next(id, rule).await
+    }
+
+    async fn sequence_state(&mut self, id: SequenceId) -> kv::Result<Option<SequenceState>> {
+        let state = if let Some(leaders) = self.leaders_for_a_viewer() {
+            leaders.sequence_state(self.leader.partition(), id).await?
+        } else {
+            self.sequence_round = Some(self.leader.count.load(Ordering::SeqCst));
+            self.leader.sequence_state(id).await?
+        };
+        match state {
+            None => self.sequence_in_view(id).await,
+            state => Ok(state),
+        }
+    }
+
+    async fn sequence_set(&mut self, id: SequenceId, state: SequenceState) -> kv::Result<()> {
+        self.leader.sequence_set(id, state).await
+    }
+
+    async fn sequence_discard(&mut self, id: SequenceId) -> kv::Result<()> {
+        // No lock, or after a rollback to a savepoint our own draws would wait for us.
+        self.buffer.statement().write(
+            sequence::SEQUENCES,
+            sequence::key(id).to_vec(),
+            Pending::Delete,
+        );
+        Ok(())
+    }
+
+    async fn id(&mut self) -> kv::Result<TransactionId> {
+        if let Some(id) = self.id_if_assigned() {
+            return Ok(id);
+        }
+        let mut shared = self.leader.lock()?;
+        let id = TransactionId(self.leader.unique_id()?);
+        shared.running.insert(id);
+        self.hold = Some(Hold { owner: self.owner, id: Some(id) });
+        Ok(id)
+    }
+
+    fn id_if_assigned(&self) -> Option<TransactionId> {
+        self.hold?.id
+    }
+
+    fn has_writes(&self) -> bool {
+        LocalTransaction::has_writes(self)
+    }
+
+    async fn status_of(&mut self, id: TransactionId) -> kv::Result<TransactionStatus> {
+        match (self.leader.status_of(id).await, self.leaders_for_a_viewer()) {
+            (Err(kv::Error::LeaderLost), Some(leaders)) if self.leader.is_deposed() => {
+                leaders.status_of(self.leader.partition(), id).await
+            }
+            (status, _) => status,
+        }
+    }
+
+    async fn yield_now(&mut self) {
+        self.leader.env.yield_now().await;
+    }
+}

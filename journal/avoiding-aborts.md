@@ -84,8 +84,8 @@ connections. The first time all ten were idle in a transaction, and nobody waite
 It has a cache that expires every 30 s, and transactions await its refresh. There turned out to be two faults:
 - **The hang with all ten idle is Vendure's own.** A refresh that begins outside a transaction needs an eleventh connection. That was later reproduced on PostgreSQL,
   so one good run there had shown nothing. The shop now has a pool larger than its shoppers.
-- **The waits were ours.** A refresh inside a transaction is a new context, and [queued for the serial lock](bug-serial-queue-without-bound.md) behind transactions that were
-  waiting for it: for up to 142 s, with a pool of 40. Or it [waited for an idle writer](bug-idle-writer-hangs-a-full-pool.md).
+- **The waits were ours.** A refresh inside a transaction is a new context, and [queued for the serial lock](bugs/serial-queue-without-bound.md) behind transactions that were
+  waiting for it: for up to 142 s, with a pool of 40. Or it [waited for an idle writer](bugs/idle-writer-hangs-a-full-pool.md).
 
 ## Left
 - A failover or a move still aborts the transactions that are open.

@@ -23,7 +23,7 @@ queues, caches and pushed-down work, and nothing compared the two on anything bu
 - SQLsmith and SQLancer were not used. The first checks no answers. The second compares a database
   with itself, needs a JVM, and knows nothing of layouts.
 
-**What it found** is in [bugs.md](bugs.md). The first run differed on 24 of 30 seeds, all from one bug
+**What it found** is in [bugs.md](bugs/early.md). The first run differed on 24 of 30 seeds, all from one bug
 that committed undone writes. I had expected wrong rows from the planner, from outer joins and
 correlated subqueries above all. There were none. Every bug was at a seam: between a savepoint and a
 commit, or between a commit's acknowledgement and its application.
@@ -38,7 +38,7 @@ from four partitions. PostgreSQL reads as many rows, in 0.6 s. Checking a statem
 one pass would mend it.
 
 ## Where PostgreSQL 15.18 is the one that errs
-At f7406d8, 2,000 seeds from 3300000 gave 2,874,004 equal answers and six differences. One was [a statement without an answer](bugs.md#still-open). The others are these. Rookery does not copy them, and the generator still makes them.
+At f7406d8, 2,000 seeds from 3300000 gave 2,874,004 equal answers and six differences. One was [a statement without an answer](bugs/early.md#still-open). The others are these. Rookery does not copy them, and the generator still makes them.
 - `SELECT DISTINCT b ... WHERE a = b GROUP BY ROLLUP (a, b)` gives one row twice (seed 3300337; 2200213 is of the same kind). With `WHERE a = 1 GROUP BY CUBE (a)` it does not sort by `a` (3301991).
 - A correlated subquery that compares a `row_number()` with an outer column misses rows, which it finds if both sides are cast to text (3301064).
 - `ROLLBACK TO` does not undo a `SET CONSTRAINTS` that ran under a later savepoint, once that one was released. It does if there was no later one (3301153; by its statements, 3301578 too).

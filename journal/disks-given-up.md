@@ -31,13 +31,13 @@ or a second restart would make a copy look sound. A snapshot of a volume shows n
 people to run it. Now the last voter is *salvaged* (`multiraft/src/host/salvage.rs`). We thought of letting forgotten voters vote and acknowledge by proxy, which
 would keep every change in the log. But they may return, with other committed entries at the same indexes, before they have been removed. So the survivor leaps to a position
 that they cannot have reached, as the only member. That leap would also make the true members of a partition erase themselves, if the survivor had merely missed its own removal,
-so every node of the cell is asked first. Two losses in the midst of a swap leave two voters and no majority: see [bug-salvage-left-out-moves.md](bug-salvage-left-out-moves.md).
+so every node of the cell is asked first. Two losses in the midst of a swap leave two voters and no majority: see [bug-salvage-left-out-moves.md](bugs/salvage-left-out-moves.md).
 
 ## Two holes that a second reader closed
 **A salvaged directory may lack its newest tenants.** Their nodes then erased them as orphans, and the sequence drew their ids again. Refusing to salvage a directory
 that is behind some mirror would not do: mirrors are flushed lazily, so after a power cut none may know either, and the cell would stay down. So the directory reads from
 its own log's index how often it was salvaged, which no crash can separate from the salvage. Each time opens a new range of ids (`directory/ids.rs`), and a partition from
-before is disowned only on a record of its removal (P3). Left out: the missed tenants are not listed again. A lost change of cells [is made good](bug-salvage-passes-a-silent-cell.md).
+before is disowned only on a record of its removal (P3). Left out: the missed tenants are not listed again. A lost change of cells [is made good](bugs/salvage-passes-a-silent-cell.md).
 
 **A forgotten disk may return with commits that the survivors lost.** Raft takes a follower's committed entries on trust, so it was counted as holding the leader's, and with a
 later term it could win an election. Erasing every forgotten disk that returns is simple, but throws away a good copy nearly every time. Instead the survivors leap 1,024 terms when they

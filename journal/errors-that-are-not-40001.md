@@ -5,7 +5,7 @@ nothing was applied, and that the session is as it was. Where that would be fals
 
 **40003, after 30 s with no leader.** The gateway sent a commit and lost the reply. In one run the entry reached two disks before both nodes
 died, and in another it reached none. The gateway sees the same in both, so until a majority is back, any definite answer is wrong in one of them. It
-can only wait, or say that it does not know, and waits are bounded. A query used to get this too, needlessly, and [no longer does](bug-no-leader-kept-statements-waiting.md).
+can only wait, or say that it does not know, and waits are bounded. A query used to get this too, needlessly, and [no longer does](bugs/no-leader-kept-statements-waiting.md).
 
 **A lone statement that got 40003 cannot be asked about.** Its client holds no name for it: one that the server drew would have to reach the client before
 the commit, which is a second round trip, and the gateway that knows the ticket may die too. The name has to come from the client, and can, in the same one message:

@@ -25,4 +25,4 @@ hand-written encodings, so a small real cluster and its backup are pinned too.
 ## From formats 1 and 2 to 3
 **Attacked.** An independent review upgraded real clusters of 371472b and of a753656 that were stopped under load, each by SIGTERM and by `kill -9`. Each had a whole database, a split one, one in mid-split, a suspended one, a retired password and backups.
 No acknowledged commit was lost, the split ended, the suspension and the retirement held, and the backups were restored. a753656 refused the upgraded disks and the new backups, and touched only the lock files and `cluster.json` of `rookery local`.
-A mixed fleet was refused, with the reason in both sides' logs and in the later build's status. The one fault was [an index that was not found stale](bug-collation-of-name.md).
+A mixed fleet was refused, with the reason in both sides' logs and in the later build's status. The one fault was [an index that was not found stale](bugs/collation-of-name.md).

@@ -90,6 +90,6 @@ are drawn afterwards differ without saying which is the original. The two could 
 
 **Attacked.** An independent review read the code, and ran real processes under a load that checked every read: two processes of one node while any one or two of the four were frozen, and
 minutes of power cuts, rolling restarts, kills in mid-start, and single old or empty disks. None lost a commit or needed a person. Other cases broke it in four ways:
-[bug-trace-of-an-old-disk-was-not-used.md](bug-trace-of-an-old-disk-was-not-used.md) (two), [bug-upgrade-lost-a-forget.md](bug-upgrade-lost-a-forget.md) and
-[bug-succeeded-peer-never-expired.md](bug-succeeded-peer-never-expired.md). Both arguments stand. The first rules out a fix for fleets of every size, not for five nodes alone, where five replicas would do.
+[bug-trace-of-an-old-disk-was-not-used.md](bugs/trace-of-an-old-disk-was-not-used.md) (two), [bug-upgrade-lost-a-forget.md](bugs/upgrade-lost-a-forget.md) and
+[bug-succeeded-peer-never-expired.md](bugs/succeeded-peer-never-expired.md). Both arguments stand. The first rules out a fix for fleets of every size, not for five nodes alone, where five replicas would do.
 The second covered less than the code lost. Two changed tests had become weaker, and are strict again: the simulator forgot a disk on any node's complaint, even after mere kills, and the model had no power cuts left.

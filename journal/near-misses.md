@@ -15,7 +15,7 @@ cost it 43 s. And each later split logged them twice more, in a prepare and a de
   in large commits.
 
 Seeds 879637120 and 3412912853, on two cells, later kept statements of such a tenant waiting for over 90 s on a starved machine. The cause was never shown, and may have been
-[readers that gave way for ever](bug-reader-gave-way-for-ever.md). After that fix they were run again for five minutes each, with a load of 110 to 155 on 32 cores. Under 67 faults no statement waited over 14 s, no tenant stalled for over 9.3 s, and no promise was broken.
+[readers that gave way for ever](bugs/reader-gave-way-for-ever.md). After that fix they were run again for five minutes each, with a load of 110 to 155 on 32 cores. Under 67 faults no statement waited over 14 s, no tenant stalled for over 9.3 s, and no promise was broken.
 
 ## A recovery that slows as the run ages
 Tenants grow, to some 250 MB, and a snapshot should take seconds. The nodes' logs showed two causes.

@@ -119,7 +119,7 @@ All ran one build, from before the fixes for that failure and for a node that a 
 ## The checks at 321501b and d39a64a
 Made with new seeds and the shipped build settings, by someone who had written neither the product nor the tests, but who then wrote three of
 the fixes. No run was repeated on the same build. **None gave a wrong answer or lost a commit, except one seed before these:** 63500474, in which
-`IF NOT EXISTS` had locked nothing. d39a64a has the fix for that, and otherwise the same server. [bugs.md](bugs.md) has every failure.
+`IF NOT EXISTS` had locked nothing. d39a64a has the fix for that, and otherwise the same server. [bugs.md](bugs/early.md) has every failure.
 
 | | 321501b | d39a64a |
 | --- | --- | --- |
@@ -243,7 +243,7 @@ as in seed 505362098, so they may be one bug. Seeds 879637120 and 3412912853, wh
 
 ## The check repeated after those fixes
 On the code of 421d864, with new seeds, by a second checker who had written none of it. The five seeds that failed above pass now, though changed code can change a schedule.
-**No run lost a commit or gave a wrong answer in SQL, but six failed,** and [bugs.md](bugs.md) has each.
+**No run lost a commit or gave a wrong answer in SQL, but six failed,** and [bugs.md](bugs/early.md) has each.
 
 | run | volume | outcome |
 | --- | --- | --- |
@@ -260,7 +260,7 @@ change, to when a node is `up`, has had only `make test`.
 
 ## The check after reconciling
 On 4225e90 with the change that became 1511c95, built as it is shipped. The checker wrote none of it. Seeds were new, from 800,000,000, and no failed run
-was repeated but to read its trace. **No run lost a commit or gave a wrong answer. Three seeds stalled,** so the aim of no failure is missed. [bugs.md](bugs.md#still-open) has their causes.
+was repeated but to read its trace. **No run lost a commit or gave a wrong answer. Three seeds stalled,** so the aim of no failure is missed. [bugs.md](bugs/early.md#still-open) has their causes.
 
 | run | volume | outcome |
 | --- | --- | --- |
@@ -336,7 +336,7 @@ Every loss of power here left `/dev/shm` as it was, so no node restarted without
 
 ## The check at 6c063a3, a short run
 The same black-box check was run once on the release build, with new seeds, by someone who wrote none of the code. This commit has fixes for both failures of 76e6c5e
-([TLS records](bug-large-tls-record-hangs-libpq.md), [readers of a sequence](bug-reader-of-a-sequence-after-a-move.md)), and neither showed again.
+([TLS records](bugs/large-tls-record-hangs-libpq.md), [readers of a sequence](bugs/reader-of-a-sequence-after-a-move.md)), and neither showed again.
 **No broken promise was found, but the check did not pass:** three clusters failed with `fault-not-tested`, because the run was too short for every kind of fault to come up on each.
 
 | cluster | seed | load for | faults and orders | transactions (committed) | backups judged | outcome |
@@ -379,8 +379,8 @@ It does not aim at the README's known issues, so its passing says nothing of the
 
 ## A search at f7406d8, where mechanisms meet
 This was a search of what the earlier checks had not aimed at, on the release build, by someone who wrote none of it. The machine had 32 cores and a load average of 80 to 150, so the volumes are small.
-**No commit was lost, and no row or index was wrong. Four bugs were found.** Three are fixed: [the latest backup could be passed over](bug-latest-backup-was-replaced-in-mid-search.md), and neither a path that
-[refuses connections](bug-refused-link-had-no-detour.md) nor one that [drops large packets](bug-path-that-drops-large-packets.md) got a detour. The fourth is a known issue: a late write to a bucket keeps a backup for good.
+**No commit was lost, and no row or index was wrong. Four bugs were found.** Three are fixed: [the latest backup could be passed over](bugs/latest-backup-was-replaced-in-mid-search.md), and neither a path that
+[refuses connections](bugs/refused-link-had-no-detour.md) nor one that [drops large packets](bugs/path-that-drops-large-packets.md) got a detour. The fourth is a known issue: a late write to a bucket keeps a backup for good.
 
 In each run, twelve writers in two databases held every answer against an exact model of their rows. An audit compared one snapshot with the models, and read it again through the indexes. One client of each database built
 indexes (also concurrently, unique, partial and on expressions), retyped columns, rewrote tables and reloaded one. Another kept splitting, merging, cancelling and moving, also to random layouts with parents and copies.
@@ -408,7 +408,7 @@ To see whether such an insert is ever refused and yet applied, two more runs sen
 **Not searched:** splits that the autopilot makes for strain (it only cut again), a real S3 server, a directory for backups that fills or hangs, and cuts of single links between cells.
 
 ## The long checks at f7406d8
-They had not been run since most of the fixes in [bugs.md](bugs.md). They ran side by side on 32 cores that others were using for builds, at a load average of 40 to 145, so the times and latencies say little.
+They had not been run since most of the fixes in [bugs.md](bugs/early.md). They ran side by side on 32 cores that others were using for builds, at a load average of 40 to 145, so the times and latencies say little.
 
 | check | commit | took | outcome |
 | --- | --- | --- | --- |
@@ -418,7 +418,7 @@ They had not been run since most of the fixes in [bugs.md](bugs.md). They ran si
 | `make console` | f7406d8 | 2 to 3 min | **failed twice,** and passed with its processes at a higher priority and its data in memory |
 | `make clients` | f7406d8 | 4 min | 30 of 30 |
 | `make suites` | f7406d8 | 4 min | every score as in [compatibility.md](../docs/compatibility.md) |
-| `make regress`, with PostgreSQL 15.20 | f7406d8 | 4 min | **8 of 41,138 statements differed** on each tenant. It passes with [their fixes](bug-what-the-scripts-of-15-20-found.md), and one more known difference |
+| `make regress`, with PostgreSQL 15.20 | f7406d8 | 4 min | **8 of 41,138 statements differed** on each tenant. It passes with [their fixes](bugs/what-the-scripts-of-15-20-found.md), and one more known difference |
 | `make pools` | f7406d8 | 3 min | no error, with 202 connections retired |
 | `make siege` | f7406d8 | 43 min | no node ended, the largest took 1,052 MiB of 1,024, and the neighbour had no error. **48 of 209 trials took its p99 past 50 ms,** so the command failed |
 | `make siege-of-disks` | f7406d8 | 6 min | none of 8 trials did harm |
@@ -481,7 +481,7 @@ The same black-box check, against [the same list](../docs/promises-at-371472b.md
 | 12 nodes in 2 cells | 889190 | 846 s | 232 | 374,293 (345,774) | 36 | passed |
 | 5 nodes, with moves and no crash | 889191 | 846 s | 398 | 388,601 (364,074) | 82 | passed |
 
-No reader was aborted in the last cluster's 81 drains. That does not prove [the fix](bug-handover-outran-its-confirmation.md) for the failure at 7f5ce5d, which came once in 77 drains at a median load average of 122. Here the median was 45.
+No reader was aborted in the last cluster's 81 drains. That does not prove [the fix](bugs/handover-outran-its-confirmation.md) for the failure at 7f5ce5d, which came once in 77 drains at a median load average of 122. Here the median was 45.
 
 **Within the limits.** No busy tenant went more than 17.4 s without a commit (2.6 s with no crash), and every node was `up` within 9 s. The longest transaction other than a reader took 19 s, during a `fleet forget`, and the longest reader 27 s, across a pause and a lossy link.
 Apart from the errors that the clients provoke, and lost connections, there were 3,672 of 40001, 57 of 40P01 and 41 of 40003, none of the last on the cluster with no crash.
@@ -515,7 +515,7 @@ Without the first step, or without the drop, all came `up`. The `fleet forget` t
 (`judge_drop`). A drop is recorded only for a partition that is older than a loss (`remove_partition`), so once the directory has been salvaged it never disowns this one. No salvage takes it, since it is not listed, and `Host::missed` counts it for good.
 
 **`reader-aborted`: a reader got 40001, "the transaction was lost in a failover", during a drain.** It was 2.2 s old and had had one answer. Its database had committed nothing for two seconds, which ended as a slow reader did.
-So [the fix](bug-handover-outran-its-confirmation.md) for the like failure at 7f5ce5d did not end this. A throwaway driver showed it in each of four runs of 100 s. It kept moving the leaders of a table of twelve rows among three nodes,
+So [the fix](bugs/handover-outran-its-confirmation.md) for the like failure at 7f5ce5d did not end this. A throwaway driver showed it in each of four runs of 100 s. It kept moving the leaders of a table of twelve rows among three nodes,
 under three clients that read two rows and then wrote them, eight short readers, and one that paused for 0.3 to 1.5 s after each of four queries.
 
 | tenant | short readers | moves | short readers lost | slow readers lost, none declared `READ ONLY` |
@@ -525,7 +525,7 @@ under three clients that read two rows and then wrote them, eight short readers,
 | two partitions | `READ ONLY` | 125 | 0 of 14,708 | 1 of 23 |
 
 Each was lost after its first statement, which in nine of the ten had waited for 0.18 to 4.1 s. With no other load, 36 readers outlived one to five moves. **The cause is not known.** A transaction that has passed the door
-can still open at a leader whose drain has ended, since `Leader::anchor` does not look at that. But that is only a reading. [Five causes](bug-reader-lost-with-a-later-leadership.md) have since been found and fixed.
+can still open at a leader whose drain has ended, since `Leader::anchor` does not look at that. But that is only a reading. [Five causes](bugs/reader-lost-with-a-later-leadership.md) have since been found and fixed.
 
 **"Lost in a failover", with no failover.** This is what the last check left unexplained. The cluster with no crash had 55, the reader among them. Each came during a drain or a move of its database's leader, none was applied, and 49 were under a second old.
 Every end of a leadership has this one message (`kv::Error::LeaderLost`), and counts as `failover` in `db explain`. Two ways to it were shown, with all nodes up:
@@ -575,7 +575,7 @@ It needs no load. On six idle nodes in three zones and two cells, `BEGIN`, `SELE
 
 The log of such a move shows the leader being swapped out first, and handing over 66 ms later, with two replicas still to move. The rest is from reading. `Goal::next_change` invites only a node that is alive, which a node of another cell is not until it has been heard.
 If the first is in the leader's zone, only the leader can make way for it. The other voters are then not the goal, so `blocks_swap` hands over at the next tick, with no drain. `approach` looks for such a swap only before its loop.
-This is a sibling of [the move with another goal](bug-move-with-another-goal-lost-readers.md). That all 14 readers of the loaded run were lost in this way was not shown.
+This is a sibling of [the move with another goal](bugs/move-with-another-goal-lost-readers.md). That all 14 readers of the loaded run were lost in this way was not shown.
 
 **Other readers that the check excused.** Two were lost 0.8 s after a cut link had healed, as its detour was closed for being "no longer needed", though no node failed. A link that breaks loses readers too, which [compatibility.md](../docs/compatibility.md) does not say.
 One got "the database's rows have moved" at a node whose cut of 16 s had healed 0.4 s before. **That is not explained.**
@@ -643,7 +643,7 @@ There were 971,795 transactions and 983 faults and orders. Other checks ran besi
 Sessions that take advisory locks were ended there too, four of them outside any drain; what ended those was not traced. The other clusters lost 512 readers, during faults or just after them. One was lost with all nodes `up`, 2 s after a cut had healed
 and during a move to another cell, which fits the end of a detour and was not traced. Three got "the database's rows have moved" during `cut-at-random` or as it healed. As at d6e1c5da, that is not explained.
 
-**Not checked:** as at 03bfeef, and all that is later than 1537b9de, such as 8d44e8d7. No fault here has forgotten nodes take a drop by themselves. [A separate attack did, and lost databases](bug-survivor-obeyed-a-forgotten-drop.md).
+**Not checked:** as at 03bfeef, and all that is later than 1537b9de, such as 8d44e8d7. No fault here has forgotten nodes take a drop by themselves. [A separate attack did, and lost databases](bugs/survivor-obeyed-a-forgotten-drop.md).
 
 ## Three checks at 8dfa4ae0
 The same black-box check, against [the same list](../docs/promises-at-371472b.md), was run three times at full length, with new seeds, by someone who wrote none of the code.
@@ -667,7 +667,7 @@ There were 3,387,727 transactions and 3,032 faults and orders. Other work shared
 | besides: 12 nodes in 2 cells, with `move-cell` alone | 871497 | 150 s | 18 | 57,838 (54,151) | | passed |
 
 **`no-recovery`: a node that returned on an old disk waited for "the latest disks" of itself,** after `stale-forget` and after `killall-restore`. Every database served meanwhile, and its rows were right.
-Both times that node had been the one left by a `wipe-two-forget`, under two minutes before, and had then salvaged one more partition by itself, as it does [one that no record lists](bug-unlisted-replica-kept-a-node-down.md).
+Both times that node had been the one left by a `wipe-two-forget`, under two minutes before, and had then salvaged one more partition by itself, as it does [one that no record lists](bugs/unlisted-replica-kept-a-node-down.md).
 Such a partition keeps its one voter, which on an old disk waits for an operator (P13 in `recall.rs`). The logs do not name the partition. In the first run a database was dropped between the two deaths; in the third, 4 s before the first.
 With no load, a drop between the deaths and then an old disk showed it in three runs of three, and in neither of two without the drop. A restart did not help, and the `fleet forget` that the node advises did ([test](../tests/known-issues/replicas/dropped_replica_keeps_an_old_disk_from_being_up.py)).
 Those two clusters had no further fault, so their rows were not read again after a last restart of all nodes.
@@ -690,7 +690,7 @@ No log has a panic. Nodes stopped by themselves 16 times, in 17 faults of a full
 
 ## Two checks at 4b1edb38, and one at 1537b9de
 The same black-box check, against [the same list](../docs/promises-at-371472b.md), was run three times at full length, with new seeds. The records were read by someone who wrote none of the code.
-**All twelve clusters passed, no commit was lost and no answer was wrong.** But 4b1edb38 [could erase a live database](bug-salvage-forgot-a-drop.md), and was undone. **Two passes did not find that:** this check never has forgotten nodes take a drop by themselves.
+**All twelve clusters passed, no commit was lost and no answer was wrong.** But 4b1edb38 [could erase a live database](bugs/salvage-forgot-a-drop.md), and was undone. **Two passes did not find that:** this check never has forgotten nodes take a drop by themselves.
 So it says as little of the fix in 1537b9de. There were 2,935,383 transactions and 2,992 faults and orders. The load average had medians of 176, 210 and 220 on 32 cores, and reached 264.
 
 | commit | cluster | seed | faults and orders | transactions (committed) | backups judged |
@@ -729,6 +729,6 @@ No log has a panic. Nodes stopped by themselves 18 times, in 18 faults of a full
 ## The check at 1f238b1, the last change to the product
 The same black-box check was run once at full length, by someone who wrote none of the code. **All four clusters passed** (seeds 783278 to 783281), with 1,690,082 transactions and 1,095 faults and orders,
 at a load average of 16 to 77. No tenant went more than 19.5 s without a commit (2.9 s with no crash). Only the checker's own verdict and summary were reported, and not a reading of what it excuses.
-That `no-recovery` did not show is chance: [its bug](bug-salvage-forgot-a-drop.md) is open.
+That `no-recovery` did not show is chance: [its bug](bugs/salvage-forgot-a-drop.md) is open.
 
 On the same code, `make regressions` found all 429 tests to fail without their fixes. Of the scripts of 371472b's bugs, those of steps 1 and 2 ran once more, with the same outcome as at a5fe910.

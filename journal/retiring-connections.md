@@ -32,7 +32,7 @@ connections were retired among 120,000 requests, with no error.
   with the connection after its commit, as a third of our requests do. SQLAlchemy has few errors because the first makes it drop its whole pool.
 - **Waiting for an idle spell** never reaches the connections that matter, which are the busy ones.
 - **Failing the pool's own check** is harmless by construction, since the pool asked in order to find out. An empty query is taken for one. `SELECT 1` is only
-  after it has alternated with other work three times, since applications send that too, and only [where a checkout could begin](bug-probe-taken-for-a-check.md).
+  after it has alternated with other work three times, since applications send that too, and only [where a checkout could begin](bugs/probe-taken-for-a-check.md).
 - **pgx checks only after an idle second,** but its pool discards a connection that comes back in a transaction. So ReadyForQuery tells it that one is open. That is
   untrue, and harmless there: pgx sends BEGIN regardless, and the client picks the moment, so there is no race. psycopg would leave out its next BEGIN, which could cost
   a right answer, so that was not tried on it. pgx is told by the names of its statements.

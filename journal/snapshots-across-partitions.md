@@ -16,7 +16,7 @@ still stand *after* the transaction has passed the gate. The other way round, th
 over in between; a writer there overwrites what was read, and commits; a snapshot then holds the writer
 and not the transaction that came before it.
 
-**Gates reopen by themselves,** at first after 200 ms, and [later](bug-reader-gave-way-for-ever.md) if commits prove slower than that.
+**Gates reopen by themselves,** at first after 200 ms, and [later](bugs/reader-gave-way-for-ever.md) if commits prove slower than that.
 
 **The price.** A snapshot needs every partition of the tenant. If one is down, a reader that is asked
 to give way gets 40001 instead.

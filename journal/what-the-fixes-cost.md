@@ -17,35 +17,35 @@ By the medians that is 2%, 6% and 8% less, for 6%, 20% and 13% more CPU. Only fo
 A like comparison at f7406d8 gave 0 to 4% less for pgbench, simple-update included, and 8% less for TPC-C. The fixes after d6e1c5d change moves and the control plane, and are not in these figures.
 
 What is slower only in certain work, and was not measured unless it says so:
-- A write outside a block holds its locks for one more round trip, [if its session has a `statement_timeout`](bug-lone-write-heeded-no-timeout.md). `ROLLBACK TO` [takes one or two](bug-undone-locks-stayed.md).
-- `SKIP LOCKED` [reads its search again](bug-skip-locked-phantoms.md) for later statements and the commit. In one trial, producers made about half as many jobs.
-- A move that falls behind [delays all its tenant's writers](bug-split-never-ended.md) until it ends, also [in its first copy](bug-bulk-copy-chased-new-rows.md). Large rows go [a megabyte at a time](bug-move-held-whole-rows.md).
-- A bulk write beside a locking cursor [writes its before-images to disk](bug-cursor-read-ahead-of-a-bulk-write.md). Under savepoints, locks [can take twice the memory](bug-span-outlasted-a-rollback.md).
-- A `WITH` query that is named twice [gets no conditions from outside](bug-with-twice.md). The groups of a regular expression [are found more slowly](bug-regular-expressions-matched-other-text.md).
-- Each change by an operator takes [a round trip](bug-abandoned-orders.md) and [two flushes](bug-audit-log-was-not-flushed.md) more.
+- A write outside a block holds its locks for one more round trip, [if its session has a `statement_timeout`](bugs/lone-write-heeded-no-timeout.md). `ROLLBACK TO` [takes one or two](bugs/undone-locks-stayed.md).
+- `SKIP LOCKED` [reads its search again](bugs/skip-locked-phantoms.md) for later statements and the commit. In one trial, producers made about half as many jobs.
+- A move that falls behind [delays all its tenant's writers](bugs/split-never-ended.md) until it ends, also [in its first copy](bugs/bulk-copy-chased-new-rows.md). Large rows go [a megabyte at a time](bugs/move-held-whole-rows.md).
+- A bulk write beside a locking cursor [writes its before-images to disk](bugs/cursor-read-ahead-of-a-bulk-write.md). Under savepoints, locks [can take twice the memory](bugs/span-outlasted-a-rollback.md).
+- A `WITH` query that is named twice [gets no conditions from outside](bugs/with-twice.md). The groups of a regular expression [are found more slowly](bugs/regular-expressions-matched-other-text.md).
+- Each change by an operator takes [a round trip](bugs/abandoned-orders.md) and [two flushes](bugs/audit-log-was-not-flushed.md) more.
 
 ## Availability
 | when | what now happens |
 | --- | --- |
-| a power cut takes one disk, or one disk is old and another machine restarts | the partitions [wait for `fleet forget`](bug-empty-disk-beside-a-snapshot.md); mere kills need no command |
-| a cluster is started on copies of its disks | it [waits for `fleet forget`](bug-two-old-disks.md), unless its machines prove the copies current |
-| a node has another cluster's disk | it [stays away](bug-cluster-has-no-identity.md) until somebody acts |
-| a disk is damaged | it is rebuilt only [once its peers have read their stores](bug-rot-empties-the-cluster.md) |
-| a partition has no leader | retiring a password, suspending and resuming [get 503](bug-cut-off-node-accepts-a-retired-password.md) |
-| the root or a node's directory is down | an issued token [opens only that node's status and metrics](bug-revoked-token-read-at-a-cut-off-node.md); the token of `rookery init` and SQL go on |
-| no node of any other cell answers | in the root's cell too, [issued tokens get 503](bug-former-root-obeyed-a-revoked-token.md), and so do changes of tokens, quotas and suspensions; the token of `rookery init` and SQL go on |
-| any cell's directory is down | in all cells, [changes with an issued token get 503](bug-revoked-token-dropped-a-database.md); its reads, the token of `rookery init` and SQL go on |
-| several forgotten cells come back at once | they are [listed one at a time](bug-two-cells-returned-at-once.md); one that fails in its turn keeps the others waiting for 10 s, or up to 11 minutes after many turns have failed |
-| a commit takes over 3 s, or a leader does not answer in that time | a resize takes those 3 s, and a customer's shrinking [gets 503](bug-resize-waited-for-a-stuck-commit.md), also for a partition that a merge has just emptied; if another call overtakes it, it [may stand all the same](bug-shrinking-undid-a-later-resize.md) |
-| another cell's directory is down | a database that has lost two disks [waits](bug-salvage-passes-a-silent-cell.md) |
-| two calls change one database at once | the earlier [may get 503](bug-late-call-overtakes.md); the command sends it again |
-| one replica's disk is down to its reserve | its partitions' [growth gets 53100](bug-one-tenant-fills-the-disks.md), and up to 2 GiB of a large disk cannot hold rows |
-| all of a cell's machines reboot at once, or it is upgraded from format 1 or 2 | every database is backed up anew, and [the earlier backups stay](bug-copy-removes-its-originals-backups.md) until `fleet backups --adopt` |
-| a transaction waits behind one that idles | some waits that used to end well [now end in 40001](bug-idle-writer-holds-what-it-searched.md), after 15 to 60 s |
-| a node with a long reader is told to stop | it [takes 1 to 2 s longer](bug-stopping-node-lost-a-short-reader.md) |
-| temporary files have no room | a locking cursor [can get 54000](bug-cursor-read-ahead-of-a-bulk-write.md) after a write of over 128 MiB |
-| a panic may have broken what tenants share | [the node ends](bug-panics-outside-the-guard.md), where it used to go on |
+| a power cut takes one disk, or one disk is old and another machine restarts | the partitions [wait for `fleet forget`](bugs/empty-disk-beside-a-snapshot.md); mere kills need no command |
+| a cluster is started on copies of its disks | it [waits for `fleet forget`](bugs/two-old-disks.md), unless its machines prove the copies current |
+| a node has another cluster's disk | it [stays away](bugs/cluster-has-no-identity.md) until somebody acts |
+| a disk is damaged | it is rebuilt only [once its peers have read their stores](bugs/rot-empties-the-cluster.md) |
+| a partition has no leader | retiring a password, suspending and resuming [get 503](bugs/cut-off-node-accepts-a-retired-password.md) |
+| the root or a node's directory is down | an issued token [opens only that node's status and metrics](bugs/revoked-token-read-at-a-cut-off-node.md); the token of `rookery init` and SQL go on |
+| no node of any other cell answers | in the root's cell too, [issued tokens get 503](bugs/former-root-obeyed-a-revoked-token.md), and so do changes of tokens, quotas and suspensions; the token of `rookery init` and SQL go on |
+| any cell's directory is down | in all cells, [changes with an issued token get 503](bugs/revoked-token-dropped-a-database.md); its reads, the token of `rookery init` and SQL go on |
+| several forgotten cells come back at once | they are [listed one at a time](bugs/two-cells-returned-at-once.md); one that fails in its turn keeps the others waiting for 10 s, or up to 11 minutes after many turns have failed |
+| a commit takes over 3 s, or a leader does not answer in that time | a resize takes those 3 s, and a customer's shrinking [gets 503](bugs/resize-waited-for-a-stuck-commit.md), also for a partition that a merge has just emptied; if another call overtakes it, it [may stand all the same](bugs/shrinking-undid-a-later-resize.md) |
+| another cell's directory is down | a database that has lost two disks [waits](bugs/salvage-passes-a-silent-cell.md) |
+| two calls change one database at once | the earlier [may get 503](bugs/late-call-overtakes.md); the command sends it again |
+| one replica's disk is down to its reserve | its partitions' [growth gets 53100](bugs/one-tenant-fills-the-disks.md), and up to 2 GiB of a large disk cannot hold rows |
+| all of a cell's machines reboot at once, or it is upgraded from format 1 or 2 | every database is backed up anew, and [the earlier backups stay](bugs/copy-removes-its-originals-backups.md) until `fleet backups --adopt` |
+| a transaction waits behind one that idles | some waits that used to end well [now end in 40001](bugs/idle-writer-holds-what-it-searched.md), after 15 to 60 s |
+| a node with a long reader is told to stop | it [takes 1 to 2 s longer](bugs/stopping-node-lost-a-short-reader.md) |
+| temporary files have no room | a locking cursor [can get 54000](bugs/cursor-read-ahead-of-a-bulk-write.md) after a write of over 128 MiB |
+| a panic may have broken what tenants share | [the node ends](bugs/panics-outside-the-guard.md), where it used to go on |
 
 ## Formats
 There are three new ones, 2 to 4. This build reads the disks and backups of all earlier ones, but works beside no earlier build: **the upgrade stops the whole fleet, and there is no way back** but a backup.
-Indexes whose expressions may have changed their meaning [are built again](bug-stale-indexes.md) at their table's first write. [docs/formats.md](../docs/formats.md) has the steps.
+Indexes whose expressions may have changed their meaning [are built again](bugs/stale-indexes.md) at their table's first write. [docs/formats.md](../docs/formats.md) has the steps.

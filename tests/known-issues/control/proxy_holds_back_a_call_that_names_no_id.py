@@ -4,7 +4,7 @@
 Promise: docs/promises.md: an order that its caller has given up does not take effect later.
 
 Cause: the node gets the same bytes at the same time as from a caller that means the new database, and that one must be obeyed
-(journal/bug-late-call-overtakes.md). IF_MATCH=1 has the caller name the database's id.
+(journal/bugs/late-call-overtakes.md). IF_MATCH=1 has the caller name the database's id.
 """
 import socket, sys
 from pathlib import Path

@@ -23,8 +23,10 @@ impl Format {
     pub const FIRST: Format = Format(1);
     /// The oldest that this build can run in (F4).
     pub const BASE: Format = Format(4);
+    /// What this one added is written and sent only once it is in force (F3).
+    pub const FIVE: Format = Format(5);
     /// The newest that this build reads.
-    pub const NEWEST: Format = Format(4);
+    pub const NEWEST: Format = Format::FIVE;
 
     /// The one that encoded bytes are in, for a type that has had several shapes.
     #[inline]

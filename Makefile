@@ -51,13 +51,13 @@ shops: build
 s3: build
 	@scripts/backups-to-s3
 
-# A rolling upgrade, under load, to a build that has a newer format.
+# A rolling upgrade from the last release, under load and kills, with splits under way.
 upgrade: build
 	@scripts/upgrade
 
 # Pins the newest format as it is now, unless that has been sealed: see docs/formats.md.
 formats: prerequisites
-	PIN_FORMAT=1 cargo test --profile quick --workspace --test end_to_end -- formats:: --skip sealed
+	PIN_FORMAT=1 cargo test --profile quick --workspace --test end_to_end -- formats:: shapes:: --skip sealed
 
 # Seals the formats that have been pinned and not yet sealed. They can never change again.
 seal-format:

@@ -10,7 +10,9 @@
 //! F4. A build cannot write what came before [`Format::BASE`], so that one is required from a node's
 //!     start and is always in force. Its new messages and variants go by the first format's number.
 
+use std::any::type_name;
 use std::fmt;
+use std::marker::PhantomData;
 
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
@@ -131,8 +133,16 @@ impl Flavor for Appender<'_> {
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, FormatError> {
-    Format::of(bytes)?;
-    postcard::from_bytes(&bytes[1..]).map_err(|_| FormatError::Malformed)
+    let parse = |_| postcard::from_bytes(&bytes[1..]).map_err(|_| FormatError::Malformed);
+    Format::of(bytes).and_then(parse).inspect_err(|error| report(error, type_name::<Decoded<T>>()))
+}
+
+/// Its name leaves every type that is decoded in the binary, where the pin of formats finds them, tuples included.
+struct Decoded<T>(PhantomData<T>);
+
+#[cold]
+fn report(error: &FormatError, kind: &str) {
+    tracing::debug!(%error, kind, "cannot decode");
 }
 
 #[cfg(test)]

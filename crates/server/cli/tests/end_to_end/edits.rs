@@ -1,4 +1,4 @@
-//! The lists of edits that `make regressions`, `make mutants` and `make upgrade` apply still fit the source.
+//! The lists of edits that `make regressions` and `make mutants` apply still fit the source.
 
 use std::fs;
 
@@ -8,15 +8,14 @@ use crate::formats::root;
 fn every_edit_matches_exactly_one_line() {
     let mended =
         fs::read_dir(root().join("tests/mended-bugs")).unwrap().map(|it| it.unwrap().path());
-    let others = ["crates/testing/sim/planted-bugs", "tests/formats/next.patch"];
     let lists = mended.filter(|it| it.extension().is_some_and(|it| it == "edits"));
     let (mut edits, mut stale) = (0, Vec::new());
-    for list in lists.chain(others.map(|it| root().join(it))) {
+    for list in lists.chain([root().join("crates/testing/sim/planted-bugs")]) {
         let (list, mut heading, mut source) =
             (fs::read_to_string(list).unwrap(), "", String::new());
         for line in list.lines() {
             match line.split_once(' ') {
-                Some(("bug" | "file", rest)) => {
+                Some(("bug", rest)) => {
                     let file = root().join("crates").join(rest.rsplit(' ').next().unwrap());
                     (heading, source) = (line, fs::read_to_string(file).unwrap_or_default());
                 }

@@ -38,6 +38,7 @@ mod scripts;
 mod security;
 mod sequences;
 mod sessions;
+mod shapes;
 mod shares;
 mod spanning;
 mod spilling;

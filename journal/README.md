@@ -22,6 +22,7 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [An order that its caller had given up took effect later](bugs/abandoned-orders.md)
 - [A call that was held up for a moment dropped the next database of its name](bugs/late-call-overtakes.md)
 - [A wrong clock let a late call drop the next database of its name](bugs/wrong-clock-lets-a-late-call-in.md)
+- [A backup stays while it is young](least-age-of-backups.md)
 - [`--keep` removed the backup that was being restored](bugs/keep-removes-a-backup-in-use.md)
 - [A split that was called off could lose its partitions before its home had decided](bugs/abandonment-was-only-prepared.md)
 - [Another cluster with the same secret erased databases](bugs/cluster-has-no-identity.md)
@@ -91,6 +92,8 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [Deletes beside an old reader filled a disk, and a refused delete kept smaller ones out](bugs/deletes-beside-a-reader-fill-the-disk.md)
 - [Idempotency keys and staged writes were bounded by nothing](bugs/bytes-that-no-size-counted.md)
 - [A customer stored any amount by declaring sizes below what it held](bugs/customer-stores-past-its-quota.md)
+- [A resize is one write](resize-is-one-write.md)
+- [A write that reached the bucket after its restore kept the backup for good](bugs/late-hold-kept-a-backup.md)
 - [A commit that raced a customer's shrinking got in](bugs/commit-raced-a-shrinking.md)
 - [One slow disk took its own node, and a sound leader, past their memory](bugs/slow-disk-took-two-nodes-past-their-memory.md)
 - [A split of large rows took a node past its memory](bugs/move-of-large-rows-took-all-memory.md)
@@ -221,6 +224,7 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [A replica that no record listed kept its node from being `up` for good](bugs/unlisted-replica-kept-a-node-down.md)
 - [`CREATE INDEX CONCURRENTLY` ignored `lock_timeout`](bugs/concurrent-index-ignored-lock-timeout.md)
 - [A resize waited without limit for a commit that was stuck](bugs/resize-waited-for-a-stuck-commit.md)
+- [`--size 10` made a database of ten bytes](bugs/size-without-a-unit.md)
 - [A shrinking that was taken back undid a later resize](bugs/shrinking-undid-a-later-resize.md)
 
 ## Needless or untrue errors, and other promises

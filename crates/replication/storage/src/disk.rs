@@ -54,11 +54,19 @@ impl DiskSpec {
             ("fsync", time) => self.fsync = parse_time(time).filter(|&time| time <= FSYNC_MAX)?,
             ("iops", rate) => self.iops = Some(rate.parse().ok()?),
             ("mib", rate) => self.mib = Some(rate.parse().ok()?),
-            ("size", size) => self.size_bytes = Some(size.parse::<ByteSize>().ok()?.0),
+            ("size", size) => self.size_bytes = Some(parse_size(size)?),
             _ => return None,
         }
         Some(())
     }
+}
+
+/// Above zero. A number without a unit is in bytes, and is refused if it is so small that it was
+/// more likely meant in another unit.
+pub fn parse_size(text: &str) -> Option<u64> {
+    const BARE_BYTES_MIN: u64 = 1_000_000;
+    let least = if text.trim().parse::<f64>().is_ok() { BARE_BYTES_MIN } else { 1 };
+    Some(text.parse::<ByteSize>().ok()?.0).filter(|&bytes| bytes >= least)
 }
 
 fn parse_time(text: &str) -> Option<Duration> {
@@ -76,7 +84,7 @@ impl fmt::Display for DiskSpec {
         write!(f, "fsync={}ms", self.fsync.as_nanos() as f64 / 1e6)?;
         self.iops.map_or(Ok(()), |iops| write!(f, ",iops={iops}"))?;
         self.mib.map_or(Ok(()), |mib| write!(f, ",mib={mib}"))?;
-        self.size_bytes.map_or(Ok(()), |bytes| write!(f, ",size={bytes}"))
+        self.size_bytes.map_or(Ok(()), |bytes| write!(f, ",size={bytes}B"))
     }
 }
 

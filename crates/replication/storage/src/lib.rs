@@ -14,7 +14,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 
-pub use disk::{DiskSpec, DiskSpecError};
+pub use disk::{DiskSpec, DiskSpecError, parse_size};
 pub use durable::{Reserve, SET_ASIDE_REPLICAS, Scrubber, Storage, StorageOptions};
 pub use gauge::{DiskActivity, DiskGauge, DiskProbe};
 pub use log::{Entry, GroupId, Log, LogWrite};

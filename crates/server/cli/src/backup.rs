@@ -54,7 +54,7 @@ pub struct Schedule {
     /// How often, such as 6h or 1d, or `never` [at first: 1d]
     #[arg(long, value_name = "PERIOD", value_parser = parse_period)]
     every: Option<Duration>,
-    /// How many of each database's backups stay [at first: 7]
+    /// How many of each database's backups stay, besides all younger than COUNT periods [at first: 7]
     #[arg(long, value_name = "COUNT")]
     keep: Option<u32>,
     /// Let --keep remove the backups from before all nodes were moved or rebooted. Never on a test bed
@@ -140,7 +140,10 @@ impl Schedule {
             0 => "on demand".into(),
             seconds => format!("every {:#}", SignedDuration::from_secs(seconds)),
         };
-        let mut text = format!("databases are backed up {when} to {to}, and each keeps {keep}");
+        let mut text = format!(
+            "databases are backed up {when} to {to}, and each keeps {keep}, and all that are younger than {keep} {}",
+            if *seconds == 0 { "day(s)" } else { "period(s)" }
+        );
         if *adopted == Some(false) {
             text += "\n\nAll nodes were moved, copied or rebooted at once, or upgraded from format 1 or 2, so \
                 the backups from before then are never removed.\nIf no other cluster needs them, as a \

@@ -39,5 +39,5 @@ pub use latency::ROUND_TRIP_MAX;
 pub use node::{Node, Parts};
 pub use process::{ALLOCATOR, Allocator};
 pub use rookery_admission::Resources;
-pub use rookery_storage::DiskSpec;
+pub use rookery_storage::{DiskSpec, parse_size};
 pub use server::run;

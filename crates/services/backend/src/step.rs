@@ -34,6 +34,9 @@ use crate::session::Session;
 use crate::trace::Traced;
 use crate::work::Worker;
 
+/// A step brings its tenant's size along. One that writes for longer than this leaves the commit to the
+/// next step, which brings the size as it is then.
+const COMMITTING_STEP_MAX: Duration = Duration::from_secs(1);
 /// Enough for most replies, so that they are allocated once.
 const REPLY_BYTES: usize = 256;
 /// A larger request is charged to its tenant, though the link that it came over allocated it.
@@ -221,18 +224,14 @@ impl Backend {
         let (id, transaction, then) = (step.id, step.transaction.unwrap_or(step.id), step.then);
         let following = step.following.len();
         let ends_block = matches!(step.following.last(), Some(Work::Nothing));
-        let resizes = advisory_locks.leader.resizes.count();
+        let may_commit_work =
+            matches!(then, Then::Commit(Some(_))) && !matches!(step.work, Work::Nothing);
+        let began = may_commit_work.then(|| self.env.now());
         let (mut open, mut reply) =
             match self.run_if_logged_in(advisory_locks, step, &mut wire).await {
                 Ok(ran) => ran,
                 Err(reply) => return encoded(&reply),
             };
-        let heed_resize = |open: &mut Open| {
-            if let Some(size_bytes) = advisory_locks.leader.resizes.since(resizes) {
-                open.kv.set_size(size_bytes);
-            }
-        };
-        heed_resize(&mut open);
         reply.effects.has_run_statement = open.has_run_statement;
         let budget = open.budget.clone();
         let then = if reply.effects.finished.len() == following { then } else { Then::Stay };
@@ -245,8 +244,9 @@ impl Backend {
             // The gateway may have no room for a large reply, and must not fail after a COMMIT.
             let fits = wire.len() <= NOTE_BYTES_MAX;
             let writes = open.kv.has_writes();
+            let is_slow = began.is_some_and(|it| self.env.now() - it > COMMITTING_STEP_MAX);
             let commits = match writes {
-                true => ticket.is_some() && fits && !advisory_locks.has_news(),
+                true => ticket.is_some() && fits && !is_slow && !advisory_locks.has_news(),
                 false => fits || !ends_block,
             };
             if commits {
@@ -254,8 +254,6 @@ impl Backend {
                     Box::pin(self.roll_back(open)).await;
                     return encoded(&Reply::failure(error));
                 }
-                // A resize that comes later than this waits for the commit, which is inside the gate.
-                heed_resize(open.as_mut());
                 *is_committing = true;
                 // Boxed, since it would otherwise be most of the future of every step.
                 let mut commit = Box::pin(self.commit(open, ticket.filter(|_| writes), wire));

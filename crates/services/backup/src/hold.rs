@@ -4,6 +4,9 @@
 //! for the manifest. The remover takes the manifest away, and then looks for holds. So at least one
 //! sees the other, however long either is paused in between: the restore is refused before it has
 //! begun, or the chunks stay and the hold serves as their manifest.
+//!
+//! A bucket may carry a write out long after it has hung up on it. So a release leaves an empty file, beside
+//! which that hold counts for nothing.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,6 +15,7 @@ use crate::manifest::{self, checksum};
 use crate::{Address, Backups, Listing, Result, Source};
 
 const PREFIX: &str = "restoring-";
+const RELEASED_PREFIX: &str = "released-";
 /// A place that fails so often in a row is taken to forbid the request.
 const ATTEMPTS_MAX: usize = 4;
 /// The rest of a hold tells its order.
@@ -32,14 +36,16 @@ impl Hold {
         u64::from_str_radix(name.strip_prefix(PREFIX)?, 16).ok().map(Hold)
     }
 
-    fn file(self, backup: &Address) -> Address {
-        backup.join(&format!("{PREFIX}{:016x}", self.0))
+    fn name(self, prefix: &str) -> String {
+        format!("{prefix}{:016x}", self.0)
     }
 }
 
 /// The names of the holds in a backup's folder.
 pub(crate) fn holds(listing: &Listing) -> impl Iterator<Item = &String> {
-    listing.files.keys().filter(|name| name.starts_with(PREFIX))
+    let is_released = |hold: Hold| listing.files.contains_key(&hold.name(RELEASED_PREFIX));
+    let all = listing.files.keys().filter(|name| name.starts_with(PREFIX));
+    all.filter(move |name| !Hold::parse(name).is_some_and(is_released))
 }
 
 async fn insist<F: Future<Output = Result<()>>>(request: impl Fn() -> F) -> Result<()> {
@@ -56,7 +62,7 @@ impl Backups {
     pub async fn hold(&self, source: &Source, hold: Hold) -> Result<bool> {
         let manifest = source.address.join(manifest::NAME);
         let Some(bytes) = self.backup_store.get(&manifest).await? else { return Ok(false) };
-        let file = hold.file(&source.address);
+        let file = source.address.join(&hold.name(PREFIX));
         // Credentials that only read, or a place that is full, must not keep anyone from their rows.
         if let Err(error) = insist(|| self.backup_store.put(&file, Bytes::clone(&bytes))).await {
             tracing::warn!(%error, "a backup is restored with nothing to keep it from being removed");
@@ -83,7 +89,10 @@ impl Backups {
     }
 
     pub async fn release(&self, source: &Source, hold: Hold) {
-        let file = hold.file(&source.address);
+        let note = source.address.join(&hold.name(RELEASED_PREFIX));
+        // Without it, only a late write keeps the backup.
+        _ = insist(|| self.backup_store.put(&note, Bytes::new())).await;
+        let file = source.address.join(&hold.name(PREFIX));
         if let Err(error) = insist(|| self.backup_store.remove(&file)).await {
             tracing::warn!(%error, "a backup that was restored stays until that file is removed");
         }

@@ -8,7 +8,8 @@
 //! K1. The manifest is written last, once every chunk is durable. A folder without one is no backup.
 //! K2. Nothing is loaded before its checksum has been compared with the manifest's, nor is a manifest
 //!     believed before its own has.
-//! K3. A backup is removed only for later ones of the same tenant that are all there.
+//! K3. A backup is removed only for later ones of the same tenant that are all there, and never while
+//!     it is young (`retention`).
 //! K4. Every call can be repeated, and the vault is the only record of which backups exist.
 //! K5. A `tombstone` is durable before another's backup is removed, and stays until a wider one is. What
 //!     is left of a backup under a tombstone is no backup, whatever its writer adds to it later.
@@ -26,6 +27,7 @@ mod chunk;
 mod hold;
 mod manifest;
 mod restore;
+mod retention;
 mod series;
 mod service;
 mod take;
@@ -33,10 +35,11 @@ mod tombstone;
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use rookery_cluster::Cluster;
 use rookery_coordinator::Coordinator;
 use rookery_layout::PartitionId;
-use rookery_runtime::NodeId;
+use rookery_runtime::{NodeId, UnixMicros};
 use serde::{Deserialize, Serialize};
 
 pub use backup_store::{Address, BackupStore, Listing};
@@ -44,6 +47,7 @@ pub use branch::{Branches, Site, Writer};
 pub use hold::Hold;
 pub use manifest::Manifest;
 pub use restore::Source;
+pub use retention::Retention;
 pub use series::{Entry, Series};
 pub use take::{Need, Order, Outcome};
 
@@ -71,11 +75,15 @@ impl From<rookery_kv::Error> for Error {
 /// A partition, and every node that may hold a replica of it.
 pub type Placed = (PartitionId, Vec<NodeId>);
 
+/// Tells the time that most of the cell's nodes agree on.
+pub type Clock = Box<dyn Fn() -> BoxFuture<'static, UnixMicros> + Send + Sync>;
+
 /// One node's part in all backups.
 pub struct Backups {
     cluster: Arc<Cluster>,
     coordinator: Arc<Coordinator>,
     backup_store: Arc<dyn BackupStore>,
     site: Site,
+    clock: Clock,
     turns: service::Turns,
 }

@@ -1,4 +1,4 @@
-//! The backups of one tenant: what they are called, which is the latest, and which may go.
+//! The backups of one tenant: what they are called, and which is the latest.
 //!
 //! ```text
 //! ROOT/rookery-backups.txt                           shows that the place is the one that was meant
@@ -18,7 +18,6 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use futures::future::join_all;
 use jiff::civil::DateTime;
 use jiff::tz::Offset;
@@ -38,7 +37,7 @@ pub(crate) const MARKER: &str = "rookery-backups.txt";
 pub(crate) const OWNER: &str = "customer";
 /// Of an empty file in a backup's folder, after the name that the folder was given.
 pub(crate) const NAME_SUFFIX: &str = ".name";
-const ADOPTED_SUFFIX: &str = ".adopted";
+pub(crate) const ADOPTED_SUFFIX: &str = ".adopted";
 const TIME_FORMAT: &str = "%Y%m%dT%H%M%SZ";
 /// Each look but the first follows a removal that fell inside the one before.
 const LOOKS_MAX: usize = 8;
@@ -56,7 +55,7 @@ pub struct Entry {
     pub name: String,
     pub address: Address,
     pub manifest: Result<Manifest>,
-    is_renamed: bool,
+    pub(crate) is_renamed: bool,
 }
 
 /// A sound backup.
@@ -89,7 +88,7 @@ pub(crate) struct Name<'a> {
 }
 
 impl Name<'_> {
-    fn parse(name: &str) -> Option<Name<'_>> {
+    pub(crate) fn parse(name: &str) -> Option<Name<'_>> {
         let (time, rest) = name.split_once('-')?;
         let (lineage, id) = rest.rsplit_once('-')?;
         let (cluster, tenant) = lineage.split_once("-t")?;
@@ -101,6 +100,10 @@ impl Name<'_> {
         let (tenant, id) = (TenantId(tenant.parse().ok()?), u64::from_str_radix(id, 16).ok()?);
         let time = DateTime::strptime(TIME_FORMAT, time).ok()?;
         Some(Name { time, lineage, cluster, branch, tenant, id })
+    }
+
+    pub(crate) fn unix_time(&self) -> UnixMicros {
+        UnixMicros(Offset::UTC.to_timestamp(self.time).map_or(i64::MAX, |it| it.as_microsecond()))
     }
 
     /// Among the branches of `writer`, if it is on one of them.
@@ -159,7 +162,7 @@ impl Series {
     }
 
     /// Of the branch that is written to.
-    fn lineage(&self) -> String {
+    pub(crate) fn lineage(&self) -> String {
         let branch = self.writer.branches.last().map(|id| format!(".{id:08x}"));
         format!("{:08x}{}-{}", self.writer.cluster, branch.unwrap_or_default(), self.tenant)
     }
@@ -170,7 +173,7 @@ impl Series {
     }
 
     /// BRANCH-1.
-    fn may_remove(&self, name: &str) -> bool {
+    pub(crate) fn may_remove(&self, name: &str) -> bool {
         let is_last = Name::parse(name).is_some_and(|it| it.is_on_last_branch(&self.writer));
         self.has(name) && (is_last || self.writer.branches.are_adopted)
     }
@@ -187,7 +190,7 @@ impl Series {
 
 /// The series that was last added to comes first, and what is not a backup's name comes last. The
 /// backups of `writer` are in the order of its branches, and come before those of its twins.
-fn latest_first(mut names: Vec<String>, writer: Option<&Writer>) -> Vec<String> {
+pub(crate) fn latest_first(mut names: Vec<String>, writer: Option<&Writer>) -> Vec<String> {
     let series =
         |it: &Name| (it.cluster, it.branch.filter(|_| it.rank(writer).is_none()), it.tenant);
     let mut last_times = BTreeMap::<_, DateTime>::new();
@@ -209,7 +212,7 @@ fn unordered(one: &Address, other: &Address, reason: &str) -> Error {
     ))
 }
 
-fn is_covered(backup: &Name, tombstones: &[Tombstone]) -> bool {
+pub(crate) fn is_covered(backup: &Name, tombstones: &[Tombstone]) -> bool {
     tombstones.iter().any(|it| it.covers(&Tombstone::of(backup)))
 }
 
@@ -258,7 +261,7 @@ impl Backups {
     }
 
     /// `None` if it was never finished, or is being removed.
-    async fn entry(&self, folder: &Address, name: String) -> Result<Option<Entry>> {
+    pub(crate) async fn entry(&self, folder: &Address, name: String) -> Result<Option<Entry>> {
         let address = folder.join(&name);
         let listing = self.backup_store.list(&address).await?;
         let manifest = match Manifest::read(&*self.backup_store, &address, &listing, manifest::NAME)
@@ -492,7 +495,7 @@ impl Backups {
     }
 
     /// Of a folder that may be damaged or unfinished.
-    async fn was_renamed(&self, folder: &Address, name: &str) -> Result<bool> {
+    pub(crate) async fn was_renamed(&self, folder: &Address, name: &str) -> Result<bool> {
         match self.open(folder, name).await {
             Ok(Some(found)) => Ok(found.is_renamed),
             Ok(None) | Err(Error::Refused(_)) => {
@@ -500,48 +503,6 @@ impl Backups {
             }
             Err(error) => Err(error),
         }
-    }
-
-    /// K3. What an interrupted backup left behind goes as soon as a later one has been finished.
-    pub(crate) async fn prune(&self, series: &Series, keep: u32) -> Result<()> {
-        assert!(keep > 0);
-        let (folder, mut kept) = (series.folder(), 0);
-        let listing = self.backup_store.list(&folder).await?;
-        let mut tombstones = Tombstone::all_in(&listing);
-        let adoption = format!("{}{ADOPTED_SUFFIX}", series.lineage());
-        match (series.writer.branches.are_adopted, listing.files.contains_key(&adoption)) {
-            (true, false) => self.backup_store.put(&folder.join(&adoption), Bytes::new()).await?,
-            (false, true) => self.backup_store.remove(&folder.join(&adoption)).await?,
-            _ => {}
-        }
-        let names = latest_first(listing.folders, Some(&series.writer));
-        for name in names.into_iter().filter(|name| series.may_remove(name)) {
-            let parsed = Name::parse(&name).expect("it is of the series");
-            // One under a tombstone may look sound, but someone else is about to remove it.
-            let is_given_up = is_covered(&parsed, &tombstones);
-            if !is_given_up
-                && kept < keep
-                && let Some(entry) = self.entry(&folder, name.clone()).await?
-            {
-                kept += u32::from(entry.manifest.is_ok() && !entry.is_renamed);
-                continue;
-            } else if kept == 0 || self.was_renamed(&folder, &name).await? {
-                continue;
-            }
-            if !is_given_up {
-                let of = if kept == keep { Tombstone::of_all_through } else { Tombstone::of };
-                let tombstone = of(&parsed);
-                self.backup_store.put(&folder.join(&tombstone.to_string()), Bytes::new()).await?; // K5
-                tombstones.push(tombstone);
-            }
-            self.discard(&folder.join(&name)).await?;
-        }
-        for tombstone in &tombstones {
-            if tombstones.iter().any(|wider| wider != tombstone && wider.covers(tombstone)) {
-                self.backup_store.remove(&folder.join(&tombstone.to_string())).await?;
-            }
-        }
-        Ok(())
     }
 }
 

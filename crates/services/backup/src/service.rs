@@ -10,13 +10,13 @@ use parking_lot::Mutex;
 use rookery_cluster::{Cluster, LeaderService};
 use rookery_coordinator::Coordinator;
 use rookery_layout::{Layout, PartitionId};
-use rookery_runtime::{Caller, NodeId, Service, ServiceId, format};
+use rookery_runtime::{Caller, NodeId, Service, ServiceId, UnixMicros, format};
 use rookery_transaction::Leader;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::{Address, BackupStore, Backups, Error, Order, Placed, Result, Site, Source};
+use crate::{Address, BackupStore, Backups, Clock, Error, Order, Placed, Result, Site, Source};
 
 /// Each holds a few chunks in memory. They all share the node's pace, so more would be no faster.
 const TASKS_MAX: usize = 4;
@@ -64,15 +64,26 @@ impl Backups {
         coordinator: Arc<Coordinator>,
         backup_store: Arc<dyn BackupStore>,
         site: Site,
+        clock: Clock,
     ) -> Arc<Backups> {
         let (busy, oversized) = Default::default();
         let turns = Turns { busy, slots: Semaphore::new(TASKS_MAX), oversized };
-        let backups =
-            Arc::new(Backups { cluster: cluster.clone(), coordinator, backup_store, site, turns });
+        let backups = Arc::new(Backups {
+            cluster: cluster.clone(),
+            coordinator,
+            backup_store,
+            site,
+            clock,
+            turns,
+        });
         let services = Arc::new(Services(backups.clone()));
         cluster.serve(ServiceId::Backup, services.clone());
         cluster.network().serve(ServiceId::BackupStore, services);
         backups
+    }
+
+    pub(crate) async fn now(&self) -> UnixMicros {
+        (self.clock)().await
     }
 
     pub(crate) async fn assign<T: DeserializeOwned>(

@@ -22,7 +22,7 @@ use crate::chunk::{CHUNK_BYTES, Chunk, Page};
 use crate::manifest::{self, Manifest};
 use crate::series::{NAME_SUFFIX, OWNER};
 use crate::service::{Question, Task};
-use crate::{Address, Backups, Error, Placed, Result, Series};
+use crate::{Address, Backups, Error, Placed, Result, Retention, Series};
 
 /// In [`id_after`]. Far fewer than a term has, since a restore skips all terms up to its backup's id.
 const IDS_PER_TERM: u64 = 1 << 24;
@@ -33,7 +33,7 @@ pub struct Order {
     pub customer: Option<String>,
     pub quota: Quota,
     pub need: Need,
-    /// How many backups stay. At least one.
+    /// How many backups stay however old they are. At least one.
     pub keep: u32,
 }
 
@@ -66,15 +66,22 @@ impl Need {
 
 impl Backups {
     /// Returns once a backup that meets the need is durable. `partitions` begin with the home.
-    pub async fn back_up(&self, order: &Order, partitions: &[Placed]) -> Result<Outcome> {
+    /// It then removes those beyond the order's `keep` that are older than `age_min`.
+    pub async fn back_up(
+        &self,
+        order: &Order,
+        partitions: &[Placed],
+        age_min: Duration,
+    ) -> Result<Outcome> {
         let (_, latest) = self.candidate(order).await?;
-        let outcome = match order.need.not_due(latest.as_ref(), self.cluster.env().wall_clock()) {
+        let outcome = match order.need.not_due(latest.as_ref(), self.now().await) {
             Some(not_due) => not_due,
             None if self.rests_as_in(latest, partitions).await => Outcome::Unchanged,
             None => self.assign(&partitions[0], &Task::Take(order.clone())).await?,
         };
+        let retention = Retention { count: order.keep, age: age_min };
         // A bucket may well forbid removing, and the backup is no worse for that.
-        if let Err(error) = self.prune(&order.series, order.keep).await {
+        if let Err(error) = self.prune(&order.series, retention).await {
             tracing::warn!(tenant = %order.series.tenant, %error, "older backups stay for now");
         }
         Ok(outcome)
@@ -103,7 +110,7 @@ impl Backups {
     /// At the home's leader.
     pub(crate) async fn take(&self, home: &Arc<Leader>, order: &Order) -> Result<Outcome> {
         let (latest_id, latest) = self.candidate(order).await?;
-        let taken_at = self.cluster.env().wall_clock();
+        let taken_at = self.now().await;
         if let Some(not_due) = order.need.not_due(latest.as_ref(), taken_at) {
             return Ok(not_due);
         }

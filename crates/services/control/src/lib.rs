@@ -47,6 +47,7 @@ mod tenants;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rookery_auth::Keyring;
 use rookery_backup::{BackupStore, Backups, Site};
@@ -127,11 +128,17 @@ impl Control {
             settings.machine,
         )?;
         cluster.network().serve(ServiceId::Agent, agent.clone());
+        let timekeeper = agent.clone();
+        let cell_time = move || {
+            let agent = timekeeper.clone();
+            async move { agent.cell_time().await }.boxed()
+        };
         let backups = Backups::start(
             cluster.clone(),
             coordinator.clone(),
             settings.backup_store,
             settings.site,
+            Box::new(cell_time),
         );
         let directory = Directory::service(agent.clone(), coordinator.clone(), backups.clone());
         cluster.serve(ServiceId::Directory, directory);

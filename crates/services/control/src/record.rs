@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_auth::{TokenHash, TokenId};
-use rookery_backup::{Address, Branches, Hold, Source};
+use rookery_backup::{Address, Branches, Hold, Retention, Source};
 use rookery_cluster::Members;
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
 use rookery_partitioner::Explanation;
@@ -343,6 +343,17 @@ pub struct BackupPolicy {
     pub keep: u32,
     /// Drawn once, to tell this cluster's backups from another's in the same place.
     pub cluster: u32,
+}
+
+impl BackupPolicy {
+    /// A new policy's.
+    pub const PERIOD_DEFAULT: Duration = Duration::from_secs(24 * 3600);
+
+    /// As far back as the schedule alone would reach. Without one, as the default schedule would.
+    pub fn retention(&self) -> Retention {
+        let period = self.period.unwrap_or(BackupPolicy::PERIOD_DEFAULT);
+        Retention { count: self.keep, age: period.saturating_mul(self.keep) }
+    }
 }
 
 /// A change to the [`FleetSettings`].

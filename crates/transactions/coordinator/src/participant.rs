@@ -56,7 +56,7 @@ pub(crate) enum Request {
     RaiseCounters(Counters),
     /// `Revocations`: all that the partition has, with these.
     Withdraw(rookery_transaction::Revocations),
-    /// The tenant's new size, in bytes.
+    /// `()`. Only builds of format 4 send it, and it changes nothing.
     Resized(u64),
     Contention(contention::Ask),
     Abandon(u64),
@@ -214,11 +214,7 @@ impl Services {
             }
             Request::Withdraw(more) => reply(leader.withdraw(&more).await),
             Request::RaiseCounters(known) => reply(leader.raise_counters(known).await),
-            Request::Resized(size_bytes) => {
-                leader.resizes.note(size_bytes);
-                // The count that follows must have the commits that the former size let in.
-                reply(leader.await_commits().await)
-            }
+            Request::Resized(_) => reply(Ok(())),
             Request::Contention(ask) => ask.answer(&leader).await,
             Request::Throttle(delay) => {
                 leader.throttle(delay);

@@ -44,6 +44,11 @@ pub struct PartitionReport {
 }
 
 impl Report {
+    /// What counts against the tenant's size, or else a partition that did not answer.
+    pub fn counted_bytes(&self) -> Result<u64, PartitionId> {
+        self.partitions.iter().map(|(id, it)| Ok(it.as_ref().ok_or(*id)?.1.counted_bytes)).sum()
+    }
+
     /// The tenant's counters, if every partition answered.
     pub fn tally(&self) -> Option<Tally> {
         self.partitions.iter().try_fold(Tally::default(), |mut sum, (_, reached)| {
@@ -89,20 +94,6 @@ impl Coordinator {
             join_all(others.map(async |partition| (partition, ask(partition).await))).await;
         partitions.insert(0, (home, Some(own)));
         Some(Report { layout, partitions })
-    }
-
-    /// Tells a partition's leader of its tenant's new size. Returns whether, within `patience`, it has
-    /// answered that the commits which the former size let in are over.
-    pub async fn note_size(
-        &self,
-        partition: PartitionId,
-        hints: &[NodeId],
-        size_bytes: u64,
-        patience: Duration,
-    ) -> bool {
-        let request = Request::Resized(size_bytes);
-        let answer = self.insist::<()>(partition, hints, &request, patience);
-        matches!(self.env.timeout(patience, answer).await, Ok(Some(_)))
     }
 
     /// The counters to report for a tenant: as `known`, but none lower than was reported before.

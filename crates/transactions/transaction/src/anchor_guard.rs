@@ -144,18 +144,6 @@ impl Leader {
         };
         Ok((transaction, anchor_guard))
     }
-
-    /// Returns once the commits that are inside the gate now are applied everywhere, or have failed.
-    /// One that needs a partition without a leader stays inside for as long, so this gives up.
-    pub async fn await_commits(&self) -> kv::Result<()> {
-        let mut inside = self.lock()?.barriers.anchored.clone();
-        let have_left = |shared: &mut Shared| {
-            inside.retain(|owner, was| *was && shared.barriers.anchored.get(owner) == Some(&true));
-            inside.is_empty().then_some(())
-        };
-        let waited = self.env.timeout(STUCK_AFTER, self.until(have_left)).await;
-        waited.unwrap_or(Err(kv::Error::LeaderLost))
-    }
 }
 
 impl AnchorGuard {

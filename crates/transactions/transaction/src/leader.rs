@@ -24,7 +24,6 @@ use crate::expiry::Sweeps;
 use crate::locks::{LockRequest, LockTable, Verdict};
 use crate::old_views::OldViews;
 use crate::prepared::Prepared;
-use crate::resizes::Resizes;
 use crate::sequence::Sequences;
 use crate::soft_locks::SoftLocks;
 use crate::{AnchorGuard, Disks, GlobalTxnId, LocalTransaction, Meter, Wait};
@@ -55,7 +54,6 @@ pub struct Leader {
     pub(crate) disks: Arc<Disks>,
     /// What the tenant's open transactions have staged here.
     pub(crate) staged_bytes: Arc<AtomicU64>,
-    pub resizes: Resizes,
     host: mpsc::UnboundedSender<Event>,
     shared: Mutex<Shared>,
     pub(crate) atomics: LeaderAtomics,
@@ -205,7 +203,6 @@ impl Leader {
             store,
             disks,
             staged_bytes: Arc::default(),
-            resizes: Resizes::default(),
             host,
             shared,
             atomics,

@@ -44,7 +44,6 @@ mod overflow;
 mod predictions;
 mod prepared;
 mod read;
-mod resizes;
 mod restore;
 mod revocations;
 mod searched;

@@ -8,7 +8,6 @@ mod usage;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use bytesize::ByteSize;
 use clap::{Subcommand, ValueEnum};
 use rookery_control::api::{
     ChangeConnections, CreateDatabase, CreatedDatabase, Cut, Database, DatabaseDetail,
@@ -194,8 +193,8 @@ impl Command {
 }
 
 pub fn parse_size(text: &str) -> Result<u64, &'static str> {
-    let size = text.parse::<ByteSize>().ok().filter(|size| size.0 > 0);
-    size.map(|size| size.0).ok_or("a size is above zero, and looks like 10GB or 2GiB")
+    rookery_node::parse_size(text)
+        .ok_or("a size is above zero, has a unit, and looks like 10GB or 2GiB")
 }
 
 fn describe(detail: &DatabaseDetail) -> Output {
@@ -279,12 +278,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn sizes_are_decimal_or_binary_and_above_zero() {
+    fn sizes_are_decimal_or_binary_and_above_zero_and_small_ones_need_a_unit() {
         assert_eq!(parse_size("10GB"), Ok(10_000_000_000));
         assert_eq!(parse_size("2GiB"), Ok(2 << 30));
         assert_eq!(parse_size("1.5 mb"), Ok(1_500_000));
-        assert_eq!(parse_size("4096"), Ok(4096));
-        for bad in ["", "0", "0GB", "-1GB", "ten", "10 parsecs", "GB", "1.2.3GB"] {
+        assert_eq!(parse_size("4096B"), Ok(4096));
+        assert_eq!(parse_size("2147483648"), Ok(2 << 30));
+        for bad in
+            ["", "10", "1.5", " 10240 ", "0", "0GB", "-1GB", "ten", "10 parsecs", "GB", "1.2.3GB"]
+        {
             assert!(parse_size(bad).is_err(), "{bad:?}");
         }
     }

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use futures::future::try_join_all;
+use jiff::Timestamp;
 use rookery_backup::{Address, Backups, Entry, Hold, Manifest, Series, Source};
 use rookery_runtime::format;
 
 use super::CHANGE_PATIENCE;
-use super::databases::{check_name, summary};
+use super::databases::{SIZE_BYTES_MIN, check_name, summary};
 use crate::agent::Agent;
 use crate::api::{
     Backup, BackupSchedule, CreateDatabase, CreatedDatabase, Database, FleetBackups, OrderBackup,
@@ -17,10 +18,13 @@ use crate::api::{
 };
 use crate::directory::{Archive, ArchiveRequest, Request, Restore};
 use crate::orders::Call;
-use crate::record::{BackupJob, FleetSettings, SettingsChange};
+use crate::record::{BackupJob, FleetSettings, SettingsChange, TenantRecord};
 use crate::{Control, Error, Result, Scope};
 
 const KEEP_MAX: u32 = 1000;
+const PERIOD_DAYS_MAX: u64 = 366;
+/// A customer may have so many backups of a database that are too young to be removed, beyond `keep`.
+const EXTRA_BACKUPS_MAX: usize = 20;
 const FINDS_MAX: usize = 3;
 /// A hold whose order had no answer is asked about for at least a day.
 const ENQUIRY_PAUSE: Duration = Duration::from_secs(5);
@@ -72,6 +76,9 @@ impl Control {
         if order.keep.is_some_and(|keep| !(1..=KEEP_MAX).contains(&keep)) {
             return Err(Error::Invalid(format!("keep from 1 to {KEEP_MAX} backups")));
         }
+        if order.every_seconds.is_some_and(|seconds| seconds > PERIOD_DAYS_MAX * 24 * 3600) {
+            return Err(Error::Invalid(format!("the period is at most {PERIOD_DAYS_MAX} days")));
+        }
         // It needs every cell, and a call that fails for want of one must not have changed anything.
         let mut failing = self.list_databases(&Scope::Operator).await?;
         failing.retain(|database| database.failure.is_some());
@@ -103,14 +110,32 @@ impl Control {
 
     /// Returns once the order is recorded. The backup will have every commit from before this call.
     pub async fn back_up(&self, scope: &Scope, name: &str, order: OrderBackup) -> Result<Database> {
-        self.archive().await?.ok_or_else(Error::no_vault)?;
-        let id = self.current_in(scope, name).await?.id;
+        let archive = self.archive().await?.ok_or_else(Error::no_vault)?;
+        let record = self.current_in(scope, name).await?;
+        if *scope != Scope::Operator {
+            self.check_backup_limit(&archive, &record).await?;
+        }
         let request = Request::Archive(ArchiveRequest::BackUp {
             name: name.to_owned(),
-            id,
+            id: record.id,
             is_fresh: order.force,
         });
         Ok(summary(&self.order(&request).await?))
+    }
+
+    /// Young backups cannot be removed, so nothing else keeps one customer from filling the place.
+    async fn check_backup_limit(&self, archive: &Archive, record: &TenantRecord) -> Result<()> {
+        let (series, retention) = (archive.series(record), archive.policy.retention());
+        let most = retention.count as usize + EXTRA_BACKUPS_MAX;
+        let Some(until) = self.backups.full_until(&series, retention, most).await? else {
+            return Ok(());
+        };
+        let next = Timestamp::from_second(until.0 / 1_000_000 + 1).unwrap_or(Timestamp::MAX);
+        Err(Error::Refused(format!(
+            "database {:?} has reached its limit of {most} backups that are too recent to be removed; \
+             the next can be taken at {next}, or by the operator",
+            record.name
+        )))
     }
 
     /// What the directory has of a database at this moment. It wakes nothing.
@@ -152,10 +177,11 @@ impl Control {
         let hold = Hold::of_attempt(&format::encode(&(&name, &customer, key)), chance);
         let (held, manifest) = self.hold_backup(&place, series.as_ref(), &name, hold).await?;
         let source = held.source.clone();
+        let former_bytes = manifest.quota.size_bytes.max(manifest.used_bytes);
         let order = CreateDatabase {
             name,
             customer,
-            size_bytes: size_bytes.unwrap_or(manifest.quota.size_bytes.max(manifest.used_bytes)),
+            size_bytes: size_bytes.unwrap_or(former_bytes.max(SIZE_BYTES_MIN)),
             tps: tps.unwrap_or(manifest.quota.tps),
         };
         let is_by_name_alone = series.is_none() && source.address != place;

@@ -6,30 +6,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use rookery_coordinator::{Coordinator, PartitionReport, Report};
+use rookery_coordinator::{PartitionReport, Report};
 use rookery_layout::{PartitionId, Quota};
 use rookery_runtime::{CellId, NodeId};
 use rookery_transaction::{Counters, Tally};
-use tokio::sync::oneshot;
 
 use super::{CHANGE_PATIENCE, REPORT_PATIENCE};
-use crate::agent::Agent;
 use crate::api::{
     CreateDatabase, CreatedDatabase, Database, DatabaseDetail, NodeName, PartitionDetail,
     ResizeDatabase, RetirePolicy,
 };
-use crate::calls::QuotaCheck;
 use crate::cells::CellRequest;
 use crate::credentials::Password;
 use crate::directory::{NewTenant, Request, Restore};
-use crate::orders::{Call, MEANT};
-use crate::record::{BackupJob, PartitionRecord, TenantRecord};
+use crate::orders::MEANT;
+use crate::record::{BackupJob, TenantRecord};
 use crate::{Control, Error, Result, Scope, agent};
 
 /// PostgreSQL's own limit, past which clients cut a name short.
 pub const NAME_BYTES_MAX: usize = 63;
+/// A smaller one is most likely meant in another unit.
+pub(super) const SIZE_BYTES_MIN: u64 = 64_000;
 const SIZE_BYTES_MAX: u64 = 100_000_000_000_000;
 const TPS_MAX: u32 = 1_000_000;
 /// How long a creation waits for the name servers of its cell to learn the new label.
@@ -197,9 +195,11 @@ impl Control {
         ))
     }
 
-    /// When it returns, sessions on every node that answers have the new quota.
+    /// It is one write, and is never taken back. Commits that are under way may leave the database
+    /// larger than its new size, and it then cannot grow. When this returns, sessions on every node that
+    /// answers have the new quota.
     pub async fn resize_database(
-        self: &Arc<Self>,
+        &self,
         scope: &Scope,
         name: &str,
         resize: ResizeDatabase,
@@ -210,78 +210,24 @@ impl Control {
         check_quota(resize.size_bytes, resize.tps)?;
         let record = self.current_in(scope, name).await?;
         let smaller = resize.size_bytes.filter(|&it| it < record.quota.size_bytes);
-        let Some(size_bytes) = smaller.filter(|_| *scope != Scope::Operator) else {
-            let check = self.quota_check(scope).await?;
-            return Ok(summary(&self.order_resize(&record, resize, check).await?.0));
-        };
-        self.check_shrinking(&record, size_bytes).await?;
-        let (check, control, call) =
-            (self.quota_check(scope).await?, self.clone(), Call::current());
-        let (sender, outcome) = oneshot::channel();
-        // On a task of its own, so that a caller cannot avoid the second count by leaving.
-        self.cluster.env().spawn(async move {
-            let ordered =
-                as_part_of(call.clone(), control.order_resize(&record, resize, check)).await;
-            _ = sender.send(control.confirm_shrinking(call, &record, size_bytes, ordered).await);
-        });
-        Ok(summary(&outcome.await.map_err(|_| Error::no_directory())??))
-    }
-
-    /// Gives the new record, and what [`announce_size`] said.
-    async fn order_resize(
-        &self,
-        record: &TenantRecord,
-        resize: ResizeDatabase,
-        check: Option<QuotaCheck>,
-    ) -> Result<(TenantRecord, Result<()>)> {
-        let request =
-            Request::Resize { name: record.name.to_string(), id: record.id, resize, check };
-        let resized = self.order(&request).await?;
-        let announced = announce_size(&self.agent, &self.coordinator, &resized).await;
-        Ok((resized, announced))
-    }
-
-    /// Commits go on until their nodes hear of the new size, so it is taken back if they have passed it.
-    /// The directory does the same if this is cut short (`directory/shrinking.rs`).
-    async fn confirm_shrinking(
-        &self,
-        call: Option<Call>,
-        former: &TenantRecord,
-        size_bytes: u64,
-        ordered: Result<(TenantRecord, Result<()>)>,
-    ) -> Result<TenantRecord> {
-        let (resized, announced) = ordered?;
-        let keep = Request::KeepSize { name: resized.name.to_string(), id: resized.id, size_bytes };
-        let refusal = match self.check_shrinking(&resized, size_bytes).await.and(announced) {
-            Ok(()) if self.order(&keep).await? => return Ok(resized),
-            Ok(()) => {
-                let reason = "the database's size was changed again meanwhile; try again";
-                return Err(Error::Unavailable(reason.into()));
-            }
-            Err(refusal) => refusal,
-        };
-        let Quota { size_bytes, tps } = former.quota;
-        let back = ResizeDatabase { size_bytes: Some(size_bytes), tps: Some(tps) };
-        // So it undoes no later call (ORDER-5). If it is refused, the steward's count decides.
-        let undone = as_part_of(call.clone(), self.order_resize(former, back, None)).await;
-        if let Some(call) = call.filter(|_| undone.is_err()) {
-            // Its first order took effect, so its node must not take it for void (`OpenCall::is_void`).
-            _ = self.agent.confirm(&call, || None).await;
+        if let Some(size_bytes) = smaller.filter(|_| *scope != Scope::Operator) {
+            self.check_shrinking(&record, size_bytes).await?;
         }
-        undone.and(Err(refusal))
+        let check = self.quota_check(scope).await?;
+        let request = Request::Resize { name: name.to_owned(), id: record.id, resize, check };
+        let resized = self.order(&request).await?;
+        self.tell_all(agent::Request::CatchUp).await;
+        Ok(summary(&resized))
     }
 
-    /// A quota adds up sizes, so a customer may not declare one below what the database holds.
+    /// A size below what the database holds would free none of its customer's quota, and stop its inserts.
     async fn check_shrinking(&self, record: &TenantRecord, size_bytes: u64) -> Result<()> {
         if record.is_restoring() {
             return Err(Error::restoring(&record.name));
         }
         let leaderless = |id| self.leaderless(record, id);
         let report = self.report(record).await.ok_or_else(|| leaderless(record.home().id))?;
-        let mut used_bytes = 0;
-        for (id, seen) in report.partitions {
-            used_bytes += seen.ok_or_else(|| leaderless(id))?.1.counted_bytes;
-        }
+        let used_bytes = report.counted_bytes().map_err(leaderless)?;
         if size_bytes < used_bytes {
             let used = ByteSize(used_bytes).display().si();
             return Err(Error::Refused(format!(
@@ -365,33 +311,6 @@ impl Control {
     }
 }
 
-async fn as_part_of<T>(call: Option<Call>, work: impl Future<Output = T>) -> T {
-    match call {
-        Some(call) => call.scope(work).await,
-        None => work.await,
-    }
-}
-
-/// To the nodes, and then to the partitions, since a statement that is running may commit without another word from its gateway.
-/// After an error a count may still miss commits that the former size let in.
-pub async fn announce_size(
-    agent: &Agent,
-    coordinator: &Arc<Coordinator>,
-    record: &TenantRecord,
-) -> Result<()> {
-    agent.ask_all::<()>(&agent::Request::CatchUp, REPORT_PATIENCE).await;
-    let size_bytes = record.quota.size_bytes;
-    let tell = async |partition: &PartitionRecord| {
-        let hints = Vec::from_iter(partition.holders());
-        coordinator.note_size(partition.id, &hints, size_bytes, REPORT_PATIENCE).await
-    };
-    if join_all(record.partitions.iter().map(&tell)).await.contains(&false) {
-        let reason = "the database cannot be counted while its commits are held up; try again";
-        return Err(Error::Unavailable(reason.into()));
-    }
-    Ok(())
-}
-
 pub fn summary(record: &TenantRecord) -> Database {
     Database {
         name: record.name.to_string(),
@@ -418,12 +337,21 @@ pub(crate) fn check_name(whose: &str, name: &str) -> Result<()> {
     )))
 }
 
-fn check_quota(size_bytes: Option<u64>, tps: Option<u32>) -> Result<()> {
-    if size_bytes.is_some_and(|size| !(1..=SIZE_BYTES_MAX).contains(&size)) {
-        let terabytes = SIZE_BYTES_MAX / 1_000_000_000_000;
+pub(super) fn check_least_size(size_bytes: u64) -> Result<()> {
+    if size_bytes < SIZE_BYTES_MIN {
+        let kilobytes = SIZE_BYTES_MIN / 1000;
         return Err(Error::Invalid(format!(
-            "the size must be above zero and at most {terabytes}TB"
+            "a size of {size_bytes} bytes is too small; the least is {kilobytes}kB"
         )));
+    }
+    Ok(())
+}
+
+fn check_quota(size_bytes: Option<u64>, tps: Option<u32>) -> Result<()> {
+    size_bytes.map_or(Ok(()), check_least_size)?;
+    if size_bytes.is_some_and(|size| size > SIZE_BYTES_MAX) {
+        let terabytes = SIZE_BYTES_MAX / 1_000_000_000_000;
+        return Err(Error::Invalid(format!("the size must be at most {terabytes}TB")));
     }
     if tps.is_some_and(|tps| !(1..=TPS_MAX).contains(&tps)) {
         return Err(Error::Invalid(format!("the rate must be from 1 to {TPS_MAX} tps")));

@@ -24,7 +24,7 @@ mod watching;
 use std::time::Duration;
 
 pub use access::{Bearer, CHECK_PATIENCE, Scope};
-pub use databases::{NAME_BYTES_MAX, announce_size, summary};
+pub use databases::{NAME_BYTES_MAX, summary};
 pub use layouts::consult_cutter;
 pub use metrics::Gauge;
 pub use quotas::QuotaCheck;

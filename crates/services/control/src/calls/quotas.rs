@@ -1,19 +1,23 @@
 //! How much each customer may ask for, over all its databases.
 //!
 //! What a customer has is always added up from its databases' records, so no second count can drift.
+//! A database that holds more than its size counts by what it holds.
 //! The node that takes a call adds up the other cells'. The directory that makes the change adds its
 //! own, under a lock on the customer. So a quota is exact within a cell, but calls at the same moment
 //! in several cells may each be given the last of it. An operator's calls are never refused.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::try_join_all;
+use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
 
 use super::CHANGE_PATIENCE;
-use super::databases::check_name;
+use super::databases::{check_least_size, check_name};
 use crate::api::{CustomerQuota, Database, SetQuota, Totals};
 use crate::cells::CellRequest;
-use crate::directory::Request;
+use crate::directory::{Question, Request};
 use crate::{Control, Result, Scope};
 
 /// What a directory needs in order to hold a change to its customer's quota.
@@ -21,7 +25,8 @@ use crate::{Control, Result, Scope};
 pub struct QuotaCheck {
     pub customer: Arc<str>,
     pub limit: Totals,
-    /// All of the customer's databases when the call was taken, by name.
+    /// The customer's databases when the call was taken, by name. In a fleet of one cell, only those
+    /// that hold more than their sizes.
     pub listed: Vec<(String, Totals)>,
 }
 
@@ -38,7 +43,10 @@ impl Control {
         let mut used = Totals::default();
         if let Some(customer) = &customer {
             let databases = self.list_databases(&Scope::Customer(customer.as_str().into())).await?;
-            used = databases.iter().map(totals).sum();
+            let mut all =
+                BTreeMap::from_iter(databases.iter().map(|it| (it.name.clone(), totals(it))));
+            all.extend(self.outgrown(customer).await?);
+            used = all.into_values().sum();
         }
         Ok(CustomerQuota { customer, limit, used })
     }
@@ -46,6 +54,7 @@ impl Control {
     /// A quota below what the customer has takes nothing away, and stops its growth.
     pub async fn set_quota(&self, order: SetQuota) -> Result<CustomerQuota> {
         order.customer.iter().try_for_each(|customer| check_name("customer", customer))?;
+        order.size_bytes.filter(|&it| it > 0).map_or(Ok(()), check_least_size)?;
         // It needs every cell, and a call that fails for want of one must not have changed anything.
         let before = self.show_quota(&Scope::Operator, order.customer.clone()).await?;
         let limit = self.change_fleet_wide(&Request::SetQuota(order)).await?;
@@ -63,8 +72,18 @@ impl Control {
                 listed.extend(theirs?.iter().map(|it| (it.name.clone(), totals(it))));
             }
         }
+        listed.extend(self.outgrown(customer).await?);
         let limit = self.mirror.read().quota_of(Some(customer));
         Ok(Some(QuotaCheck { customer: customer.clone(), limit, listed }))
+    }
+
+    async fn outgrown(&self, customer: &str) -> Result<Vec<(String, Totals)>> {
+        if self.cluster.format() < Format::FIVE {
+            return Ok(Vec::new());
+        }
+        let question = Request::Watch(Question::Outgrown(customer.to_owned()));
+        let ask = |cell| self.agent.ask_directory::<Vec<_>>(cell, &question, CHANGE_PATIENCE);
+        Ok(try_join_all(self.agent.cells().into_iter().map(ask)).await?.concat())
     }
 }
 

@@ -153,7 +153,10 @@ impl DirectoryLeader {
             (archive.series(record), record.customer.as_deref().map(Into::into));
         let order =
             Order { series, customer, quota: record.quota, need, keep: archive.policy.keep };
-        self.directory.backups.back_up(&order, &placed(record)).await
+        self.directory
+            .backups
+            .back_up(&order, &placed(record), archive.policy.retention().age)
+            .await
     }
 
     /// The tenant's record, locked, unless its chore is no longer the one that was seen.

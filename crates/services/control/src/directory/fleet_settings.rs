@@ -1,13 +1,10 @@
 //! Changing what holds for the whole fleet, at the root.
 
-use std::time::Duration;
-
 use super::DirectoryLeader;
 use super::rows::{EXCLUSIVE, Rows};
 use crate::record::{BackupPolicy, Change, FleetSettings, SettingsChange, Subject};
 use crate::{Error, Result};
 
-const BACKUP_PERIOD: Duration = Duration::from_secs(24 * 3600);
 const BACKUPS_KEPT: u32 = 7;
 
 impl DirectoryLeader {
@@ -29,7 +26,7 @@ impl DirectoryLeader {
                 };
                 let policy = fleet_settings.backups.get_or_insert_with(|| BackupPolicy {
                     root: root.clone(),
-                    period: Some(BACKUP_PERIOD),
+                    period: Some(BackupPolicy::PERIOD_DEFAULT),
                     keep: BACKUPS_KEPT,
                     cluster: self.cluster().env().random_u64() as u32,
                 });

@@ -133,7 +133,6 @@ impl DirectoryLeader {
             !record.is_moving() && record.partitions.iter().all(|it| it.moving.is_none());
         Ok(is_at_rest
             && !record.is_restoring()
-            && !rows.is_shrinking(record.id).await?
             && (by == Author::Operator || !is_new && self.may_order(rows, record, by).await?))
     }
 

@@ -26,7 +26,6 @@ mod root;
 mod root_sync;
 mod roster;
 mod rows;
-mod shrinking;
 mod split;
 mod watching;
 
@@ -87,7 +86,7 @@ pub enum Request {
     Create(NewTenant),
     /// `TenantRecord`
     Resize { name: String, id: TenantId, resize: ResizeDatabase, check: Option<QuotaCheck> },
-    /// `bool`: whether the tenant still has this size, which it has been found to fit.
+    /// `true`. Only builds of format 4 send it, to ask whether a resize stands.
     KeepSize { name: String, id: TenantId, size_bytes: u64 },
     /// `()`. It names the id, so that a repeat cannot drop a successor of the same name.
     Drop { name: String, id: TenantId },
@@ -436,9 +435,7 @@ impl Service {
             Resize { name, id, resize, check } => {
                 reply(office.resize(&name, id, resize, check).await)
             }
-            KeepSize { name, id, size_bytes } => {
-                reply(office.keep_size(&name, id, size_bytes).await)
-            }
+            KeepSize { .. } => reply(Ok(true)),
             Drop { name, id } => reply(office.drop_tenant(&name, id).await),
             Move { name, partition, leader, to } => {
                 reply(office.order_move(&name, partition, leader, &to).await)

@@ -158,12 +158,12 @@ impl DirectoryLeader {
             size_bytes: resize.size_bytes.unwrap_or(record.quota.size_bytes),
             tps: resize.tps.unwrap_or(record.quota.tps),
         };
-        let (has_room, is_by_customer) = (self.admit(Some(record.quota), quota), check.is_some());
+        let has_room = self.admit(Some(record.quota), quota);
         if let Err(refusal) = self.check_quota(&mut rows, check, name, quota).await?.and(has_room) {
             return rows.conclude(Err(refusal)).await;
         }
         if resize.size_bytes.is_some() {
-            rows.note_new_size(&record, quota.size_bytes, is_by_customer).await?;
+            rows.forget_shrinking(id).await?;
         }
         record.quota = quota;
         self.book(&mut rows, &record).await?;

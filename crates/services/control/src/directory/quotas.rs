@@ -17,6 +17,15 @@ use crate::{Error, Result};
 
 /// It has no rows. A customer's name is locked here while what it has is added up and added to.
 const CUSTOMER_LOCKS: IndexId = IndexId(SUBJECTS.0 + 30);
+/// By tenant, the sizes that a directory of format 4 may go back to. This build neither adds nor reads any.
+const SHRINKINGS: IndexId = IndexId(SUBJECTS.0 + 70);
+
+impl Rows {
+    /// Or an older build that leads the directory next could undo the resize that calls this.
+    pub(super) async fn forget_shrinking(&mut self, tenant: TenantId) -> Result<()> {
+        self.set::<()>(SHRINKINGS, &tenant.0.to_be_bytes(), None).await
+    }
+}
 
 impl DirectoryLeader {
     pub(super) async fn set_quota(&self, order: SetQuota) -> Result<Totals> {
@@ -82,7 +91,9 @@ impl DirectoryLeader {
         mirror.catch_up(PATIENCE).await?;
         let mut databases = BTreeMap::from_iter(listed);
         for record in mirror.tenants().iter().filter(|it| it.customer.as_ref() == Some(&customer)) {
-            databases.insert(record.name.to_string(), totals(record.quota));
+            let listed_bytes = databases.get(&*record.name).map_or(0, |it| it.size_bytes);
+            let size_bytes = record.quota.size_bytes.max(listed_bytes);
+            databases.insert(record.name.to_string(), totals(Quota { size_bytes, ..record.quota }));
         }
         let before: Totals = databases.values().copied().sum();
         databases.insert(name.to_owned(), totals(wanted));

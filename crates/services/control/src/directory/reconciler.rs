@@ -49,7 +49,6 @@ pub(super) enum Task {
     Reap(TenantId),
     CellMigration(TenantId),
     BackupJob(TenantId),
-    Recount(TenantId),
 }
 
 impl Default for Reconciler {
@@ -228,7 +227,6 @@ impl DirectoryLeader {
             found_work = true;
             self.launch(Task::CellMigration(record.id), self.clone().see_off(record)).await;
         }
-        found_work |= self.launch_recounts().await.unwrap_or(true);
         for node in fleet.nodes().filter(|node| node.is_gone() && node.load == 0) {
             found_work = true;
             if let Err(error) = self.strike_off(node.id()).await {

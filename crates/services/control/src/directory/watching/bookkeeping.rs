@@ -8,8 +8,11 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::join_all;
+
 use super::ledger::{Entry, Ledger, Month};
-use crate::api::UsageReport;
+use crate::api::{Totals, UsageReport};
+use crate::calls::REPORT_PATIENCE;
 use crate::directory::DirectoryLeader;
 use crate::directory::rows::Rows;
 use crate::machine::Size;
@@ -103,6 +106,31 @@ impl DirectoryLeader {
         let mut rows = Rows::snapshot(&self.leader)?;
         let ledgers = rows.ledgers().await?;
         rows.conclude(self.usage_in(ledgers, month).await).await
+    }
+
+    /// The readings say which to count, so no other is woken. They lag by a round of the census, and
+    /// stand in for a count that fails.
+    pub(super) async fn outgrown(&self, customer: &str) -> Result<Vec<(String, Totals)>> {
+        let (mut tenants, mut suspects) = (self.agent().mirror.tenants(), Vec::new());
+        tenants.retain(|it| it.customer.as_deref() == Some(customer));
+        let mut rows = Rows::snapshot(&self.leader)?;
+        for record in tenants {
+            let Some(ledger) = rows.ledger(record.id).await? else { continue };
+            let terms = (&*record).into();
+            let bytes = ledger.held_bytes(&terms, self.watching().unbooked.lock().get(&record.id));
+            if bytes > record.quota.size_bytes {
+                suspects.push((record, bytes));
+            }
+        }
+        drop(rows);
+        let counts = suspects.into_iter().map(|(record, read_bytes)| async move {
+            let (home, hints) = (record.home().id, Vec::from_iter(record.home().holders()));
+            let report = self.directory.coordinator.report(home, &hints, REPORT_PATIENCE).await;
+            let size_bytes = report.and_then(|it| it.counted_bytes().ok()).unwrap_or(read_bytes);
+            let totals = Totals { databases: 1, size_bytes, tps: record.quota.tps.into() };
+            (size_bytes > record.quota.size_bytes).then(|| (record.name.to_string(), totals))
+        });
+        Ok(join_all(counts).await.into_iter().flatten().collect())
     }
 
     async fn usage_in(&self, ledgers: Vec<Ledger>, month: Option<String>) -> Result<UsageReport> {

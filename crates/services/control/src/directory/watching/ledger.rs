@@ -137,6 +137,12 @@ impl Ledger {
         month.cpu_seconds += entry.usage.cpu_seconds;
     }
 
+    /// What the tenant held at its latest readings, which may be in `unbooked`.
+    pub fn held_bytes(&self, terms: &Terms, unbooked: Option<&Entry>) -> u64 {
+        let latest = |id| unbooked.and_then(|it| it.partitions.get(id)).or(self.partitions.get(id));
+        terms.partitions.iter().filter_map(latest).map(|it| it.used_bytes).sum()
+    }
+
     /// Whether it charges for more than one of these partitions holds.
     pub fn overstates(&self, sizes: &BTreeMap<PartitionId, u64>) -> bool {
         self.partitions

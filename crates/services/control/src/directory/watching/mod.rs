@@ -38,6 +38,9 @@ pub enum Question {
     Usage { scope: Scope, name: String, month: Option<String> },
     /// `UsageReport`
     AllUsage { month: Option<String> },
+    /// `Vec<(String, Totals)>`: this customer's databases that hold more than their sizes, each with what
+    /// it holds for its size. From format 5.
+    Outgrown(String),
 }
 
 /// Of the present term.
@@ -63,6 +66,7 @@ impl DirectoryLeader {
             Question::Activity(scope, name) => reply(self.activity(&scope, &name)),
             Question::Usage { scope, name, month } => reply(self.usage(&scope, &name, month).await),
             Question::AllUsage { month } => reply(self.all_usage(month).await),
+            Question::Outgrown(customer) => reply(self.outgrown(&customer).await),
         }
     }
 

@@ -5,15 +5,15 @@
 //! `make test` tries a sample, and `make crash-points` every step and many seeds.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
 use rookery_control::Control;
-use rookery_control::Scope::Operator;
+use rookery_control::Scope::{Customer, Operator};
 use rookery_control::api::{
-    Backup, BackupSchedule, CreatedDatabase, Cut, Database, OrderBackup, RestoreDatabase,
-    SplitDatabase,
+    Backup, BackupSchedule, CreateDatabase, CreatedDatabase, Cut, Database, OrderBackup,
+    RestoreDatabase, SplitDatabase,
 };
 use rookery_layout::PartitionId;
 use rookery_transaction::Leader;
@@ -30,6 +30,7 @@ const TELLERS: usize = 3;
 const DOWNTIME: Duration = Duration::from_secs(2);
 const PROBE_PAUSE: Duration = Duration::from_millis(10);
 const KEEP: usize = 2;
+const DAY_MICROS: i64 = 24 * 3600 * 1_000_000;
 const RACE_STEPS: u32 = 24;
 const RACE_STEP: Duration = Duration::from_millis(250);
 const SLOW_MS: &[u64] = &[20, 40, 80, 160];
@@ -43,6 +44,7 @@ struct Bank {
     is_at_risk: AtomicBool,
     /// Of those that are left to chance.
     crashes_left: AtomicUsize,
+    days_passed: AtomicI64,
 }
 
 impl Bank {
@@ -67,6 +69,18 @@ impl Bank {
             assert!(self.fleet.world.now() < deadline, "no progress: could not {goal}");
             self.fleet.outside.sleep(Duration::from_millis(1)).await;
         }
+    }
+
+    /// Sets all clocks forward, and waits until the cell has compared them twice.
+    async fn pass_days(&self, days: i64) {
+        let micros = (self.days_passed.fetch_add(days, Relaxed) + days) * DAY_MICROS;
+        self.fleet.machines().for_each(|machine| self.fleet.set_clock_error(machine, micros));
+        self.fleet.outside.sleep(Duration::from_secs(70)).await;
+    }
+
+    /// After this, only their number keeps the backups that there are.
+    async fn age_backups(&self) {
+        self.pass_days(KEEP as i64 + 1).await;
     }
 
     fn set_speed(&self, speed: Speed) {
@@ -274,6 +288,7 @@ impl Bank {
         self.stack.listing.files.failure_odds.store(0, Relaxed);
         self.fleet.outside.sleep(2 * DOWNTIME).await;
         self.settle(0).await;
+        self.age_backups().await;
         self.order_backup(true).await;
         assert_eq!(self.await_backup().await, None);
         let kept = self.listed().await;
@@ -339,8 +354,15 @@ fn play<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
     let (world, stack) = (World::new(seed), SqlStack::new(1, MACHINES));
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
-    let (transfers, is_at_risk, crashes_left) = Default::default();
-    let bank = Arc::new(Bank { fleet: fleet.clone(), stack, transfers, is_at_risk, crashes_left });
+    let (transfers, is_at_risk, crashes_left, days_passed) = Default::default();
+    let bank = Arc::new(Bank {
+        fleet: fleet.clone(),
+        stack,
+        transfers,
+        is_at_risk,
+        crashes_left,
+        days_passed,
+    });
     let mut told = outside.run(story(bank.clone()));
     while told.is_empty() {
         let Some(process) = world.step(Arc::clone).filter(|_| bank.is_at_risk.load(Relaxed)) else {
@@ -452,6 +474,7 @@ fn a_leader_that_is_paused_in_mid_backup_adds_no_damaged_one_to_the_list() {
         writer.set_paused(true);
         assert_eq!(bank.await_backup().await, None);
         for _ in 1..later_backups {
+            bank.age_backups().await;
             bank.order_backup(true).await;
             assert_eq!(bank.await_backup().await, None);
         }
@@ -541,6 +564,7 @@ fn a_restore_that_was_granted_keeps_its_backup_from_being_removed() {
             bank.order_backup(true).await;
             assert_eq!(bank.await_backup().await, None);
         }
+        bank.age_backups().await;
         let oldest = bank.listed().await.pop().unwrap().address;
         bank.set_speed(SLOW);
         files.withholds_rows.store(true, Relaxed);
@@ -576,6 +600,7 @@ fn a_backup_that_is_replaced_while_it_is_looked_for_lets_no_older_one_pass_for_t
         let (older, files) = (bank.back_up_anew().await, &bank.stack.listing.files);
         bank.transfer().await;
         let latest = bank.back_up_anew().await;
+        bank.age_backups().await;
         if is_older_held {
             files.by_address.lock().insert(format!("{older}/restoring-0"), Default::default());
         }
@@ -698,6 +723,7 @@ fn a_backup_that_was_renamed_within_its_series_is_not_removed() {
             bank.rename(&backup, &renamed);
             kept.push(renamed);
         }
+        bank.age_backups().await;
         for _ in 0..=KEEP {
             bank.back_up_anew().await;
         }
@@ -722,6 +748,7 @@ fn a_cluster_whose_nodes_all_run_elsewhere_finds_its_backups_and_removes_none_un
         bank.crash(bank.fleet.machines().collect());
         bank.fleet.outside.sleep(5 * DOWNTIME).await;
         bank.transfer().await;
+        bank.age_backups().await;
         for _ in 0..KEEP {
             earlier.push(bank.back_up_anew().await);
         }
@@ -731,6 +758,7 @@ fn a_cluster_whose_nodes_all_run_elsewhere_finds_its_backups_and_removes_none_un
         bank.copy(1, 1).await;
         bank.transfer().await;
         for _ in 0..=KEEP {
+            bank.age_backups().await;
             bank.back_up_anew().await;
         }
         assert!(earlier.iter().all(|it| bank.has(it)));
@@ -741,10 +769,12 @@ fn a_cluster_whose_nodes_all_run_elsewhere_finds_its_backups_and_removes_none_un
             it.schedule_backups(BackupSchedule { adopted: Some(true), ..Default::default() }).await
         };
         bank.call("adopt", adopt).await;
+        bank.age_backups().await;
         let adopted = bank.back_up_anew().await;
         assert_eq!(bank.listed().await.len(), KEEP);
 
         bank.move_to("another test bed", bank.fleet.machines().collect()).await;
+        bank.age_backups().await;
         for _ in 0..KEEP {
             bank.back_up_anew().await;
         }
@@ -806,4 +836,122 @@ fn a_restore_whose_order_has_no_answer_leaves_no_hold_and_loses_none() {
     let delays = (0..12).map(|step| Duration::from_millis((1 << step) - 1));
     let ends = Vec::from_iter(delays.map(|it| play(0, |bank| story(bank, it), |_, _| {})));
     assert!(!ends[0] && ends[ends.len() - 1], "the race was missed: {ends:?}");
+}
+
+/// A clone of the running machines is the cluster itself, as far as any node can tell, and so is bound alike.
+#[test]
+fn no_number_of_backups_pushes_out_a_young_one_whichever_node_has_a_wrong_clock() {
+    let story = async |bank: Arc<Bank>, wrong: usize, days: i64| {
+        bank.open(1).await;
+        bank.fleet.set_clock_error(wrong, -days * DAY_MICROS);
+        bank.fleet.outside.sleep(Duration::from_secs(70)).await;
+        let before_the_mistake = bank.back_up_anew().await;
+        bank.session(0).run_script("DROP TABLE account").await.unwrap();
+        bank.pass_days(KEEP as i64 - 1).await;
+        bank.fleet.set_clock_error(wrong, days * DAY_MICROS);
+        for _ in 0..7 {
+            bank.back_up_anew().await;
+        }
+        bank.audit(1, bank.restore(1, &before_the_mistake).await, 0).await;
+        bank.pass_days(1).await;
+        bank.back_up_anew().await;
+        assert_eq!((bank.has(&before_the_mistake), bank.listed().await.len()), (false, 8));
+    };
+    for wrong in 0..MACHINES {
+        play(0, |bank| story(bank, wrong, 400), |_, _| {});
+    }
+}
+
+#[test]
+fn a_backup_from_the_future_stays_and_keeps_no_other() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(1).await;
+        bank.pass_days(400).await;
+        let ahead = bank.back_up_anew().await;
+        bank.pass_days(-400).await;
+        let old = bank.back_up_anew().await;
+        bank.age_backups().await;
+        for _ in 0..=KEEP {
+            bank.back_up_anew().await;
+        }
+        assert_eq!((bank.has(&ahead), bank.has(&old)), (true, false));
+    };
+    play(0, story, |_, _| {});
+}
+
+#[test]
+fn the_schedule_in_force_says_how_long_a_backup_is_young() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(1).await;
+        let first = bank.back_up_anew().await;
+        bank.schedule(7 * 24 * 3600).await;
+        bank.pass_days(13).await;
+        for _ in 0..KEEP {
+            bank.back_up_anew().await;
+        }
+        assert!(bank.has(&first));
+        bank.schedule(6 * 24 * 3600).await;
+        bank.back_up_anew().await;
+        assert!(!bank.has(&first));
+    };
+    play(0, story, |_, _| {});
+}
+
+#[test]
+fn a_customer_past_its_number_of_backups_is_told_when_it_can_take_the_next() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(1).await;
+        let create = |it: Arc<Control>| async move {
+            let order =
+                CreateDatabase { name: name(1), size_bytes: 1 << 20, tps: 1, customer: None };
+            it.create_database(&Customer("ann".into()), order, None).await
+        };
+        bank.call("create", create).await;
+        let back_up = async |scope| {
+            let order = |it: Arc<Control>| async move {
+                it.back_up(&scope, &name(1), OrderBackup { force: true }).await
+            };
+            let answer = bank.stack.control(&bank.fleet, order).await.unwrap();
+            let ended = || async { Some(bank.show(1).await).filter(|it| !it.backing_up) };
+            assert_eq!(bank.fleet.insist("back up", ended).await.failure, None);
+            answer.map(drop).map_err(|it| it.to_string())
+        };
+        let ann = || Customer("ann".into());
+        back_up(ann()).await.unwrap();
+        bank.pass_days(1).await;
+        for _ in 1..KEEP + 20 {
+            back_up(ann()).await.unwrap();
+        }
+        let list = |it: Arc<Control>| async move { it.backups_of(&Operator, &name(1)).await };
+        let first = bank.call("list", list).await.pop().unwrap().unix_seconds.unwrap();
+        let refusal = back_up(ann()).await.unwrap_err();
+        let (minute, second) = ((first + 1) / 60 % 60, (first + 1) % 60);
+        assert!(refusal.contains("limit of 22"), "{refusal}");
+        assert!(refusal.contains(&format!(":{minute:02}:{second:02}Z")), "{refusal}");
+        bank.pass_days(1).await;
+        back_up(ann()).await.unwrap();
+        back_up(ann()).await.unwrap_err();
+        back_up(Operator).await.unwrap();
+    };
+    play(0, story, |_, _| {});
+}
+
+#[test]
+fn a_hold_that_is_written_again_after_its_restore_keeps_no_backup() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(1).await;
+        let (restored, files) = (bank.back_up_anew().await, &bank.stack.listing.files);
+        files.withholds_rows.store(true, Relaxed);
+        let created = bank.try_restore(restore_order(1, &restored)).await.unwrap();
+        let mut late = files.by_address.lock().clone();
+        late.retain(|name, _| name.contains("restoring-"));
+        assert_eq!(late.len(), 1);
+        files.withholds_rows.store(false, Relaxed);
+        bank.await_restore(1, created).await;
+        files.by_address.lock().extend(late);
+        bank.back_up_anew().await;
+        bank.close().await;
+        assert!(!bank.has(&restored));
+    };
+    play(0, story, |_, _| {});
 }

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use axum::body::Body;
-use axum::http::{Request, Response, StatusCode, header};
+use axum::http::{Request, StatusCode, header};
 use bytes::Bytes;
 use futures::future::{join, pending};
 use rookery_control::Scope::{self, Operator};
 use rookery_control::api::{
     BackupSchedule, CreateDatabase, CreatedDatabase, Cut, Database, IssueToken, OrderBackup,
-    ResizeDatabase, RestoreDatabase, SplitDatabase,
+    ResizeDatabase, RestoreDatabase, SetQuota, SplitDatabase,
 };
 use rookery_control::{Control, Result, http};
 use rookery_layout::PartitionId;
@@ -29,6 +29,8 @@ use crate::world::{Process, World};
 
 const MACHINES: usize = 3;
 const MB: u64 = 1_000_000;
+/// Less than ten rows.
+const SMALL: u64 = 64_000;
 const RESERVE_BYTES: i64 = 16 << 20;
 /// Long enough for every node to hear of a change.
 const REST: Duration = Duration::from_secs(2);
@@ -124,17 +126,31 @@ impl Scene {
         self.call(move |it| async move { it.resize_database(&scope, &name(1), order).await }).await
     }
 
-    async fn resize_over_http(&self, token: &str, field: &str, value: u64) -> StatusCode {
-        self.answer_to_resize(token, format!(r#"{{"{field}": {value}}}"#)).await.status()
+    async fn set_quota(&self, size_bytes: u64) {
+        let (customer, size_bytes) = (Some("ann".into()), Some(size_bytes));
+        let order = SetQuota { customer, databases: None, size_bytes, tps: None };
+        self.call(|it| async move { it.set_quota(order).await }).await.unwrap();
     }
 
-    async fn answer_to_resize(&self, token: &str, body: String) -> Response<Body> {
+    /// Against the customer's quota.
+    async fn counted_bytes(&self) -> u64 {
+        let quota = self.call(|it| async move { it.show_quota(&ann(), None).await });
+        quota.await.unwrap().used.size_bytes
+    }
+
+    async fn create_another(&self, size_bytes: u64) -> Result<CreatedDatabase> {
+        let order = CreateDatabase { name: name(2), size_bytes, tps: 1, customer: None };
+        self.call(|it| async move { it.create_database(&ann(), order, None).await }).await
+    }
+
+    async fn resize_over_http(&self, token: &str, size_bytes: u64, tps: u32) -> StatusCode {
+        let body = format!(r#"{{"size_bytes": {size_bytes}, "tps": {tps}}}"#);
         let request = Request::patch(format!("/v1/databases/{}", name(1)))
             .header(header::AUTHORIZATION, format!("Bearer {token}"))
             .header(header::CONTENT_TYPE, "application/json")
             .body(Body::from(body));
         let call = |control| http::router(control).oneshot(request.unwrap());
-        self.stack.control(&self.fleet, call).await.unwrap().unwrap()
+        self.stack.control(&self.fleet, call).await.unwrap().unwrap().status()
     }
 
     async fn token_of_ann(&self) -> String {
@@ -368,7 +384,7 @@ fn a_statement_that_outlasts_a_resize_commits_only_within_the_new_size() {
         play(async move |scene| {
             let mut session = scene.create(1, 10 * MB, partitions).await;
             let slow = format!("{} WHERE (SELECT pg_sleep(5)) IS NOT NULL", add(30));
-            for (sizes, expected) in [(&[1000, MB][..], "ok"), (&[MB / 2], "53100")] {
+            for (sizes, expected) in [(&[MB / 10, MB][..], "ok"), (&[MB / 2], "53100")] {
                 let resize = async {
                     scene.fleet.outside.sleep(REST).await;
                     for &size_bytes in sizes {
@@ -395,7 +411,7 @@ fn a_customer_cannot_hold_more_than_the_size_that_its_quota_counts() {
             let refusal = scene.resize(ann(), MB).await.unwrap_err();
             assert!(refusal.to_string().contains("the database holds 3.0 MB"), "{refusal}");
 
-            scene.resize(Operator, 1).await.unwrap();
+            scene.resize(Operator, MB / 10).await.unwrap();
             scene.back_up().await;
             let size_bytes = scene.restore().await.unwrap().database.size_bytes;
             assert_eq!(size_bytes, scene.used_bytes(1).await);
@@ -403,74 +419,36 @@ fn a_customer_cannot_hold_more_than_the_size_that_its_quota_counts() {
     }
 }
 
+/// The commit comes at one moment after another. It is how a customer would store past its quota.
 #[test]
-fn a_commit_and_a_shrinking_that_leaves_it_no_room_do_not_both_succeed() {
+fn a_database_that_a_commit_takes_past_its_new_size_counts_by_what_it_holds() {
     play(async |scene| {
         let (mut session, mut ends) = (scene.create(1, 10 * MB, 1).await, Vec::new());
+        scene.set_quota(10 * MB).await;
         for step in 0..40 {
             assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
             let commit = async {
                 scene.fleet.outside.sleep(step * step * Duration::from_micros(200)).await;
                 session.state_after("COMMIT").await == "ok"
             };
-            let (is_committed, resized) = join(commit, scene.resize(ann(), MB / 100)).await;
+            let (is_committed, resized) = join(commit, scene.resize(ann(), SMALL)).await;
             let size_bytes = scene.settle(1).await.size_bytes;
-            assert_eq!(size_bytes, if resized.is_ok() { MB / 100 } else { 10 * MB });
-            assert!(scene.used_bytes(1).await <= size_bytes, "at step {step}");
-            ends.push(is_committed);
+            assert_eq!(size_bytes, if resized.is_ok() { SMALL } else { 10 * MB });
+            let counted = size_bytes.max(scene.used_bytes(1).await);
+            assert_eq!(scene.counted_bytes().await, counted, "at step {step}");
+            scene.create_another(10 * MB - counted + SMALL).await.unwrap_err();
+            ends.push((is_committed, resized.is_ok()));
             scene.resize(ann(), 10 * MB).await.unwrap();
             session.run_script("DELETE FROM t").await.unwrap();
         }
-        assert!(ends[0] && !ends[ends.len() - 1], "the race was missed: {ends:?}");
-    });
-}
-
-/// A snapshot keeps the gate closed, so neither count of the shrinking has the commit.
-#[test]
-fn a_commit_that_waits_at_the_gate_is_judged_by_a_size_that_came_meanwhile() {
-    for partitions in [1, 2] {
-        play(async move |scene| {
-            let mut session = scene.create(1, 10 * MB, partitions).await;
-            for (size_bytes, state) in [(MB, "ok"), (MB / 7, "53100")] {
-                assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
-                scene.at_each_leader(|leader| async move {
-                    let mut reader = leader.begin(None).unwrap();
-                    assert!(reader.close_gate(REST).await.unwrap());
-                    reader
-                });
-                scene.fleet.outside.sleep(REST / 10).await;
-                let resize = async {
-                    scene.fleet.outside.sleep(REST / 10).await;
-                    scene.resize(ann(), size_bytes).await.unwrap();
-                };
-                assert_eq!(join(session.state_after("COMMIT"), resize).await.0, state);
-                assert!(scene.used_bytes(1).await <= size_bytes, "in {partitions}");
-            }
-        });
-    }
-}
-
-/// Across partitions, a commit that has been judged may not have reached any log yet.
-#[test]
-fn a_shrinking_waits_for_a_commit_that_has_passed_the_gate() {
-    play(async |scene| {
-        scene.create(1, 10 * MB, 2).await.run_script(&add(10)).await.unwrap();
-        let began = scene.fleet.outside.now();
-        scene.at_each_leader(|leader| async move {
-            let (transaction, anchor_guard) = leader.anchor(None).await.unwrap();
-            anchor_guard.pass_gate().await.unwrap();
-            (transaction, anchor_guard)
-        });
-        scene.fleet.outside.sleep(REST / 10).await;
-        scene.resize(ann(), MB).await.unwrap();
-        // A machine's clock may run fast.
-        assert!(scene.fleet.outside.now() - began > REST / 2);
+        assert!(ends.contains(&(true, true)), "the race was missed: {ends:?}");
+        assert_eq!(ends.last(), Some(&(false, true)));
     });
 }
 
 /// So a commit stays while one of its other partitions has no leader.
 #[test]
-fn a_commit_that_never_leaves_the_gate_holds_up_no_resize_and_lets_no_shrinking_stand() {
+fn a_commit_that_never_leaves_the_gate_holds_up_no_resize() {
     play(async |scene| {
         scene.create(1, 10 * MB, 2).await.run_script(&add(10)).await.unwrap();
         scene.at_each_leader(|leader| async move {
@@ -479,113 +457,17 @@ fn a_commit_that_never_leaves_the_gate_holds_up_no_resize_and_lets_no_shrinking_
             pending::<()>().await;
         });
         scene.fleet.outside.sleep(REST / 10).await;
-        let began = scene.fleet.outside.now();
-        scene.resize(ann(), 20 * MB).await.unwrap();
-        assert!(scene.fleet.outside.now() - began < Duration::from_secs(5));
-        let refusal = scene.resize(ann(), MB).await.unwrap_err();
-        assert!(refusal.to_string().contains("its commits are held up"), "{refusal}");
-        assert_eq!(scene.settle(1).await.size_bytes, 20 * MB);
-    });
-}
-
-#[test]
-fn a_shrinking_that_is_taken_back_undoes_no_later_resize() {
-    play(async |scene| {
-        scene.create(1, 10 * MB, 2).await.run_script(&add(10)).await.unwrap();
-        let (customer, operator) = (scene.token_of_ann().await, secret().operator_token());
-        scene.at_each_leader(|leader| async move {
-            let (_transaction, anchor_guard) = leader.anchor(None).await.unwrap();
-            anchor_guard.pass_gate().await.unwrap();
-            pending::<()>().await;
-        });
-        scene.fleet.outside.sleep(REST / 10).await;
-        assert_eq!(
-            scene.resize_over_http(&customer, "size_bytes", MB).await,
-            StatusCode::SERVICE_UNAVAILABLE
-        );
-        assert_eq!(scene.settle(1).await.size_bytes, 10 * MB);
-
-        let later = async {
-            scene.fleet.outside.sleep(REST / 2).await;
-            scene.resize_over_http(&operator, "size_bytes", 50 * MB).await
-        };
-        let answers = join(scene.resize_over_http(&customer, "size_bytes", MB), later).await;
-        assert_eq!(answers, (StatusCode::SERVICE_UNAVAILABLE, StatusCode::OK));
-        assert_eq!(scene.settle(1).await.size_bytes, 50 * MB);
-    });
-}
-
-/// `Retry-After` says that nothing was changed.
-#[test]
-fn a_shrinking_that_stands_is_not_answered_as_void() {
-    play(async |scene| {
-        drop(scene.create(1, 10 * MB, 1).await);
-        let customer = scene.token_of_ann().await;
-        scene.at_each_leader(|leader| async move {
-            let (_transaction, anchor_guard) = leader.anchor(None).await.unwrap();
-            anchor_guard.pass_gate().await.unwrap();
-            pending::<()>().await;
-        });
-        scene.fleet.outside.sleep(REST / 10).await;
-        let later = async {
-            scene.fleet.outside.sleep(REST / 2).await;
-            scene.resize_over_http(&customer, "tps", 99).await
-        };
-        let body = format!(r#"{{"size_bytes": {MB}}}"#);
-        let (answer, later) = join(scene.answer_to_resize(&customer, body), later).await;
-        assert_eq!((answer.status(), later), (StatusCode::SERVICE_UNAVAILABLE, StatusCode::OK));
-        assert_eq!(scene.settle(1).await.size_bytes, MB);
-        assert_eq!(answer.headers().get(header::RETRY_AFTER), None);
-    });
-}
-
-/// The call's own way back is then refused, since the new rate came later.
-#[test]
-fn a_shrinking_that_was_outgrown_is_taken_back_though_another_call_has_overtaken_it() {
-    play(async |scene| {
-        let mut session = scene.create(1, 10 * MB, 1).await;
-        let (customer, mut raced) = (scene.token_of_ann().await, 0);
-        for step in 0..40 {
-            assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
-            // It keeps the call open for long enough to be overtaken.
-            scene.at_each_leader(|leader| async move {
-                let (transaction, anchor_guard) = leader.anchor(None).await.unwrap();
-                anchor_guard.pass_gate().await.unwrap();
-                (transaction, anchor_guard)
-            });
-            let others = async {
-                scene.fleet.outside.sleep(step * step * Duration::from_micros(50)).await;
-                let is_committed = session.state_after("COMMIT").await == "ok";
-                scene.fleet.outside.sleep(REST / 4).await;
-                assert_eq!(scene.resize_over_http(&customer, "tps", 99).await, StatusCode::OK);
-                is_committed
-            };
-            let (status, is_committed) =
-                join(scene.resize_over_http(&customer, "size_bytes", MB / 100), others).await;
-            raced += usize::from(is_committed && status == StatusCode::SERVICE_UNAVAILABLE);
-            scene.fleet.outside.sleep(REST).await;
-            let settled = scene.settle(1).await;
-            assert_eq!(
-                settled.size_bytes,
-                if is_committed { 10 * MB } else { MB / 100 },
-                "at step {step}"
-            );
-            assert_eq!(settled.tps, 99, "at step {step}");
-            let order = ResizeDatabase { size_bytes: Some(10 * MB), tps: Some(100) };
-            let reset = move |it: Arc<Control>| async move {
-                it.resize_database(&Operator, &name(1), order).await
-            };
-            scene.call(reset).await.unwrap();
-            session.run_script("DELETE FROM t").await.unwrap();
+        for size_bytes in [20 * MB, MB] {
+            let began = scene.fleet.outside.now();
+            scene.resize(ann(), size_bytes).await.unwrap();
+            assert!(scene.fleet.outside.now() - began < REST);
+            assert_eq!(scene.settle(1).await.size_bytes, size_bytes);
         }
-        assert!(raced > 0, "the race was missed");
     });
 }
 
-/// An open bug: see the README's known issues.
 #[test]
-#[should_panic(expected = "was undone")]
-fn a_shrinking_that_is_taken_back_at_once_undoes_no_later_resize() {
+fn a_shrinking_beside_a_commit_and_another_resize_takes_effect_whole_or_not_at_all() {
     play(async |scene| {
         let mut session = scene.create(1, 10 * MB, 1).await;
         let (customer, operator) = (scene.token_of_ann().await, secret().operator_token());
@@ -593,48 +475,14 @@ fn a_shrinking_that_is_taken_back_at_once_undoes_no_later_resize() {
             assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
             let others = async {
                 scene.fleet.outside.sleep(step * Duration::from_micros(100)).await;
-                let later = scene.resize_over_http(&operator, "size_bytes", 50 * MB);
+                let later = scene.resize_over_http(&operator, 50 * MB, 50);
                 join(session.state_after("COMMIT"), later).await.1
             };
-            let (shrunk, later) =
-                join(scene.resize_over_http(&customer, "size_bytes", MB / 100), others).await;
-            let size_bytes = scene.settle(1).await.size_bytes;
-            if (shrunk, later) == (StatusCode::CONFLICT, StatusCode::OK) {
-                assert_eq!(size_bytes, 50 * MB, "the resize was undone at step {step}");
-            }
-            scene.resize(Operator, 10 * MB).await.unwrap();
-            session.run_script("DELETE FROM t").await.unwrap();
-        }
-    });
-}
-
-/// An open bug: see the README's known issues.
-#[test]
-#[should_panic(expected = "kept its rate")]
-fn a_shrinking_that_the_steward_takes_back_leaves_no_new_rate() {
-    play(async |scene| {
-        let mut session = scene.create(1, 10 * MB, 1).await;
-        let customer = scene.token_of_ann().await;
-        for step in 0..40 {
-            assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
-            scene.at_each_leader(|leader| async move {
-                let (transaction, anchor_guard) = leader.anchor(None).await.unwrap();
-                anchor_guard.pass_gate().await.unwrap();
-                (transaction, anchor_guard)
-            });
-            let others = async {
-                scene.fleet.outside.sleep(step * step * Duration::from_micros(50)).await;
-                session.state_after("COMMIT").await;
-                scene.fleet.outside.sleep(REST / 4).await;
-                scene.resize_over_http(&customer, "size_bytes", MB / 50).await
-            };
-            let body = format!(r#"{{"size_bytes": {}, "tps": 77}}"#, MB / 100);
-            join(scene.answer_to_resize(&customer, body), others).await;
-            scene.fleet.outside.sleep(REST).await;
+            let (shrunk, later) = join(scene.resize_over_http(&customer, SMALL, 77), others).await;
             let Database { size_bytes, tps, .. } = scene.settle(1).await;
-            assert_ne!((size_bytes, tps), (10 * MB, 77), "it kept its rate at step {step}");
-            scene.resize(Operator, 10 * MB).await.unwrap();
-            assert_eq!(scene.resize_over_http(&customer, "tps", 100).await, StatusCode::OK);
+            let answered = [(shrunk, SMALL, 77), (later, 50 * MB, 50)];
+            assert!(answered.contains(&(StatusCode::OK, size_bytes, tps)), "{answered:?}");
+            assert_eq!(scene.resize_over_http(&operator, 10 * MB, 100).await, StatusCode::OK);
             session.run_script("DELETE FROM t").await.unwrap();
         }
     });
@@ -651,28 +499,56 @@ impl Service for Late {
     }
 }
 
-/// An open bug: see the README's known issues.
 #[test]
-#[should_panic(expected = "both succeeded")]
-fn a_commit_that_is_on_its_way_throughout_a_shrinking_is_judged_by_the_new_size() {
+fn a_database_that_has_outgrown_its_size_cannot_grow_and_frees_its_quota_as_rows_are_deleted() {
+    for partitions in [1, 2] {
+        play(async move |scene| {
+            let fleet = &scene.fleet;
+            drop(scene.create(1, 10 * MB, partitions).await);
+            scene.set_quota(10 * MB).await;
+            let shown = scene.call(|it| async move { it.show_database(&Operator, &name(1)).await });
+            let home = PartitionId(shown.await.unwrap().partitions[0].id);
+            let mut session = SqlSession::new(fleet, &scene.stack.listing, 1);
+            session.enter_by((fleet.leader_of(home).unwrap().0 + 1) % MACHINES);
+            assert_eq!(session.state_after(&format!("BEGIN; {}", add(300))).await, "ok");
+            for machine in fleet.machines() {
+                let process = fleet.node(machine).unwrap().process;
+                let late = |it| Arc::new(Late(it, process)) as Arc<dyn Service>;
+                fleet.wires.wrap_service(machine, ServiceId::Backend, late);
+            }
+            let resize = async {
+                fleet.outside.sleep(REST / 10).await;
+                scene.resize(ann(), SMALL).await.unwrap();
+            };
+            assert_eq!(join(session.state_after("COMMIT"), resize).await.0, "ok");
+            fleet.outside.sleep(30 * REST).await;
+            fleet.machines().for_each(|machine| fleet.crash(machine));
+            run::start(fleet).await;
+
+            assert_eq!(scene.settle(1).await.size_bytes, SMALL);
+            assert_eq!(scene.counted_bytes().await, scene.used_bytes(1).await);
+            let refusal = scene.create_another(8 * MB).await.unwrap_err();
+            assert!(refusal.to_string().contains("exceed the quota"), "{refusal}");
+            scene.stack.listing.pool.lock().clear();
+            let mut session = SqlSession::new(fleet, &scene.stack.listing, 1);
+            let scripts = [&*add(1), "SELECT count(*) FROM t", "DELETE FROM t WHERE id > 100"];
+            assert_eq!(states(&mut session, &scripts).await, "53100 ok ok");
+            scene.create_another(8 * MB).await.unwrap();
+            assert_eq!(session.state_after("DROP TABLE t").await, "ok");
+            assert_eq!(scene.counted_bytes().await, 8 * MB + SMALL);
+        });
+    }
+}
+
+#[test]
+fn a_size_that_was_meant_in_another_unit_is_refused() {
     play(async |scene| {
-        let fleet = &scene.fleet;
         drop(scene.create(1, 10 * MB, 1).await);
-        let shown = scene.call(|it| async move { it.show_database(&Operator, &name(1)).await });
-        let home = PartitionId(shown.await.unwrap().partitions[0].id);
-        let (leader, _) = fleet.leader_of(home).unwrap();
-        let mut session = SqlSession::new(fleet, &scene.stack.listing, 1);
-        session.enter_by((leader + 1) % MACHINES);
-        assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
-        let process = fleet.node(leader).unwrap().process;
-        fleet.wires.wrap_service(leader, ServiceId::Backend, |it| Arc::new(Late(it, process)));
-        let resize = async {
-            fleet.outside.sleep(REST / 10).await;
-            scene.resize(ann(), MB / 100).await
-        };
-        let (state, resized) = join(session.state_after("COMMIT"), resize).await;
-        let held = scene.used_bytes(1).await;
-        assert!(state != "ok" || resized.is_err(), "both succeeded, and it holds {held} bytes");
+        let refusals =
+            [scene.resize(Operator, 10).await.err(), scene.create_another(10).await.err()];
+        for refusal in refusals.map(Option::unwrap) {
+            assert!(refusal.to_string().contains("10 bytes is too small"), "{refusal}");
+        }
     });
 }
 
@@ -743,54 +619,4 @@ fn a_large_row_is_backed_up_in_pieces_and_comes_back_whole() {
             assert_eq!(scene.used_bytes(2).await, 0);
         });
     }
-}
-
-/// The commit comes at one moment after another, and the crash as soon as the new size is recorded.
-#[test]
-fn a_shrinking_is_counted_again_though_the_node_that_took_the_call_crashes() {
-    const SMALL: u64 = MB / 100;
-    play(async |scene| {
-        let (fleet, listing) = (&*scene.fleet, &scene.stack.listing);
-        let control = |machine| listing.nodes.lock()[&machine].control.clone();
-        drop(scene.create(1, 10 * MB, 1).await);
-        let mut raced = 0;
-        for step in 0..30 {
-            scene.used_bytes(1).await;
-            let (witness, _) = fleet.leader_of(PartitionId::ROOT).unwrap();
-            let asked = (witness + 1 + step as usize % 2) % MACHINES;
-            listing.pool.lock().clear();
-            let mut session = SqlSession::new(&scene.fleet, listing, 1);
-            session.enter_by(witness);
-            session.run_script("DELETE FROM t").await.unwrap();
-            assert_eq!(session.state_after(&format!("BEGIN; {}", add(10))).await, "ok");
-            let order = ResizeDatabase { size_bytes: Some(SMALL), tps: None };
-            let (caller, watcher, env) = (control(asked), control(witness), fleet.outside.clone());
-            let resize = async move { caller.resize_database(&ann(), &name(1), order).await };
-            let commit = async {
-                fleet.outside.sleep(step * Duration::from_micros(500)).await;
-                session.state_after("COMMIT").await == "ok"
-            };
-            let crash = async {
-                let is_shrunk = |it: Database| it.size_bytes == SMALL;
-                let shrunk = async move {
-                    while !watcher.state_of(&Operator, &name(1)).await.is_ok_and(is_shrunk) {
-                        env.sleep(Duration::from_micros(200)).await;
-                    }
-                };
-                let seen = fleet.outside.timeout(REST, fleet.on(witness, |_| shrunk)).await;
-                fleet.crash(asked);
-                seen.is_ok()
-            };
-            let (_, (is_committed, was_shrunk)) =
-                join(fleet.on(asked, |_| resize), join(commit, crash)).await;
-            raced += usize::from(is_committed && was_shrunk);
-            fleet.start(asked);
-            fleet.outside.sleep(REST * 5).await;
-            let size_bytes = scene.settle(1).await.size_bytes;
-            assert!(scene.used_bytes(1).await <= size_bytes, "at step {step}");
-            assert!(is_committed || !was_shrunk || size_bytes == SMALL, "at step {step}");
-            scene.resize(ann(), 10 * MB).await.unwrap();
-        }
-        assert!(raced > 0, "the race was missed");
-    });
 }

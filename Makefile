@@ -1,24 +1,39 @@
 # ccache compiles RocksDB once for all profiles and checkouts.
 export PATH := /usr/lib/ccache:$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build quick lint test console clients pools failover-by-name suites s3 upgrade formats seal-format sim scale crash-points model mutants regressions chaos compare regress cuts fuzz siege siege-of-disks bench demo prerequisites
+# No target is a file. `make help` prints the comment above each.
+.PHONY: $(shell sed -n 's/^\([a-z0-9-]*\):.*/\1/p' Makefile)
 
+# The binary that is shipped and measured, target/release/rookery, and the programs that measure it.
 build: prerequisites
 	cargo build --release --workspace
 
-# The same programs in target/quick, for daily work. With the examples, dependencies have the features that the tests give them.
+# The same programs in target/quick, for daily work.
 quick: prerequisites
+	@# With the examples, dependencies have the features that the tests give them.
 	cargo build --profile quick --workspace --lib --bins --examples
 
+# Formatting, and clippy on all code.
 lint: prerequisites
 	cargo fmt --all --check
-	cargo clippy --profile quick --workspace --all-targets -- -D warnings
+	cargo clippy --profile quick --workspace --all-targets --target-dir target/lint -- -D warnings
 
-test: export ROOKERY_BIN = $(CURDIR)/target/release/rookery
-test: lint quick
+# What a change must pass: the lints, and all tests. Those from end to end drive the shipped binary.
+test: prerequisites
 	cargo build --release --workspace --bin rookery
-	cargo test --profile quick --workspace
-	tests/known-issues/run
+	$(MAKE) --jobs 2 --output-sync lint test-programs
+	export ROOKERY_BIN="$(CURDIR)/target/release/rookery"; cargo test --profile quick --workspace && tests/known-issues/run
+
+test-programs:
+	cargo build --profile quick --workspace --all-targets
+
+# A Debian package with the systemd unit, in target/package.
+package: build
+	@scripts/package
+
+# This list.
+help:
+	@awk '/^#/ { sub(/^# ?/, ""); text = text "\n    " $$0; next } /^[a-z0-9-]+:/ && text { sub(/:.*/, ""); print "make " $$0 text } { text = "" }' Makefile
 
 # The console in Chromium, on a fleet at work, and the alert rules under promtool.
 console: build
@@ -39,8 +54,6 @@ failover-by-name: build
 # SQLAlchemy's and Django's own tests, scored against PostgreSQL. For some: make suites SUITES=schema
 suites: build
 	@scripts/suites $(SUITES)
-
-.PHONY: shops
 
 # Real shops check out, beside PostgreSQL. For some of it: make shops SHOPS="oscar --checkouts 200"
 shops: build
@@ -63,8 +76,8 @@ formats: prerequisites
 seal-format:
 	cd tests/formats && for it in [0-9]*; do grep -q " $$it/" seals || sha256sum $$it/* >>seals; done
 
-# A long sweep of the simulator. For other seeds, the first and how many: make sim SIM="5000 100000"
 SIM = 0 2000
+# A long sweep of the simulator. For other seeds, the first and how many: make sim SIM="5000 100000"
 sim: build
 	scripts/sweep kv $(SIM)
 	scripts/sweep split $(SIM)
@@ -116,8 +129,6 @@ cuts: build
 	cargo build --release --workspace --example million
 	@scripts/cuts $(CUTS)
 
-.PHONY: bench-load bench-overflow bench-tenants
-
 # Bulk loads of six shapes, beside PostgreSQL, for about a quarter of an hour. Shorter: BENCH="--runs 1"
 bench-load: build
 	target/release/rookery-bench load --dir /tmp/rookery-bench $(BENCH)
@@ -145,6 +156,7 @@ siege: build
 siege-of-disks: build
 	unshare --map-root-user --mount target/release/rookery-bench siege --dir /tmp/rookery-siege --disks 100 --mixes 2
 
+# Starts a local cluster, and runs it through its paces.
 demo: build
 	@scripts/demo
 

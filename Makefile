@@ -116,6 +116,14 @@ cuts: build
 	cargo build --release --workspace --example million
 	@scripts/cuts $(CUTS)
 
+.PHONY: larkspur
+
+# The highest rate and the fewest nodes, beside PostgreSQL, as root on 32 cores: see docs/larkspur.md.
+# It takes most of an hour. For the highest rates alone, in ten minutes: make larkspur LARKSPUR="--part rate"
+larkspur: build
+	@scripts/install-prerequisites network
+	target/release/rookery-bench fleet larkspur $(LARKSPUR)
+
 .PHONY: bench-load bench-overflow bench-tenants
 
 # Bulk loads of six shapes, beside PostgreSQL, for about a quarter of an hour. Shorter: BENCH="--runs 1"

@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tokio::task::AbortHandle;
-use tokio_postgres::config::{Host, LoadBalanceHosts};
+use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config, Error, NoTls};
+use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::resolver::Resolver;
 
@@ -22,19 +23,32 @@ pub struct Database {
     config: Config,
     /// Asked for the host's address before the system is.
     resolver: Option<Arc<Resolver>>,
+    tls: Option<MakeRustlsConnect>,
 }
 
 impl FromStr for Database {
     type Err = Error;
 
     fn from_str(url: &str) -> Result<Database, Error> {
-        Ok(Database { config: url.parse()?, resolver: None })
+        Ok(Database { config: url.parse()?, resolver: None, tls: None })
     }
 }
 
 impl Database {
     pub fn resolved_by(self, resolver: Option<Arc<Resolver>>) -> Database {
         Database { resolver, ..self }
+    }
+
+    /// Its connections insist on TLS.
+    pub fn secured_by(mut self, tls: MakeRustlsConnect) -> Database {
+        self.config.ssl_mode(SslMode::Require);
+        Database { tls: Some(tls), ..self }
+    }
+
+    /// Its connections start with these options, such as `-c name=value`.
+    pub fn with_options(mut self, options: &str) -> Database {
+        self.config.options(options);
+        self
     }
 
     /// The same database and credentials behind another `host:port`.
@@ -56,7 +70,7 @@ impl Database {
         config.user(self.config.get_user().unwrap_or_default());
         config.password(self.config.get_password().unwrap_or_default());
         config.dbname(self.config.get_dbname().unwrap_or_default());
-        let database = Database { config, resolver: None };
+        let database = Database { config, resolver: None, tls: None };
         Ok(if addresses.len() > 1 { database.giving_up_on_silence() } else { database })
     }
 
@@ -85,6 +99,10 @@ impl Database {
             && let Some(address) = resolver.look_up(host).await
         {
             config.hostaddr(address);
+        }
+        if let Some(tls) = &self.tls {
+            let (client, socket) = config.connect(tls.clone()).await?;
+            return Ok((client, tokio::spawn(socket).abort_handle()));
         }
         let (client, socket) = config.connect(NoTls).await?;
         Ok((client, tokio::spawn(socket).abort_handle()))

@@ -14,6 +14,7 @@ pub mod commits;
 pub mod compare;
 pub mod cuts;
 pub mod database;
+pub mod disk;
 pub mod driver;
 pub mod failover;
 pub mod fleet;

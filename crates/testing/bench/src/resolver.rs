@@ -13,6 +13,7 @@ use tokio::net::UdpSocket;
 use tokio::time::{Instant, timeout};
 
 const REPLY_PATIENCE: Duration = Duration::from_millis(500);
+const FIXED_LIFE: Duration = Duration::from_hours(24 * 365);
 const REPLY_BYTES_MAX: usize = 512;
 
 pub struct Resolver {
@@ -30,6 +31,11 @@ impl Resolver {
     /// Gives `to` from now on, wherever a server answers `from`.
     pub fn redirect(&self, from: IpAddr, to: IpAddr) {
         self.redirects.lock().insert(from, to);
+    }
+
+    /// Gives this address for the host from now on, without asking, as a hosts file would.
+    pub fn fix(&self, host: &str, address: IpAddr) {
+        self.cache.lock().insert(host.to_owned(), (address, Instant::now() + FIXED_LIFE));
     }
 
     /// `None` if no server gives an address.

@@ -10,6 +10,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::disk::Caps;
 use crate::local::{LocalCluster, Status};
 use crate::postgres::{self, STANDBYS, Servers};
 use crate::process::{pinned, printed};
@@ -97,7 +98,8 @@ pub async fn run(options: Options) -> Result<Report> {
 fn start_postgres(stage: &Stage) -> Result<(Servers, String)> {
     let (dir, cores, port) =
         (stage.dir.join("peer"), stage.server_cores.clone(), stage.peer_port());
-    let mut servers = Servers::new(dir, Some(cores), stage.flush_micros, POSTGRES_SETTINGS)?;
+    let mut servers =
+        Servers::new(dir, Some(cores), Caps::of_flushes(stage.flush_micros), POSTGRES_SETTINGS)?;
     servers.start_primary(port)?;
     let address = postgres::delayed(format!("127.0.0.1:{port}"), stage.round_trip.time())?;
     for (name, port) in STANDBYS.into_iter().zip(port + 1..) {

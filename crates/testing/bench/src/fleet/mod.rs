@@ -4,12 +4,14 @@
 //! open loop ([`traffic`]), on a [`shop`] or, if it is a large one, on TPC-C. Some also commit an
 //! [`abuse`]. Afterwards every tenant's data is compared with what it was told, and the [`verdict`]
 //! holds each against the limit. docs/benchmarks.md has the recipes.
+//! [`larkspur`] starts the servers too, and searches for the highest rate and the fewest nodes.
 //!
 //! The [`side`] that hosts them is Rookery or PostgreSQL, and [`machines`] says how noisy those were.
 //! Tenants are created and filled if they do not exist, and are otherwise taken as they are, so a
 //! fleet can be run many times. Several processes can each take a part of one fleet.
 
 mod abuse;
+mod larkspur;
 mod machines;
 mod roll;
 mod shop;
@@ -55,6 +57,8 @@ pub enum Options {
     Load(Fleet),
     /// Load, run every tenant's traffic, and check every tenant's data.
     Run(Run),
+    /// Measure the highest rate and the fewest nodes, for Rookery and for PostgreSQL. See `make larkspur`.
+    Larkspur(larkspur::Options),
     /// Run, while one node of a local cluster becomes slow.
     Slow(slow_node::Options),
     /// Make one report of those that the parts of a fleet printed with --json.
@@ -153,6 +157,7 @@ pub async fn run(options: Options, format: Format) -> Result<()> {
         Options::Run(run) => {
             format.publish(&run.measure(run.fleet.side().await?, async |_| Ok(())).await?)
         }
+        Options::Larkspur(options) => larkspur::run(options, format).await,
         Options::Slow(options) => format.publish(&slow_node::run(options).await?),
         Options::Postgres(machine) => machine.serve().await,
         Options::Probe { listen } => machines::serve_probe(listen).await,
@@ -277,6 +282,7 @@ impl Run {
             end: start + Duration::from_secs(self.seconds.into()),
             begun_unix: SystemTime::now().duration_since(UNIX_EPOCH)?,
             day: Duration::from_secs(self.day_seconds.into()),
+            patience: traffic::PATIENCE,
         })
     }
 }

@@ -8,7 +8,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow};
-use clap::ValueEnum;
+use clap::{Args, FromArgMatches, ValueEnum};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
@@ -97,6 +97,9 @@ pub struct Roll {
     /// holds 30 ms of traffic and at most 128 connections.
     #[arg(long, value_name = "TPS")]
     shops: Option<f64>,
+    /// The large shops have products of this many MiB together, and half of their look-ups are of those.
+    #[arg(long, default_value_t = 0, requires = "shops")]
+    products_mib: u32,
     /// Every tenant sends only this share of its peak, and declares the same plan.
     #[arg(long, default_value_t = 100.0)]
     load_percent: f64,
@@ -180,6 +183,7 @@ pub struct Tenant {
     pub size_bytes: u64,
     pub warehouses: i32,
     pub accounts: usize,
+    pub products: usize,
     #[serde(skip)]
     pub habits: Habits,
     pub document_bytes: usize,
@@ -204,6 +208,12 @@ impl Tenant {
 }
 
 impl Roll {
+    /// What these flags would say, with the defaults of the others.
+    pub fn from_flags(flags: &str) -> Result<Roll> {
+        let command = Roll::augment_args(clap::Command::new("roll").no_binary_name(true));
+        Ok(Roll::from_arg_matches(&command.try_get_matches_from(flags.split_whitespace())?)?)
+    }
+
     pub fn call(&self) -> Plan {
         let each = |group: Group| (0..group.count).map(move |number| self.tenant(group, number));
         Plan { tenants: self.groups().into_values().flat_map(each).collect() }
@@ -263,7 +273,11 @@ impl Roll {
         let is_bulky = matches!(class, Class::Scanning | Class::Sorting | Class::Loading);
         let bulk_rows = if is_bulky { self.bulk_rows } else { 0 };
         let accounts = if class == Class::Large { shop::LARGE_ACCOUNTS } else { shop::ACCOUNTS };
+        let share =
+            self.shops.filter(|_| class == Class::Large).map(|all| honest_tps / all / SHOPS.2);
+        let product_bytes = share.unwrap_or(0.0) * f64::from(self.products_mib) * report::MIB;
         let bytes = warehouses as u64 * WAREHOUSE_BYTES
+            + product_bytes as u64
             + u64::from(document_bytes) * accounts as u64
             + bulk_rows as u64 * abuse::ROW_BYTES;
         // With room to grow while it runs.
@@ -280,6 +294,7 @@ impl Roll {
             size_bytes: size_bytes.unwrap_or(2 * bytes),
             warehouses,
             accounts,
+            products: product_bytes as usize / shop::PRODUCT_BYTES,
             habits: if self.shops.is_some() { Habits::SHOPS } else { Habits::LARKSPUR },
             document_bytes: document_bytes as usize,
             bulk_rows,

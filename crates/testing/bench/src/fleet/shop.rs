@@ -1,17 +1,22 @@
-//! What a small tenant does: it takes payments into accounts, and looks accounts up.
+//! What a small tenant does: it takes payments into accounts, and looks accounts up. A large
+//! one may also have products, which are only read, and which make it larger than a cache.
 //!
 //! A payment is four round trips (BEGIN, UPDATE, INSERT, COMMIT), and a fifth if it also replaces the
 //! account's document. An account counts its payments, so every answer says how far the account has
 //! come. An answer that is behind one acknowledged before it was asked for is a reordering, and ends
 //! the run. The books hold what was acknowledged, and the audit compares them with the database.
 
+use std::ops::Range;
+use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
+use tokio_postgres::binary_copy::BinaryCopyInWriter;
+use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Row, Statement};
 
 use super::roll::{Class, Tenant};
@@ -20,6 +25,9 @@ use crate::driver::{self, Attempt};
 
 pub const ACCOUNTS: usize = 200;
 pub const LARGE_ACCOUNTS: usize = 20_000;
+/// Four fill one of PostgreSQL's pages, and none is large enough for it to store apart.
+pub const PRODUCT_BYTES: usize = 1_950;
+const PRODUCTS_IN_A_COPY: usize = 1_000;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
 
 /// Documents are cut from this, so that they do not compress and need not be remembered.
@@ -34,13 +42,17 @@ fn document(account: usize, payments: i64, bytes: usize) -> &'static [u8] {
     &NOISE[dice.random_range(..NOISE.len() - bytes)..][..bytes]
 }
 
+fn description(seed: u64, product: usize) -> &'static [u8] {
+    document(product, seed as u32 as i64, PRODUCT_BYTES)
+}
+
 pub async fn fill(client: &Client, tenant: &Tenant) -> Result<()> {
     let Tenant { name, accounts, document_bytes, .. } = tenant;
     let script = format!(
-        "DROP TABLE IF EXISTS accounts, payments, documents;
+        "DROP TABLE IF EXISTS accounts, payments, documents, products;
         CREATE TABLE accounts (id integer PRIMARY KEY, owner text NOT NULL,
             balance bigint NOT NULL, payments bigint NOT NULL);
-        CREATE TABLE payments (id bigint PRIMARY KEY, account integer NOT NULL,
+        CREATE TABLE payments (id bigserial PRIMARY KEY, account integer NOT NULL,
             amount bigint NOT NULL);
         INSERT INTO accounts SELECT id, '{name}', 0, 0 FROM generate_series(0, {accounts} - 1) id"
     );
@@ -51,7 +63,30 @@ pub async fn fill(client: &Client, tenant: &Tenant) -> Result<()> {
             INSERT INTO documents SELECT id, '' FROM accounts";
         client.batch_execute(script).await?;
     }
+    if tenant.products > 0 {
+        let script = "CREATE TABLE products (id integer PRIMARY KEY, description bytea NOT NULL)";
+        client.batch_execute(script).await?;
+    }
+    for first in (0..tenant.products).step_by(PRODUCTS_IN_A_COPY) {
+        let products = first..tenant.products.min(first + PRODUCTS_IN_A_COPY);
+        while let Err(error) = copy_products(client, tenant.seed, products.clone()).await {
+            ensure!(Setback::of(&error) == Setback::Retryable, error);
+        }
+    }
     Ok(())
+}
+
+async fn copy_products(
+    client: &Client,
+    seed: u64,
+    products: Range<usize>,
+) -> Result<u64, tokio_postgres::Error> {
+    let sink = client.copy_in("COPY products FROM STDIN (FORMAT binary)").await?;
+    let mut writer = pin!(BinaryCopyInWriter::new(sink, &[Type::INT4, Type::BYTEA]));
+    for product in products {
+        writer.as_mut().write(&[&(product as i32), &description(seed, product)]).await?;
+    }
+    writer.finish().await
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -62,14 +97,15 @@ struct Account {
 
 #[derive(Clone, Copy)]
 pub struct Payment {
-    id: i64,
     account: usize,
     amount: i64,
 }
 
 pub struct Books {
     owner: String,
+    seed: u64,
     accounts: usize,
+    products: usize,
     payments_percent: u32,
     document_bytes: usize,
     pages: Mutex<Pages>,
@@ -82,8 +118,8 @@ struct Pages {
     seen: Vec<i64>,
     /// Documents written since the books were opened. Earlier runs may have used other sizes.
     rewritten: Vec<bool>,
-    last_id: i64,
-    in_doubt: Vec<Payment>,
+    /// Each with the id that it was given.
+    in_doubt: Vec<(i64, Payment)>,
 }
 
 impl Pages {
@@ -97,17 +133,17 @@ impl Pages {
 impl Books {
     pub async fn open(client: &Client, tenant: &Tenant) -> Result<Books> {
         let expected = accounts(client, &tenant.name, tenant.accounts).await?;
-        let last = client.query_typed_one("SELECT coalesce(max(id), 0) FROM payments", &[]).await?;
         let pages = Pages {
             seen: expected.iter().map(|account| account.payments).collect(),
             expected,
             rewritten: vec![false; tenant.accounts],
-            last_id: last.try_get(0)?,
             in_doubt: Vec::new(),
         };
         Ok(Books {
             owner: tenant.name.clone(),
+            seed: tenant.seed,
             accounts: tenant.accounts,
+            products: tenant.products,
             payments_percent: tenant.habits.payments_percent,
             document_bytes: tenant.document_bytes,
             pages: Mutex::new(pages),
@@ -118,9 +154,10 @@ impl Books {
     pub async fn audit(&self, client: &Client, wrong: &mut Vec<String>) -> Result<()> {
         let mut pages = self.pages.lock().clone();
         client.batch_execute("BEGIN READ ONLY").await?;
-        for payment in std::mem::take(&mut pages.in_doubt) {
-            let query = "SELECT 1 FROM payments WHERE id = $1";
-            if client.query_opt(query, &[&payment.id]).await?.is_some() {
+        for (id, payment) in std::mem::take(&mut pages.in_doubt) {
+            let query = "SELECT 1 FROM payments WHERE id = $1 AND account = $2 AND amount = $3";
+            let account = payment.account as i32;
+            if client.query_opt(query, &[&id, &account, &payment.amount]).await?.is_some() {
                 pages.enter(payment);
             }
         }
@@ -176,6 +213,7 @@ async fn accounts(client: &Client, owner: &str, count: usize) -> Result<Vec<Acco
 
 pub enum Request {
     LookUp { account: usize },
+    Browse { product: usize },
     Pay(Payment),
 }
 
@@ -193,6 +231,7 @@ struct Connection {
     credit: Statement,
     record: Statement,
     rewrite: Option<Statement>,
+    browse: Option<Statement>,
 }
 
 impl Connection {
@@ -203,13 +242,17 @@ impl Connection {
         let (look_up, credit, record) = tokio::try_join!(
             client.prepare("SELECT owner, payments FROM accounts WHERE id = $1"),
             client.prepare(credit),
-            client.prepare("INSERT INTO payments VALUES ($1, $2, $3)"),
+            client.prepare("INSERT INTO payments (account, amount) VALUES ($1, $2) RETURNING id"),
         )?;
         let rewrite = match books.document_bytes {
             0 => None,
             _ => Some(client.prepare("UPDATE documents SET body = $2 WHERE account = $1").await?),
         };
-        Ok(Connection { client, look_up, credit, record, rewrite })
+        let browse = match books.products {
+            0 => None,
+            _ => Some(client.prepare("SELECT description FROM products WHERE id = $1").await?),
+        };
+        Ok(Connection { client, look_up, credit, record, rewrite, browse })
     }
 }
 
@@ -231,7 +274,16 @@ impl Teller {
     /// After an error nothing is applied, though a transaction may still be open.
     async fn transact(&self, connection: &Connection, request: &Request) -> Result<Attempt> {
         let (Connection { client, .. }, books) = (connection, &self.books);
-        let (Request::LookUp { account } | Request::Pay(Payment { account, .. })) = *request;
+        let account = match *request {
+            Request::LookUp { account } | Request::Pay(Payment { account, .. }) => account,
+            Request::Browse { product } => {
+                let browse = connection.browse.as_ref().context("the shop has no products")?;
+                let row = client.query_one(browse, &[&(product as i32)]).await?;
+                let is_right = row.try_get::<_, &[u8]>(0)? == description(books.seed, product);
+                ensure!(is_right, "product {product} has another description");
+                return Ok(Attempt::Done);
+            }
+        };
         let (key, floor) = (account as i32, books.pages.lock().seen[account]);
         let &Request::Pay(payment) = request else {
             let row = client.query_one(&connection.look_up, &[&key]).await?;
@@ -241,14 +293,15 @@ impl Teller {
         client.batch_execute("BEGIN").await?;
         let row = client.query_one(&connection.credit, &[&key, &payment.amount]).await?;
         let payments = books.check(&row, floor + 1)?;
-        client.execute(&connection.record, &[&payment.id, &key, &payment.amount]).await?;
+        let id =
+            client.query_one(&connection.record, &[&key, &payment.amount]).await?.try_get(0)?;
         if let Some(rewrite) = &connection.rewrite {
             let body = document(account, payments, books.document_bytes);
             client.execute(rewrite, &[&key, &body]).await?;
         }
         match client.batch_execute("COMMIT").await {
             Err(error) if Setback::of(&error) == Setback::Severed => {
-                books.pages.lock().in_doubt.push(payment);
+                books.pages.lock().in_doubt.push((id, payment));
                 return Ok(Attempt::Unknown);
             }
             committed => committed?,
@@ -263,20 +316,23 @@ impl driver::Client for Teller {
     type Request = Request;
 
     fn next_request(&mut self) -> Request {
-        // The first accounts are the busiest.
-        let Books { accounts, payments_percent, document_bytes, .. } = *self.books;
-        let account = (self.random.random::<f64>().powf(1.5) * accounts as f64) as usize;
+        // The first accounts and products are the busiest.
+        let Books { accounts, products, payments_percent, document_bytes, .. } = *self.books;
+        let place = self.random.random::<f64>().powf(1.5);
+        let account = (place * accounts as f64) as usize;
         if document_bytes == 0 && !self.random.random_ratio(payments_percent, 100) {
-            return Request::LookUp { account };
+            return match products > 0 && self.random.random() {
+                true => Request::Browse { product: (place * products as f64) as usize },
+                false => Request::LookUp { account },
+            };
         }
-        let last_id = &mut self.books.pages.lock().last_id;
-        *last_id += 1;
-        Request::Pay(Payment { id: *last_id, account, amount: self.random.random_range(1..10_000) })
+        Request::Pay(Payment { account, amount: self.random.random_range(1..10_000) })
     }
 
     fn kind(request: &Request) -> &'static str {
         match request {
             Request::LookUp { .. } => "look-up",
+            Request::Browse { .. } => "product",
             Request::Pay(_) => "payment",
         }
     }

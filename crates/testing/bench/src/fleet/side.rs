@@ -13,6 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::roll::{Class, Tenant};
 use crate::database::Database;
+use crate::disk::Caps;
 use crate::local::Api;
 use crate::postgres::{self, STANDBYS, Servers};
 
@@ -33,17 +34,10 @@ pub enum Side {
 }
 
 impl Side {
-    /// Puts each tenant, the busiest first, on the primary with the least load so far.
     pub fn postgres(primaries: &[String], tenants: &[Tenant]) -> Side {
-        let mut tenants = Vec::from_iter(tenants);
-        tenants.sort_by(|a, b| load(b).total_cmp(&load(a)));
-        let mut loads = Vec::from_iter(primaries.iter().map(|primary| (0.0, primary)));
-        let place = |tenant: &Tenant| {
-            let least = loads.iter_mut().min_by(|a, b| f64::total_cmp(&a.0, &b.0))?;
-            least.0 += load(tenant);
-            Some((tenant.name.clone(), least.1.clone()))
-        };
-        Side::Postgres { primaries: Arc::new(tenants.into_iter().filter_map(place).collect()) }
+        let places = place(primaries.len(), tenants).into_iter().map(|it| primaries[it].clone());
+        let names = tenants.iter().map(|it| it.name.clone());
+        Side::Postgres { primaries: Arc::new(names.zip(places).collect()) }
     }
 
     /// Creates the tenant's database if it has none. Returns it twice: as its traffic reaches it,
@@ -82,6 +76,18 @@ impl Side {
     }
 }
 
+/// The primary of each tenant. The busiest comes first, and each goes to the least load so far.
+pub fn place(primaries: usize, tenants: &[Tenant]) -> Vec<usize> {
+    let mut order = Vec::from_iter(0..tenants.len());
+    order.sort_by(|&a, &b| load(&tenants[b]).total_cmp(&load(&tenants[a])));
+    let (mut loads, mut places) = (vec![0.0_f64; primaries], vec![0; tenants.len()]);
+    for at in order {
+        places[at] = (0..primaries).min_by(|&a, &b| loads[a].total_cmp(&loads[b])).unwrap_or(0);
+        loads[places[at]] += load(&tenants[at]);
+    }
+    places
+}
+
 /// Tenants that are mostly idle count for a little, so that they are spread too.
 fn load(tenant: &Tenant) -> f64 {
     if matches!(tenant.class, Class::Waking | Class::Idle) { 0.01 } else { tenant.peak_tps }
@@ -112,7 +118,7 @@ impl PostgresMachine {
         let port: u16 = own.rsplit_once(':').context("a primary needs a port")?.1.parse()?;
         let (mut terminated, mut interrupted) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        let mut servers = Servers::new(dir, None, flush_micros, SETTINGS)?;
+        let mut servers = Servers::new(dir, None, Caps::of_flushes(flush_micros), SETTINGS)?;
         servers.start_primary(port)?;
         for (name, offset) in STANDBYS.into_iter().zip(1u16..) {
             let mate = index / 3 * 3 + (index + usize::from(offset)) % 3;

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::roll::{Class, Tenant};
 use crate::driver::{Attempt, Client};
 
-/// After this a transaction is given up. Every miss is counted as having taken so long.
+/// No transaction is pursued for longer. Every miss is counted as having taken so long.
 pub const PATIENCE: Duration = Duration::from_secs(10);
 /// A flood's backlog would otherwise outlast the run.
 const FLOOD_PATIENCE: Duration = Duration::from_millis(500);
@@ -25,6 +25,8 @@ const FLOOD_PATIENCE: Duration = Duration::from_millis(500);
 const ANSWER_GRACE: Duration = Duration::from_secs(120);
 /// A connection with nothing to do for this long may hang up.
 const REST_MIN: Duration = Duration::from_secs(1);
+/// Pools stay open this long after the end, so that their closing delays nobody.
+const LINGER: Duration = Duration::from_millis(200);
 /// Of its peak, what a tenant sends when it is at its quietest.
 const TROUGH: f64 = 0.1;
 const VISIT_INTERVAL_SECONDS: f64 = 120.0;
@@ -37,6 +39,8 @@ pub struct Clock {
     pub end: Instant,
     pub begun_unix: Duration,
     pub day: Duration,
+    /// After this a transaction is given up.
+    pub patience: Duration,
 }
 
 /// One transaction that was due while measuring.
@@ -46,6 +50,8 @@ pub struct Sample {
     pub second: u16,
     pub micros: u32,
     pub is_done: bool,
+    /// How late this program sent it, though a connection was free.
+    pub lag_micros: u32,
 }
 
 pub struct Traffic {
@@ -78,15 +84,18 @@ impl Traffic {
     }
 
     async fn keep_busy(self: Arc<Self>, mut client: impl Client) -> Result<Vec<Sample>> {
-        let patience = if self.class == Class::Flooding { FLOOD_PATIENCE } else { PATIENCE };
+        let patience =
+            if self.class == Class::Flooding { FLOOD_PATIENCE } else { self.clock.patience };
         let mut samples = Vec::new();
         while let Some(due) = self.next_arrival() {
             let idle = due.saturating_duration_since(Instant::now());
             if idle > REST_MIN && self.class == Class::Waking {
                 client.hang_up();
             }
+            let mut lag_micros = 0;
             if !idle.is_zero() {
                 sleep_until(due).await;
+                lag_micros = due.elapsed().as_micros() as u32;
             }
             let request = client.next_request();
             let (mut attempt, mut attempts) = (Attempt::Refused, 0);
@@ -101,8 +110,11 @@ impl Traffic {
             let took = if is_done && !was_refused { due.elapsed().min(PATIENCE) } else { PATIENCE };
             if let Some(since) = due.checked_duration_since(self.clock.start) {
                 let (second, micros) = (since.as_secs() as u16, took.as_micros() as u32);
-                samples.push(Sample { second, micros, is_done });
+                samples.push(Sample { second, micros, is_done, lag_micros });
             }
+        }
+        if self.class != Class::Waking {
+            sleep_until(self.clock.end + LINGER).await;
         }
         Ok(samples)
     }

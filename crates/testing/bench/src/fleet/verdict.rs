@@ -17,7 +17,7 @@ use super::roll::{Class, Tenant};
 use super::traffic::{PATIENCE, Sample};
 use crate::report;
 
-const LIMIT_MICROS: u32 = 50_000;
+pub const LIMIT_MICROS: u32 = 50_000;
 const MISS_MICROS: u32 = PATIENCE.as_micros() as u32;
 const LATE_SECONDS_SHOWN: usize = 12;
 
@@ -110,12 +110,12 @@ pub struct Group {
     pub last_within_limit_from_second: Option<usize>,
 }
 
-fn millis(micros: u32) -> f64 {
+pub fn millis(micros: u32) -> f64 {
     f64::from(micros) / 1000.0
 }
 
 /// By nearest rank. Zero if there is nothing.
-fn percentile<T: Copy + Default>(sorted: &[T], percent: usize) -> T {
+pub fn percentile<T: Copy + Default>(sorted: &[T], percent: usize) -> T {
     let rank = (sorted.len() * percent).div_ceil(100);
     rank.checked_sub(1).map_or_else(T::default, |index| sorted[index])
 }

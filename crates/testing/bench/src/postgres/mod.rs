@@ -1,10 +1,10 @@
 //! PostgreSQL servers to compare with: primaries with quorum commit, and their standbys, on a disk
-//! that flushes no faster than Rookery's simulated one. They let anybody in without a password.
+//! as slow as Rookery's simulated one. Only tenants that come by TLS need a password.
 
 mod delay;
 
 use std::fs;
-use std::os::unix::fs::{MetadataExt, chown};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 
+use crate::disk::{Caps, Disk};
 use crate::process::{pinned, printed};
 pub use delay::delayed;
 
@@ -50,18 +51,15 @@ pub struct Servers {
     cores: Option<String>,
     /// PostgreSQL refuses to run as root.
     owner: Option<(u32, u32)>,
+    host: String,
+    disk: Disk,
     settings: String,
     running: Vec<Child>,
 }
 
 impl Servers {
     /// Creates `dir`. The `settings` are lines of postgresql.conf, and override the usual ones.
-    pub fn new(
-        dir: PathBuf,
-        cores: Option<String>,
-        flush_micros: u32,
-        settings: &str,
-    ) -> Result<Servers> {
+    pub fn new(dir: PathBuf, cores: Option<String>, caps: Caps, settings: &str) -> Result<Servers> {
         let owner = geteuid().is_root().then(|| fs::metadata("/var/lib/postgresql")).transpose()?;
         let owner = owner.map(|home| (home.uid(), home.gid()));
         fs::create_dir(&dir).with_context(|| format!("create {}", dir.display()))?;
@@ -71,21 +69,45 @@ impl Servers {
         let newest = versions.flatten().map(|version| version.path()).max();
         let programs = newest.context("install postgresql")?.join("bin");
 
-        let (source, shim) = (dir.join("slow_flush.c"), dir.join("slow_flush.so"));
-        fs::write(&source, include_str!("slow_flush.c"))?;
-        let compile = ["-O2", "-shared", "-fPIC", &format!("-DFLUSH_MICROS={flush_micros}"), "-o"];
-        printed(Command::new("cc").args(compile).args([&shim, &source]))?;
+        let (host, disk) = ("127.0.0.1".to_owned(), Disk::create(&dir, caps)?);
         let settings = format!("{SETTINGS}{settings}\n");
-        Ok(Servers { dir, programs, cores, owner, settings, running: Vec::new() })
+        Ok(Servers { dir, programs, cores, owner, host, disk, settings, running: Vec::new() })
+    }
+
+    /// Has the servers that start from now on listen at this address alone.
+    pub fn listen_at(&mut self, host: String) {
+        self.set(&format!("listen_addresses = '{host}'"));
+        self.host = host;
+    }
+
+    /// Adds lines of postgresql.conf, for the servers that start from now on.
+    pub fn set(&mut self, settings: &str) {
+        self.settings += &format!("{settings}\n");
+    }
+
+    /// Has the servers that start from now on offer TLS. Both are in PEM.
+    pub fn offer_tls(&mut self, certificate: &str, key: &str) -> Result<()> {
+        for (setting, pem) in [("ssl_cert_file", certificate), ("ssl_key_file", key)] {
+            let path = self.dir.join(setting);
+            fs::write(&path, pem)?;
+            fs::set_permissions(&path, fs::Permissions::from_mode(0o600))?;
+            self.owner.map(|(user, group)| chown(&path, Some(user), Some(group))).transpose()?;
+            self.set(&format!("ssl = on\n{setting} = '{}'", path.display()));
+        }
+        Ok(())
+    }
+
+    pub fn disk(&self) -> &Disk {
+        &self.disk
     }
 
     pub fn start_primary(&mut self, port: u16) -> Result<()> {
         let initdb = "-D primary -U postgres -A trust -E UTF8 --locale=C --no-sync";
         printed(self.command(&self.programs.join("initdb")).args(initdb.split(' ')))?;
-        let access = "host all all all trust\nhost replication all all trust\n";
+        let access = "host all postgres all trust\nhostssl all all all scram-sha-256\n\
+            host all all all trust\nhost replication all all trust\n";
         fs::write(self.dir.join("primary/pg_hba.conf"), access)?;
-        let quorum = format!("ANY 1 ({})", STANDBYS.map(|name| format!("\"{name}\"")).join(","));
-        self.serve("primary", port, &format!("synchronous_standby_names = '{quorum}'"))
+        self.serve("primary", port, &format!("synchronous_standby_names = '{}'", quorum()))
     }
 
     /// Waits for the primary, at `HOST:PORT`, and copies it. The name is one of [`STANDBYS`].
@@ -122,9 +144,9 @@ impl Servers {
         let settings = format!("{}port = {port}\n{setting}\n", self.settings);
         fs::write(self.dir.join(name).join("postgresql.conf"), settings)?;
         let mut server = self.command(&self.programs.join("postgres"));
-        server.args(["-D", name]).env("LD_PRELOAD", self.dir.join("slow_flush.so"));
+        self.disk.impose_on(server.args(["-D", name]));
         self.running.push(server.stderr(Stdio::null()).spawn()?);
-        await_server(&format!("127.0.0.1:{port}"))
+        await_server(&format!("{}:{port}", self.host))
     }
 }
 
@@ -136,6 +158,11 @@ impl Drop for Servers {
             let _ = server.wait();
         }
     }
+}
+
+/// The value of `synchronous_standby_names`.
+pub fn quorum() -> String {
+    format!("ANY 1 ({})", STANDBYS.map(|name| format!("\"{name}\"")).join(","))
 }
 
 pub fn url(address: &str, database: &str) -> String {

@@ -14,6 +14,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::Stage;
+use crate::disk::Caps;
 use crate::postgres::{self, STANDBYS, Servers};
 
 const BOUNCERS: usize = 4;
@@ -32,8 +33,8 @@ impl Peer {
     /// Takes four ports from `port` on.
     pub fn start(stage: &Stage, port: u16, pools: bool) -> Result<Peer> {
         let (dir, cores) = (stage.dir.join("peer"), Some(stage.server_cores.clone()));
-        let servers =
-            Servers::new(dir, cores, stage.flush_micros, "listen_addresses = '127.0.0.1'")?;
+        let caps = Caps::of_flushes(stage.flush_micros);
+        let servers = Servers::new(dir, cores, caps, "listen_addresses = '127.0.0.1'")?;
         let distant =
             |port| postgres::delayed(format!("127.0.0.1:{port}"), stage.round_trip.time());
         let remote = [distant(port + 1)?, distant(port)?];

@@ -1,0 +1,289 @@
+//! The measure: how much of Larkspur's traffic fits on how few nodes, for Rookery and for PostgreSQL.
+//! docs/larkspur.md has the method.
+//!
+//! Both sides stand on one [`rig`] and one [`network`]. A [`site`] is a side's cluster with the
+//! tenants in it. The [`search`] chooses trials to run there, and the [`judge`] says which pass.
+
+mod judge;
+mod network;
+mod postgres;
+mod rig;
+mod rookery;
+mod search;
+mod site;
+mod summary;
+
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use serde::Serialize;
+use tokio::time::{Instant, sleep};
+
+use self::rig::{Rig, Shape};
+use self::search::{NodeSearch, RateSearch, rate_at};
+use self::site::{Cluster, Outcome, Site, Trial};
+use self::summary::{Finding, Summary};
+use super::roll::{Class, Roll, Tenant};
+use crate::report::Format;
+
+const COPIES: usize = 3;
+/// Tenants declare the plans that they need at this rate, whatever they then send.
+const PEAK_TPS: u32 = 60_000;
+const WARMUP_SECONDS: u16 = 3;
+/// Caches are cold after the load, and leaders are not yet balanced.
+const FIRST_WARMUP_SECONDS: u16 = 15;
+/// After a node is lost, nothing is judged for this long.
+const RECOVERY_SECONDS: u16 = 10;
+/// How many void trials of a run are repeated. Any more void the run.
+const REPEATS: u32 = 3;
+const WINDOW_SECONDS: u16 = 30;
+const STATUS_PAUSE: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// What to find [default: all]
+    #[arg(long, value_delimiter = ',')]
+    part: Vec<Part>,
+    /// For whom [default: both]
+    #[arg(long, value_delimiter = ',')]
+    side: Vec<Side>,
+    #[command(flatten)]
+    shape: Shape,
+    /// Decides the tenants and their traffic.
+    #[arg(long, default_value_t = 1)]
+    seed: u32,
+    /// 520 of them have lasting traffic, and a fifth wake now and then.
+    #[arg(long, default_value_t = 9_000, value_parser = clap::value_parser!(u32).range(650..))]
+    tenants: u32,
+    /// The size of the large tenants' products together.
+    #[arg(long, default_value_t = 3_072)]
+    products_mib: u32,
+    /// How long a trial is judged for.
+    #[arg(long, default_value_t = 15, value_parser = clap::value_parser!(u16).range(1..=600))]
+    seconds: u16,
+    /// The search for the highest rate starts here.
+    #[arg(long, default_value_t = 8_000, value_name = "TPS")]
+    first_rate: u32,
+    /// It stops after so many trials.
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
+    trials: u32,
+    /// The rate for which the fewest nodes are sought, and at which the autopilot flies.
+    #[arg(long, default_value_t = 24_000, value_name = "TPS", value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    /// The fewest nodes to try.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..))]
+    nodes_min: u8,
+    /// The most nodes to try, and those that the autopilot has.
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u8).range(3..=100))]
+    nodes_max: u8,
+    /// A side's search for the fewest nodes tries no count that would end later than this.
+    #[arg(long, default_value_t = 14)]
+    minutes: u64,
+    /// The tenants start on so many of the autopilot's nodes [default: all]
+    #[arg(long, value_name = "NODES", value_parser = clap::value_parser!(u8).range(3..))]
+    from: Option<u8>,
+    /// How long the autopilot has.
+    #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u16).range(30..=7200))]
+    autopilot_seconds: u16,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Part {
+    /// The highest rate on three nodes.
+    Rate,
+    /// The fewest nodes for --rate, with and without losing the busiest.
+    Nodes,
+    /// The nodes at which the autopilot settles.
+    Autopilot,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Side {
+    Rookery,
+    Postgres,
+}
+
+impl fmt::Display for Side {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(if *self == Side::Rookery { "Rookery" } else { "PostgreSQL" })
+    }
+}
+
+fn or_all<T: ValueEnum>(chosen: &[T]) -> &[T] {
+    if chosen.is_empty() { T::value_variants() } else { chosen }
+}
+
+pub async fn run(options: Options, format: Format) -> Result<()> {
+    let (began, parts) = (Instant::now(), or_all(&options.part));
+    let Options { nodes_min, nodes_max, from, seed, tenants, products_mib, .. } = options;
+    ensure!(nodes_min <= nodes_max, "--nodes-min is above --nodes-max");
+    ensure!(from <= Some(nodes_max), "--from is above --nodes-max");
+    let nodes = if parts == [Part::Rate] { COPIES } else { nodes_max.into() };
+    let Some(rig) = Rig::enter(options.shape.clone(), nodes).await? else { return Ok(()) };
+    let flags = format!(
+        "--tenants {tenants} --shops {PEAK_TPS} --products-mib {products_mib} --seed {seed}"
+    );
+    let mut tenants = Roll::from_flags(&flags)?.call().tenants;
+    tenants.sort_by_key(|it| it.class != Class::Large);
+    let summary = Summary { setting: options.setting(), ..Summary::default() };
+    eprintln!("{}", summary.setting);
+    let mut run = Run { options: &options, rig: &rig, tenants, summary, repeats: 0 };
+    for part in parts {
+        for &side in or_all(&options.side) {
+            let finding = match (part, side) {
+                (Part::Rate, _) => run.highest_rate(side).await?,
+                (Part::Nodes, _) => run.fewest_nodes(side).await?,
+                (Part::Autopilot, Side::Rookery) => run.autopilot().await?,
+                (Part::Autopilot, Side::Postgres) => Finding::NoAutopilot,
+            };
+            eprintln!("{side}: {finding}");
+            run.summary.findings.push((side, finding));
+        }
+    }
+    run.summary.seconds = began.elapsed().as_secs();
+    format.publish(&run.summary)?;
+    ensure!(run.summary.void.is_empty(), "the run is void");
+    Ok(())
+}
+
+impl Options {
+    fn setting(&self) -> String {
+        let Options { seed, tenants, products_mib, seconds, .. } = self;
+        let Shape { node_cores, node_mib, disk, .. } = &self.shape;
+        format!(
+            "Larkspur, seed {seed}: {tenants} tenants, {products_mib} MiB of products, trials of {seconds} s.\n\
+            Nodes of {node_cores} cores and {node_mib} MiB, {:?} apart; flushes of {} us, {} of them and {} MiB a second.",
+            network::ROUND_TRIP,
+            disk.flush_micros,
+            disk.iops,
+            disk.mib,
+        )
+    }
+
+    fn trial(&self, tps: u32, round: u32, is_first: bool) -> Trial {
+        let warmup_seconds = if is_first { FIRST_WARMUP_SECONDS } else { WARMUP_SECONDS };
+        Trial { tps, round, warmup_seconds, seconds: self.seconds, loss: None }
+    }
+}
+
+struct Run<'a> {
+    options: &'a Options,
+    rig: &'a Rig,
+    tenants: Vec<Tenant>,
+    summary: Summary,
+    repeats: u32,
+}
+
+impl Run<'_> {
+    async fn try_out(&mut self, site: &mut Site<'_>, mut trial: Trial) -> Result<Outcome> {
+        loop {
+            let outcome = site.run(trial).await?;
+            eprintln!("  {outcome}");
+            if outcome.void.is_none() || self.repeats == REPEATS {
+                self.summary.void.extend(outcome.void.clone());
+                return Ok(outcome);
+            }
+            self.repeats += 1;
+            // Other tenants wake, since those are now in memory. A node that was lost stays lost.
+            let round = trial.round + 16;
+            trial = Trial { round, warmup_seconds: WARMUP_SECONDS, loss: None, ..trial };
+        }
+    }
+
+    async fn highest_rate(&mut self, side: Side) -> Result<Finding> {
+        let mut site = Site::open(self.rig, side, COPIES, &self.tenants).await?;
+        let mut search = RateSearch::from_rate(self.options.first_rate);
+        let mut outcomes: Vec<Outcome> = Vec::new();
+        while let Some(step) = search.next().filter(|_| outcomes.len() < self.options.trials as _) {
+            let round = outcomes.iter().filter(|it| it.tps == rate_at(step)).count() as u32;
+            let trial = self.options.trial(rate_at(step), round, outcomes.is_empty());
+            let outcome = self.try_out(&mut site, trial).await?;
+            search.record(step, outcome.verdict.passes());
+            outcomes.push(outcome);
+        }
+        self.summary.wrong.extend(site.audit().await?);
+        let last = |step: Option<u32>, passes| {
+            let is_wanted =
+                |it: &&Outcome| Some(it.tps) == step.map(rate_at) && it.verdict.passes() == passes;
+            outcomes.iter().rfind(is_wanted).cloned().map(Box::new)
+        };
+        let ((low, high), is_confirmed) = (search.bounds(), search.next().is_none());
+        Ok(Finding::Rate { passing: last(low, true), failing: last(high, false), is_confirmed })
+    }
+
+    /// Each count is a new cluster, so that none inherits another's placement.
+    async fn fewest_nodes(&mut self, side: Side) -> Result<Finding> {
+        let Options { rate: tps, nodes_min, nodes_max, minutes, .. } = *self.options;
+        let mut whole = NodeSearch::between(nodes_min.into(), nodes_max.into());
+        let mut after_loss = whole;
+        let (deadline, mut longest) =
+            (Instant::now() + Duration::from_mins(minutes), Duration::ZERO);
+        while let Some(nodes) = whole.next().or(after_loss.next()) {
+            let began = Instant::now();
+            if began + longest > deadline {
+                break;
+            }
+            let mut site = Site::open(self.rig, side, nodes, &self.tenants).await?;
+            let mut outcome = self.try_out(&mut site, self.options.trial(tps, 0, true)).await?;
+            if !outcome.verdict.passes() {
+                outcome = self.try_out(&mut site, self.options.trial(tps, 1, false)).await?;
+            }
+            let mut passes = outcome.verdict.passes();
+            whole.record(nodes, passes);
+            if passes && after_loss.is_open_at(nodes) {
+                eprintln!("  killing node {}", outcome.busiest());
+                let loss = Some((outcome.busiest(), RECOVERY_SECONDS));
+                let trial = Trial { loss, ..self.options.trial(tps, 2, false) };
+                passes = self.try_out(&mut site, trial).await?.verdict.passes();
+            }
+            after_loss.record(nodes, passes);
+            self.summary.wrong.extend(site.audit().await?);
+            longest = longest.max(began.elapsed());
+        }
+        Ok(Finding::Nodes { tps, whole, after_loss })
+    }
+
+    /// The pools stay open throughout. In the end, the nodes that are said to be unused are killed.
+    async fn autopilot(&mut self) -> Result<Finding> {
+        let Options { rate: tps, nodes_max, from, autopilot_seconds: seconds, .. } = *self.options;
+        let (all, from) = (usize::from(nodes_max), usize::from(from.unwrap_or(nodes_max)));
+        let mut site = Site::open(self.rig, Side::Rookery, from, &self.tenants).await?;
+        let Cluster::Rookery(cluster) = &mut site.cluster else { unreachable!() };
+        cluster.grow(self.rig, all)?;
+        let running = site.start(Trial { seconds, ..self.options.trial(tps, 0, true) }).await?;
+        let Cluster::Rookery(cluster) = &site.cluster else { unreachable!() };
+        let (mut unused, mut since_second) = (Vec::from_iter(from..all), 0);
+        while Instant::now() + STATUS_PAUSE < running.clock.end {
+            sleep(STATUS_PAUSE).await;
+            // An overloaded cluster may not answer.
+            if let Some(now) = cluster.unused_nodes().ok().filter(|now| *now != unused) {
+                (unused, since_second) = (now, running.clock.start.elapsed().as_secs());
+                eprintln!("  second {since_second}: {} nodes are in use", all - unused.len());
+            }
+        }
+        let windows = (0..seconds / WINDOW_SECONDS).map(|it| it * WINDOW_SECONDS);
+        let windows = Vec::from_iter(windows.map(|first| first..first + WINDOW_SECONDS));
+        let verdicts = running.judge(&windows).await?;
+        for (window, verdict) in windows.iter().zip(&verdicts) {
+            eprintln!("  seconds {window:?}: {verdict}");
+            self.summary.void.extend(verdict.void(&[], 0.0));
+        }
+        for &node in &unused {
+            site.kill(node).await?;
+        }
+        let last = self.try_out(&mut site, self.options.trial(tps, 1, true)).await?;
+        self.summary.wrong.extend(site.audit().await?);
+        Ok(Finding::Autopilot {
+            tps,
+            from,
+            nodes: all - unused.len(),
+            since_second,
+            windows: windows.len(),
+            windows_over: verdicts.iter().filter(|it| !it.passes()).count(),
+            holds: last.verdict.passes(),
+        })
+    }
+}

@@ -1,0 +1,188 @@
+//! Rookery's side: `rookery node` with its default settings, and clients that come by name.
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+use super::network::address_of;
+use super::rig::{Rig, ZONE};
+use crate::database::Database;
+use crate::disk::Disk;
+use crate::fleet::roll::{Class, Tenant};
+use crate::local::Api;
+use crate::process::{pinned, printed};
+
+/// The first node's. The operator is beside it, and no round trip away.
+const API: &str = "http://127.0.0.1:7100";
+const API_PORT: usize = 7100;
+const CALLS_AT_ONCE: usize = 48;
+const START_PATIENCE: Duration = Duration::from_secs(60);
+const POLL_PAUSE: Duration = Duration::from_millis(100);
+
+pub struct Cluster {
+    dir: PathBuf,
+    program: PathBuf,
+    token: String,
+    nodes: Vec<Node>,
+}
+
+struct Node {
+    process: Child,
+    disk: Disk,
+    log: PathBuf,
+}
+
+impl Node {
+    fn kill(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+#[derive(Deserialize)]
+struct Status {
+    nodes: Vec<NodeStatus>,
+}
+
+#[derive(Deserialize)]
+struct NodeStatus {
+    id: serde_json::Value,
+    up: bool,
+    replicas: u64,
+    sessions: u64,
+    holds_directory: bool,
+}
+
+impl Cluster {
+    pub fn start(rig: &Rig, dir: &Path, nodes: usize) -> Result<Cluster> {
+        let secret = format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>());
+        for (name, text) in [("secret", &secret), ("chain", &rig.certificate), ("key", &rig.key)] {
+            fs::write(dir.join(name), text)?;
+        }
+        let program = rig.shape.rookery.path()?;
+        let program = program.canonicalize().with_context(|| program.display().to_string())?;
+        let mut cluster =
+            Cluster { dir: dir.to_owned(), program, token: String::new(), nodes: Vec::new() };
+        (0..nodes).try_for_each(|_| cluster.start_node(rig))?;
+        cluster.insist(|it| it.operate("init --secret-file secret"))?;
+        let token = cluster.operate("token --secret-file secret")?;
+        cluster.token = String::from_utf8(token)?.trim().to_owned();
+        cluster.grow(rig, nodes)?;
+        Ok(cluster)
+    }
+
+    /// Returns once so many are up.
+    pub fn grow(&mut self, rig: &Rig, nodes: usize) -> Result<()> {
+        (self.nodes.len()..nodes).try_for_each(|_| self.start_node(rig))?;
+        self.insist(|it| {
+            let up = it.status()?.iter().filter(|node| node.up).count();
+            ensure!(up == nodes, "{up} of {nodes} nodes are up");
+            Ok(())
+        })
+    }
+
+    fn start_node(&mut self, rig: &Rig) -> Result<()> {
+        let (index, shape) = (self.nodes.len(), &rig.shape);
+        let (address, home) = (address_of(index), self.dir.join(index.to_string()));
+        fs::create_dir(&home)?;
+        let disk = Disk::create(&home, shape.disk)?;
+        let logs = shape.logs.as_ref().unwrap_or(&self.dir);
+        fs::create_dir_all(logs)?;
+        let log = logs.join(format!("node{index}.log"));
+        let seeds = [0, 1, 2].map(|node| address_of(node).to_string()).join(",");
+        let (api_port, cores, mib) = (API_PORT + index, shape.node_cores, shape.node_mib);
+        let words = format!(
+            "node --data-dir {index}/data --name node{index} --advertise {address} --join {seeds}
+            --listen {address}:7000 --api-listen 127.0.0.1:{api_port} --secret-file secret
+            --dns-zone {ZONE} --dns-listen {address}:53 --tls-chain chain --tls-key key
+            --cores {cores} --memory {mib}MiB"
+        );
+        let mut command = pinned(&rig.core_list_of(index), &self.program);
+        command.args(words.split_whitespace()).current_dir(&self.dir);
+        // Nothing in the caller's environment may tune it.
+        command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+        disk.impose_on(command.stderr(File::options().create(true).append(true).open(&log)?));
+        self.nodes.push(Node { process: command.spawn()?, disk, log });
+        Ok(())
+    }
+
+    fn insist<T>(&mut self, attempt: impl Fn(&Cluster) -> Result<T>) -> Result<T> {
+        let deadline = Instant::now() + START_PATIENCE;
+        loop {
+            self.check_running(&[])?;
+            match attempt(self) {
+                Err(_) if Instant::now() < deadline => std::thread::sleep(POLL_PAUSE),
+                result => return result,
+            }
+        }
+    }
+
+    /// Fails if a node has ended by itself.
+    pub fn check_running(&mut self, killed: &[usize]) -> Result<()> {
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            if let Some(status) = node.process.try_wait()?.filter(|_| !killed.contains(&index)) {
+                let log = fs::read_to_string(&node.log)?;
+                let last = log.lines().next_back().unwrap_or_default();
+                anyhow::bail!("node {index} ended ({status}): {last}");
+            }
+        }
+        Ok(())
+    }
+
+    fn operate(&self, words: &str) -> Result<Vec<u8>> {
+        let mut command = Command::new(&self.program);
+        command.args(words.split(' ')).current_dir(&self.dir);
+        printed(command.env("ROOKERY_API", API).env("ROOKERY_TOKEN", &self.token))
+            .with_context(|| format!("rookery {words}"))
+    }
+
+    fn status(&self) -> Result<Vec<NodeStatus>> {
+        Ok(serde_json::from_slice::<Status>(&self.operate("fleet status --json")?)?.nodes)
+    }
+
+    /// Those with no replica, not even the directory's, and no session.
+    pub fn unused_nodes(&self) -> Result<Vec<usize>> {
+        let mut status = self.status()?;
+        status.retain(|it| it.up && it.replicas + it.sessions == 0 && !it.holds_directory);
+        let is_unused = |index: &usize| status.iter().any(|it| it.id == format!("node{index}"));
+        Ok((0..self.nodes.len()).filter(is_unused).collect())
+    }
+
+    pub fn create(&self, tenants: &[Tenant]) -> Result<Vec<Database>> {
+        let name_servers = (0..self.nodes.len()).map(|it| SocketAddr::new(address_of(it), 53));
+        let api = Api::new(API, &self.token).with_name_servers(name_servers.collect());
+        let create = |it: &Tenant| api.obtain(&it.name, it.size_bytes, it.tps);
+        // The large ones come first and one by one, as they would have come over the years.
+        let (large, small) =
+            tenants.split_at(tenants.partition_point(|it| it.class == Class::Large));
+        let mut databases = large.iter().map(create).collect::<Result<Vec<_>>>()?;
+        std::thread::scope(|scope| {
+            let shares = small.chunks(small.len().div_ceil(CALLS_AT_ONCE).max(1));
+            let callers =
+                shares.map(|share| scope.spawn(|| Result::from_iter(share.iter().map(create))));
+            for caller in Vec::from_iter(callers) {
+                databases.extend::<Vec<_>>(caller.join().expect("a caller does not panic")?);
+            }
+            Ok(databases)
+        })
+    }
+
+    pub fn machines(&self) -> Vec<(Vec<i32>, &Disk)> {
+        self.nodes.iter().map(|node| (vec![node.process.id() as i32], &node.disk)).collect()
+    }
+
+    pub fn kill(&mut self, node: usize) {
+        self.nodes[node].kill();
+    }
+}

@@ -1,0 +1,333 @@
+//! One side's cluster with all the tenants in it, and the trials that are run there.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use procfs::{CurrentSI, KernelStats};
+use serde::Serialize;
+use tempfile::TempDir;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{Instant, sleep_until};
+
+use super::judge::Verdict;
+use super::rig::Rig;
+use super::{Side, network, postgres, rookery};
+use crate::database::Database;
+use crate::disk::{Caps, Counts, Disk};
+use crate::fleet::roll::{Class, Tenant};
+use crate::fleet::shop::{self, Books, Teller};
+use crate::fleet::traffic::{Clock, Sample, Traffic};
+use crate::fleet::verdict::{millis, percentile};
+use crate::process::Processes;
+use crate::report::MIB;
+
+/// How many tenants are filled, connected or audited at once, for each node.
+const AT_ONCE: usize = 24;
+const LARGE_FILLED_AT_ONCE: usize = 3;
+const CONNECT_PATIENCE: Duration = Duration::from_secs(60);
+/// Short, so that an overloaded trial leaves little behind for the next.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// PostgreSQL accepts it too, and ignores it.
+const NOT_RETIRABLE: &str = "-c rookery.retire_connection=off";
+
+pub enum Cluster {
+    Rookery(rookery::Cluster),
+    Postgres(postgres::Cluster),
+}
+
+pub struct Site<'a> {
+    rig: &'a Rig,
+    pub cluster: Cluster,
+    tenants: Vec<Tenant>,
+    shops: Vec<(Database, Arc<Books>)>,
+    killed: Vec<usize>,
+    _dir: TempDir,
+}
+
+/// Traffic that is under way.
+pub struct Running {
+    pub clock: Clock,
+    tenants: Vec<Tenant>,
+    samples: Vec<JoinHandle<Result<Vec<Sample>>>>,
+}
+
+impl Running {
+    /// Waits for its end, and judges each of the stretches.
+    pub async fn judge(self, stretches: &[Range<u16>]) -> Result<Vec<Verdict>> {
+        let mut samples = Vec::new();
+        for (tenant, sent) in self.tenants.iter().zip(self.samples) {
+            samples.push(sent.await?.with_context(|| tenant.name.clone())?);
+        }
+        Ok(stretches.iter().map(|it| Verdict::of(&self.tenants, &samples, it.clone())).collect())
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Trial {
+    pub tps: u32,
+    /// How many trials of this rate came before. With the rate and the seed, it decides the traffic.
+    pub round: u32,
+    pub warmup_seconds: u16,
+    pub seconds: u16,
+    /// The node that is killed after the warm-up, and for how many seconds nothing is then judged.
+    pub loss: Option<(usize, u16)>,
+}
+
+#[derive(Clone, Serialize)]
+pub struct Outcome {
+    pub tps: u32,
+    pub verdict: Verdict,
+    pub void: Option<String>,
+    /// Of all the nodes together, for one transaction.
+    pub cpu_micros: f64,
+    /// Of each node's cores, by its own processes.
+    pub busy_percent: Vec<f64>,
+    /// These two are means over the nodes.
+    flushes_per_second: f64,
+    mib_per_second: f64,
+    round_trip_ms: (f64, f64),
+}
+
+struct Reading {
+    cpu: Vec<Duration>,
+    disks: Counts,
+    stolen_seconds: f64,
+}
+
+/// Runs so many at once, each as a task, and returns their results in order.
+async fn at_once<T: Send + 'static>(
+    count: usize,
+    jobs: impl Iterator<Item = impl Future<Output = Result<T>> + Send + 'static>,
+) -> Result<Vec<T>> {
+    let tasks = jobs.enumerate().map(async |(at, job)| anyhow::Ok((at, tokio::spawn(job).await??)));
+    let mut done: Vec<_> = stream::iter(tasks).buffer_unordered(count).try_collect().await?;
+    done.sort_by_key(|it| it.0);
+    Ok(done.into_iter().map(|it| it.1).collect())
+}
+
+async fn fill(tenant: Tenant, database: Database) -> Result<(Database, Arc<Books>)> {
+    let filling = async {
+        let client = database.connect_within(CONNECT_PATIENCE).await?;
+        shop::fill(&client, &tenant).await?;
+        Books::open(&client, &tenant).await
+    };
+    let books = filling.await.with_context(|| format!("fill {}", tenant.name))?;
+    Ok((database, Arc::new(books)))
+}
+
+impl<'a> Site<'a> {
+    /// The `tenants` are at their peaks, the large ones first. Disks are not capped while they are loaded.
+    pub async fn open(rig: &'a Rig, side: Side, nodes: usize, tenants: &[Tenant]) -> Result<Self> {
+        let (began, dir) = (Instant::now(), tempfile::tempdir_in(&rig.dir)?);
+        let cluster = match side {
+            Side::Rookery => Cluster::Rookery(rookery::Cluster::start(rig, dir.path(), nodes)?),
+            Side::Postgres => Cluster::Postgres(postgres::Cluster::start(rig, dir.path(), nodes)?),
+        };
+        let (shops, killed) = (Vec::new(), Vec::new());
+        let mut site = Site { rig, cluster, tenants: tenants.to_vec(), shops, killed, _dir: dir };
+        // Rookery learns its disk from how long flushes take, so that stays.
+        site.cap_disks(Caps::of_flushes(rig.shape.disk.flush_micros))?;
+        let databases = match &site.cluster {
+            Cluster::Rookery(cluster) => cluster.create(tenants)?,
+            Cluster::Postgres(cluster) => cluster.create(tenants).await?,
+        };
+        let created = began.elapsed();
+        let mut jobs = tenants.iter().zip(databases).enumerate().map(|(at, (tenant, database))| {
+            let database = database.secured_by(rig.tls.clone());
+            let is_retirable = at.is_multiple_of(2);
+            let database =
+                if is_retirable { database } else { database.with_options(NOT_RETIRABLE) };
+            fill(tenant.clone(), database)
+        });
+        let large = tenants.partition_point(|it| it.class == Class::Large);
+        let filled = at_once(LARGE_FILLED_AT_ONCE * nodes, jobs.by_ref().take(large)).await;
+        site.shops = site.unless_a_node_ended(filled)?;
+        let large_filled = began.elapsed();
+        let filled = at_once(AT_ONCE * nodes, jobs).await;
+        let filled = site.unless_a_node_ended(filled)?;
+        site.shops.extend(filled);
+        if let Cluster::Postgres(cluster) = &site.cluster {
+            site.cap_disks(Caps::default())?;
+            cluster.tidy().await?;
+        }
+        site.cap_disks(rig.shape.disk)?;
+        let [created, large, all] = [created, large_filled, began.elapsed()].map(|it| it.as_secs());
+        eprintln!(
+            "{side} on {nodes} nodes: tenants created after {created} s, the large ones filled after {large} s, all after {all} s"
+        );
+        Ok(site)
+    }
+
+    fn unless_a_node_ended<T>(&mut self, result: Result<T>) -> Result<T> {
+        if let Cluster::Rookery(cluster) = &mut self.cluster {
+            cluster.check_running(&self.killed)?;
+        }
+        result
+    }
+
+    /// Each node's processes, and its disk.
+    fn machines(&self) -> Vec<(Vec<i32>, &Disk)> {
+        match &self.cluster {
+            Cluster::Rookery(cluster) => cluster.machines(),
+            Cluster::Postgres(cluster) => cluster.machines(),
+        }
+    }
+
+    fn cap_disks(&self, caps: Caps) -> Result<()> {
+        self.machines().iter().try_for_each(|(_, disk)| disk.cap(caps))
+    }
+
+    pub async fn kill(&mut self, node: usize) -> Result<()> {
+        self.killed.push(node);
+        match &mut self.cluster {
+            Cluster::Rookery(cluster) => cluster.kill(node),
+            Cluster::Postgres(cluster) => cluster.kill(node).await?,
+        }
+        Ok(())
+    }
+
+    /// Opens pools of the size that the rate calls for, and starts the traffic.
+    pub async fn start(&self, trial: Trial) -> Result<Running> {
+        let is_lasting = |tenant: &Tenant| matches!(tenant.class, Class::Large | Class::Steady);
+        let peak: f64 = self.tenants.iter().filter(|it| is_lasting(it)).map(|it| it.peak_tps).sum();
+        let draw = u64::from(trial.tps) << 8 | u64::from(trial.round);
+        let tenants = Vec::from_iter(self.tenants.iter().map(|tenant| {
+            let share = if is_lasting(tenant) { f64::from(trial.tps) / peak } else { 1.0 };
+            Tenant {
+                peak_tps: tenant.peak_tps * share,
+                seed: tenant.seed ^ draw << 32,
+                ..tenant.clone()
+            }
+        }));
+        let pools = tenants.iter().cloned().zip(self.shops.iter().cloned());
+        let pools = pools.map(async |(tenant, (database, books))| {
+            let (mut tellers, deadline) = (Vec::new(), Instant::now() + CONNECT_PATIENCE);
+            while tellers.len() < tenant.connections() as usize {
+                match Teller::open(&database, &tenant, tellers.len() as u32, books.clone()).await {
+                    Err(_) if Instant::now() < deadline => tokio::time::sleep(PATIENCE).await,
+                    teller => tellers.push(teller.with_context(|| tenant.name.clone())?),
+                }
+            }
+            Ok(tellers)
+        });
+        let pools = at_once(AT_ONCE * self.machines().len(), pools).await?;
+
+        let begun = Instant::now();
+        let start = begun + Duration::from_secs(trial.warmup_seconds.into());
+        let seconds = trial.seconds + trial.loss.map_or(0, |loss| loss.1);
+        let end = start + Duration::from_secs(seconds.into());
+        let (begun_unix, day) = (Duration::ZERO, Duration::from_hours(24));
+        let clock = Clock { begun, start, end, begun_unix, day, patience: PATIENCE };
+        let send = |(tenant, pool)| tokio::spawn(Traffic::new(tenant, clock).send(pool));
+        Ok(Running { clock, samples: tenants.iter().zip(pools).map(send).collect(), tenants })
+    }
+
+    pub async fn run(&mut self, trial: Trial) -> Result<Outcome> {
+        let outcome = self.measure(trial).await;
+        self.unless_a_node_ended(outcome)
+    }
+
+    async fn measure(&mut self, trial: Trial) -> Result<Outcome> {
+        let running = self.start(trial).await?;
+        let (clock, unjudged) = (running.clock, trial.loss.map_or(0, |loss| loss.1));
+        if let Some((node, _)) = trial.loss {
+            sleep_until(clock.start).await;
+            self.kill(node).await?;
+        }
+        sleep_until(clock.start + Duration::from_secs(unjudged.into())).await;
+        let (began, before) = (Instant::now(), self.read()?);
+        let trips = spawn_blocking(move || network::probe(clock.end.into_std())).await??;
+        let (seconds, after) = (began.elapsed().as_secs_f64(), self.read()?);
+        let judged = unjudged..unjudged + trial.seconds;
+        let verdict = running.judge(&[judged]).await?.remove(0);
+
+        let cpu =
+            after.cpu.iter().zip(before.cpu).map(|(after, before)| after.saturating_sub(before));
+        let cores = Vec::from_iter(cpu.map(|cpu| cpu.as_secs_f64() / seconds));
+        let (nodes, each) = ((cores.len() - self.killed.len()) as f64, self.rig.shape.node_cores);
+        let flushes = after.disks.flushes - before.disks.flushes;
+        ensure!(
+            flushes > 0 || verdict.done == 0,
+            "no flush was seen, so the disks' caps are evaded"
+        );
+        let stolen_cores = (after.stolen_seconds - before.stolen_seconds) / seconds;
+        let done_tps = verdict.done.max(1) as f64 / f64::from(trial.seconds);
+        Ok(Outcome {
+            tps: trial.tps,
+            void: verdict.void(&trips, 100.0 * stolen_cores / nodes / f64::from(each)),
+            verdict,
+            cpu_micros: 1e6 * cores.iter().sum::<f64>() / done_tps,
+            busy_percent: cores.iter().map(|cores| 100.0 * cores / f64::from(each)).collect(),
+            flushes_per_second: flushes as f64 / seconds / nodes,
+            mib_per_second: (after.disks.bytes - before.disks.bytes) as f64 / MIB / seconds / nodes,
+            round_trip_ms: (millis(percentile(&trips, 50)), millis(percentile(&trips, 99))),
+        })
+    }
+
+    fn read(&self) -> Result<Reading> {
+        let (machines, kernel) = (self.machines(), KernelStats::current()?);
+        let pids = machines.iter().flat_map(|it| it.0.clone()).collect();
+        let mut each = Processes::new(pids).cpu_of_each()?.into_iter();
+        let mut reading =
+            Reading { cpu: Vec::new(), disks: Counts::default(), stolen_seconds: 0.0 };
+        for (node, (pids, disk)) in machines.iter().enumerate() {
+            reading.cpu.push(each.by_ref().take(pids.len()).sum());
+            let Counts { flushes, bytes } = disk.counts()?;
+            reading.disks.flushes += flushes;
+            reading.disks.bytes += bytes;
+            let stolen =
+                self.rig.cores_of(node).iter().flat_map(|&core| kernel.cpu_time[core].steal);
+            reading.stolen_seconds +=
+                stolen.sum::<u64>() as f64 / procfs::ticks_per_second() as f64;
+        }
+        Ok(reading)
+    }
+
+    /// Compares every tenant's data with what it was told, and returns a sentence for each difference.
+    pub async fn audit(mut self) -> Result<Vec<String>> {
+        let names = self.tenants.iter().map(|it| it.name.clone());
+        let audits =
+            names.zip(self.shops.iter().cloned()).map(async |(name, (database, books))| {
+                let mut wrong = Vec::new();
+                let client = database.connect_within(CONNECT_PATIENCE).await?;
+                books.audit(&client, &mut wrong).await.with_context(|| format!("audit {name}"))?;
+                Ok(Vec::from_iter(wrong.iter().map(|complaint| format!("{name}: {complaint}"))))
+            });
+        let began = Instant::now();
+        let wrong = at_once(AT_ONCE * self.machines().len(), audits).await;
+        eprintln!("  audited in {} s", began.elapsed().as_secs());
+        Ok(self.unless_a_node_ended(wrong)?.concat())
+    }
+}
+
+impl Outcome {
+    pub fn busiest(&self) -> usize {
+        let busy = self.busy_percent.iter().enumerate();
+        busy.max_by(|a, b| a.1.total_cmp(b.1)).map_or(0, |it| it.0)
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Outcome { tps, verdict, cpu_micros, round_trip_ms: (p50, p99), .. } = self;
+        writeln!(f, "{tps} tps {}: {verdict}", if verdict.passes() { "passes" } else { "FAILS" })?;
+        let busy = Vec::from_iter(self.busy_percent.iter().map(|it| format!("{it:.0}"))).join(" ");
+        write!(f, "      p50 {:.1} ms, waking {:.1}; ", verdict.all.p50_ms, verdict.waking.p50_ms)?;
+        write!(f, "{cpu_micros:.0} us each; nodes {busy}% busy, ")?;
+        write!(
+            f,
+            "{:.0} flushes and {:.1} MiB a second; ",
+            self.flushes_per_second, self.mib_per_second
+        )?;
+        write!(
+            f,
+            "round trip {p50:.2} ms, p99 {p99:.2}; lag p99 {:.1}",
+            millis(verdict.lag_p99_micros)
+        )?;
+        self.void.iter().try_for_each(|why| write!(f, "\n      VOID: {why}"))
+    }
+}

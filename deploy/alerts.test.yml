@@ -41,6 +41,16 @@ tests:
         eval_time: 20m
         exp_samples: [{ labels: '{alertname="RookeryZonesCrowded"}', value: 1 }]
 
+  - name: a node that has served from an old disk wakes somebody at once
+    interval: 1m
+    input_series:
+      - { series: 'rookery_served_from_old_disk{job="rookery", instance="a"}', values: "0 0 1" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 1m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{ labels: '{alertname="RookeryServedFromOldDisk"}', value: 1 }]
+
   - name: an election is no outage of the directory
     interval: 1m
     input_series:

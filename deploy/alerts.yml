@@ -127,6 +127,15 @@ groups:
           summary: "{{ $labels.instance }} came back with replicas that may hold commits which `rookery fleet forget` gave up."
           action: They are in `replicas-set-aside` in its data directory. Move them elsewhere, or delete them.
 
+      - alert: RookeryServedFromOldDisk
+        expr: rookery_served_from_old_disk > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} started on an old disk, and served before a peer could say so."
+          action: >-
+            If another disk of one of its partitions was old too, commits are lost. Check the databases that
+            have a replica there. Restarting the node clears this alert.
+
       - alert: RookeryDiskFilling
         expr: predict_linear(rookery_disk_free_bytes[1h], 4 * 3600) < 0
         for: 30m

@@ -37,6 +37,9 @@
 //! P14. The first commit after a leap renews the list of members, and lists are ordered by term first.
 //!     So a list that only the lost disks had is the earlier, and its holders give way.
 //!
+//! P15. A node that holds none of its partitions may be the only one to know that a disk is old, and is not
+//!     waited for. If it speaks when a replica has gone on that P13 would have held, an alert is raised.
+//!
 //! The questions for all partitions go to each peer in one message, and are answered from records
 //! without loading a replica. One that turns out to be up to date is never woken.
 //!
@@ -147,6 +150,8 @@ pub(crate) struct Rejoin {
     /// Of this node, and of each other as it last reported.
     disks: BTreeMap<NodeId, Disk>,
     pub sightings: KnownRuns,
+    /// Where this run's disk began, if a replica has gone on that would have waited had that been known for old (P15).
+    unproved_start: Option<Mark>,
     /// Peers that have yet to list the partitions that they share with us. That finds replicas
     /// which an old disk never held, and those that fell behind while we were cut off.
     pub inventories: BTreeSet<NodeId>,
@@ -168,6 +173,7 @@ impl Rejoin {
             told,
             disks,
             sightings,
+            unproved_start: None,
             inventories,
             referrals,
             last_canvassed,
@@ -218,13 +224,23 @@ impl Rejoin {
 
     /// The voters whose old disks keep a replica waiting (P13).
     fn doubted(&self, peer_reports: &PeerReports) -> impl Iterator<Item = NodeId> {
-        let (members, is_accepted) = (&peer_reports.members, |it| self.accepted.contains(&it));
-        let waits = !peer_reports.vouched
-            && members.contains(self.me)
-            && members
-                .may_have_sufficed(|it| self.may_be_old(it, peer_reports) && !is_accepted(it));
-        let is_doubted = move |it| self.is_old(it, peer_reports) && !is_accepted(it);
-        members.voters.iter().copied().filter(move |&voter| waits && is_doubted(voter))
+        let waits = self.may_lack_commits(peer_reports);
+        let is_doubted = move |it| self.is_old(it, peer_reports) && !self.accepted.contains(&it);
+        peer_reports.members.voters.iter().copied().filter(move |&voter| waits && is_doubted(voter))
+    }
+
+    /// Whether the disks that may be old, and that no operator has accepted, could have committed by themselves.
+    fn may_lack_commits(&self, peer_reports: &PeerReports) -> bool {
+        let is_unsure = |it| self.may_be_old(it, peer_reports) && !self.accepted.contains(&it);
+        !peer_reports.vouched
+            && peer_reports.members.contains(self.me)
+            && peer_reports.members.may_have_sufficed(is_unsure)
+    }
+
+    /// P15.
+    pub fn has_served_from_old_disk(&self) -> bool {
+        let known = self.sightings.get(self.me).unwrap_or_default();
+        self.unproved_start.is_some_and(|began| began < known.earlier)
     }
 
     pub fn all_doubted(&self) -> BTreeSet<NodeId> {
@@ -430,8 +446,13 @@ impl Rejoin {
         let finished = open.extract_if(.., |_, it| {
             self.awaited(it, quarantines).chain(self.doubted(it)).next().is_none()
         });
-        let finished = finished.collect();
+        let finished = Vec::from_iter(finished);
         self.open = open;
+        if self.trust(self.me) == Trust::Unproved
+            && finished.iter().any(|(_, it)| self.may_lack_commits(it))
+        {
+            self.unproved_start = self.unproved_start.or(Some(self.disk().began));
+        }
         finished
     }
 

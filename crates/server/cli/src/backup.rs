@@ -6,7 +6,8 @@ use anyhow::{Result, bail};
 use clap::Args;
 use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
 use rookery_control::api::{
-    Backup, BackupSchedule, CreatedDatabase, Database, FleetBackups, OrderBackup, RestoreDatabase,
+    Backup, BackupSchedule, CreatedDatabase, Database, FleetBackups, OrderBackup, Propagated,
+    RestoreDatabase,
 };
 use ureq::http::{Method, StatusCode};
 
@@ -126,7 +127,8 @@ impl Schedule {
         let every_seconds = self.every.map(|period| period.as_secs());
         let adopted = self.adopt.then_some(true);
         let order = BackupSchedule { to: self.to, every_seconds, keep: self.keep, adopted };
-        let now: FleetBackups = client.call(Method::PATCH, &["fleet", "backups"], &order)?;
+        let now: Propagated<FleetBackups> =
+            client.call(Method::PATCH, &["fleet", "backups"], &order)?;
         let BackupSchedule {
             to: Some(to),
             every_seconds: Some(seconds),
@@ -150,7 +152,7 @@ impl Schedule {
             let row = |it: &Database| [it.name.clone(), or_dash(it.failure.as_ref())];
             text += &format!("\n\n{}", table(["FAILING", "REASON"], now.failing.iter().map(row)));
         }
-        Ok(Output::new(&now, text))
+        Ok(Output::propagated(&now, text))
     }
 }
 

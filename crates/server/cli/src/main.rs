@@ -83,6 +83,7 @@ fn main() -> ExitCode {
         Ok(output) => {
             // The work is done, and a reader that has gone away is no reason to say otherwise.
             _ = io::stdout().write_all(output.render(json).as_bytes());
+            output.warning.inspect(|warning| eprintln!("warning: {warning}"));
             ExitCode::SUCCESS
         }
         Err(error) => {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use rookery_control::api::Propagated;
 use serde::Serialize;
 
 const SPINNER_TICK: Duration = Duration::from_millis(100);
@@ -12,17 +13,36 @@ const SPINNER_TICK: Duration = Duration::from_millis(100);
 pub struct Output {
     json: serde_json::Value,
     text: String,
+    /// For people, beside a `text` that scripts take whole.
+    pub warning: Option<String>,
 }
 
 impl Output {
     pub fn new(facts: &impl Serialize, text: impl Into<String>) -> Output {
         let json = serde_json::to_value(facts).expect("our own types are valid JSON");
-        Output { json, text: text.into() }
+        Output { json, text: text.into(), warning: None }
+    }
+
+    /// For a change that each cell copies from the root.
+    pub fn propagated(change: &Propagated<impl Serialize>, text: impl Into<String>) -> Output {
+        let pending = pending_cells(change).map_or(String::new(), |it| format!("\n{it}"));
+        Output::new(change, text.into() + &pending)
     }
 
     pub fn render(&self, as_json: bool) -> String {
         if as_json { format!("{}\n", self.json) } else { format!("{}\n", self.text) }
     }
+}
+
+pub fn pending_cells<T>(change: &Propagated<T>) -> Option<String> {
+    let cells = Vec::from_iter(change.cells_not_told.iter().map(|cell| format!("cell {cell}")));
+    (!cells.is_empty()).then(|| {
+        format!(
+            "This has yet to reach {}. It follows when the cells meet, unless the root's cell is \
+             forgotten; see `rookery fleet status`",
+            cells.join(" and ")
+        )
+    })
 }
 
 pub fn table<const COLUMNS: usize>(

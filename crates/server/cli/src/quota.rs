@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use clap::Args;
-use rookery_control::api::{CustomerQuota, SetQuota, Totals};
+use rookery_control::api::{CustomerQuota, Propagated, SetQuota, Totals};
 use ureq::http::Method;
 
 use crate::client::Client;
@@ -28,7 +28,7 @@ pub struct Options {
 impl Options {
     pub fn run(self, client: &Client) -> Result<Output> {
         let Options { customer, databases, size: size_bytes, tps } = self;
-        let quota: CustomerQuota = match (databases.or(size_bytes).or(tps), &customer) {
+        let quota: Propagated<CustomerQuota> = match (databases.or(size_bytes).or(tps), &customer) {
             (None, None) => client.get(&["quota"])?,
             (None, Some(customer)) => client.get(&["quota", customer])?,
             (Some(_), _) => {
@@ -41,6 +41,6 @@ impl Options {
         };
         let used = quota.customer.as_ref().map(|_| row("used", quota.used));
         let rows = [row("quota", quota.limit)].into_iter().chain(used);
-        Ok(Output::new(&quota, table(["", "DATABASES", "SIZE", "TPS"], rows)))
+        Ok(Output::propagated(&quota, table(["", "DATABASES", "SIZE", "TPS"], rows)))
     }
 }

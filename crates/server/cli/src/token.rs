@@ -2,11 +2,11 @@
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use rookery_control::api::{IssueToken, IssuedToken, Token};
+use rookery_control::api::{IssueToken, IssuedToken, Propagated, Token};
 use ureq::http::Method;
 
 use crate::client::{Client, Endpoint};
-use crate::output::{Output, table};
+use crate::output::{Output, pending_cells, table};
 use crate::secret::SecretFile;
 
 #[derive(Args)]
@@ -57,8 +57,11 @@ impl Command {
         match self {
             Command::Create { customer, operator, read_only, label } => {
                 let order = IssueToken { customer, operator, read_only, label };
-                let issued: IssuedToken = client.call(Method::POST, &["tokens"], &order)?;
-                Ok(Output::new(&issued, &issued.token))
+                let issued: Propagated<IssuedToken> =
+                    client.call(Method::POST, &["tokens"], &order)?;
+                let mut output = Output::new(&issued, &issued.token);
+                output.warning = pending_cells(&issued);
+                Ok(output)
             }
             Command::List => {
                 let tokens: Vec<Token> = client.get(&["tokens"])?;
@@ -78,8 +81,9 @@ impl Command {
                 Ok(Output::new(&tokens, table(["ID", "CUSTOMER", "MAY", "ISSUED", "LABEL"], rows)))
             }
             Command::Revoke { id } => {
-                let revoked: Token = client.call_once(Method::DELETE, &["tokens", &id])?;
-                Ok(Output::new(&revoked, format!("revoked {}", revoked.id)))
+                let revoked: Propagated<Token> =
+                    client.call_once(Method::DELETE, &["tokens", &id])?;
+                Ok(Output::propagated(&revoked, format!("revoked {}", revoked.id)))
             }
         }
     }

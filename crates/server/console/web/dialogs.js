@@ -159,7 +159,10 @@ export function DropDialog({ database: { name }, onClose }) {
 
 function SuspensionDialog({ name, verb, method, tone, onClose, children }) {
   async function act() {
-    await call(method, databasePath(name, "/suspension"));
+    const { cells_not_told: cells = [] } = await call(method, databasePath(name, "/suspension"));
+    if (cells.length > 0) {
+      throw new Error(`This is recorded, but has yet to reach cell ${cells.join(" and cell ")}`);
+    }
     onClose();
   }
   return html`

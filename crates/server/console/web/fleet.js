@@ -21,6 +21,7 @@ export function FleetPage() {
       <${Choices} choices=${choices} chosen=${cell} onChoose=${setCell} />
     </div>
     <${Failure} error=${error} />
+    ${status?.alerts?.map((message) => html`<${Failure} error=${{ message }} />`)}
     ${nodes && html`<${Cell} key=${cell} cell=${cell} nodes=${nodes} />`}`;
 }
 

@@ -86,6 +86,8 @@ pub enum Request {
     Condition { age: Duration },
     /// `Prospect`, of that disk, or else of those that the node `name` has had.
     Prospect { name: String, disk: Option<NodeId>, age: Duration },
+    /// `Vec<String>`: what this node has found that may have cost data. Since format 5.
+    Alerts,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -149,6 +151,7 @@ impl Service for Agent {
         match format::decode(&request) {
             Err(error) => reply::<()>(Err(error.into())),
             Ok(Request::Report) => reply(Ok(self.report().await)),
+            Ok(Request::Alerts) => reply(Ok(self.alerts().await)),
             Ok(Request::Room) => {
                 let machine = self.machine.clone();
                 let free_bytes = self.cluster.env().offload(move || machine.room_bytes()).await;
@@ -331,6 +334,19 @@ impl Agent {
         let Status { replicas, leaders, holds_directory, .. } = status;
         let connections = self.connections.counts();
         Report { waiting_for, blocked_by, replicas, leaders, holds_directory, connections }
+    }
+
+    /// Each is a sentence for `fleet status`, and has a metric of its own.
+    pub async fn alerts(&self) -> Vec<String> {
+        let (status, name, mut alerts) = (self.cluster.status().await, self.me().name, Vec::new());
+        if status.served_from_old_disk {
+            alerts.push(format!(
+                "Node {name} started on an old disk, and its partitions went on before a peer could \
+                 say so. If another of their disks was old too, commits are lost: check the databases \
+                 that have a replica there. Restarting the node clears this alert"
+            ));
+        }
+        alerts
     }
 
     /// What the directory counts on this node for, and its replicas cannot know of.

@@ -291,6 +291,9 @@ pub struct PartitionDetail {
 pub struct FleetStatus {
     /// What to do, if partitions wait for nodes that may never answer.
     pub advice: Option<String>,
+    /// What the nodes have found that may have cost data, though they serve.
+    #[serde(default)]
+    pub alerts: Vec<String>,
     pub nodes: Vec<NodeStatus>,
     /// Their directories did not answer. Of these, only some nodes may be listed, `draining` may be out
     /// of date, and nothing is known of a node that does not answer.

@@ -195,6 +195,8 @@ pub struct Status {
     pub unproved: Vec<NodeId>,
     /// The nodes on old disks that, with others that may be, are a majority of some partition here (P13).
     pub doubted: Vec<NodeId>,
+    /// Replicas here went on before a peer could say that this disk was old (P15).
+    pub served_from_old_disk: bool,
     /// The replicas that must be set aside, and for which the disk has had no room (ASIDE-2).
     pub waiting_for_room: usize,
     /// The voters here that have yet to catch up, in order.
@@ -417,6 +419,7 @@ impl Host {
             copies: beside_barred(Trust::Old),
             unproved: beside_barred(Trust::Unproved),
             doubted: self.rejoin.all_doubted().into_iter().collect(),
+            served_from_old_disk: self.rejoin.has_served_from_old_disk(),
             waiting_for_room: self.count_waiting_for_room(),
             lags: self.lagging(),
         }

@@ -64,7 +64,14 @@ impl Host {
         if node == self.out.me && seen.run != own && seen.run.number >= own.number {
             self.outbid(seen.run.number);
         }
-        if self.rejoin.sightings.merge(node, seen) {
+        let had_alert = self.rejoin.has_served_from_old_disk();
+        let is_higher = self.rejoin.sightings.merge(node, seen);
+        if !had_alert && self.rejoin.has_served_from_old_disk() {
+            tracing::error!(
+                "this node started on an old disk, and has served; commits may be lost"
+            );
+        }
+        if is_higher {
             self.sightings_write = self.out.log.push(SIGHTINGS, []);
             self.are_sightings_changed = true;
             // A third node's word may come before any envelope of the new run.

@@ -12,7 +12,7 @@ use bytesize::ByteSize;
 use clap::{Subcommand, ValueEnum};
 use rookery_control::api::{
     ChangeConnections, CreateDatabase, CreatedDatabase, Cut, Database, DatabaseDetail,
-    MovePartition, ResizeDatabase, RetirePolicy, SplitDatabase,
+    MovePartition, Propagated, ResizeDatabase, RetirePolicy, SplitDatabase,
 };
 use serde_json::json;
 use ureq::http::Method;
@@ -237,18 +237,23 @@ fn parse_policy(text: &str) -> Result<RetirePolicy, &'static str> {
 
 fn change_connections(client: &Client, name: &str, retire: RetirePolicy) -> Result<Output> {
     let path = ["databases", name, "connections"];
-    let database: Database = client.call(Method::PUT, &path, &ChangeConnections { retire })?;
+    let database: Propagated<Database> =
+        client.call(Method::PUT, &path, &ChangeConnections { retire })?;
     let when = match retire {
         RetirePolicy::Auto => "retired if their pools absorb it",
         RetirePolicy::Off => "never retired",
         RetirePolicy::Always => "always retired",
     };
-    Ok(Output::new(&database, format!("connections to {name} are {when} when its leader moves")))
+    Ok(Output::propagated(
+        &database,
+        format!("connections to {name} are {when} when its leader moves"),
+    ))
 }
 
 fn change_suspension(client: &Client, name: &str, method: Method, done: &str) -> Result<Output> {
-    let database: Database = client.call(method, &["databases", name, "suspension"], &())?;
-    Ok(Output::new(&database, format!("{done} {name}")))
+    let database: Propagated<Database> =
+        client.call(method, &["databases", name, "suspension"], &())?;
+    Ok(Output::propagated(&database, format!("{done} {name}")))
 }
 
 fn describe_chore(database: &Database) -> String {

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use clap::{Subcommand, ValueEnum};
 use rookery_control::api::{
     Autopilot, Decision, FleetFormat, FleetStatus, Forgotten, NodeFormat, NodeName, NodeStatus,
-    SwitchAutopilot,
+    Propagated, SwitchAutopilot,
 };
 use serde_json::json;
 use ureq::http::Method;
@@ -109,10 +109,10 @@ impl Command {
     }
 }
 
-fn describe_format(fleet: &FleetFormat) -> Output {
+fn describe_format(fleet: &Propagated<FleetFormat>) -> Output {
     let row = |it: &NodeFormat| [it.node.to_string(), or_dash(it.reads), or_dash(it.requires)];
     let nodes = table(["NODE", "READS", "REQUIRES"], fleet.nodes.iter().map(row));
-    Output::new(fleet, format!("format {} is in force\n\n{nodes}", fleet.in_force))
+    Output::propagated(fleet, format!("format {} is in force\n\n{nodes}", fleet.in_force))
 }
 
 fn drain_output(node: &str, draining: bool, news: &str) -> Output {
@@ -161,7 +161,8 @@ fn describe(fleet: &FleetStatus) -> Output {
         ]
     };
     let headings = ["NODE", "CELL", "ZONE", "REPLICAS", "LEADERS", "SESSIONS", "STATE"];
-    let advice = fleet.advice.as_ref().map_or(String::new(), |it| format!("\n\n{it}."));
+    let alerts = fleet.alerts.iter().map(|it| format!("\n\nALERT: {it}."));
+    let advice: String = alerts.chain(fleet.advice.iter().map(|it| format!("\n\n{it}."))).collect();
     Output::new(fleet, table(headings, fleet.nodes.iter().map(row)) + &advice)
 }
 

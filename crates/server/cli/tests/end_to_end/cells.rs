@@ -269,6 +269,11 @@ fn a_first_cell_that_was_forgotten_and_is_back_alone_obeys_no_revoked_token_and_
         assert!(!succeeds(first[0], "token create --operator"), "a token was issued");
     });
     eventually("the database", || succeeds(first[0], "db show shop").then_some(()));
+
+    // It cannot tell that it has an heir, so it says whom a revocation has not reached.
+    let revoke = format!("token revoke {}", text(&issued["id"]));
+    let answer = success(&mut through(&cluster, first[0], &revoke));
+    assert!(answer.contains("has yet to reach cell 1"), "{answer}");
 }
 
 /// The `lost` nodes, which are down, are forgotten through `heir`, and the token is revoked there.

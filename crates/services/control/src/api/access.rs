@@ -5,6 +5,31 @@ use serde::{Deserialize, Serialize};
 
 use super::NodeName;
 
+/// The answer to a change that the root records, and every other cell then copies.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct Propagated<T> {
+    #[serde(flatten)]
+    pub outcome: T,
+    /// These cells have yet to hear of the change, and copy it when they next reach the root. If the
+    /// root's own cell is forgotten first, or has been already, the change may be lost.
+    #[serde(default)]
+    pub cells_not_told: Vec<u16>,
+}
+
+impl<T> Propagated<T> {
+    pub(crate) fn with<U>(self, outcome: U) -> Propagated<U> {
+        Propagated { outcome, cells_not_told: self.cells_not_told }
+    }
+}
+
+impl<T> std::ops::Deref for Propagated<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.outcome
+    }
+}
+
 /// A customer needs to say nothing, and gets another token like its own.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(default)]

@@ -11,7 +11,7 @@ use rookery_auth::{TokenHash, TokenId, hex};
 use serde::{Deserialize, Serialize};
 
 use super::databases::check_name;
-use crate::api::{IssueToken, IssuedToken, Token};
+use crate::api::{IssueToken, IssuedToken, Propagated, Token};
 use crate::directory::Request;
 use crate::record::{TenantRecord, TokenRecord};
 use crate::{Control, Error, Result};
@@ -149,7 +149,11 @@ impl Control {
     }
 
     /// When it returns, the token works on every node that answers.
-    pub async fn issue_token(&self, scope: &Scope, order: IssueToken) -> Result<IssuedToken> {
+    pub async fn issue_token(
+        &self,
+        scope: &Scope,
+        order: IssueToken,
+    ) -> Result<Propagated<IssuedToken>> {
         let IssueToken { customer, operator, read_only, label } = order;
         let customer = scope.owner(customer)?;
         match (&customer, operator) {
@@ -173,8 +177,8 @@ impl Control {
         let (hash, customer) = (TokenHash::of(&token), customer.map(Arc::from));
         let record = TokenRecord { hash, customer, read_only, label, issued_at: env.wall_clock() };
         let about = summary(&record);
-        self.change_fleet_wide::<()>(&Request::IssueToken(record)).await?;
-        Ok(IssuedToken { token, about })
+        let issued = self.change_fleet_wide::<()>(&Request::IssueToken(record)).await?;
+        Ok(issued.with(IssuedToken { token, about }))
     }
 
     /// Oldest first.
@@ -185,7 +189,7 @@ impl Control {
     }
 
     /// When it returns, the token opens nothing but the status and the metrics of a node that is cut off.
-    pub async fn revoke_token(&self, scope: &Scope, id: &str) -> Result<Token> {
+    pub async fn revoke_token(&self, scope: &Scope, id: &str) -> Result<Propagated<Token>> {
         let mut records = self.tokens_in(scope).await?.into_iter();
         let record =
             records.find(|record| id.parse() == Ok(record.hash.id())).ok_or_else(|| {
@@ -193,8 +197,7 @@ impl Control {
             })?;
         let about = summary(&record);
         // A former root passes it on to its heir (LOSS-7).
-        self.change_unconfirmed::<()>(&Request::RevokeToken(record)).await?;
-        Ok(about)
+        Ok(self.change_unconfirmed::<()>(&Request::RevokeToken(record)).await?.with(about))
     }
 
     async fn tokens_in(&self, scope: &Scope) -> Result<Vec<TokenRecord>> {

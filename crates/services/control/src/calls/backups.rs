@@ -13,7 +13,7 @@ use super::databases::{check_name, summary};
 use crate::agent::Agent;
 use crate::api::{
     Backup, BackupSchedule, CreateDatabase, CreatedDatabase, Database, FleetBackups, OrderBackup,
-    RestoreDatabase,
+    Propagated, RestoreDatabase,
 };
 use crate::directory::{Archive, ArchiveRequest, Request, Restore};
 use crate::orders::Call;
@@ -68,7 +68,10 @@ impl Drop for Held {
 
 impl Control {
     /// Makes whatever change is asked for, once the nodes of this cell have shown that they see the place.
-    pub async fn schedule_backups(&self, order: BackupSchedule) -> Result<FleetBackups> {
+    pub async fn schedule_backups(
+        &self,
+        order: BackupSchedule,
+    ) -> Result<Propagated<FleetBackups>> {
         if order.keep.is_some_and(|keep| !(1..=KEEP_MAX).contains(&keep)) {
             return Err(Error::Invalid(format!("keep from 1 to {KEEP_MAX} backups")));
         }
@@ -78,6 +81,7 @@ impl Control {
         let mut policy = self.archive().await?.map(|it| it.policy);
         let branches = self.mirror.read().branches.clone();
         let adopted = branches.last().map(|_| order.adopted.unwrap_or(branches.are_adopted));
+        let mut cells_not_told = Vec::new();
         if order.to.is_some() || order.every_seconds.is_some() || order.keep.is_some() {
             let root =
                 order.to.as_deref().map(Address::parse).transpose().map_err(Error::Invalid)?;
@@ -86,11 +90,13 @@ impl Control {
             }
             let (period, keep) = (order.every_seconds.map(Duration::from_secs), order.keep);
             let request = Request::Amend(SettingsChange::Backups { root, period, keep });
-            policy = self.change_fleet_wide::<FleetSettings>(&request).await?.backups;
+            let amended = self.change_fleet_wide::<FleetSettings>(&request).await?;
+            (policy, cells_not_told) = (amended.outcome.backups, amended.cells_not_told);
         }
         if let Some(is_meant) = adopted.filter(|&it| it != branches.are_adopted) {
-            self.change_fleet_wide::<()>(&Request::Archive(ArchiveRequest::AdoptBackups(is_meant)))
-                .await?;
+            // A cell that copies this change copies the one above too.
+            let request = Request::Archive(ArchiveRequest::AdoptBackups(is_meant));
+            cells_not_told = self.change_fleet_wide::<()>(&request).await?.cells_not_told;
         }
         let schedule = policy.map(|policy| BackupSchedule {
             to: Some(policy.root.to_string()),
@@ -98,7 +104,8 @@ impl Control {
             keep: Some(policy.keep),
             adopted,
         });
-        Ok(FleetBackups { schedule: schedule.unwrap_or_default(), failing })
+        let outcome = FleetBackups { schedule: schedule.unwrap_or_default(), failing };
+        Ok(Propagated { outcome, cells_not_told })
     }
 
     /// Returns once the order is recorded. The backup will have every commit from before this call.

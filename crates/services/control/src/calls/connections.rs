@@ -3,7 +3,7 @@
 //! Like a suspension it is a fleet-wide record, which only databases that do not have the default have.
 
 use super::summary;
-use crate::api::{Database, RetirePolicy};
+use crate::api::{Database, Propagated, RetirePolicy};
 use crate::directory::Request;
 use crate::{Control, Result, Scope};
 
@@ -14,11 +14,10 @@ impl Control {
         scope: &Scope,
         name: &str,
         policy: RetirePolicy,
-    ) -> Result<Database> {
+    ) -> Result<Propagated<Database>> {
         let record = self.current_in(scope, name).await?;
         self.vouch_for(&record).await?;
-        self.change_fleet_wide::<()>(&Request::SetRetirePolicy { tenant: record.id, policy })
-            .await?;
-        Ok(summary(&record))
+        let request = Request::SetRetirePolicy { tenant: record.id, policy };
+        Ok(self.change_fleet_wide::<()>(&request).await?.with(summary(&record)))
     }
 }

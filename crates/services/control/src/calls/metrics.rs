@@ -75,6 +75,7 @@ impl Control {
         page.flag("ready", "Whether clients should be sent here", self.check_readiness().await.is_ok());
         page.count("replicas", "The replicas that it holds", report.replicas);
         page.count("replicas_set_aside", "Replicas that it keeps in files, since they may hold commits that were given up", set_aside);
+        page.flag("served_from_old_disk", "Whether its partitions went on before a peer could say that its disk was old", self.cluster.status().await.served_from_old_disk);
         page.count("leaders", "The partitions that it leads and has in memory", report.leaders);
         page.count("links", "The other nodes that it is connected to", self.agent.linked().len() - 1);
         page.gauge("uptime_seconds", "How long its process has run", self.cluster.env().now().0.as_secs_f64());

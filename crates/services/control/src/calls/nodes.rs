@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_cluster::Members;
+use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +61,26 @@ impl Control {
     }
 
     pub async fn fleet_status(&self) -> FleetStatus {
+        let (fleet, alerts) = tokio::join!(biased; self.status_of_nodes(), self.alerts());
+        FleetStatus { alerts, ..fleet }
+    }
+
+    /// Those of the nodes that answer. No node of format 4 can be asked for its own.
+    async fn alerts(&self) -> Vec<String> {
+        if self.cluster.format() < Format::FIVE {
+            return self.agent.alerts().await;
+        }
+        let cells = self.agent.cells();
+        let answers = self.agent.ask_cells::<Vec<_>>(cells, &CellRequest::Alerts, CELL_PATIENCE);
+        answers.await.into_iter().flat_map(|(_, alerts)| alerts).flatten().collect()
+    }
+
+    pub(crate) async fn alerts_here(&self) -> Vec<String> {
+        let answers = self.agent.ask_all::<Vec<_>>(&Request::Alerts, STATUS_PATIENCE).await;
+        answers.into_iter().flat_map(|(_, alerts)| alerts).flatten().collect()
+    }
+
+    async fn status_of_nodes(&self) -> FleetStatus {
         let CellReport { nodes: mut reports, is_current } = self.status_here().await;
         let mut cells_not_heard = Vec::new();
         if !is_current {
@@ -99,6 +120,7 @@ impl Control {
             nodes,
             cells_not_heard,
             advice,
+            alerts: Vec::new(),
         }
     }
 
@@ -239,7 +261,10 @@ impl Control {
     async fn give_up_cell(&self, cell: CellId) -> Result<()> {
         let given_up = match cell == self.agent.root() {
             true => self.replace_root(cell).await,
-            false => self.change_unconfirmed(&directory::Request::GiveUpCell(cell)).await,
+            false => self
+                .change_unconfirmed(&directory::Request::GiveUpCell(cell))
+                .await
+                .map(|it| it.outcome),
         };
         given_up.map_err(|error| {
             Error::Unavailable(format!("the node is forgotten, but its cell is not, since {error}"))
@@ -256,7 +281,8 @@ impl Control {
             }
         }
         self.mirror.catch_up(CHANGE_PATIENCE).await?;
-        self.spread().await;
+        let succession = self.mirror.read().succession;
+        self.spread(succession).await;
         Ok(())
     }
 

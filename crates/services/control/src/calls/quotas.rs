@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::CHANGE_PATIENCE;
 use super::databases::check_name;
-use crate::api::{CustomerQuota, Database, SetQuota, Totals};
+use crate::api::{CustomerQuota, Database, Propagated, SetQuota, Totals};
 use crate::cells::CellRequest;
 use crate::directory::Request;
 use crate::{Control, Result, Scope};
@@ -44,12 +44,13 @@ impl Control {
     }
 
     /// A quota below what the customer has takes nothing away, and stops its growth.
-    pub async fn set_quota(&self, order: SetQuota) -> Result<CustomerQuota> {
+    pub async fn set_quota(&self, order: SetQuota) -> Result<Propagated<CustomerQuota>> {
         order.customer.iter().try_for_each(|customer| check_name("customer", customer))?;
         // It needs every cell, and a call that fails for want of one must not have changed anything.
         let before = self.show_quota(&Scope::Operator, order.customer.clone()).await?;
-        let limit = self.change_fleet_wide(&Request::SetQuota(order)).await?;
-        Ok(CustomerQuota { limit, ..before })
+        let set = self.change_fleet_wide::<Totals>(&Request::SetQuota(order)).await?;
+        let limit = set.outcome;
+        Ok(set.with(CustomerQuota { limit, ..before }))
     }
 
     pub(crate) async fn quota_check(&self, scope: &Scope) -> Result<Option<QuotaCheck>> {

@@ -4,19 +4,24 @@
 //! database is or comes to be. It touches no row: backups, moves and repair go on.
 
 use super::summary;
-use crate::api::Database;
+use crate::api::{Database, Propagated};
 use crate::directory::Request;
 use crate::{Control, Result};
 
 impl Control {
     /// When it returns, every node that answers has ended the database's sessions and refuses new
     /// ones, or else takes them again. Its partitions refuse those of any node that has not heard.
-    pub async fn set_suspended(&self, name: &str, is_suspended: bool) -> Result<Database> {
+    pub async fn set_suspended(
+        &self,
+        name: &str,
+        is_suspended: bool,
+    ) -> Result<Propagated<Database>> {
         let record = self.current(name).await?;
         self.vouch_for(&record).await?;
-        self.change_fleet_wide::<()>(&Request::Suspend { tenant: record.id, is_suspended }).await?;
+        let request = Request::Suspend { tenant: record.id, is_suspended };
+        let changed = self.change_fleet_wide::<()>(&request).await?;
         let withdrawer = self.withdrawer();
         withdrawer.withdraw(&record, withdrawer.ask_root(&record).await?).await?;
-        Ok(summary(&record))
+        Ok(changed.with(summary(&record)))
     }
 }

@@ -11,7 +11,7 @@ use rookery_runtime::format::{Format, FormatError, Formats};
 
 use super::CHANGE_PATIENCE;
 use crate::agent::{self, Agent};
-use crate::api::{FleetFormat, NodeFormat};
+use crate::api::{FleetFormat, NodeFormat, Propagated};
 use crate::cells::CellRequest;
 use crate::directory::Request;
 use crate::record::{FleetSettings, SettingsChange};
@@ -35,16 +35,17 @@ impl Control {
     }
 
     /// Puts the newest format that any node reads in force, unless some node is silent or older.
-    pub async fn upgrade(&self) -> Result<FleetFormat> {
+    pub async fn upgrade(&self) -> Result<Propagated<FleetFormat>> {
         let stances = self.require_everywhere(Format::FIRST).await?;
         let newest = stances.iter().filter_map(|(_, it)| Some(it.as_ref().ok()?.newest)).max();
         let format = newest.unwrap_or_default();
         check_all_read(stances, format)?;
         check_all_read(self.require_everywhere(format).await?, format)?;
         let before = self.fleet_format().await?;
-        let fleet_settings: FleetSettings =
+        let amended: Propagated<FleetSettings> =
             self.change_fleet_wide(&Request::Amend(SettingsChange::Format(format))).await?;
-        Ok(FleetFormat { in_force: fleet_settings.format.0, ..before })
+        let in_force = amended.format.0;
+        Ok(amended.with(FleetFormat { in_force, ..before }))
     }
 
     pub(crate) async fn format_in_force(&self) -> Result<Format> {

@@ -24,8 +24,8 @@ use crate::{Control, Error, Result, Scope};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-/// Each is answered with an encoded [`Result`] of the type that its comment names. All but the
-/// last can be repeated.
+/// Each is answered with an encoded [`Result`] of the type that its comment names. All but
+/// `Call` can be repeated.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum CellRequest {
     /// Whatever the cell's directory says to this encoded request.
@@ -74,6 +74,8 @@ pub enum CellRequest {
     OpenCalls,
     /// `ForwardedHttp`: the response to this call of the API. One that changes anything has its [`Call`].
     Call(ForwardedHttp, Option<Call>),
+    /// `Vec<String>`: those of the nodes that answer. Since format 5.
+    Alerts,
 }
 
 pub struct Runner(Arc<Control>);
@@ -102,6 +104,7 @@ impl Service for Runner {
             Ok(CellRequest::Spread) => reply(control.spread_here().await),
             Ok(CellRequest::Audit(query)) => reply(Ok(control.audited_here(query).await)),
             Ok(CellRequest::Status) => reply(Ok(control.status_here().await)),
+            Ok(CellRequest::Alerts) => reply(Ok(control.alerts_here().await)),
             Ok(CellRequest::Require(format)) => reply(agent.require_here(format).await),
             Ok(CellRequest::Disks) => reply(Ok(control.disks_here().await)),
             Ok(CellRequest::Forget(disks)) => reply(Ok(control.forget_here(disks).await)),

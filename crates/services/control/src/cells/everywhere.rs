@@ -1,16 +1,18 @@
 //! Which cell a call is for.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use rookery_runtime::CellId;
 use serde::de::DeserializeOwned;
 
 use super::CellRequest;
+use crate::api::Propagated;
 use crate::calls::CHANGE_PATIENCE;
 use crate::directory::{self, Request, RootRequest};
 use crate::node_sync::PATIENCE;
-use crate::record::TenantRecord;
+use crate::record::{Succession, TenantRecord};
 use crate::{Control, Error, Result, agent};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -78,11 +80,11 @@ impl Control {
     }
 
     /// Has the root carry out a change to a fleet-wide record. When it returns, every node that
-    /// answers has the change.
+    /// answers has the change, but for those of the cells that it names.
     pub(crate) async fn change_fleet_wide<T: DeserializeOwned>(
         &self,
         request: &Request,
-    ) -> Result<T> {
+    ) -> Result<Propagated<T>> {
         self.agent.confirm_root(CHANGE_PATIENCE).await?;
         self.change_unconfirmed(request).await
     }
@@ -91,14 +93,28 @@ impl Control {
     pub(crate) async fn change_unconfirmed<T: DeserializeOwned>(
         &self,
         request: &Request,
-    ) -> Result<T> {
-        let answer = self.agent.ask_directory(self.agent.root(), request, CHANGE_PATIENCE).await?;
-        self.spread().await;
-        Ok(answer)
+    ) -> Result<Propagated<T>> {
+        let succession = self.mirror.read().succession;
+        let outcome = self.agent.ask_directory(succession.root, request, CHANGE_PATIENCE).await?;
+        Ok(Propagated { outcome, cells_not_told: self.spread(succession).await })
     }
 
-    pub(crate) async fn spread(&self) {
-        self.agent.ask_cells::<()>(self.agent.cells(), &CellRequest::Spread, SPREAD_PATIENCE).await;
+    /// Has every cell copy the records of that root. Returns the cells that are not known to have.
+    pub(crate) async fn spread(&self, of: Succession) -> Vec<u16> {
+        let agent = &self.agent;
+        let tell = async |cell| {
+            let copied = agent.ask_cell::<()>(cell, &CellRequest::Spread, SPREAD_PATIENCE).await;
+            // A cell that follows a later root has copied that one's records, which lack the change.
+            let is_told = cell == of.root
+                || copied.is_ok()
+                    && agent.rule_out_heir_at(cell, of, SPREAD_PATIENCE).await.is_ok();
+            is_told.then_some(cell)
+        };
+        let listed = agent.cells();
+        let told = join_all(listed.iter().copied().map(&tell)).await;
+        // The mirror has caught up meanwhile, and may list more.
+        let all = BTreeSet::from_iter(listed.into_iter().chain(agent.cells()));
+        all.into_iter().filter(|&cell| !told.contains(&Some(cell))).map(|cell| cell.0).collect()
     }
 
     pub(super) async fn spread_here(&self) -> Result<()> {

@@ -156,15 +156,15 @@ async fn change_connections(
     Extension(scope): Within,
     Path(name): Name,
     Body(order): Body<ChangeConnections>,
-) -> Answer<Database> {
+) -> Answer<Propagated<Database>> {
     control.set_retire_policy(&scope, &name, order.retire).await.map(Json)
 }
 
-async fn suspend(State(control): Shared, Path(name): Name) -> Answer<Database> {
+async fn suspend(State(control): Shared, Path(name): Name) -> Answer<Propagated<Database>> {
     control.set_suspended(&name, true).await.map(Json)
 }
 
-async fn resume(State(control): Shared, Path(name): Name) -> Answer<Database> {
+async fn resume(State(control): Shared, Path(name): Name) -> Answer<Propagated<Database>> {
     control.set_suspended(&name, false).await.map(Json)
 }
 
@@ -180,7 +180,10 @@ async fn quota_of(
     control.show_quota(&scope, Some(customer)).await.map(Json)
 }
 
-async fn set_quota(State(control): Shared, Body(order): Body<SetQuota>) -> Answer<CustomerQuota> {
+async fn set_quota(
+    State(control): Shared,
+    Body(order): Body<SetQuota>,
+) -> Answer<Propagated<CustomerQuota>> {
     control.set_quota(order).await.map(Json)
 }
 
@@ -264,13 +267,13 @@ async fn restore(
 }
 
 async fn backup_schedule(State(control): Shared) -> Answer<FleetBackups> {
-    control.schedule_backups(BackupSchedule::default()).await.map(Json)
+    control.schedule_backups(BackupSchedule::default()).await.map(|it| Json(it.outcome))
 }
 
 async fn schedule_backups(
     State(control): Shared,
     Body(order): Body<BackupSchedule>,
-) -> Answer<FleetBackups> {
+) -> Answer<Propagated<FleetBackups>> {
     control.schedule_backups(order).await.map(Json)
 }
 
@@ -290,7 +293,7 @@ async fn fleet_format(State(control): Shared) -> Answer<FleetFormat> {
     control.fleet_format().await.map(Json)
 }
 
-async fn upgrade(State(control): Shared) -> Answer<FleetFormat> {
+async fn upgrade(State(control): Shared) -> Answer<Propagated<FleetFormat>> {
     control.upgrade().await.map(Json)
 }
 
@@ -406,7 +409,7 @@ async fn issue_token(
     State(control): Shared,
     Extension(scope): Within,
     Body(order): Body<IssueToken>,
-) -> Answer<IssuedToken> {
+) -> Answer<Propagated<IssuedToken>> {
     control.issue_token(&scope, order).await.map(Json)
 }
 
@@ -414,7 +417,7 @@ async fn revoke_token(
     State(control): Shared,
     Extension(scope): Within,
     Path(id): Name,
-) -> Answer<Token> {
+) -> Answer<Propagated<Token>> {
     control.revoke_token(&scope, &id).await.map(Json)
 }
 

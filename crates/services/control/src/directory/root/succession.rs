@@ -86,15 +86,23 @@ impl Agent {
         if self.is_alone() {
             return Ok(());
         }
+        let ask = |cell| self.rule_out_heir_at(cell, of, patience);
+        try_join_all(self.cells().into_iter().map(ask)).await.map(drop)
+    }
+
+    /// Succeeds if the directory of `cell` knows of no heir of that root.
+    pub async fn rule_out_heir_at(
+        &self,
+        cell: CellId,
+        of: Succession,
+        patience: Duration,
+    ) -> Result<()> {
         let request = Request::News(Edition::last_but_one_of(of));
-        let ask = async |cell| {
-            let news = self.ask_directory::<Option<News>>(cell, &request, patience).await;
-            match news.map_err(|_| Error::possible_heir(cell))? {
-                None => Ok(()),
-                Some(_) => Err(Error::Unavailable(Error::former_root().to_string())),
-            }
-        };
-        try_join_all(self.cells().into_iter().map(&ask)).await.map(drop)
+        let news = self.ask_directory::<Option<News>>(cell, &request, patience).await;
+        match news.map_err(|_| Error::possible_heir(cell))? {
+            None => Ok(()),
+            Some(_) => Err(Error::Unavailable(Error::former_root().to_string())),
+        }
     }
 
     /// HEIR-5. What a node whose directory does not answer says of the heirs of that root.

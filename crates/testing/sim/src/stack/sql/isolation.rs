@@ -133,7 +133,7 @@ fn a_node_that_wakes_serves_no_session_whose_right_has_ended_meanwhile() {
             let control = listing.nodes.lock()[&leader].control.clone();
             let end = async move {
                 if seed % 2 == 0 {
-                    return control.set_suspended(&name(0), true).await;
+                    return control.set_suspended(&name(0), true).await.map(|it| it.outcome);
                 }
                 control.add_password(&Scope::Operator, &name(0)).await?;
                 control.retire_passwords(&Scope::Operator, &name(0)).await

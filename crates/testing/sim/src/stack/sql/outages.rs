@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use rookery_cluster::Zones;
 use rookery_control::api::{
-    BackupSchedule, ChangeCell, Cut, OrderBackup, RestoreDatabase, SetQuota, SplitDatabase,
+    BackupSchedule, ChangeCell, Cut, IssueToken, OrderBackup, RestoreDatabase, RetirePolicy,
+    SetQuota, SplitDatabase,
 };
 use rookery_control::{Control, Scope, directory_of};
 use rookery_layout::PartitionId;
@@ -280,6 +281,35 @@ fn a_suspension_reaches_the_nodes_of_a_cell_whose_directory_is_down() {
 
         it.at(root[0], async |it| it.set_suspended(&name(0), false).await).await.unwrap();
         log_in().await.unwrap().batch_execute("TABLE beat").await.unwrap();
+    });
+}
+
+#[test]
+fn a_change_for_the_whole_fleet_names_the_cells_that_have_yet_to_hear() {
+    play(async |it| {
+        let [root, far] = CELLS.map(|cell| it.fleet.machines_in(cell));
+        let change_all = || {
+            it.at(root[0], async |it: Arc<Control>| {
+                let (operator, name) = (&Scope::Operator, &name(0));
+                let order = IssueToken { operator: true, ..IssueToken::default() };
+                let issued = it.issue_token(operator, order).await.unwrap();
+                let policy = it.set_retire_policy(operator, name, RetirePolicy::Off).await;
+                [
+                    it.revoke_token(operator, &issued.about.id).await.unwrap().cells_not_told,
+                    issued.cells_not_told,
+                    policy.unwrap().cells_not_told,
+                    it.set_suspended(name, true).await.unwrap().cells_not_told,
+                    it.set_suspended(name, false).await.unwrap().cells_not_told,
+                ]
+            })
+        };
+        assert_eq!(change_all().await, [[0; 0]; 5]);
+        far[1..].iter().for_each(|&machine| it.fleet.crash(machine));
+        it.rest(5).await;
+        assert_eq!(change_all().await, [[1]; 5]);
+        run::start(&it.fleet).await;
+        it.rest(10).await;
+        assert_eq!(change_all().await, [[0; 0]; 5]);
     });
 }
 

@@ -204,7 +204,7 @@ fn a_salvaged_directory_takes_what_it_missed_from_the_mirrors() {
         let order =
             || IssueToken { customer: None, operator: true, read_only: false, label: "".into() };
         let token = scene.call(|it| async move { it.issue_token(operator, order()).await }).await;
-        let token = &*token.unwrap().about.id.leak();
+        let token = &*token.unwrap().outcome.about.id.leak();
         for name in ["dropped", "replaced"] {
             scene.create(name, b"first").await.unwrap();
         }
@@ -795,7 +795,7 @@ impl Scene {
             || IssueToken { customer: None, operator: true, read_only: false, label: "".into() };
         let issue =
             |it: Arc<Control>| async move { it.issue_token(&Scope::Operator, order()).await };
-        self.call(issue).await.unwrap().about.id
+        self.call(issue).await.unwrap().outcome.about.id
     }
 
     /// As each node that runs lists them.
@@ -1111,7 +1111,9 @@ impl Scene {
     async fn issue_token_at(&self, machine: usize) -> Result<IssuedToken, Error> {
         let order =
             IssueToken { customer: None, operator: true, read_only: false, label: "".into() };
-        self.at(machine, async |it| it.issue_token(&Scope::Operator, order).await).await
+        self.at(machine, async |it| it.issue_token(&Scope::Operator, order).await)
+            .await
+            .map(|it| it.outcome)
     }
 
     /// As the API decides before it carries out a call. For one that changes anything it then goes on to `lets_change`.

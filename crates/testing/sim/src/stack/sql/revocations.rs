@@ -49,7 +49,7 @@ fn a_gateway_that_cannot_know_of_the_end_of_a_login_is_refused_by_the_leader() {
             fleet.outside.sleep(Duration::from_secs(5)).await;
             let end = move |it: Arc<Control>| async move {
                 if suspends {
-                    return it.set_suspended(&name(0), true).await;
+                    return it.set_suspended(&name(0), true).await.map(|it| it.outcome);
                 }
                 it.add_password(&Scope::Operator, &name(0)).await?;
                 it.retire_passwords(&Scope::Operator, &name(0)).await

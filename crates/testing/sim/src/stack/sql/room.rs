@@ -140,7 +140,11 @@ impl Scene {
     async fn token_of_ann(&self) -> String {
         let order =
             IssueToken { customer: None, operator: false, read_only: false, label: "".into() };
-        self.call(|it| async move { it.issue_token(&ann(), order).await }).await.unwrap().token
+        self.call(|it| async move { it.issue_token(&ann(), order).await })
+            .await
+            .unwrap()
+            .outcome
+            .token
     }
 
     /// Has every awake leader of a database's partition keep what `take` returns, for [`REST`].

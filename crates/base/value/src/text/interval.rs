@@ -1,8 +1,8 @@
 //! Reading intervals: `1 year 2 mons 3 days 04:05:06 ago`, SQL's `1-2 3 4:05`, ISO's `P1Y2MT3S`.
 
-use super::moment::{Fault, take_clock, take_fraction};
+use super::moment::{Fault, is_separator, take_clock, take_fraction};
 use crate::datetime::out_of_range;
-use crate::scan::{Scanner, is_space, trim};
+use crate::scan::Scanner;
 use crate::typmod::field;
 use crate::{DAYS_PER_MONTH, Error, Interval, IntervalStyle, Result, SqlState, Type, Typmod};
 use crate::{MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND};
@@ -63,7 +63,7 @@ impl Interval {
         let mut sum = Sum::default();
         let scanned = match text.strip_prefix('P') {
             Some(iso) => sum.scan_iso(iso),
-            None => sum.scan_words(trim(text), typmod.interval_fields(), style),
+            None => sum.scan_words(text, typmod.interval_fields(), style),
         };
         scanned.and_then(|()| sum.total()).map_err(refuse)
     }
@@ -97,7 +97,6 @@ fn take_iso_amount(scanner: &mut Scanner) -> Result<(i64, f64), Fault> {
 /// The hyphen between years and months is no sign.
 fn has_one_leading_minus(text: &str) -> bool {
     let is_sign = |pair: &[u8]| pair[1] == b'+' || pair[1] == b'-' && !pair[0].is_ascii_digit();
-    let text = text.trim_start_matches(['@', ' ']);
     text.starts_with('-') && !text.as_bytes().windows(2).any(is_sign)
 }
 
@@ -114,13 +113,14 @@ fn implied_unit(rest: &str, fields: i32) -> Unit {
 
 impl Sum {
     fn scan_words(&mut self, text: &str, fields: i32, style: IntervalStyle) -> Result<(), Fault> {
+        let text = text.trim_matches(|c: char| c.is_ascii() && is_separator(c as u8));
         let ago_at = text.len().saturating_sub(3);
         let ago = text.get(ago_at..).is_some_and(|end| end.eq_ignore_ascii_case("ago"));
         let mut scanner = Scanner::new(if ago { &text[..ago_at] } else { text });
         let all_negative = style == IntervalStyle::SqlStandard && has_one_leading_minus(text);
         let mut awaiting_hours = false;
         loop {
-            scanner.take_while(|byte| is_space(byte) || byte == b',' || byte == b'@');
+            scanner.take_while(is_separator);
             if scanner.is_done() {
                 break;
             }
@@ -176,7 +176,7 @@ impl Sum {
             )?;
             return Ok((Unit::Month, false));
         }
-        scanner.skip_spaces();
+        scanner.take_while(is_separator);
         let word = scanner.letters();
         if word.is_empty() {
             let unit = implied_unit(scanner.rest(), fields);

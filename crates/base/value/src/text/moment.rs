@@ -67,7 +67,7 @@ fn read(text: &str, ty: Type, settings: &Settings) -> Result<Value, Fault> {
     let mut fields = Fields::default();
     let mut scanner = Scanner::new(text);
     loop {
-        scanner.take_while(|byte| is_space(byte) || b",()".contains(&byte));
+        scanner.take_while(is_separator);
         match scanner.peek() {
             None => break,
             Some(b'0'..=b'9') => fields.scan_number(&mut scanner, ty)?,
@@ -103,6 +103,11 @@ fn read(text: &str, ty: Type, settings: &Settings) -> Result<Value, Fault> {
     timestamp.map(Value::Timestamp).map_err(|_| Fault::Range)
 }
 
+/// Between fields, all punctuation that cannot begin a number says nothing.
+pub(super) fn is_separator(byte: u8) -> bool {
+    is_space(byte) || byte.is_ascii_punctuation() && !b"+-.".contains(&byte)
+}
+
 fn set<T>(field: &mut Option<T>, value: T) -> Result<(), Fault> {
     field.replace(value).map_or(Ok(()), |_| Err(Fault::Syntax))
 }
@@ -110,6 +115,14 @@ fn set<T>(field: &mut Option<T>, value: T) -> Result<(), Fault> {
 fn number(digits: &str) -> Result<u32, Fault> {
     let fault = if digits.is_empty() { Fault::Syntax } else { Fault::Field };
     digits.parse::<i32>().map(i32::cast_unsigned).map_err(|_| fault)
+}
+
+/// The number after a colon, which may be left out.
+fn take_part(scanner: &mut Scanner) -> Result<u32, Fault> {
+    match scanner.digits() {
+        "" => Ok(0),
+        digits => number(digits),
+    }
 }
 
 fn month_named(word: &str) -> Option<u32> {
@@ -136,10 +149,10 @@ fn take_micros(scanner: &mut Scanner) -> u32 {
 /// Takes the rest of `h:m`, `h:m:s.f` or `m:s.f`, after the first colon. Gives the hours apart,
 /// because an interval may have very many.
 pub(super) fn take_clock(first: &str, scanner: &mut Scanner) -> Result<(i64, [u32; 3]), Fault> {
-    let second = number(scanner.digits())?;
+    let second = take_part(scanner)?;
     let (hours, minutes, seconds) = match scanner.peek() {
         Some(b'.') => ("0", number(first)?, second),
-        _ if scanner.eat(b':') => (first, second, number(scanner.digits())?),
+        _ if scanner.eat(b':') => (first, second, take_part(scanner)?),
         _ => (first, second, 0),
     };
     if minutes > 59 || seconds > 60 {
@@ -201,6 +214,13 @@ impl<'a> Fields<'a> {
                 _ if self.number_count > 1 => return Err(Fault::Syntax),
                 word => set(&mut self.month_name, month_named(word).ok_or(Fault::Syntax)?)?,
             }
+            // It may end with one more of its marks, which is then no sign or point.
+            if let [b'-' | b'.', rest @ ..] = scanner.rest().as_bytes()
+                && self.has_date()
+                && rest.first().copied().is_none_or(is_separator)
+            {
+                scanner.take_char();
+            }
         }
         Ok(())
     }
@@ -218,7 +238,7 @@ impl<'a> Fields<'a> {
         }
         for part in &mut parts[1..] {
             if scanner.eat(b':') {
-                *part = number(scanner.digits())?;
+                *part = take_part(scanner)?;
             }
         }
         let [hours @ ..=OFFSET_HOURS_MAX, minutes @ ..60, seconds @ ..60] = parts else {
@@ -320,7 +340,15 @@ impl<'a> Fields<'a> {
     }
 
     fn scan_zone(&mut self, scanner: &mut Scanner) -> Result<(), Fault> {
-        let name = scanner.take_while(|b| b.is_ascii_alphanumeric() || b"/_+-:".contains(&b));
+        // Only these can follow the first word of a longer name.
+        let mut word = *scanner;
+        word.letters();
+        let name = match word.peek() {
+            Some(b'/' | b'+' | b'-' | b'0'..=b'9') => {
+                scanner.take_while(|b| b.is_ascii_alphanumeric() || b"/_+-:".contains(&b))
+            }
+            _ => scanner.letters(),
+        };
         let is_word = name.bytes().all(|byte| byte.is_ascii_alphabetic());
         let is_expected = self.has_date() || self.clock.is_some();
         match TimeZone::in_expression(&name.to_ascii_lowercase()) {

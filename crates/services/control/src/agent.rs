@@ -167,7 +167,7 @@ impl Service for Agent {
             Ok(Request::Sweep) => reply(self.sweep().await),
             Ok(Request::Members(partitions)) => reply(Ok(self.cluster.members(partitions).await)),
             Ok(Request::Found) => reply(self.found().await),
-            Ok(Request::Require(format)) => reply(self.require(format).await),
+            Ok(Request::Require(format)) => reply(self.answer_require(format).await),
             Ok(Request::Canvass) => reply(Ok(self.knowledge().await)),
             Ok(Request::Mirror { beyond }) => reply(Ok(self.mirror.copy(beyond))),
             Ok(Request::Clock(cell_time)) => reply(Ok(self.exchange_time(cell_time))),

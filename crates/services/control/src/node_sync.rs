@@ -33,6 +33,7 @@ pub struct Audit {
 pub async fn run(agent: Arc<Agent>) {
     let env = agent.cluster.env();
     let mut last_clean = None;
+    agent.follow_format().await;
     loop {
         env.sleep(ROUND_PAUSE).await;
         if let Err(error) = agent.remember_returners().await {

@@ -44,6 +44,8 @@ impl Control {
         let before = self.fleet_format().await?;
         let amended: Propagated<FleetSettings> =
             self.change_fleet_wide(&Request::Amend(SettingsChange::Format(format))).await?;
+        // So that what needs the format works as soon as this returns. Whoever misses it follows later.
+        _ = self.require_everywhere(format).await;
         let in_force = amended.format.0;
         Ok(amended.with(FleetFormat { in_force, ..before }))
     }
@@ -89,7 +91,17 @@ impl Agent {
         Ok(join_all(asks).await)
     }
 
-    pub async fn require(&self, format: Format) -> Result<Formats> {
+    /// Asked again, it looks whether the format has come into force.
+    pub async fn answer_require(&self, format: Format) -> Result<Formats> {
+        let is_awaited =
+            self.cluster.format() < format && format <= self.machine.formats().required;
+        if is_awaited && self.mirror.catch_up(NODE_PATIENCE).await.is_ok() {
+            self.follow_format().await;
+        }
+        self.require(format).await
+    }
+
+    async fn require(&self, format: Format) -> Result<Formats> {
         let (machine, before) = (self.machine.clone(), self.machine.formats());
         if format > before.newest {
             return Err(FormatError::Newer(format).into());

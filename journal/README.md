@@ -106,6 +106,10 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [The count after a shrinking missed a commit that was still in the log](bugs/count-missed-a-commit-in-flight.md)
 
 ## Wrong answers
+- [The catalog answered constants where tools filter and join](bugs/catalog-answered-constants.md)
+- [An index whose concurrent build had failed refused writes](bugs/failed-index-refused-writes.md)
+- [Names in stored literals were looked up again](bugs/stored-names-were-looked-up-again.md)
+- [Dates with quotes or brackets were refused](bugs/punctuation-in-dates.md)
 - [SKIP LOCKED gave rows that had changed since it picked them](bugs/skip-locked-stale-rows.md)
 - [SKIP LOCKED had phantoms](bugs/skip-locked-phantoms.md)
 - [A worker's own lock hid a phantom from SKIP LOCKED](bugs/skip-locked-own-writes.md)

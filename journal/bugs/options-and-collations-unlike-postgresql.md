@@ -12,7 +12,7 @@ And `collation_name` showed the clause that was written, and not the collation t
 
 **Cost.** No type that is stored changes. An index that an earlier build made with `COLLATE "default"` is shown as before. A view that one stored with such a `USING` must be created again before `pg_dump` can show it.
 
-What needs more to be stored, and the schema of an operator in an expression, are a [known issue](../../tests/known-issues/sql/catalog_omits_some_options_and_collations.py).
+What needs more to be stored, and the schema of an operator in an expression, were [mended later](catalog-answered-constants.md).
 
 **Attacked.** An independent review compared 80 statements with PostgreSQL, and ran [the clients and the suites](../promise-checks.md#the-clients-and-the-suites-at-992a1f4a). It found that the fix had brought a bug. An index kept its `COLLATE "default"` when its column was
 retyped, so `ADD UNIQUE USING INDEX` was refused where it had worked, and a dump could have a collation on an integer. Other collations had always been kept so. Now the index is defined again as in PostgreSQL,

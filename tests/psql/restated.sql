@@ -71,3 +71,27 @@ CREATE VIEW within_a_join AS SELECT * FROM (shelf JOIN (SELECT 7 AS depth) d ON 
 CREATE VIEW within_two_joins AS SELECT j.size, seen FROM ((shelf x CROSS JOIN LATERAL (SELECT to_json(x)::text AS seen) l) i JOIN (SELECT 1 AS id) n USING (id)) j;
 ALTER TABLE shelf RENAME size TO "wi.dth";
 ALTER TABLE shelf ADD COLUMN depth int DEFAULT 3;
+
+-- The names that a join lists must stay with their columns, and the whole rows within it whole.
+CREATE TABLE crate (id int, gone int, weight int);
+CREATE TABLE pallet (id int, bay int);
+INSERT INTO crate VALUES (1, 0, 5);
+INSERT INTO pallet VALUES (1, 8);
+CREATE VIEW listed AS SELECT w, y FROM (crate JOIN pallet ON to_json(crate)::text LIKE '%added%') j (x, g, w, y);
+CREATE VIEW listed_twice AS SELECT k, b, seen, last
+    FROM (((pallet CROSS JOIN LATERAL (SELECT to_json(pallet)::text AS row) l) i (id, b)
+        JOIN (crate CROSS JOIN LATERAL (SELECT to_json(crate)::text AS seen) m) n (id, "G g", w, seen) USING (id))
+        CROSS JOIN (SELECT 7) o) j (k, b, r, g, w, seen, last);
+ALTER TABLE crate DROP gone, ADD added int DEFAULT 2, ADD y int DEFAULT 3;
+ALTER TABLE pallet ADD b int DEFAULT 4;
+
+-- Names in literals, which a dump reads and writes with an empty search path.
+CREATE TYPE weather AS ENUM ('dry');
+CREATE VIEW a_names AS SELECT 'weather'::regtype::text AS one, 'weather[]'::regtype::text AS many,
+    'pallet'::regtype::text AS rows, '{weather,int}'::regtype[]::text AS list, 'other'::regnamespace::text AS place;
+CREATE TABLE a_kinds (kind regtype DEFAULT 'weather' CHECK (kind <> 'pallet'::regtype),
+    is_weather bool GENERATED ALWAYS AS (kind = 'weather'::regtype) STORED);
+CREATE INDEX ON a_kinds (is_weather) WHERE kind = 'weather'::regtype;
+INSERT INTO a_kinds DEFAULT VALUES;
+ALTER TYPE weather RENAME TO climate;
+ALTER TABLE a_kinds ALTER is_weather SET (n_distinct = 2), ALTER is_weather SET STATISTICS 7;

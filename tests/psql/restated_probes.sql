@@ -28,3 +28,8 @@ SELECT t::text FROM beside_a_join t;
 SELECT t::text FROM row_and_fields t;
 SELECT t::text FROM within_a_join t;
 SELECT t::text FROM within_two_joins t;
+SELECT t::text FROM listed t;
+SELECT t::text FROM listed_twice t;
+SELECT t::text FROM a_names t;
+SELECT kind::text, is_weather FROM a_kinds;
+SELECT attoptions::text, attstattarget FROM pg_attribute WHERE attrelid = 'a_kinds'::regclass AND attnum = 2;

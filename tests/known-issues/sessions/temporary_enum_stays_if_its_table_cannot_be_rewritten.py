@@ -3,7 +3,7 @@
 
 Promise: they go with the session, as in PostgreSQL, and a restore leaves them out (docs/backups.md). It makes this one permanent instead.
 
-The table has an invalid unique index, from a `CREATE INDEX CONCURRENTLY` that met duplicates. A full database does it too, and so does an index entry of nearly 8 KiB.
+The table has an index entry of nearly 8 KiB. A full database does it too, and so does a unique index whose concurrent build was cancelled before it met duplicates.
 
 Cause: rows are stored under their primary key. To drop that rewrites the table and builds all its indexes again (`Task::Rewrite` in sql/src/ddl/job.rs), which can fail.
 """
@@ -17,10 +17,9 @@ with Cluster() as c:
     session = connect(c.create("shop"))
     session.execute("CREATE TEMP TABLE staging (); CREATE TYPE pg_temp.mood AS ENUM ('sad', 'glad')")
     session.execute("CREATE TABLE t (feeling mood PRIMARY KEY, n int); INSERT INTO t VALUES ('sad', 1), ('glad', 1)")
-    with contextlib.suppress(psycopg.errors.UniqueViolation):
-        session.execute("CREATE UNIQUE INDEX CONCURRENTLY ON t (n)")
+    session.execute("CREATE INDEX ON t (repeat(n::text, 8185))")
     try:
         state = session.execute("DISCARD TEMP").statusmessage
-    except psycopg.errors.UniqueViolation as error:
+    except psycopg.errors.ProgramLimitExceeded as error:
         state = error.sqlstate
-    verdict(state == "23505", f"DISCARD TEMP, which is what the end of a session runs, ended in {state}")
+    verdict(state == "54000", f"DISCARD TEMP, which is what the end of a session runs, ended in {state}")

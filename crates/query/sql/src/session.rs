@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use rookery_kv::{self as kv, Spilled, Wait};
+use rookery_runtime::format::Format;
 use rookery_value::{Notice, Result};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,9 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
     fn all_settings(&self) -> Vec<(&str, &str)>;
 
     fn is_read_only(&self) -> bool;
+
+    /// The one in force in the cluster. Nothing that needs a later one may be stored.
+    fn format(&self) -> Format;
 
     /// Whether the statement stands between BEGIN and COMMIT, or among others in one query.
     fn in_block(&self) -> bool;

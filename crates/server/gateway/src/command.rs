@@ -324,9 +324,17 @@ impl Session {
     async fn follow_sequels(&mut self) -> Result<()> {
         let (mut next, mut has_applied) = (self.commit_part().await?, false);
         while let Some(sequel) = next {
-            let part = match self.take_sequel(sequel).await {
+            let part = match self.take_sequel(sequel.clone()).await {
                 Ok(()) => self.commit_part().await,
-                Err(error) => Err(error),
+                Err(error) => {
+                    // The client is told why the statement failed, even if this fails too.
+                    if let Some(last) = sequel.after_failure(&error, self.gateway.cluster.format())
+                        && self.take_sequel(Box::new(last)).await.is_ok()
+                    {
+                        _ = self.commit_part().await;
+                    }
+                    Err(error)
+                }
             };
             next = part.map_err(|error| if has_applied { as_half_done(error) } else { error })?;
             has_applied = true;

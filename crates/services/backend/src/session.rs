@@ -173,6 +173,10 @@ impl rookery_sql::Session for Session<'_, '_> {
         self.view.settings.is_read_only() && !self.is_committing
     }
 
+    fn format(&self) -> rookery_runtime::format::Format {
+        self.advisory_locks.backend.coordinator.format()
+    }
+
     fn in_block(&self) -> bool {
         self.view.in_block
     }

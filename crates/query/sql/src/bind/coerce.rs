@@ -50,7 +50,9 @@ impl Binder<'_> {
             _ => ("", &*name),
         };
         match names.resolve(schema, last) {
-            Ok(_) => Error::unsupported(format!("using the rows of {name} as a type")),
+            Ok(class) if class.has_row_type() => {
+                Error::unsupported(format!("using the rows of {name} as a type"))
+            }
             _ if !schema.is_empty()
                 && let Err(error) = names.require_schema(schema) =>
             {
@@ -213,10 +215,7 @@ impl Binder<'_> {
             Kind::Constant(Value::Null) => Expr::null(to),
             Kind::Constant(Value::Text(text)) if from == Type::Unknown => {
                 let literal = self.literal(text, to).at(location)?;
-                if to == Type::Regclass
-                    || to.enumeration().is_some()
-                    || literal.as_apply().is_some()
-                {
+                if is_named(to) || to.enumeration().is_some() || literal.as_apply().is_some() {
                     self.note_relative(location, literal.clone());
                 }
                 literal
@@ -266,9 +265,22 @@ impl Binder<'_> {
     }
 
     fn named_literal(&mut self, literal: &str, to: Type) -> Result<Expr> {
-        if to.is_array() || to == Type::Regrole {
+        let ty = to.element().unwrap_or(to);
+        if ty == Type::Regrole {
             return Ok(self.cast_names(Expr::constant(Value::text(literal), Type::Text), to));
         }
+        if !to.is_array() {
+            return Ok(Expr::constant(self.oid_named(literal, ty)?.into(), to));
+        }
+        let names = text::parse(literal, array_of(Type::Text)?, &Settings::default())?;
+        let names = tree::given(names.as_array())?;
+        let read =
+            |name: &Value| Ok(name.as_str().map(|it| self.oid_named(it, ty)).transpose()?.into());
+        let oids = names.items.iter().map(read).collect::<Result<_>>()?;
+        Ok(Expr::constant(Value::array_from(names.lower_bound, ty, oids), to))
+    }
+
+    fn oid_named(&mut self, literal: &str, to: Type) -> Result<Oid> {
         let all = self.all_names();
         let seen = self.names().oid_named(literal, to).ok().filter(|_| to == Type::Regclass);
         let oid = seen.map_or_else(|| all.oid_named(literal, to), Ok)?;
@@ -276,7 +288,7 @@ impl Binder<'_> {
             Type::Regclass => self.rely_on(self.catalog.relation(oid).map(|found| found.entry())),
             _ => self.rely_on_catalog_if(system::depends_on_catalog(to)),
         }
-        Ok(Expr::constant(oid.into(), to))
+        Ok(oid)
     }
 
     fn cast_names(&mut self, expr: Expr, to: Type) -> Expr {

@@ -16,8 +16,8 @@ const ORDERED_FIELDS_MAX: usize = 100;
 
 impl Binder<'_> {
     pub(super) fn operation(&mut self, node: &AExpr) -> Result<Expr> {
-        self.names().refuse_other_database(&tree::names(&node.name))?;
-        let symbol = tree::names(&node.name).pop().unwrap_or_default();
+        let symbol = self.names().operator(&tree::names(&node.name)).at(node.location)?;
+        let symbol = symbol.unwrap_or_default();
         let right = tree::given(node.rexpr.as_deref())?;
         let Some(left) = node.lexpr.as_deref() else {
             let operand = self.bind(right)?;

@@ -411,16 +411,14 @@ impl Binder<'_> {
 
     /// Text is always compared by its bytes.
     fn collate(&mut self, collate: &ast::CollateClause) -> Result<Expr> {
-        match tree::names(&collate.collname).pop().unwrap_or_default() {
-            name @ ("default" | "C" | "POSIX" | "ucs_basic" | "C.UTF-8" | "C.utf8") => {
-                let expr = self.child(&collate.arg)?;
-                if expr.ty != Type::Unknown {
-                    require_collatable(expr.ty)?;
-                }
-                Ok(expr.collated(Collation::named(name)))
-            }
-            name => Err(Error::unsupported(format!("the collation \"{name}\""))),
+        let name = tree::names(&collate.collname).pop().unwrap_or_default();
+        let collation = Collation::named(name)
+            .ok_or_else(|| Error::unsupported(format!("the collation \"{name}\"")))?;
+        let expr = self.child(&collate.arg)?;
+        if expr.ty != Type::Unknown {
+            require_collatable(expr.ty)?;
         }
+        Ok(expr.collated(collation.explicit()))
     }
 }
 

@@ -10,7 +10,7 @@ use super::output::name_of;
 use super::record::makes_records;
 use super::scope::{Item, Lockable, RowType, only};
 use super::select::Select;
-use super::{Binder, Clause, Taken, fault};
+use super::{Binder, Clause, fault};
 use crate::expr::{Collation, Expr, Op};
 use crate::plan::{Expansion, JoinKind, Output, Relation, SetCall, Stage};
 use crate::tree::{self, each};
@@ -99,10 +99,6 @@ impl Binder<'_> {
         let mut right = side(self, &join.rarg, is_right_nullable)?;
         self.scope_mut().first_rival = outer_rival;
         let end = self.scope().items.len();
-        if let Some(alias) = &join.alias {
-            let how = if alias.colnames.is_empty() { Taken::ThroughJoin } else { Taken::ByPlace };
-            (first..end).for_each(|at| self.mention_taken(self.scope().items[at].source, how));
-        }
         if is_left_nullable && !right.free().is_disjoint(&left.defines()) {
             let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
             return fault(SqlState::INVALID_COLUMN_REFERENCE, -1, message);
@@ -110,6 +106,7 @@ impl Binder<'_> {
 
         let sides = [middle, end].map(|end| self.scope().items[end - 1].columns.clone());
         let (columns, mut on, merged) = self.merge(join, sides)?;
+        self.mention_join([first..middle, middle..end], &columns[..merged], join.alias.as_ref());
         if let Some(node) = &join.quals {
             on = self
                 .seeing_from(first, |binder| binder.condition(node, Clause::JoinOn))?

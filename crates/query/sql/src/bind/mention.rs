@@ -1,9 +1,10 @@
 //! Where the text of a view depends on the names and the columns that its sources had.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rookery_function::quote_identifier;
-use rookery_syntax::ast::{ColumnRef, Node, NodeEnum, RangeVar};
+use rookery_syntax::ast::{Alias, ColumnRef, Node, NodeEnum, RangeVar};
 use rookery_value::Result;
 
 use super::Binder;
@@ -15,7 +16,7 @@ use crate::tree;
 
 pub enum Mention {
     /// A relation in FROM, and what the query calls the columns that it had.
-    Source { oid: Oid, alias: Option<String>, columns: Vec<String>, taken: Taken },
+    Source { oid: Oid, alias: Option<String>, columns: Vec<String>, taken: Taken, places: Places },
     /// A column or a whole row. Or a `*`, with the references that it stands for.
     Reference {
         path: Vec<String>,
@@ -34,8 +35,16 @@ pub enum Taken {
     ByName,
     /// Through a join with an alias, which also has a whole row of its own.
     ThroughJoin,
-    /// By their places or from its whole row, where no alias reaches.
+    /// From its whole row, where no alias reaches.
     ByPlace,
+}
+
+/// Where each column of a source stands among those of a join, and last where a new one would.
+pub struct Places {
+    /// In the outermost join that has been bound.
+    latest: Vec<usize>,
+    /// In each join around it whose alias lists columns, from the innermost.
+    pub listed: Vec<Vec<usize>>,
 }
 
 /// One of the references that a `*` stands for.
@@ -87,7 +96,14 @@ impl Binder<'_> {
             binder.catalog.entry(oid)?;
             let columns = binder.scope().items.last()?.columns.iter().map(|it| it.name.clone());
             let alias = name.alias.as_ref().map(|alias| alias.aliasname.clone());
-            Some(Mention::Source { oid, alias, columns: columns.collect(), taken: Taken::ByName })
+            let places = Places { latest: Vec::from_iter(0..=columns.len()), listed: Vec::new() };
+            Some(Mention::Source {
+                oid,
+                alias,
+                columns: columns.collect(),
+                taken: Taken::ByName,
+                places,
+            })
         });
         let start = name.location as usize;
         if self.mentions.as_ref().is_some_and(|all| all.contains_key(&start))
@@ -165,6 +181,40 @@ impl Binder<'_> {
     pub(super) fn mention_taken(&mut self, source: Option<usize>, how: Taken) {
         if let Some(Mention::Source { taken, .. }) = source.and_then(|at| self.mention_at(at)) {
             *taken = how.max(*taken);
+        }
+    }
+
+    /// A join of two `sides`, each with its items. Its columns are the `merged` ones, and then the others.
+    pub(super) fn mention_join(
+        &mut self,
+        sides: [Range<usize>; 2],
+        merged: &[Output],
+        alias: Option<&Alias>,
+    ) {
+        if self.mentions.is_none() {
+            return;
+        }
+        let mut next = merged.len();
+        for side in sides {
+            let items = &self.scope().items[side];
+            let (sources, mut moved) =
+                (Vec::from_iter(items.iter().filter_map(|it| it.source)), vec![next]);
+            for column in items.last().into_iter().flat_map(|item| &item.columns) {
+                next += usize::from(merged.iter().all(|it| it.name != column.name));
+                moved.push(next);
+            }
+            for source in sources {
+                let Some(Mention::Source { taken, places, .. }) = self.mention_at(source) else {
+                    continue;
+                };
+                places.latest.iter_mut().for_each(|place| *place = moved[*place]);
+                if let Some(alias) = alias {
+                    *taken = Taken::ThroughJoin.max(*taken);
+                    places
+                        .listed
+                        .extend((!alias.colnames.is_empty()).then(|| places.latest.clone()));
+                }
+            }
         }
     }
 

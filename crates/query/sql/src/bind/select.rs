@@ -358,18 +358,8 @@ fn output_named(outputs: &[Output], name: &str, title: &str) -> Result<Option<us
 }
 
 pub(super) fn sort_key(expr: Expr, sort: &ast::SortBy, names: Names<'_, '_>) -> Result<SortKey> {
-    let mut path = tree::names(&sort.use_op);
-    names.refuse_other_database(&path)?;
-    // An earlier build may have stored a view that names another schema.
-    if let [.., schema, symbol] = path[..]
-        && schema != "pg_catalog"
-        && !names.is_of_stored_text()
-    {
-        names.require_schema(schema)?;
-        let message = format!("operator does not exist: {0} {schema}.{symbol} {0}", expr.ty);
-        return fault(SqlState::UNDEFINED_FUNCTION, sort.location, message);
-    }
-    let descending = match (sort.sortby_dir(), path.pop()) {
+    let symbol = names.operator(&tree::names(&sort.use_op)).at(sort.location)?;
+    let descending = match (sort.sortby_dir(), symbol) {
         (SortByDir::SortbyDesc, _) | (_, Some(">")) => true,
         (_, None | Some("<")) => false,
         (_, Some(operator @ ("*<" | "*>" | "~<~" | "~>~"))) => {

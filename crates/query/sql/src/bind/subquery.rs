@@ -147,7 +147,8 @@ impl Binder<'_> {
                 format!("subquery has too {amount} columns"),
             );
         }
-        let symbol = tree::names(&link.oper_name).pop().unwrap_or("=");
+        let symbol = self.names().operator(&tree::names(&link.oper_name)).at(link.location)?;
+        let symbol = symbol.unwrap_or("=");
         let all = link.sub_link_type() == SubLinkType::AllSublink;
         let (mut tests, mut lefts, mut rights) = (Vec::new(), Vec::new(), Vec::new());
         for (left, right) in tested.into_iter().zip(std::mem::take(&mut inner.outputs)) {

@@ -251,6 +251,13 @@ impl Binder<'_> {
         Ok(self.plan_select(select).0)
     }
 
+    /// Of each of its columns, unless that is its type's.
+    pub fn view_collations(mut self, view: &View) -> Result<Vec<Option<&'static str>>> {
+        let mut select = self.view(view)?;
+        self.resolve_outputs(&mut select.outputs, &[])?;
+        Ok(select.outputs.iter().map(|output| output.expr.own_collation()).collect())
+    }
+
     pub(super) fn view_text(&mut self, view: &View) -> Result<Select> {
         let (search_path, sources) = (view.search_path.clone(), view.sources.clone());
         self.stored_query(
@@ -288,11 +295,8 @@ fn ctid(row: &TableRow) -> Output {
 
 fn column_expr(row: &TableRow, position: usize) -> Expr {
     let column = &row.table.columns[position];
-    let collation = match column.collation.as_deref().map(Collation::named) {
-        Some(named) if named.is_c() => Collation::ImplicitC,
-        Some(_) => Collation::Default,
-        None => Collation::of_type(column.ty),
-    };
+    let named = column.collation.as_deref().and_then(Collation::named);
+    let collation = named.unwrap_or(Collation::of_type(column.ty));
     Expr::slot(row.slot(position), column.ty).with_typmod(column.typmod).collated(collation)
 }
 

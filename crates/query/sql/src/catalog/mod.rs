@@ -9,6 +9,7 @@
 
 mod enumeration;
 mod lookup;
+mod record;
 mod relation;
 pub mod row;
 mod stale;
@@ -30,7 +31,7 @@ pub(crate) use lookup::{MISSED_NAMES_MAX, Name, Reads};
 pub use relation::{Entry, Relation, Schema, Sequence, View, ViewColumn, ViewSource};
 pub use table::{
     Action, Check, Column, ColumnDefault, Constraint, ForeignKey, Formula, Index, IndexPart,
-    KeyConstraint, Materialized, Method, OnCommit, PartSource, Table, Timing,
+    KeyConstraint, Materialized, Method, OnCommit, PartSource, Table, Timing, Tuning,
 };
 
 /// Names an object for as long as it lives, through renames and rewrites.
@@ -95,7 +96,7 @@ impl Catalog {
                 let head: Head = format::decode(cells::first(row)).map_err(damaged)?;
                 (catalog.changes, has_public) = (head.changes, head.has_public);
             } else {
-                catalog.put(stale::decode(cells::first(row)).map_err(damaged)?);
+                catalog.put(record::decode(cells::first(row)).map_err(damaged)?);
             }
         }
         if has_public && catalog.entry(Oid::PUBLIC).is_none() {
@@ -123,7 +124,7 @@ impl Catalog {
                 changes: self.changes + 1,
                 has_public: self.entry(Oid::PUBLIC).is_some(),
             }),
-            _ => stale::encode(self.entries.get(&oid)?),
+            _ => record::encode(self.entries.get(&oid)?),
         };
         Some(cells::single(&bytes))
     }

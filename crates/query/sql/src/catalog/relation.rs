@@ -81,6 +81,13 @@ pub enum Relation<'a> {
     View(&'a Arc<View>),
 }
 
+impl View {
+    /// Those that its text names.
+    pub fn enumerations(&self) -> impl Iterator<Item = Oid> {
+        enumeration::named_in(&self.sql)
+    }
+}
+
 impl ViewSource {
     /// `entry` as it was when the view was made. Newer columns stay, since indexes may refer to
     /// them, but lose their names: see [`super::Column::is_hidden`].
@@ -122,7 +129,7 @@ impl Entry {
     pub fn supports(&self) -> Vec<Oid> {
         let of_view = |view: &View| {
             let types = view.columns.iter().filter_map(|column| column.ty.enumeration()).map(Oid);
-            let types = types.chain(enumeration::named_in(&view.sql));
+            let types = types.chain(view.enumerations());
             view.sources.iter().map(|source| source.oid).chain(types).chain([view.schema]).collect()
         };
         match self {

@@ -1,12 +1,11 @@
 //! Indexes that were filled before some expressions got PostgreSQL's meaning.
 //!
-//! A table's row in the catalog is written in format 1 for as long as it has such an index, so a backup keeps
-//! that too. No query reads a stale index, and the first write builds it again (`crate::ddl::rebuild_stale`).
+//! A table's row in the catalog is written in format 1 for as long as it has such an index, or else lists it
+//! (`super::record`), so a backup keeps that too. No query reads a stale index, and the first write builds it again (`crate::ddl::rebuild_stale`).
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use rookery_runtime::format::{self, Format, FormatError};
+use rookery_runtime::format::Format;
 use rookery_value::Type;
 
 use super::{Action, Catalog, Entry, ForeignKey, Formula, Oid, Table};
@@ -21,26 +20,21 @@ const SUSPECT_SYNTAX: [&str; 6] = ["~", "::", "||", " in ", "similar", "collate"
 /// Once quotes and the schema are left out.
 const NAME_CASTS: [&str; 3] = ["::name", "::_name", "name("];
 
-pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
-    let (mut entry, format) = (format::decode(bytes)?, Format::of(bytes)?);
-    if let Entry::Table(table) = &mut entry
-        && format < CORRECTED
-    {
+/// For a table that was just read in `format`.
+pub(super) fn mark(table: &mut Table, format: Format) {
+    if format < CORRECTED {
         // One that is not valid is never read, and may be in the middle of being filled.
         let filled = table.secondary().filter(|index| index.is_valid);
         let stale = filled.filter(|index| index.formulas().any(|it| is_suspect(it, table, format)));
         for oid in Vec::from_iter(stale.map(|index| index.oid)) {
-            Arc::make_mut(table).index_mut(oid).is_stale = true;
+            table.index_mut(oid).is_stale = true;
         }
     }
-    Ok(entry)
 }
 
-pub(super) fn encode(entry: &Entry) -> Vec<u8> {
-    match entry {
-        Entry::Table(table) if !table.has_stale_index() => format::encode_in(CORRECTED, entry),
-        _ => format::encode(entry),
-    }
+/// The format that makes [`mark`] find a table's stale indexes again.
+pub(super) fn format_of(table: &Table) -> Format {
+    if table.has_stale_index() { Format::FIRST } else { CORRECTED }
 }
 
 fn is_suspect(formula: &Formula, table: &Table, format: Format) -> bool {

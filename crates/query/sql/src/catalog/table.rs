@@ -59,6 +59,16 @@ pub struct Column {
     pub comment: Option<String>,
     /// The one that was named. They all order text by its bytes.
     pub collation: Option<String>,
+    #[serde(skip)]
+    pub tuning: Tuning,
+}
+
+/// What a column says to PostgreSQL's ANALYZE. It is kept only to be shown again.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tuning {
+    /// As `name=value`.
+    pub options: Vec<String>,
+    pub statistics_target: Option<i32>,
 }
 
 /// Where a column's value comes from when a statement gives none.
@@ -106,6 +116,10 @@ pub struct Index {
     /// Its entries may disagree with its formulas: see [`super::stale`]. The format of its table's row tells.
     #[serde(skip)]
     pub is_stale: bool,
+    /// A concurrent build of it has failed. It is not valid, has no entries, and writers ignore it.
+    /// PostgreSQL calls that "not ready".
+    #[serde(skip)]
+    pub is_abandoned: bool,
 }
 
 /// What USING asked for.
@@ -271,6 +285,11 @@ impl Table {
 
     /// The indexes whose entries point to rows.
     pub fn secondary(&self) -> impl Iterator<Item = &Index> {
+        self.buildable().filter(|index| !index.is_abandoned)
+    }
+
+    /// Those, and the abandoned ones.
+    pub(crate) fn buildable(&self) -> impl Iterator<Item = &Index> {
         self.indexes.iter().filter(|index| index.entries != self.rows && index.method.has_entries())
     }
 
@@ -401,7 +420,13 @@ impl Index {
             method: Method::Btree,
             options: Vec::new(),
             is_stale: false,
+            is_abandoned: false,
         }
+    }
+
+    /// For one that is about to be built in full.
+    pub(crate) fn set_valid(&mut self) {
+        (self.is_valid, self.is_abandoned, self.is_stale) = (true, false, false);
     }
 
     pub fn is_primary(&self) -> bool {

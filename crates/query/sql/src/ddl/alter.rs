@@ -2,6 +2,7 @@
 //! those that change types are done together (`retype`).
 
 use rookery_function::Volatility;
+use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, AlterTableType as Kind, DropBehavior, NodeEnum};
 use rookery_value::{Error, Result, SqlState, cell};
 use std::collections::BTreeSet;
@@ -13,12 +14,16 @@ use super::drop::require_kind;
 use super::editor::Editor;
 use super::formula;
 use super::job::{Fill, Job, Task};
-use super::storage_options::{admit_column_options, admit_reset, admit_storage_options};
+use super::storage_options::{
+    admit_column_options, admit_reset, admit_storage_options, replace_options,
+};
 use crate::bind::Clause;
-use crate::catalog::{ColumnDefault, Index, Method, Oid, Relation, Table, Timing};
+use crate::catalog::{ColumnDefault, Index, Method, Oid, Relation, Table, Timing, Tuning};
 use crate::execute::Frame;
 use crate::tree::{self, each};
 use crate::write::default_of;
+
+const STATISTICS_TARGET_MAX: i32 = 10_000;
 
 impl Editor<'_, '_> {
     pub async fn alter_table(&mut self, alter: &ast::AlterTableStmt) -> Result<()> {
@@ -70,14 +75,7 @@ impl Editor<'_, '_> {
                     Kind::AtSetRelOptions => admit_storage_options(&list.items)?,
                     _ => admit_reset(&list.items).map(|()| Vec::new())?,
                 };
-                let is_named = |old: &str| {
-                    each!(DefElem in list.items)
-                        .any(|it| old.split('=').next() == Some(&it.defname))
-                };
-                let change = |options: &mut Vec<String>| {
-                    options.retain(|old| !is_named(old));
-                    options.extend(new);
-                };
+                let change = |options: &mut Vec<String>| replace_options(options, &list.items, new);
                 match self.relation(oid) {
                     Relation::Table(_) => {
                         self.change_table(oid, |table| change(&mut table.options))
@@ -94,10 +92,19 @@ impl Editor<'_, '_> {
                 admit_replica_identity(table, index)?
             }
             (Kind::AtClusterOn, _) => admit_clustering(self.index_of(oid, &command.name)?.1)?,
-            (Kind::AtSetOptions | Kind::AtResetOptions, _) => match self.relation(oid) {
-                Relation::Table(table) => admit_options_of_column(table, command)?,
-                other => return Err(other.is_not("a table")),
-            },
+            (kind @ (Kind::AtSetOptions | Kind::AtResetOptions), Some(NodeEnum::List(list))) => {
+                let position = match self.relation(oid) {
+                    Relation::Table(table) => table.require(&command.name)?,
+                    other => return Err(other.is_not("a table")),
+                };
+                let new = match kind {
+                    Kind::AtSetOptions => admit_column_options(&list.items)?,
+                    _ => admit_reset(&list.items).map(|()| Vec::new())?,
+                };
+                self.tune_column(oid, position, |it| {
+                    replace_options(&mut it.options, &list.items, new)
+                });
+            }
             (
                 Kind::AtSetLogged
                 | Kind::AtSetUnLogged
@@ -114,6 +121,13 @@ impl Editor<'_, '_> {
             _ => return Ok(false),
         }
         Ok(true)
+    }
+
+    /// Before format 5 there is no place for it, and it is forgotten.
+    fn tune_column(&mut self, table: Oid, position: usize, change: impl FnOnce(&mut Tuning)) {
+        if self.context.session.format() >= Format::FIVE {
+            self.change_table(table, |table| change(&mut table.columns[position].tuning));
+        }
     }
 
     fn index_of(&self, table: Oid, name: &str) -> Result<(&Table, &Index)> {
@@ -181,7 +195,16 @@ impl Editor<'_, '_> {
                 let message = format!("statistics target {} is too low", target.ival);
                 Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message))
             }
-            (Kind::AtSetStatistics, _) => table.require(name).map(drop),
+            (Kind::AtSetStatistics, target) => {
+                let target = match target {
+                    Some(NodeEnum::Integer(target)) if target.ival >= 0 => {
+                        Some(target.ival.min(STATISTICS_TARGET_MAX))
+                    }
+                    _ => None,
+                };
+                self.tune_column(oid, table.require(name)?, |it| it.statistics_target = target);
+                Ok(())
+            }
             (other, _) => Err(unsupported(other, "table")),
         }
     }
@@ -206,6 +229,7 @@ impl Editor<'_, '_> {
         };
         let expr = &fill.values[0].1;
         if column.generation().is_some() || expr.volatility() == Volatility::Volatile {
+            self.revive_indexes(oid, |_| true);
             self.rewrite(oid, Some(Box::new(fill)))?;
         } else {
             let value = expr.value(self.context, &mut Frame::new(&fill.shape, Vec::new())).await?;
@@ -335,15 +359,6 @@ fn admit_clustering(index: &Index) -> Result<()> {
         return Err(Error::unsupported("clustering on this kind of index"));
     }
     Ok(())
-}
-
-fn admit_options_of_column(table: &Table, command: &ast::AlterTableCmd) -> Result<()> {
-    table.require(&command.name)?;
-    match (command.subtype(), tree::inner(&command.def)) {
-        (Kind::AtSetOptions, Some(NodeEnum::List(options))) => admit_column_options(&options.items),
-        (Kind::AtResetOptions, Some(NodeEnum::List(options))) => admit_reset(&options.items),
-        _ => Ok(()),
-    }
 }
 
 fn unsupported(kind: Kind, noun: &str) -> Error {

@@ -7,6 +7,7 @@
 //!
 //! Each leaves a [`DdlContinuation`] for the gateway to send back once it has committed, so the work outlives
 //! a failover or a move. If it fails or is cancelled, the index stays invalid, as in PostgreSQL.
+//! If a row was at fault, one more step abandons the index, so that it refuses no later write.
 //!
 //! Whoever waits for a lock holds up all who come later. So a step that takes more than a moment
 //! gives up with 55P03, and the gateway tries it again after a pause. So it is the gateway that
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use rookery_kv::{Access, Direction, KeyRange, Read, Scan, Sees, cells};
+use rookery_runtime::format::Format;
 use rookery_syntax::Statement;
 use rookery_value::{Error, Result, SqlState, Value};
 use serde::{Deserialize, Serialize};
@@ -37,9 +39,20 @@ const PATIENCE_PER_FAILURE: Duration = Duration::from_millis(5);
 /// What is still to be done of a statement that takes several transactions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DdlContinuation {
-    Define { text: String },
-    Fill { index: Oid, rest: KeyRange },
-    Validate { index: Oid },
+    Define {
+        text: String,
+    },
+    Fill {
+        index: Oid,
+        rest: KeyRange,
+    },
+    Validate {
+        index: Oid,
+    },
+    /// Since format 5.
+    Abandon {
+        index: Oid,
+    },
 }
 
 pub fn begin(context: &mut Context<'_>, statement: &Statement) -> Result<()> {
@@ -50,6 +63,19 @@ pub fn begin(context: &mut Context<'_>, statement: &Statement) -> Result<()> {
 }
 
 impl DdlContinuation {
+    /// The step that cleans up after this one has failed for good.
+    pub fn after_failure(&self, error: &Error, format: Format) -> Option<DdlContinuation> {
+        // After an outage, a timeout or a cancel, the client would not wait for one more lock.
+        let is_given_up =
+            ["08", "40", "55", "57"].iter().any(|class| error.state.to_string().starts_with(class));
+        match *self {
+            DdlContinuation::Fill { index, .. } if !is_given_up && format >= Format::FIVE => {
+                Some(DdlContinuation::Abandon { index })
+            }
+            _ => None,
+        }
+    }
+
     /// Takes one step, in a transaction of its own. `failures` counts the attempts at this one.
     pub async fn run(self, context: &mut Context<'_>, failures: u32) -> Result<()> {
         context.kv.begin_statement();
@@ -59,6 +85,7 @@ impl DdlContinuation {
                 DdlContinuation::Define { text } => define(context, &text).await,
                 DdlContinuation::Fill { index, rest } => fill(context, index, rest, failures).await,
                 DdlContinuation::Validate { index } => validate(context, index).await,
+                DdlContinuation::Abandon { index } => abandon(context, index).await,
             }
         });
         match select(step, patience).await {
@@ -118,7 +145,21 @@ async fn fill(context: &mut Context<'_>, index: Oid, rest: KeyRange, failures: u
 async fn validate(context: &mut Context<'_>, index: Oid) -> Result<()> {
     let mut editor = Editor::open(context, "CREATE INDEX").await?;
     let table = table_of(editor.context, index)?;
-    editor.change_table(table, |table| table.index_mut(index).is_valid = true);
+    editor.change_table(table, |table| {
+        let index = table.index_mut(index);
+        index.is_valid = !index.is_abandoned;
+    });
+    editor.save().await
+}
+
+async fn abandon(context: &mut Context<'_>, index: Oid) -> Result<()> {
+    let mut editor = Editor::open(context, "CREATE INDEX").await?;
+    let table = table_of(editor.context, index)?;
+    editor.change_table(table, |table| {
+        // Another session may have built it meanwhile.
+        let index = table.index_mut(index);
+        index.is_abandoned = !index.is_valid;
+    });
     editor.save().await
 }
 

@@ -188,6 +188,7 @@ pub fn append(table: &mut Table, name: &str, ty: Type, typmod: Typmod) -> Result
         missing,
         comment,
         collation,
+        tuning: Default::default(),
     });
     Ok(table.columns.len() - 1)
 }
@@ -195,9 +196,7 @@ pub fn append(table: &mut Table, name: &str, ty: Type, typmod: Typmod) -> Result
 /// Adds a column that is to hold the values of `expr`.
 pub fn append_for(table: &mut Table, name: &str, expr: &Expr) -> Result<()> {
     let position = append(table, name, expr.ty, expr.typmod)?;
-    let is_own = expr.collation.is_c() != Collation::of_type(expr.ty).is_c();
-    let name = if expr.collation.is_c() { "C" } else { "default" };
-    table.columns[position].collation = is_own.then(|| name.to_owned());
+    table.columns[position].collation = expr.own_collation().map(String::from);
     Ok(())
 }
 

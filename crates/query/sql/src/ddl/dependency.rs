@@ -13,7 +13,7 @@ use crate::catalog::{
     Catalog, ColumnDefault, Entry, Formula, IndexPart, Oid, PartSource, Relation, Table, View,
 };
 use crate::system::Names;
-use crate::system::spelling::{relations_in, relations_in_view};
+use crate::system::spelling::{objects_in, objects_in_view};
 
 /// Something that can be dropped. The parts of a table come with the table's oid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,8 +69,6 @@ impl Object {
             Object::Table(oid) => {
                 parts = parts_of(catalog, oid, None);
                 users.extend(views_on(catalog, oid, None));
-                let indexes = catalog.table(oid).indexes.iter();
-                users.extend(indexes.flat_map(|index| views_naming(catalog, index.oid)));
                 users.extend(
                     catalog.references_to(oid).map(|(t, key)| Object::ForeignKey(t.oid, key.oid)),
                 );
@@ -91,19 +89,20 @@ impl Object {
                     catalog.references_to(table).filter(|(_, key)| key.parent_index == oid);
                 users.extend(relying.map(|(child, key)| Object::ForeignKey(child.oid, key.oid)));
                 users.extend(views_grouping_by(catalog, table, oid));
-                users.extend(views_naming(catalog, oid));
             }
             Object::Default(..) | Object::Check(..) | Object::ForeignKey(..) => {}
         }
         match self {
             Object::Table(table) => {
                 let indexes = catalog.table(table).indexes.iter().map(|index| index.oid);
-                for oid in indexes.chain([table]) {
-                    users.extend(formulas_naming(catalog, oid, Some(table)));
-                }
+                users.extend(naming(catalog, &Vec::from_iter(indexes.chain([table])), Some(table)));
             }
-            Object::View(oid) | Object::Sequence(oid) | Object::Index(_, oid) => {
-                users.extend(formulas_naming(catalog, oid, None));
+            Object::Schema(oid)
+            | Object::Enumeration(oid)
+            | Object::View(oid)
+            | Object::Sequence(oid)
+            | Object::Index(_, oid) => {
+                users.extend(naming(catalog, &[oid], None));
             }
             _ => {}
         }
@@ -151,22 +150,42 @@ fn users_of_sequence(catalog: &Catalog, oid: Oid) -> Vec<Object> {
     users
 }
 
-/// The defaults and checks that name a relation, as in `'audit'::regclass`, but for one table's.
-fn formulas_naming(catalog: &Catalog, oid: Oid, except: Option<Oid>) -> Vec<Object> {
-    let (names, literal) = (Names::of_stored_text(catalog, &[]), format!("'{}'", oid.0));
+/// What names one of `objects` in a literal, as in `'audit'::regclass`, but for one table's parts.
+fn naming(catalog: &Catalog, objects: &[Oid], except: Option<Oid>) -> Vec<Object> {
+    let names = Names::of_stored_text(catalog, &[]);
+    let is_meant = |(ty, oid)| catalog.owner_of(ty, oid).is_some_and(|it| objects.contains(&it));
+    // Spares binding all the text that has none of their oids.
+    let may_name = |sql: &str| {
+        let mut oids = sql.split('\'').filter_map(|word| word.parse().ok().map(Oid));
+        oids.any(|oid| objects.contains(&oid) || is_meant((Type::Regtype, oid)))
+    };
     let mut users = Vec::new();
     for table in catalog.tables().filter(|table| Some(table.oid) != except) {
         let names_it = |formula: &Formula, bare| {
-            formula.sql.contains(&literal)
-                && relations_in(names, table, formula, bare).contains(&oid)
+            may_name(&formula.sql)
+                && objects_in(names, table, formula, bare).into_iter().any(is_meant)
         };
-        let defaulted = table.columns.iter().filter(|column| {
-            matches!(&column.default, Some(ColumnDefault::Expression(it)) if names_it(it, column.ty))
-        });
-        users.extend(defaulted.map(|column| Object::Default(table.oid, column.id)));
+        users.extend(table.columns.iter().filter_map(|column| match &column.default {
+            Some(ColumnDefault::Expression(it)) if names_it(it, column.ty) => {
+                Some(Object::Default(table.oid, column.id))
+            }
+            Some(ColumnDefault::Generated(it)) if names_it(it, column.ty) => {
+                Some(Object::Column(table.oid, column.id))
+            }
+            _ => None,
+        }));
         let checks = table.checks.iter().filter(|check| names_it(&check.condition, Type::Bool));
         users.extend(checks.map(|check| Object::Check(table.oid, check.oid)));
+        let indexes = table
+            .indexes
+            .iter()
+            .filter(|index| index.formulas().any(|it| names_it(it, Type::Text)));
+        users.extend(indexes.map(|index| Object::Index(table.oid, index.oid)));
     }
+    let views = catalog.views().filter(|view| {
+        may_name(&view.sql) && objects_in_view(names, view).into_iter().any(is_meant)
+    });
+    users.extend(views.filter_map(|view| catalog.relation(view.oid)).map(Object::of));
     users
 }
 
@@ -205,15 +224,6 @@ fn views_on(catalog: &Catalog, oid: Oid, column: Option<ColumnId>) -> impl Itera
         sources.any(|source| column.is_none_or(|id| source.used.contains(&id)))
     });
     views.filter_map(|view| catalog.relation(view.oid)).map(Object::of)
-}
-
-/// The views that name an index, which is never among their sources.
-fn views_naming(catalog: &Catalog, index: Oid) -> Vec<Object> {
-    let (names, literal) = (Names::of_stored_text(catalog, &[]), format!("'{}'", index.0));
-    let views = catalog.views().filter(|view| {
-        view.sql.contains(&literal) && relations_in_view(names, view).contains(&index)
-    });
-    views.filter_map(|view| catalog.relation(view.oid)).map(Object::of).collect()
 }
 
 fn views_grouping_by(catalog: &Catalog, table: Oid, index: Oid) -> Vec<Object> {

@@ -64,7 +64,7 @@ impl Editor<'_, '_> {
     }
 
     /// Respells literals so that they mean for ever what they mean now: a time with its zone, and
-    /// a relation or an enum by its oid. Gives those of the relations.
+    /// a relation, a type, a schema or a function by its oid. Gives those of the relations.
     fn pin(&mut self, text: &mut String, literals: Vec<(i32, Expr)>) -> Result<Vec<Oid>> {
         let mut relations = Vec::new();
         for (location, literal) in literals.into_iter().collect::<BTreeMap<_, _>>().iter().rev() {
@@ -77,7 +77,8 @@ impl Editor<'_, '_> {
             if literal.ty.enumeration().is_some() && !text[place.end..].starts_with("::") {
                 text.insert_str(place.end, &format!("::{}", literal.ty));
             }
-            relations.extend(value.as_int().map(|oid| Oid(oid as u32)));
+            let relation = value.as_int().filter(|_| literal.ty == Type::Regclass);
+            relations.extend(relation.map(|oid| Oid(oid as u32)));
             let spelled = text::to_string(&value, literal.ty, &Settings::default());
             text.replace_range(place, &quoted(&spelled));
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rookery_kv::{ColumnId, KeyRange};
 use rookery_syntax::ast::{self, Node, NodeEnum, SortByDir, SortByNulls};
-use rookery_value::{Error, Result, SqlState, Type};
+use rookery_value::{Error, Notice, Result, SqlState, Type};
 
 use super::DdlContinuation;
 use super::column::{admit_collation, collation_name};
@@ -19,7 +19,7 @@ use super::table::admit_tablespace;
 use crate::Context;
 use crate::bind::{Clause, require_collatable};
 use crate::catalog::{Formula, Index, IndexPart, Method, Oid, PartSource, Relation, Table, Timing};
-use crate::system::other_class_named;
+use crate::system::admit_class;
 use crate::tree::{self, each};
 
 const PARTS_MAX: usize = 32;
@@ -98,14 +98,6 @@ impl Editor<'_, '_> {
         if !element.opclassopts.is_empty() {
             return Err(Error::unsupported("an operator class with options"));
         }
-        let named = tree::names(&element.opclass).pop();
-        let class = named.filter(|class| other_class_named(class).is_some()).map(String::from);
-        // Text is compared by its bytes, which is all that the pattern classes ask for.
-        if let Some(class) = named.filter(|_| class.is_none())
-            && class.strip_suffix("_ops").and_then(Type::from_name).is_none()
-        {
-            return Err(Error::unsupported(format!("operator class \"{class}\"")));
-        }
         let (source, ty) = match expression {
             None => column_named(table, &element.name)
                 .map(|id| (PartSource::Column(id), table.column(id).ty))?,
@@ -117,7 +109,9 @@ impl Editor<'_, '_> {
                 }
             }
         };
-        admit_for_method(method, element, ty)?;
+        require_ordered(ty)?;
+        admit_order(method, element)?;
+        let class = admit_class(method, tree::names(&element.opclass).pop(), ty)?;
         if !collation.is_empty() {
             require_collatable(ty)?;
         }
@@ -210,6 +204,14 @@ impl Editor<'_, '_> {
         self.renew_storage(table)
     }
 
+    /// Before new storage is filled: the invalid indexes that are `wanted` are built with the rest.
+    /// For the statements that rebuild every index in PostgreSQL.
+    pub fn revive_indexes(&mut self, table: Oid, wanted: impl Fn(&Index) -> bool) {
+        self.change_table(table, |table| {
+            table.indexes.iter_mut().filter(|index| wanted(index)).for_each(Index::set_valid);
+        });
+    }
+
     /// Gives a table and its indexes new storage, which is empty.
     pub fn renew_storage(&mut self, oid: Oid) -> Result<()> {
         let mut table = Table::clone(self.catalog.table(oid));
@@ -227,10 +229,12 @@ impl Editor<'_, '_> {
         for option in each!(DefElem in reindex.params).filter(|it| it.defname == "tablespace") {
             admit_tablespace(&tree::option_text(option).unwrap_or_default())?;
         }
+        let mut is_concurrent = false;
         for option in each!(DefElem in reindex.params).filter(|it| it.defname == "concurrently") {
-            if tree::option_flag(option)? {
-                refuse_in_block(self.context, "REINDEX CONCURRENTLY")?;
-            }
+            is_concurrent = tree::option_flag(option)?;
+        }
+        if is_concurrent {
+            refuse_in_block(self.context, "REINDEX CONCURRENTLY")?;
         }
         let Some(name) = &reindex.relation else {
             return Err(Error::unsupported("REINDEX of more than a table"));
@@ -241,7 +245,16 @@ impl Editor<'_, '_> {
             Relation::Index(table, index) if of_index => (table.clone(), Some(index.oid)),
             other => return Err(other.is_not(if of_index { "an index" } else { "a table" })),
         };
-        for old in table.secondary().filter(|index| only.is_none_or(|oid| oid == index.oid)) {
+        for old in table.buildable().filter(|index| only.is_none_or(|oid| oid == index.oid)) {
+            if is_concurrent && !of_index && !old.is_valid {
+                let name = format!("{}.{}", self.catalog.schema(table.schema).name, old.name);
+                let message =
+                    format!("cannot reindex invalid index \"{name}\" concurrently, skipping");
+                self.context
+                    .session
+                    .notify(Notice::warning(SqlState::FEATURE_NOT_SUPPORTED, message));
+                continue;
+            }
             self.rebuild(table.oid, old.oid)?;
         }
         Ok(())
@@ -260,7 +273,7 @@ impl Editor<'_, '_> {
         })
     }
 
-    fn rebuild(&mut self, table: Oid, index: Oid) -> Result<()> {
+    pub fn rebuild(&mut self, table: Oid, index: Oid) -> Result<()> {
         let old = self.table(table);
         if let Some(stale) = old.indexes.iter().find(|it| it.oid == index && it.is_stale) {
             self.require_still_immutable(&old, stale)?;
@@ -268,7 +281,8 @@ impl Editor<'_, '_> {
         let entries = self.catalog.new_index_id()?;
         self.change_table(table, |table| {
             let index = table.index_mut(index);
-            (index.entries, index.is_valid, index.is_stale) = (entries, true, false);
+            index.entries = entries;
+            index.set_valid();
         });
         self.jobs.push(Job { table, task: Task::Build(index) });
         Ok(())
@@ -323,26 +337,11 @@ pub fn require_ordered(ty: Type) -> Result<()> {
     Ok(())
 }
 
-/// Whether an index of this method can have such a part, of type `ty`.
-fn admit_for_method(method: Method, element: &ast::IndexElem, ty: Type) -> Result<()> {
+fn admit_order(method: Method, element: &ast::IndexElem) -> Result<()> {
     let has_order = element.ordering() != SortByDir::SortbyDefault
         || element.nulls_ordering() != SortByNulls::SortbyNullsDefault;
     if has_order && method != Method::Btree {
         return Err(Error::unsupported("ASC, DESC or NULLS FIRST or LAST in this kind of index"));
     }
-    match tree::names(&element.opclass).pop() {
-        None if method == Method::Gin && ty != Type::Jsonb && !ty.is_array() => {
-            let message =
-                format!("data type {ty} has no default operator class for access method \"gin\"");
-            Err(Error::new(SqlState::UNDEFINED_OBJECT, message))
-        }
-        Some(class)
-            if class.ends_with("_pattern_ops") && !ty.is_string()
-                || class == "jsonb_path_ops" && ty != Type::Jsonb =>
-        {
-            let message = format!("operator class \"{class}\" does not accept data type {ty}");
-            Err(Error::new(SqlState::DATATYPE_MISMATCH, message))
-        }
-        _ => Ok(()),
-    }
+    Ok(())
 }

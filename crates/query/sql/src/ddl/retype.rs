@@ -19,9 +19,9 @@ use super::formula::parse_expression;
 use super::index::require_ordered;
 use super::job::{Fill, Job, Task};
 use crate::bind::{Clause, require_collatable};
-use crate::catalog::{Column, ColumnDefault, Formula, Oid, PartSource, Table};
+use crate::catalog::{Column, ColumnDefault, Formula, Index, Oid, PartSource, Table};
 use crate::expr::Expr;
-use crate::system::spelling;
+use crate::system::{admit_class, spelling};
 use crate::tree;
 
 impl Editor<'_, '_> {
@@ -64,8 +64,15 @@ impl Editor<'_, '_> {
             self.convert_default(&old, *position)
                 .map_err(|e| uncastable(e, "default for ", new))?;
         }
-        self.redefine_rules(&old, &changes.iter().map(|change| change.1.id).collect())?;
-        if !rewritten.is_empty() {
+        let changed: BTreeSet<_> = changes.iter().map(|change| change.1.id).collect();
+        self.redefine_rules(&old, &changed)?;
+        if rewritten.is_empty() {
+            let is_affected = |index: &&Index| index.inputs().any(|id| changed.contains(&id));
+            for index in old.buildable().filter(|index| !index.is_valid).filter(is_affected) {
+                self.rebuild(oid, index.oid)?;
+            }
+        } else {
+            self.revive_indexes(oid, |_| true);
             self.rewrite(oid, Some(fill))?;
         }
         self.recheck(oid, &rewritten.iter().map(|change| change.1.id).collect())
@@ -129,18 +136,21 @@ impl Editor<'_, '_> {
         }
         for index in &mut new.indexes {
             for part in &mut index.parts {
-                if let Some(id) = part.column().filter(|id| columns.contains(id)) {
-                    let named = part.collation.take();
-                    part.collation = kept_collation(named, old.column(id), table.column(id))?;
-                }
-            }
-            let parts = index.parts.iter_mut().filter_map(|part| match &mut part.source {
-                PartSource::Expression(formula) => Some(formula),
-                PartSource::Column(_) => None,
-            });
-            for formula in parts.filter(is_affected) {
-                let node = self.with_old_types(old, formula, bare(Type::Text))?;
-                *formula = self.index_expression(&table, &node)?.0;
+                let ty = match &mut part.source {
+                    PartSource::Column(id) if columns.contains(id) => {
+                        let (old, new) = (old.column(*id), table.column(*id));
+                        part.collation = kept_collation(part.collation.take(), old, new)?;
+                        new.ty
+                    }
+                    PartSource::Expression(formula) if is_affected(&formula) => {
+                        let node = self.with_old_types(old, formula, bare(Type::Text))?;
+                        let (redefined, ty) = self.index_expression(&table, &node)?;
+                        *formula = redefined;
+                        ty
+                    }
+                    _ => continue,
+                };
+                admit_class(index.method, part.class.as_deref(), ty)?;
             }
             for formula in index.predicate.iter_mut().filter(is_affected) {
                 let node = self.with_old_types(old, formula, bare(Type::Bool))?;

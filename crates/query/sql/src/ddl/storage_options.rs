@@ -42,8 +42,8 @@ pub fn admit_storage_options(options: &[Node]) -> Result<Vec<String>> {
 }
 
 /// Those of a column tune PostgreSQL's estimates.
-pub fn admit_column_options(options: &[Node]) -> Result<()> {
-    let mut seen = BTreeSet::new();
+pub fn admit_column_options(options: &[Node]) -> Result<Vec<String>> {
+    let (mut spelled, mut seen) = (Vec::new(), BTreeSet::new());
     for option in each!(DefElem in options) {
         let (name, value) = (&option.defname, tree::option_text(option).unwrap_or_default());
         if !option.defnamespace.is_empty() {
@@ -63,8 +63,17 @@ pub fn admit_column_options(options: &[Node]) -> Result<()> {
         if !seen.insert(name) {
             return Err(repeated(name));
         }
+        spelled.push(format!("{name}={value}"));
     }
-    Ok(())
+    Ok(spelled)
+}
+
+/// Takes out the options that SET or RESET has `named`, and adds the `new` ones.
+pub fn replace_options(options: &mut Vec<String>, named: &[Node], new: Vec<String>) {
+    options.retain(|old| {
+        !each!(DefElem in named).any(|it| old.split('=').next() == Some(&it.defname))
+    });
+    options.extend(new);
 }
 
 pub fn admit_reset(options: &[Node]) -> Result<()> {

@@ -153,6 +153,7 @@ impl Editor<'_, '_> {
             self.change_table(oid, |table| table.checks.push(check));
         }
         for mut index in model.indexes.into_iter().filter(|_| includes(LIKE_INDEXES)) {
+            index.set_valid();
             index.include.iter_mut().for_each(renumber);
             for part in &mut index.parts {
                 if let PartSource::Column(id) = &mut part.source {
@@ -256,6 +257,8 @@ impl Editor<'_, '_> {
             self.remark(format!("truncate cascades to table \"{}\"", child.name));
             tables.insert(child.oid);
         }
+        // PostgreSQL checks no constraint here, and so does not vouch for a unique index.
+        tables.iter().for_each(|&oid| self.revive_indexes(oid, |index| !index.unique));
         tables.iter().try_for_each(|&oid| self.renew_storage(oid))?;
         let is_restarted = |sequence: &&Arc<Sequence>| {
             truncate.restart_seqs && sequence.owner.is_some_and(|owner| tables.contains(&owner.0))

@@ -121,6 +121,7 @@ impl Editor<'_, '_> {
             admit_concurrent_refresh(table, refresh)?;
         }
         let oid = relation.oid();
+        self.revive_indexes(oid, |_| true);
         self.renew_storage(oid)?;
         self.materialize(oid, !refresh.skip_data).await.map(drop)
     }

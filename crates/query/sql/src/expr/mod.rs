@@ -44,31 +44,49 @@ pub struct Expr {
     pub location: i32,
 }
 
-/// All collations order text by its bytes, but they differ in which letters have another case. Of
-/// those of its operands, a result has the one that is last here.
+/// A position in [`Collation::ALL`], and whether a clause gave it. Of those of its operands, a
+/// result has the greatest.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Collation {
-    #[default]
-    Default,
-    /// That of a column, or of the type `name`.
-    ImplicitC,
-    ExplicitUnicode,
-    ExplicitC,
-}
+pub struct Collation(u8);
 
 impl Collation {
-    pub fn named(name: &str) -> Collation {
-        match name {
-            "C" | "POSIX" | "ucs_basic" => Collation::ExplicitC,
-            _ => Collation::ExplicitUnicode,
-        }
+    /// Each with its oid. A later one prevails where two meet. All order text by its bytes, and they
+    /// differ only in whether letters beyond ASCII have a case.
+    pub const ALL: [(u32, &str); 6] = [
+        (100, "default"),
+        (12342, "C.UTF-8"),
+        (12341, "C.utf8"),
+        (12340, "ucs_basic"),
+        (951, "POSIX"),
+        (950, "C"),
+    ];
+    const FIRST_ASCII: u8 = 3;
+    const C: Collation = Collation(5);
+    const EXPLICIT: u8 = 1 << 7;
+
+    /// As a column has it.
+    pub fn named(name: &str) -> Option<Collation> {
+        Collation::ALL.iter().position(|it| it.1 == name).map(|at| Collation(at as u8))
+    }
+
+    /// As a COLLATE clause gives it, which prevails over any column's.
+    pub fn explicit(self) -> Collation {
+        Collation(self.0 | Collation::EXPLICIT)
+    }
+
+    fn position(self) -> u8 {
+        self.0 & !Collation::EXPLICIT
+    }
+
+    pub fn name(self) -> &'static str {
+        Collation::ALL[usize::from(self.position())].1
     }
 
     /// What a value of this type has, unless a clause or a column gives it another.
     pub fn of_type(ty: Type) -> Collation {
         match ty.element().unwrap_or(ty) {
-            Type::Name => Collation::ImplicitC,
-            _ => Collation::Default,
+            Type::Name => Collation::C,
+            _ => Collation::default(),
         }
     }
 
@@ -85,7 +103,7 @@ impl Collation {
     }
 
     pub fn is_c(self) -> bool {
-        matches!(self, Collation::ImplicitC | Collation::ExplicitC)
+        self.position() >= Collation::FIRST_ASCII
     }
 }
 
@@ -210,6 +228,11 @@ impl Expr {
         } else {
             Expr { collation, ..self }
         }
+    }
+
+    /// The name of its collation, unless that is its type's.
+    pub fn own_collation(&self) -> Option<&'static str> {
+        Some(self.collation.name()).filter(|&name| name != Collation::of_type(self.ty).name())
     }
 
     pub fn as_slot(&self) -> Option<Slot> {

@@ -1,13 +1,15 @@
 //! The tables of what a tenant cannot change: types, functions, roles and the database itself.
 
 use rookery_budget::Lazy;
-use rookery_function::{is_aggregate, is_set_returning, signatures};
+use rookery_function::{is_aggregate, is_set_returning, quote_identifier, signatures};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
-use super::{Sheet, SystemTable, fixed, procedure_oids, query, values, whole};
+use super::class::Class;
+use super::row_type::RowType;
+use super::{Sheet, SystemTable, TABLES, fixed, procedure_oids, query, values, whole};
 use crate::Context;
 use crate::catalog::{Method, Oid};
-use crate::expr::Effect;
+use crate::expr::{Collation, Effect};
 
 /// The role that owns what is built in. Nobody logs in as it.
 pub const OPERATOR: Oid = Oid(10);
@@ -18,18 +20,6 @@ pub const DATABASE: Oid = Oid(16382);
 pub const HEAP: Oid = Oid(2);
 
 const DEFAULT_COLLATION: u32 = 100;
-/// Each with its oid. They all order text by its bytes.
-const COLLATIONS: [(u32, &str); 5] =
-    [(950, "C"), (951, "POSIX"), (12340, "ucs_basic"), (12341, "C.utf8"), (12342, "C.UTF-8")];
-/// The operator classes that are no type's default, each with its oid.
-const OTHER_CLASSES: [(u32, &str, Type); 4] = [
-    (4091, "jsonb_path_ops", Type::Jsonb),
-    (4217, "text_pattern_ops", Type::Text),
-    (4218, "varchar_pattern_ops", Type::Text),
-    (4219, "bpchar_pattern_ops", Type::Bpchar),
-];
-
-const FIRST_OPERATOR_CLASS: u32 = 10000;
 const CODECS: [&str; 4] = ["in", "out", "recv", "send"];
 
 pub fn tables() -> Vec<SystemTable> {
@@ -39,7 +29,7 @@ pub fn tables() -> Vec<SystemTable> {
             "pg_type",
             "oid oid, typname name, typnamespace oid, typowner oid, typlen int2,
              typbyval bool, typtype char, typcategory char, typispreferred bool,
-             typisdefined bool = t, typdelim char, typrelid oid = 0, typsubscript regproc,
+             typisdefined bool = t, typdelim char, typrelid oid, typsubscript regproc,
              typelem oid, typarray oid, typinput regproc, typoutput regproc, typreceive regproc,
              typsend regproc, typmodin regproc = 0, typmodout regproc = 0, typanalyze regproc = 0,
              typalign char, typstorage char, typnotnull bool = f, typbasetype oid = 0,
@@ -80,13 +70,6 @@ pub fn tables() -> Vec<SystemTable> {
             },
         ),
         fixed(
-            2616,
-            "pg_opclass",
-            "oid oid, opcmethod oid = 403, opcname name, opcnamespace oid = 11, opcowner oid = 10,
-             opcfamily oid = 0, opcintype oid, opcdefault bool, opckeytype oid = 0",
-            pg_opclass,
-        ),
-        fixed(
             3456,
             "pg_collation",
             "oid oid, collname name, collnamespace oid = 11, collowner oid = 10, collprovider char,
@@ -94,7 +77,7 @@ pub fn tables() -> Vec<SystemTable> {
              colliculocale text = null, collversion text = null",
             |_, sheet| {
                 sheet.push(values![DEFAULT_COLLATION, "default", "d", Value::Null, Value::Null]);
-                for (oid, name) in COLLATIONS {
+                for &(oid, name) in Collation::ALL[1..].iter().rev() {
                     sheet.push(values![oid, name, "c", name, name]);
                 }
             },
@@ -181,8 +164,6 @@ pub fn role_named(context: &Context<'_>, name: &str) -> Result<Oid> {
 }
 
 fn pg_type(context: &Context<'_>, sheet: &mut Sheet) {
-    let oid_of =
-        |name: &str| PROCEDURES.iter().find(|one| one.name == name).map_or(Oid(0), |one| one.oid);
     let own = context.catalog().enumerations().flat_map(|own| [Some(own.ty()), own.ty().array()]);
     for ty in Type::all().chain(own.flatten()) {
         let (schema, name) = context.names().type_path(ty);
@@ -205,6 +186,7 @@ fn pg_type(context: &Context<'_>, sheet: &mut Sheet) {
             ty.category().code().to_string(),
             ty.is_preferred(),
             ",",
+            0,
             subscript,
             ty.element().map_or(0, Type::oid),
             ty.array().map_or(0, Type::oid),
@@ -217,6 +199,30 @@ fn pg_type(context: &Context<'_>, sheet: &mut Sheet) {
             collation,
         ]);
     }
+    row_types(context, sheet);
+}
+
+fn row_types(context: &Context<'_>, sheet: &mut Sheet) {
+    let (names, subscript) = (context.names(), oid_of("array_subscript_handler"));
+    let codecs = ["record", "array"].map(|kind| CODECS.map(|it| oid_of(&format!("{kind}_{it}"))));
+    let classes = TABLES.iter().map(Class::System).chain(names.catalog.relations().map(Class::Own));
+    for class in classes.filter(|class| class.has_row_type()) {
+        let [row, array] = [false, true].map(|is_array| RowType { class, is_array });
+        let described = [
+            (row, "c", "C", [class.oid(), Oid(0), Oid(0), array.oid()]),
+            (array, "b", "A", [Oid(0), subscript, row.oid(), Oid(0)]),
+        ];
+        for ((ty, kind, category, links), codecs) in described.into_iter().zip(codecs) {
+            let (name, schema, owner) = (names.row_type_name(ty), class.schema(), class.owner());
+            let own = values![ty.oid(), name, schema, owner, -1, false, kind, category, false, ","];
+            let oids = links.into_iter().chain(codecs).map(Value::from);
+            sheet.push(own.into_iter().chain(oids).chain(values!["d", "x", 0]));
+        }
+    }
+}
+
+fn oid_of(procedure: &str) -> Oid {
+    PROCEDURES.iter().find(|one| one.name == procedure).map_or(Oid(0), |one| one.oid)
 }
 
 /// How PostgreSQL would hold a value of a type, which is what its clients expect to be told.
@@ -267,37 +273,12 @@ fn codec_name(ty: Type, codec: &str) -> String {
 }
 
 pub fn collation_named(name: &str) -> Option<u32> {
-    COLLATIONS
-        .iter()
-        .chain(&[(DEFAULT_COLLATION, "default")])
-        .find(|one| one.1 == name)
-        .map(|one| one.0)
+    Collation::ALL.iter().find(|one| one.1 == name).map(|one| one.0)
 }
 
 /// `None` for the default collation, and for none.
 pub fn other_collation_name(oid: u32) -> Option<&'static str> {
-    COLLATIONS.iter().find(|one| one.0 == oid).map(|one| one.1)
-}
-
-pub fn other_class_named(name: &str) -> Option<Oid> {
-    OTHER_CLASSES.iter().find(|one| one.1 == name).map(|one| Oid(one.0))
-}
-
-/// The default operator class of a type.
-pub fn operator_class(ty: Type) -> Oid {
-    let ty = if ty == Type::Varchar { Type::Text } else { ty };
-    Oid(FIRST_OPERATOR_CLASS + Type::all().take_while(|&other| other != ty).count() as u32)
-}
-
-fn pg_opclass(_: &Context<'_>, sheet: &mut Sheet) {
-    for ty in Type::all().filter(|&ty| ty.is_ordered() && ty != Type::Varchar) {
-        let name = format!("{}_ops", if ty.is_array() { "array" } else { ty.name() });
-        sheet.push(values![operator_class(ty), name, ty.oid(), true]);
-    }
-    sheet.push(values![operator_class(Type::Enum(0)), "enum_ops", 3500, true]);
-    for (oid, name, ty) in OTHER_CLASSES {
-        sheet.push(values![oid, name, ty.oid(), false]);
-    }
+    Collation::ALL[1..].iter().find(|one| one.0 == oid).map(|one| one.1)
 }
 
 pub struct Procedure {
@@ -397,6 +378,21 @@ pub fn procedure(oid: Oid) -> Option<&'static Procedure> {
 impl Procedure {
     pub fn signature(&self) -> String {
         format!("{}({})", self.name, self.arguments(","))
+    }
+
+    /// `pg_get_functiondef`.
+    pub fn definition(&self) -> Result<String> {
+        let (name, arguments, result) = (&self.name, self.arguments(", "), self.result.name());
+        if is_aggregate(name) {
+            let message = format!("\"{name}\" is an aggregate function");
+            return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message));
+        }
+        let (quoted, set) =
+            (quote_identifier(name), if is_set_returning(name) { "SETOF " } else { "" });
+        Ok(format!(
+            "CREATE OR REPLACE FUNCTION pg_catalog.{quoted}({arguments})\n RETURNS {set}{result}\n \
+             LANGUAGE internal\nAS $function${name}$function$\n"
+        ))
     }
 
     pub fn arguments(&self, separator: &str) -> String {

@@ -9,6 +9,7 @@ use rookery_value::{Error, Result, SqlState, Type, Typmod, text};
 
 use super::{FIRST_VIEW, PG_CATALOG, SCHEMAS, SystemTable, TABLES, builtin, spelling};
 use crate::Context;
+use crate::bind::Binder;
 use crate::catalog::{
     Catalog, Column, ColumnDefault, Entry, Index, Lookups, Oid, PartSource, Relation, Table,
     UNRECORDED, View, is_temporary, unaliased,
@@ -100,6 +101,20 @@ impl<'a> Class<'a> {
         }
     }
 
+    /// [`Class::attributes`], with the collations of a view's, for which its query must be bound.
+    pub(super) fn collated_attributes(self, context: &Context<'_>) -> Vec<Attribute<'a>> {
+        let mut attributes = self.attributes(context);
+        if let Class::Own(Relation::View(view)) = self
+            && attributes.iter().any(|it| it.collation_oid() != 0)
+        {
+            let collations = Binder::new(context.names(), &[]).view_collations(view);
+            for (attribute, own) in attributes.iter_mut().zip(collations.unwrap_or_default()) {
+                attribute.collation = own;
+            }
+        }
+        attributes
+    }
+
     /// Its live columns.
     pub(super) fn attributes(self, context: &Context<'_>) -> Vec<Attribute<'a>> {
         let unnumbered: Vec<_> = match self {
@@ -135,7 +150,7 @@ impl<'a> Class<'a> {
 fn index_attributes<'a>(
     context: &Context<'_>,
     table: &'a Arc<Table>,
-    index: &Index,
+    index: &'a Index,
 ) -> Vec<Attribute<'a>> {
     let stored = |id: ColumnId| {
         let column = table.column(id);
@@ -145,12 +160,12 @@ fn index_attributes<'a>(
             ..Attribute::plain(&*column.name, column.ty)
         }
     };
-    let parts = index.parts.iter().map(|part| match &part.source {
-        PartSource::Column(id) => stored(*id),
-        PartSource::Expression(formula) => {
-            let (name, ty) = spelling::name_and_type(context, table, formula);
-            Attribute::plain(name, ty)
-        }
+    let parts = index.parts.iter().map(|part| {
+        let own = match &part.source {
+            PartSource::Column(id) => stored(*id),
+            PartSource::Expression(formula) => spelling::as_attribute(context, table, formula),
+        };
+        Attribute { collation: part.collation.as_deref().or(own.collation), ..own }
     });
     parts.chain(index.include.iter().copied().map(stored)).collect()
 }
@@ -237,6 +252,21 @@ impl<'a, 'p> Names<'a, 'p> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// The symbol of the operator that a dotted name stands for. All are in `pg_catalog`.
+    pub fn operator<'s>(self, path: &[&'s str]) -> Result<Option<&'s str>> {
+        self.refuse_other_database(path)?;
+        // An earlier build may have stored text that names another schema.
+        if let [.., schema, symbol] = *path
+            && schema != "pg_catalog"
+            && !self.is_of_stored_text()
+        {
+            self.require_schema(schema)?;
+            let message = format!("operator does not exist: {schema}.{symbol}");
+            return Err(Error::new(SqlState::UNDEFINED_FUNCTION, message));
+        }
+        Ok(path.last().copied())
     }
 
     /// Looks a name up in `schema`, or along the search path if `schema` is empty.

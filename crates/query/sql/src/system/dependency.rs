@@ -7,10 +7,11 @@ use rookery_value::Type;
 
 use super::class::{Class, number};
 use super::relation::default_oid;
-use super::spelling::relations_in;
+use super::row_type::RowType;
+use super::spelling::{objects_in, objects_in_view};
 use super::{Sheet, SystemTable, each, values};
 use crate::Context;
-use crate::catalog::{ColumnDefault, Constraint, Oid, Relation, Table};
+use crate::catalog::{ColumnDefault, Constraint, Formula, Oid, Relation, Table};
 use crate::ddl::needs_key;
 
 pub const PG_CLASS: Oid = Oid(1259);
@@ -80,13 +81,26 @@ fn pg_description(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
 }
 
 fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
-    let Class::Own(relation) = class else { return };
     let mut depend = |from: Address, to: Address, kind: &str| {
         sheet.push(values![from.0, from.1, from.2, to.0, to.1, to.2, kind]);
     };
+    if class.oid() == PG_TYPE {
+        for own in context.catalog().enumerations() {
+            let ty = (PG_TYPE, own.oid, 0);
+            depend(ty, (PG_NAMESPACE, own.schema, 0), "n");
+            own.ty()
+                .array()
+                .into_iter()
+                .for_each(|it| depend((PG_TYPE, Oid(it.oid()), 0), ty, "i"));
+        }
+    }
+    let Class::Own(relation) = class else { return };
     let own = (PG_CLASS, relation.oid(), 0);
     match relation {
         Relation::Index(table, index) => {
+            for formula in index.formulas() {
+                named_in(context, table, formula, Type::Text).for_each(|it| depend(own, it, "n"));
+            }
             if let Some(constraint) = &index.constraint {
                 return depend(own, (PG_CONSTRAINT, constraint.oid, 0), "i");
             }
@@ -106,6 +120,10 @@ fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     if let Some(view) = relation.view() {
         let rule = (PG_REWRITE, view.oid, 0);
         depend(rule, own, "i");
+        let is_source =
+            |it: &Address| it.0 == PG_CLASS && view.sources.iter().any(|source| source.oid == it.1);
+        let named = addresses(objects_in_view(context.names(), view), view.enumerations());
+        named.into_iter().filter(|it| !is_source(it)).for_each(|it| depend(rule, it, "n"));
         for source in &view.sources {
             let columns =
                 source.used.iter().copied().map(number).chain(source.used.is_empty().then_some(0));
@@ -118,7 +136,32 @@ fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
             }
         }
     }
+    if class.has_row_type() {
+        let [row, array] =
+            [false, true].map(|is_array| (PG_TYPE, RowType { class, is_array }.oid(), 0));
+        depend(row, own, "i");
+        depend(array, row, "i");
+    }
     depend(own, (PG_NAMESPACE, relation.schema(), 0), "n");
+}
+
+fn named_in(
+    context: &Context<'_>,
+    table: &Arc<Table>,
+    formula: &Formula,
+    bare: Type,
+) -> impl Iterator<Item = Address> + use<> {
+    addresses(objects_in(context.names(), table, formula, bare), formula.enumerations()).into_iter()
+}
+
+/// Of the objects that stored SQL names in literals, and of the enums that it uses.
+fn addresses(literals: Vec<(Type, Oid)>, enums: impl Iterator<Item = Oid>) -> BTreeSet<Address> {
+    let named = literals.into_iter().map(|(ty, oid)| match ty {
+        Type::Regclass => (PG_CLASS, oid, 0),
+        Type::Regnamespace => (PG_NAMESPACE, oid, 0),
+        _ => (PG_TYPE, oid, 0),
+    });
+    named.chain(enums.map(|oid| (PG_TYPE, oid, 0))).collect()
 }
 
 fn parts_depend(
@@ -141,14 +184,13 @@ fn parts_depend(
         };
         let default = (PG_ATTRDEF, default_oid(table.oid, number(column.id)), 0);
         depend(default, (PG_CLASS, table.oid, number(column.id)), kind);
-        let named = match &column.default {
-            Some(ColumnDefault::Expression(formula) | ColumnDefault::Generated(formula)) => {
-                relations_in(context.names(), table, formula, column.ty)
-            }
-            _ => Vec::new(),
-        };
-        let named: BTreeSet<_> = named.iter().chain(column.sequences()).collect();
-        named.into_iter().for_each(|&oid| depend(default, (PG_CLASS, oid, 0), "n"));
+        let mut named =
+            BTreeSet::from_iter(column.sequences().iter().map(|&oid| (PG_CLASS, oid, 0)));
+        if let Some(ColumnDefault::Expression(it) | ColumnDefault::Generated(it)) = &column.default
+        {
+            named.extend(named_in(context, table, it, column.ty));
+        }
+        named.into_iter().for_each(|it| depend(default, it, "n"));
     }
     for constraint in table.constraints() {
         let own = (PG_CONSTRAINT, constraint.oid(), 0);
@@ -157,8 +199,8 @@ fn parts_depend(
             .into_iter()
             .for_each(|id| depend(own, (PG_CLASS, table.oid, number(id)), "a"));
         if let Constraint::Check(check) = constraint {
-            let named = relations_in(context.names(), table, &check.condition, Type::Bool);
-            named.into_iter().for_each(|oid| depend(own, (PG_CLASS, oid, 0), "n"));
+            named_in(context, table, &check.condition, Type::Bool)
+                .for_each(|it| depend(own, it, "n"));
         }
         if let Constraint::Foreign(key) = constraint {
             key.parent_columns

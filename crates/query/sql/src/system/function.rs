@@ -80,7 +80,9 @@ fn of_names() -> Vec<Effect> {
             Ok(names.collect::<Vec<_>>().join(", ").into())
         }),
         Effect::of_catalog("pg_type_is_visible(oid) -> bool", |a, c| {
-            Ok(c.names().type_of(oid(&a[0])).map(|ty| c.names().is_type_visible(ty)).into())
+            let (names, oid) = (c.names(), oid(&a[0]));
+            let of_rows = || names.row_type(oid).map(|ty| names.is_row_type_visible(ty));
+            Ok(names.type_of(oid).map(|ty| names.is_type_visible(ty)).or_else(of_rows).into())
         }),
         Effect::of_catalog("pg_my_temp_schema() -> oid", |_, c| {
             Ok(c.names().schema_named("pg_temp").unwrap_or(Oid(0)).into())
@@ -174,6 +176,9 @@ fn of_what_is_built_in() -> Vec<Effect> {
         }),
         Effect::lookup("pg_get_function_identity_arguments(oid) -> text", |a, _| {
             Ok(procedure(a).map(|found| found.arguments(", ")).into())
+        }),
+        Effect::lookup("pg_get_functiondef(oid) -> text", |a, _| {
+            Ok(procedure(a).map(Procedure::definition).transpose()?.into())
         }),
         Effect::lookup("pg_get_function_result(oid) -> text", |a, _| {
             Ok(procedure(a).map(|found| found.result.name()).into())
@@ -302,6 +307,7 @@ fn format_type(arguments: &[Value], context: &Context<'_>) -> Option<String> {
         (Some(ty), Some(typmod)) => ty.format(Typmod(typmod as i32)),
         (Some(ty), None) => ty.to_string(),
         (None, _) if oid == Oid(0) => "-".into(),
+        (None, _) if let Some(name) = names.spell_row_type(oid) => name,
         (None, _) => Declared::pseudo(oid).map_or("???".into(), Declared::name),
     }))
 }

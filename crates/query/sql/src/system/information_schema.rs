@@ -175,7 +175,7 @@ fn columns(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         return;
     }
     let writable = writable_columns(context, class);
-    for attribute in class.attributes(context) {
+    for attribute in class.collated_attributes(context) {
         let Attribute { number, ty, typmod, .. } = attribute;
         let spelled = attribute
             .stored_default()

@@ -12,7 +12,7 @@
 //! (C1 and C2 in `crate::context`), which puts it wholly before or after every such change.
 //! Only a question about one name locks less (`by_name`).
 //!
-//! Left out: the row types of tables, and the types `aclitem`, `pg_node_tree` and `xid`, for which
+//! Left out: the types `aclitem`, `pg_node_tree` and `xid`, for which
 //! `text` and `oid` stand in.
 //!
 //! [`Catalog`]: crate::catalog::Catalog
@@ -26,9 +26,11 @@ mod function;
 mod information_schema;
 pub mod monitoring;
 mod name;
+mod operator_class;
 mod privilege;
 mod procedure_oids;
 mod relation;
+mod row_type;
 pub mod spelling;
 mod types;
 mod view;
@@ -38,10 +40,12 @@ use futures::future::BoxFuture;
 use rookery_budget::Lazy;
 use rookery_value::{Error, Result, Settings, Type, Value, text};
 
-pub use builtin::{collation_named, other_class_named};
+pub use builtin::collation_named;
 pub use class::{Class, Names};
 pub use function::functions;
 pub use name::{depends_on_catalog, is_named};
+pub use operator_class::admit_class;
+use row_type::relation_of;
 
 use crate::Context;
 use crate::catalog::Oid;
@@ -64,6 +68,7 @@ const ABSENT: &str = "\
 static TABLES: Lazy<Vec<SystemTable>> = Lazy::new(|| {
     let lists = [
         builtin::tables,
+        operator_class::tables,
         types::tables,
         relation::tables,
         dependency::tables,

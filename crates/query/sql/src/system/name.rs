@@ -6,6 +6,7 @@ use rookery_value::{Error, Result, SqlState, Type, Value, cast, text};
 
 use super::builtin::{self, Declared, PROCEDURES};
 use super::class::{Class, Names, split_name};
+use super::row_type::RowType;
 use crate::Context;
 use crate::bind::Binder;
 use crate::catalog::Oid;
@@ -90,6 +91,7 @@ impl Context<'_> {
             Type::Regnamespace => quote_identifier(names.schema_name(oid)?).into(),
             Type::Regrole => quote_identifier(builtin::role_name(self, oid)?).into(),
             Type::Regtype if let Some(pseudo) = Declared::pseudo(oid) => pseudo.name(),
+            Type::Regtype if let Some(name) = names.spell_row_type(oid) => name,
             Type::Regtype => names.with_type_names(&names.type_of(oid)?.to_string()),
             Type::Regproc => builtin::procedure(oid)?.name.clone(),
             _ => builtin::procedure(oid)?.signature(),
@@ -111,15 +113,15 @@ impl Names<'_, '_> {
             (Some(oid), _) => Ok(oid),
             (None, Type::Regclass) => self.written(text).map(Class::oid),
             (None, Type::Regnamespace) => self.require_schema(&lone_name(text)?),
-            (None, Type::Regtype) => self.type_named(text).map(|ty| Oid(ty.oid())),
+            (None, Type::Regtype) => self.type_named(text),
             (None, _) => self.procedure_named(text, ty),
         }
     }
 
-    fn type_named(self, text: &str) -> Result<Declared> {
+    fn type_named(self, text: &str) -> Result<Oid> {
         let is_named = |ty: &Declared| ty.name().eq_ignore_ascii_case(text.trim());
         if let Some(pseudo) = Declared::PSEUDO_TYPES.into_iter().find(is_named) {
-            return Ok(pseudo);
+            return Ok(Oid(pseudo.oid()));
         }
         let statement = rookery_syntax::parse(&format!("SELECT CAST(NULL AS {text})"));
         let tree = statement.as_ref().ok().and_then(|statement| statement.tree.as_ref());
@@ -127,9 +129,13 @@ impl Names<'_, '_> {
             && let [target] = tree::each!(ResTarget in select.target_list).collect::<Vec<_>>()[..]
             && let Some(NodeEnum::TypeCast(cast)) = tree::inner(&target.val)
         {
-            let mut binder = Binder::new(self, &[]);
-            let found = binder.type_name(tree::given(cast.type_name.as_ref())?);
-            return found.map(|(ty, _)| Declared::Type(ty)).map_err(|mut error| {
+            let name = tree::given(cast.type_name.as_ref())?;
+            let found = Binder::new(self, &[]).type_name(name).map(|(ty, _)| Oid(ty.oid()));
+            let of_rows = |error| {
+                let ty = self.row_type_at(&tree::names(&name.names), !name.array_bounds.is_empty());
+                ty.map(RowType::oid).ok_or(error)
+            };
+            return found.or_else(of_rows).map_err(|mut error| {
                 error.position = None;
                 error
             });
@@ -158,7 +164,9 @@ impl Names<'_, '_> {
         }
         let name = path.strip_prefix(&["pg_catalog".to_owned()]).unwrap_or(&path);
         let mut found = PROCEDURES.iter().filter(|one| {
-            name == [&*one.name] && wanted.as_ref().is_none_or(|wanted| *wanted == one.parameters)
+            let declared = || one.parameters.iter().map(|ty| ty.oid());
+            name == [&*one.name]
+                && wanted.as_ref().is_none_or(|all| all.iter().map(|ty| ty.0).eq(declared()))
         });
         match (found.next(), found.next()) {
             (Some(only), None) => Ok(only.oid),

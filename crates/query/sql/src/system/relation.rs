@@ -3,8 +3,9 @@
 use rookery_kv::{ColumnId, IndexSize};
 use rookery_value::{Type, Value};
 
-use super::builtin::{self, DATABASE_OWNER, HEAP, Layout, OPERATOR, TENANT};
+use super::builtin::{DATABASE_OWNER, HEAP, Layout, OPERATOR, TENANT};
 use super::class::{Attribute, Class, is_system_schema, number};
+use super::operator_class::class_oid;
 use super::{Sheet, SystemTable, each, query, spelling, values, whole};
 use crate::Context;
 use crate::catalog::{Action, ColumnDefault, Constraint, Oid, PartSource, Relation, Timing};
@@ -17,8 +18,8 @@ pub fn tables() -> Vec<SystemTable> {
         each(
             1259,
             "pg_class",
-            "oid oid, relname name, relnamespace oid, reltype oid = 0, reloftype oid = 0,
-             relowner oid, relam oid, relfilenode oid = 0, reltablespace oid = 0, relpages int4,
+            "oid oid, relname name, relnamespace oid, reltype oid, reloftype oid = 0,
+             relowner oid, relam oid, relfilenode oid, reltablespace oid = 0, relpages int4,
              reltuples float4, relallvisible int4 = 0, reltoastrelid oid = 0, relhasindex bool,
              relisshared bool = f, relpersistence char, relkind char, relnatts int2,
              relchecks int2, relhasrules bool, relhastriggers bool, relhassubclass bool = f,
@@ -31,12 +32,12 @@ pub fn tables() -> Vec<SystemTable> {
         each(
             1249,
             "pg_attribute",
-            "attrelid oid, attname name, atttypid oid, attstattarget int4 = -1, attlen int2,
+            "attrelid oid, attname name, atttypid oid, attstattarget int4, attlen int2,
              attnum int2, attndims int4, attcacheoff int4 = -1, atttypmod int4, attbyval bool,
              attalign char, attstorage char, attcompression char = '', attnotnull bool,
              atthasdef bool, atthasmissing bool = f, attidentity char, attgenerated char,
              attisdropped bool, attislocal bool = t, attinhcount int4 = 0, attcollation oid,
-             attacl _text = null, attoptions _text = null, attfdwoptions _text = null,
+             attacl _text = null, attoptions _text, attfdwoptions _text = null,
              attmissingval _text = null",
             pg_attribute,
         ),
@@ -47,7 +48,7 @@ pub fn tables() -> Vec<SystemTable> {
             "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool,
              indnullsnotdistinct bool, indisprimary bool, indisexclusion bool = f,
              indimmediate bool, indisclustered bool = f, indisvalid bool, indcheckxmin bool = f,
-             indisready bool = t, indislive bool = t, indisreplident bool = f, indkey int2vector,
+             indisready bool, indislive bool = t, indisreplident bool = f, indkey int2vector,
              indcollation oidvector, indclass oidvector, indoption int2vector, indexprs text,
              indpred text",
             pg_index,
@@ -225,8 +226,10 @@ fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         class.oid(),
         class.name(),
         class.schema(),
+        if class.has_row_type() { class.oid() } else { Oid(0) },
         class.owner(),
         method,
+        if kind == "v" { Oid(0) } else { class.oid() },
         (size.bytes / PAGE_BYTES).min(i32::MAX.into()),
         size.rows as f32,
         table.is_some_and(|table| !table.indexes.is_empty()),
@@ -238,13 +241,17 @@ fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         is_linked,
         table.and_then(|table| table.materialized.as_ref()).is_none_or(|own| own.is_populated),
         if table.is_some() { "d" } else { "n" },
-        (!options.is_empty())
-            .then(|| Value::array(Type::Text, options.iter().map(Value::text).collect())),
+        list_of(options),
     ]);
 }
 
+fn list_of(options: &[String]) -> Option<Value> {
+    (!options.is_empty())
+        .then(|| Value::array(Type::Text, options.iter().map(Value::text).collect()))
+}
+
 fn pg_attribute(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
-    let mut live = class.attributes(context).into_iter().peekable();
+    let mut live = class.collated_attributes(context).into_iter().peekable();
     let last = class.as_table().map_or(live.len() as i16, |table| number(table.next_column) - 1);
     for number in 1..=last {
         let found = live.next_if(|attribute| attribute.number == number);
@@ -253,6 +260,9 @@ fn pg_attribute(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
             || Attribute::plain(format!("........pg.dropped.{number}........"), Type::Void);
         let attribute = found.unwrap_or_else(dropped);
         let collation = attribute.collation_oid();
+        let table = class.as_table().filter(|_| !is_dropped);
+        let tuning = table.map(|table| &table.column(ColumnId(number as u16)).tuning);
+        let target = tuning.and_then(|it| it.statistics_target).unwrap_or(-1);
         let Attribute { name, ty, typmod, not_null, default, .. } = attribute;
         let (has_default, identity, generated) = match default {
             None => (false, "", ""),
@@ -267,9 +277,10 @@ fn pg_attribute(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
             class.oid(),
             &*name,
             if is_dropped { 0 } else { ty.oid() },
+            if is_dropped { 0 } else { target },
             ty.length(),
             number,
-            i32::from(ty.is_array()),
+            i32::from(ty.is_array() && class.kind() == "r"),
             typmod.0,
             by_value,
             alignment,
@@ -280,6 +291,7 @@ fn pg_attribute(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
             generated,
             is_dropped,
             collation,
+            tuning.and_then(|it| list_of(&it.options)),
         ]);
     }
 }
@@ -311,10 +323,8 @@ fn pg_index(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     let keys = keys.map(|id| id.map_or(0, number).into()).collect();
     let (mut collations, mut classes) = (Vec::new(), Vec::new());
     for (part, attribute) in index.parts.iter().zip(&attributes) {
-        let collation = part.collation.as_deref().and_then(builtin::collation_named);
-        collations.push(collation.unwrap_or(attribute.collation_oid()).into());
-        let class = part.class.as_deref().and_then(builtin::other_class_named);
-        classes.push(class.unwrap_or(builtin::operator_class(attribute.ty)).into());
+        collations.push(attribute.collation_oid().into());
+        classes.push(class_oid(index.method, part.class.as_deref(), attribute.ty).into());
     }
     let options = index
         .parts
@@ -335,6 +345,7 @@ fn pg_index(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         index.is_primary(),
         index.timing() == Timing::NotDeferrable,
         index.is_valid,
+        !index.is_abandoned,
         Value::vector(Type::Int2, keys),
         Value::vector(Type::Oid, collations),
         Value::vector(Type::Oid, classes),

@@ -15,12 +15,13 @@ use rookery_syntax::ast::{
     self, AExprKind, BoolExprType, CoercionForm, MinMaxOp, Node, NodeEnum, NullTestType, a_const,
 };
 use rookery_value::cast;
-use rookery_value::{Error, Result, Type, Typmod};
+use rookery_value::{Error, Result, Type, Typmod, Value};
 
-use super::{Names, is_named};
+use super::class::Attribute;
+use super::{Names, is_named, relation_of};
 use crate::Context;
 use crate::bind::{Binder, Bound, Clause};
-use crate::catalog::{Formula, Oid, Relation, Table, View};
+use crate::catalog::{Catalog, Entry, Formula, Oid, Relation, Table, View};
 use crate::ddl::formula;
 use crate::expr::{Expr, Kind};
 use crate::tree::{self, each};
@@ -59,16 +60,14 @@ pub fn typed(context: &Context<'_>, table: &Arc<Table>, sql: &str, bare: (Type, 
     spelled.unwrap_or_else(|_| sql.to_owned())
 }
 
-/// The relations that a formula of `table` names, as in `'audit'::regclass`.
-pub fn relations_in(
+/// The tenant's own objects that a formula of `table` names, as in `'audit'::regclass`.
+pub fn objects_in(
     names: Names<'_, '_>,
     table: &Arc<Table>,
     formula: &Formula,
     bare: Type,
-) -> Vec<Oid> {
-    // Each is kept as its oid in quotes, and few formulas have such a thing.
-    let is_oid = |word: &str| word.parse().is_ok_and(|oid| Oid(oid) >= Oid::FIRST_USER);
-    if !formula.sql.split('\'').any(is_oid) {
+) -> Vec<(Type, Oid)> {
+    if !may_name_objects(&formula.sql) {
         return Vec::new();
     }
     let bind = |node| {
@@ -81,20 +80,56 @@ pub fn relations_in(
         binder.finish()
     };
     let bound = formula::parse_expression(&formula.sql).and_then(bind);
-    relations_among(names, bound.map(|bound| bound.relative_literals).unwrap_or_default())
+    objects_among(names, bound.map(|bound| bound.relative_literals).unwrap_or_default())
 }
 
-/// The relations that a view names in that way.
-pub fn relations_in_view(names: Names<'_, '_>, view: &View) -> Vec<Oid> {
-    relations_among(names, Binder::new(names, &[]).relative_literals_in(view).unwrap_or_default())
+/// Those that a view names in that way.
+pub fn objects_in_view(names: Names<'_, '_>, view: &View) -> Vec<(Type, Oid)> {
+    if !may_name_objects(&view.sql) {
+        return Vec::new();
+    }
+    objects_among(names, Binder::new(names, &[]).relative_literals_in(view).unwrap_or_default())
 }
 
-fn relations_among(names: Names<'_, '_>, literals: Vec<(i32, Expr)>) -> Vec<Oid> {
-    let oids = literals.into_iter().filter_map(|(_, literal)| match literal.kind {
-        Kind::Constant(value) if literal.ty == Type::Regclass => Some(Oid(value.as_int()? as u32)),
+/// Each is kept as its oid in quotes, and little stored SQL has such a thing.
+fn may_name_objects(sql: &str) -> bool {
+    sql.split('\'').any(|word| word.parse().is_ok_and(|oid| Oid(oid) >= Oid::PUBLIC))
+}
+
+/// Each with the type of its literal. As in PostgreSQL, nothing depends on the items of an array.
+fn objects_among(names: Names<'_, '_>, literals: Vec<(i32, Expr)>) -> Vec<(Type, Oid)> {
+    let named = literals.into_iter().filter_map(|(_, literal)| match literal.kind {
+        Kind::Constant(Value::Int(oid)) => Some((literal.ty, Oid(oid as u32))),
         _ => None,
     });
-    oids.filter(|&oid| names.catalog.relation(oid).is_some()).collect()
+    named.filter(|&(ty, oid)| names.catalog.owner_of(ty, oid).is_some()).collect()
+}
+
+impl Catalog {
+    /// The relation, enum or schema that must exist for a value of `regclass` or its kin to name anything.
+    pub(crate) fn owner_of(&self, ty: Type, oid: Oid) -> Option<Oid> {
+        match ty {
+            Type::Regclass => self.relation(oid).map(Relation::oid),
+            Type::Regnamespace => matches!(self.entry(oid)?, Entry::Schema(_)).then_some(oid),
+            Type::Regtype => match self.enumeration(Type::from_oid(oid.0)?) {
+                Some(own) => Some(own.oid),
+                None => self.relation(relation_of(oid)).map(Relation::oid),
+            },
+            _ => None,
+        }
+    }
+}
+
+/// Writes as oids the names that an earlier build left in stored SQL. `literals` are from binding it
+/// with the search path that it was written for.
+pub(super) fn pin_names(sql: &mut String, literals: Vec<(i32, Expr)>) {
+    for (location, literal) in literals.into_iter().collect::<BTreeMap<_, _>>().into_iter().rev() {
+        if let (true, Kind::Constant(Value::Int(oid))) = (is_named(literal.ty), &literal.kind)
+            && let Some(place) = formula::literal_at(sql, location)
+        {
+            sql.replace_range(place, &format!("'{oid}'"));
+        }
+    }
 }
 
 /// Puts names in place of the oids that stand for relations and their kin in stored SQL. `literals`
@@ -149,7 +184,8 @@ impl<'a> Subject<'a, '_> {
     }
 
     fn list(self, sql: &str, pretty: bool) -> Result<String> {
-        let (statement, mut spelled) = (parse(sql)?, Vec::new());
+        let (statement, mut spelled) =
+            (parse(self.pinned(sql).as_deref().unwrap_or(sql))?, Vec::new());
         for target in each!(ResTarget in targets(&statement)) {
             let node = tree::given(target.val.as_deref())?;
             let stored = self.bind(node)?.0;
@@ -164,6 +200,25 @@ impl<'a> Subject<'a, '_> {
         Ok(spelled.join(", "))
     }
 
+    /// [`pin_names`], in the table's schema, where a writer looks them up.
+    fn pinned(self, sql: &str) -> Result<String> {
+        let has_names = sql.contains("::reg") || is_named(self.bare.0);
+        let Some(table) = self.table.filter(|_| has_names) else { return Ok(sql.to_owned()) };
+        let catalog = self.context.catalog();
+        let search_path = [catalog.schema(table.schema).name.clone()];
+        let mut binder = Binder::new(Names::of_stored_text(catalog, &search_path), &[]);
+        binder.add_table(table, None);
+        for target in each!(ResTarget in targets(&*parse(sql)?)) {
+            let expr = binder.expr(tree::given(target.val.as_deref())?, Clause::Check)?;
+            if expr.ty == Type::Unknown {
+                binder.convert_with(expr, self.bare.0, self.bare.1)?;
+            }
+        }
+        let mut select = format!("SELECT {sql}");
+        pin_names(&mut select, binder.finish()?.relative_literals);
+        Ok(select.split_off("SELECT ".len()))
+    }
+
     /// An expression's text with no oids in it, and what it means.
     fn named(self, text: &str) -> Result<(String, Expr)> {
         let (expr, bound) = self.bind(&formula::parse_expression(text)?)?;
@@ -173,19 +228,23 @@ impl<'a> Subject<'a, '_> {
     }
 }
 
-/// What an index calls the column that holds a formula, and its type.
-pub(super) fn name_and_type(
+/// The column of an index that holds a formula.
+pub(super) fn as_attribute(
     context: &Context<'_>,
     table: &Arc<Table>,
     formula: &Formula,
-) -> (String, Type) {
+) -> Attribute<'static> {
     let mut binder = Binder::new(context.names(), &[]);
     binder.add_table(table, None);
     let output = parse(&formula.sql)
         .and_then(|statement| binder.outputs(targets(&statement), Clause::Index));
     match output.ok().and_then(|mut outputs| outputs.pop()) {
-        Some(output) => (output.name.replace("?column?", "expr"), output.expr.ty),
-        None => ("expr".into(), Type::Text),
+        Some(output) => Attribute {
+            typmod: output.expr.typmod,
+            collation: output.expr.own_collation(),
+            ..Attribute::plain(output.name.replace("?column?", "expr"), output.expr.ty)
+        },
+        None => Attribute::plain("expr", Type::Text),
     }
 }
 

@@ -15,7 +15,7 @@ use rookery_value::{Error, Result};
 
 use super::class::{Class, Names};
 use super::definition::list;
-use super::spelling::name_oids;
+use super::spelling::{name_oids, pin_names};
 use crate::Context;
 use crate::bind::{Binder, Mention, Spread, Taken};
 use crate::catalog::{Relation, View, ViewSource};
@@ -32,6 +32,9 @@ enum Means {
 }
 
 pub fn restated(context: &Context<'_>, view: &View) -> Result<String> {
+    let mut sql = view.sql.clone();
+    pin_names(&mut sql, Binder::new(context.names(), &[]).relative_literals_in(view)?);
+    let view = &View { sql, ..view.clone() };
     let mentions = Binder::new(context.names(), &[]).mentions(view)?;
     let restate =
         |means| Restater { names: context.names(), view, means, mentions: &mentions }.text();
@@ -58,20 +61,26 @@ impl Restater<'_> {
     fn text(&self) -> Result<String> {
         let (view, mut sql) = (self.view, self.view.sql.clone());
         let (mut taken, mut edits) = (self.words(), Vec::<(Range<usize>, String)>::new());
-        let mut qualifiers = BTreeMap::new();
+        let (mut qualifiers, mut lists) = (BTreeMap::new(), BTreeMap::<usize, Vec<_>>::new());
         for (&start, mention) in self.mentions {
-            let Mention::Source { oid, alias, columns, taken: how } = mention else { continue };
+            let Mention::Source { oid, alias, columns, taken: how, places } = mention else {
+                continue;
+            };
             let relation = tree::given(self.names.catalog.relation(*oid))?;
             let old = tree::given(view.sources.iter().find(|source| source.oid == *oid))?;
             let means = match how {
                 Taken::ByName => self.means,
-                // A subquery would hide its newer columns from its own row, and aliases show them in the join's.
-                Taken::ThroughJoin if self.has_row(Some(start)) && !self.has_row(None) => {
-                    self.means
-                }
+                // A subquery would hide its newer columns from its own row. Aliases show them in the
+                // join's too, as a dump of PostgreSQL's does.
+                Taken::ThroughJoin if self.has_row(start) => self.means,
                 Taken::ThroughJoin | Taken::ByPlace => Means::Subquery,
             };
             let (name, aliases) = self.source(start, old, columns, means, &mut taken)?;
+            if means == Means::Aliases && !places.listed.is_empty() {
+                for (list, places) in lists_around(&sql, start).into_iter().zip(&places.listed) {
+                    lists.entry(list).or_default().extend(shifts(old, relation, places));
+                }
+            }
             let is_changed = aliases.is_some() || relation.name() != old.name;
             // An alias cannot be qualified, so one that stands for `schema.table` must be unlike any other.
             let called = match alias {
@@ -91,6 +100,18 @@ impl Restater<'_> {
             edits.push((source_at(&sql, start, alias.is_some()), text));
             qualifiers.insert(start, Qualifier { short, long });
         }
+        for (start, shifts) in lists {
+            edits.push(shifted(&sql, start, shifts, &mut taken)?);
+        }
+        edits.extend(self.references(&qualifiers));
+        edits.sort_by_key(|edit| edit.0.start);
+        edits.into_iter().rev().for_each(|(place, text)| sql.replace_range(place, &text));
+        Ok(sql)
+    }
+
+    /// The edits that give each reference its source's qualifier, and write out each `*`.
+    fn references(&self, qualifiers: &BTreeMap<usize, Qualifier>) -> Vec<(Range<usize>, String)> {
+        let (view, mut edits) = (self.view, Vec::new());
         let has_grown = view.sources.iter().any(|source| {
             let is_new =
                 |column: &(ColumnId, &str)| source.columns.iter().all(|it| it.0 != column.0);
@@ -113,16 +134,14 @@ impl Restater<'_> {
                     }
                     Spread::Text(text) => text.clone(),
                 });
-                let end = dotted_name_at(&sql, start).end + "*".len();
+                let end = dotted_name_at(&view.sql, start).end + "*".len();
                 edits.push((start..end, Vec::from_iter(written).join(", ")));
             } else if let Some(Qualifier { short, long }) = source.map(|it| &qualifiers[&it]) {
                 let (place, parts) = self.qualifier_at(start, path);
                 edits.push((place, if parts == 1 { short } else { long }.clone()));
             }
         }
-        edits.sort_by_key(|edit| edit.0.start);
-        edits.into_iter().rev().for_each(|(place, text)| sql.replace_range(place, &text));
-        Ok(sql)
+        edits
     }
 
     /// The edit that makes plain references of `(table).column` or `(table).*`, whose name is at `start`.
@@ -166,9 +185,9 @@ impl Restater<'_> {
         })
     }
 
-    /// Whether the text uses the whole row of the source at this location, or of what is no source.
-    fn has_row(&self, of: Option<usize>) -> bool {
-        let is_it = |mention: &Mention| matches!(mention, Mention::Reference { source, is_row: true, .. } if *source == of);
+    /// Whether the text uses the whole row of the source at this location.
+    fn has_row(&self, of: usize) -> bool {
+        let is_it = |mention: &Mention| matches!(mention, Mention::Reference { source, is_row: true, .. } if *source == Some(of));
         self.mentions.values().any(is_it)
     }
 
@@ -204,7 +223,7 @@ impl Restater<'_> {
         if means == Means::Subquery
             && !now.iter().copied().eq(then.iter().map(|it| (*it.0, &***it.1)))
         {
-            if self.has_row(Some(location)) {
+            if self.has_row(location) {
                 return Err(Error::internal("a whole row would lack its newer columns"));
             }
             let columns = then.iter().map(|(id, then)| {
@@ -255,13 +274,83 @@ fn source_at(sql: &str, start: usize, has_alias: bool) -> Range<usize> {
     let mut end = dotted_name_at(sql, start).end;
     if has_alias {
         end = dotted_name_at(sql, end + " ".len()).end;
-        let mut separator = "(";
-        while sql[end..].starts_with(separator) {
-            (end, separator) = (dotted_name_at(sql, end + separator.len()).end, ", ");
-        }
-        end += if separator == "(" { 0 } else { ")".len() };
+        end = list_at(sql, end).1;
     }
     start..end
+}
+
+/// The names in the `(a, b)` at `start`, if there is one, and where it ends.
+fn list_at(sql: &str, start: usize) -> (Vec<String>, usize) {
+    let (mut names, mut end, mut separator) = (Vec::new(), start, "(");
+    while sql[end..].starts_with(separator) {
+        let name = dotted_name_at(sql, end + separator.len());
+        (end, separator) = (name.end, ", ");
+        names.push(sql[name].to_owned());
+    }
+    let closing = if names.is_empty() { 0 } else { ")".len() };
+    (names, end + closing)
+}
+
+/// Where the list of each `(...) alias(columns)` around `location` starts, from the innermost.
+fn lists_around(sql: &str, location: usize) -> Vec<usize> {
+    let (mut depth, mut lists) = (0, Vec::new());
+    for token in pg_query::scan_tokens(sql).unwrap_or_default() {
+        let (start, end) = (token.start as usize, token.end as usize);
+        match &sql[start..end] {
+            _ if start < location => {}
+            "(" => depth += 1,
+            ")" if depth > 0 => depth -= 1,
+            ")" if sql[end..].starts_with(' ') => {
+                let alias = dotted_name_at(sql, end + " ".len());
+                lists.extend(
+                    (!alias.is_empty() && sql[alias.end..].starts_with('(')).then_some(alias.end),
+                );
+            }
+            _ => {}
+        }
+    }
+    lists
+}
+
+/// What has become of a place among the columns of a join.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Shift {
+    /// A column now comes before it.
+    Added,
+    Dropped,
+}
+
+fn shifts(old: &ViewSource, now: Relation<'_>, places: &[usize]) -> Vec<(usize, Shift)> {
+    let (now, end) = (columns_of(now), places.last().copied().unwrap_or_default());
+    let dropped =
+        old.columns.iter().zip(places).filter(|(then, _)| now.iter().all(|it| it.0 != then.0));
+    let added = now.iter().filter(|now| old.columns.iter().all(|it| it.0 != now.0));
+    dropped
+        .map(|(_, &place)| (place, Shift::Dropped))
+        .chain(added.map(|_| (end, Shift::Added)))
+        .collect()
+}
+
+/// The edit that keeps each name in a join's list with its column.
+fn shifted(
+    sql: &str,
+    start: usize,
+    mut shifts: Vec<(usize, Shift)>,
+    taken: &mut BTreeSet<String>,
+) -> Result<(Range<usize>, String)> {
+    let (mut names, end) = list_at(sql, start);
+    shifts.retain(|shift| shift.0 < names.len());
+    shifts.sort();
+    for (place, shift) in shifts.into_iter().rev() {
+        match shift {
+            Shift::Added => names.insert(place, unused("unused", taken)?),
+            Shift::Dropped => drop(names.remove(place)),
+        }
+    }
+    Ok((
+        start..end,
+        if names.is_empty() { String::new() } else { format!("({})", names.join(", ")) },
+    ))
 }
 
 /// Checks a restated query against the catalog of today, and gives it the view's names for its columns.

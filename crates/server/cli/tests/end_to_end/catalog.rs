@@ -158,3 +158,13 @@ fn a_reader_that_gave_way_to_a_change_of_the_schema_cannot_then_write() {
         assert_eq!(refusal.code().unwrap().code(), "40001");
     }
 }
+
+/// Format 5 must be in force at every node by the time that the cluster serves.
+#[test]
+fn a_new_cluster_keeps_a_columns_options_at_once() {
+    let cluster = Cluster::start();
+    let url = cluster.create("app");
+    sql(&url, "CREATE TABLE t (n int); ALTER TABLE t ALTER n SET (n_distinct = 5)");
+    let options = "SELECT attoptions FROM pg_attribute WHERE attrelid = 't'::regclass";
+    assert_eq!(sql(&url, options), "{n_distinct=5}");
+}

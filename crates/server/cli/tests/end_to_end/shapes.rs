@@ -33,6 +33,18 @@ fn item(code: &str) -> String {
     code[..=code.find(is_end).unwrap()].replace(", }", " }")
 }
 
+/// A field that serde skips is in no bytes.
+fn without_skipped(shape: &str) -> String {
+    let Some((before, field)) = shape.split_once(", #[serde(skip)] ") else { return shape.into() };
+    let mut depth = 0;
+    let end = field.find(|c| {
+        depth += i32::from("<[(".contains(c)) - i32::from(">])".contains(c));
+        depth == 0 && ",}".contains(c)
+    });
+    let after = &field[field[..end.unwrap()].trim_end().len()..];
+    without_skipped(&format!("{before}{after}"))
+}
+
 /// One file's code, on one line and without comments, visibilities and tests. It relies on `cargo fmt`.
 struct Source {
     package: String,
@@ -95,7 +107,7 @@ fn declared(sources: &[Source]) -> Shapes {
     let aliases =
         Vec::from_iter(sources.iter().flat_map(|it| it.aliases.iter().map(move |one| (it, one))));
     while let Some((source, text)) = pending.pop() {
-        if shapes.insert(format!("{}: {text}", source.package)) {
+        if shapes.insert(without_skipped(&format!("{}: {text}", source.package))) {
             let used = aliases.iter().filter(|(home, (name, _))| {
                 words(&text).any(|it| it == *name)
                     && (std::ptr::eq(*home, source) || source.imports(name, home))
@@ -136,7 +148,7 @@ fn present() -> Shapes {
 
 fn read_pin(format: Format) -> Shapes {
     let pin = fs::read_to_string(pinned(format, "shapes.txt")).expect(ADVICE);
-    pin.lines().map(String::from).collect()
+    pin.lines().map(without_skipped).collect()
 }
 
 /// Gives what has been renamed since a format was pinned the name that it had then. Bytes carry no names.
@@ -216,6 +228,12 @@ fn a_changed_alias_or_tuple_is_another_shape() {
     let binary =
         b"\0rookery_runtime::format::Decoded<(u32, alloc::vec::Vec<one::Two<'_>>)>other>text";
     assert_eq!(decoded(binary), Shapes::from(["decoded: (u32, Vec<Two>)".into()]));
+}
+
+#[test]
+fn a_skipped_field_is_no_part_of_a_shape() {
+    let shape = "struct S { a: u8, #[serde(skip)] b: Map<u8, u8>, c: u8, #[serde(skip)] d: bool }";
+    assert_eq!(without_skipped(shape), "struct S { a: u8, c: u8 }");
 }
 
 #[test]

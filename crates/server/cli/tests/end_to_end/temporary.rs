@@ -71,7 +71,8 @@ fn a_backup_restores_though_a_temporary_type_cannot_be_dropped() {
             session.batch_execute(&statements).unwrap();
             session
         });
-        try_sql(&url, "CREATE UNIQUE INDEX CONCURRENTLY invalid ON stuck (n)").unwrap_err();
+        // Its entries are too long once they end with a row's number instead of an enum.
+        sql(&url, "CREATE INDEX wide ON stuck (repeat(n::text, 8185))");
         sql(&url, "CREATE SCHEMA restored_1");
         cluster.run(&format!("db backup {name}"));
 
@@ -82,10 +83,7 @@ fn a_backup_restores_though_a_temporary_type_cannot_be_dropped() {
         // Its clients take it for permanent, so the next backup must too.
         let schema =
             sql(&copy, "SELECT typnamespace::regnamespace FROM pg_type WHERE typtype = 'e'");
-        sql(
-            &copy,
-            &format!("DROP INDEX invalid; CREATE TABLE later (n int, feeling {schema}.mood)"),
-        );
+        sql(&copy, &format!("DROP INDEX wide; CREATE TABLE later (n int, feeling {schema}.mood)"));
         sql(&copy, "INSERT INTO later VALUES (2, 'glad')");
         cluster.run(&format!("db backup {name}-again"));
         let second = cluster.run(&format!("db restore {name}-later --from {name}-again"));

@@ -1,0 +1,96 @@
+//! How an entry is stored.
+//!
+//! The fields of a table's record were fixed by format 1. What it has gained since is a list of
+//! [`Extension`]s after the entry, in format 5. A table without any is stored as before.
+
+use std::sync::Arc;
+
+use rookery_kv::ColumnId;
+use rookery_runtime::format::{self, Format, FormatError};
+use serde::{Deserialize, Serialize};
+
+use super::{Entry, Oid, Table, Tuning, stale};
+
+/// The value of a field that the entry's own encoding skips. Append new variants.
+#[derive(Serialize, Deserialize)]
+enum Extension {
+    StaleIndex(Oid),
+    AbandonedIndex(Oid),
+    ColumnTuning(ColumnId, Tuning),
+}
+
+pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
+    let format = Format::of(bytes)?;
+    let (mut entry, extensions): (Entry, Vec<Extension>) = match format >= Format::FIVE {
+        true => format::decode(bytes)?,
+        false => (format::decode(bytes)?, Vec::new()),
+    };
+    if let Entry::Table(table) = &mut entry {
+        let table = Arc::make_mut(table);
+        stale::mark(table, format);
+        for extension in extensions {
+            match extension {
+                Extension::StaleIndex(oid) => table.index_mut(oid).is_stale = true,
+                Extension::AbandonedIndex(oid) => table.index_mut(oid).is_abandoned = true,
+                Extension::ColumnTuning(id, tuning) => table.column_mut(id).tuning = tuning,
+            }
+        }
+    }
+    Ok(entry)
+}
+
+pub(super) fn encode(entry: &Entry) -> Vec<u8> {
+    let Entry::Table(table) = entry else { return format::encode(entry) };
+    let mut extensions = extensions_of(table);
+    if extensions.is_empty() {
+        return format::encode_in(stale::format_of(table), entry);
+    }
+    let stale = table.indexes.iter().filter(|index| index.is_stale);
+    extensions.extend(stale.map(|index| Extension::StaleIndex(index.oid)));
+    format::encode_in(Format::FIVE, &(entry, extensions))
+}
+
+/// Those that no earlier format can express. Nothing sets them until format 5 is in force.
+fn extensions_of(table: &Table) -> Vec<Extension> {
+    let abandoned = table.indexes.iter().filter(|index| index.is_abandoned);
+    let tuned = table.columns.iter().filter(|column| column.tuning != Tuning::default());
+    (abandoned.map(|index| Extension::AbandonedIndex(index.oid)))
+        .chain(tuned.map(|column| Extension::ColumnTuning(column.id, column.tuning.clone())))
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_kv::IndexId;
+
+    use super::super::{Index, OnCommit};
+    use super::*;
+
+    #[test]
+    fn a_table_is_in_format_5_only_while_it_needs_that() {
+        let round_trip = |is_stale, is_abandoned| {
+            let index = |oid| Index { oid: Oid(oid), ..Index::new("i", Vec::new()) };
+            let entry = Entry::Table(Arc::new(Table {
+                oid: Oid::FIRST_USER,
+                schema: Oid::PUBLIC,
+                name: "t".into(),
+                rows: IndexId(1),
+                columns: Vec::new(),
+                next_column: ColumnId(1),
+                indexes: vec![Index { is_stale, ..index(2) }, Index { is_abandoned, ..index(3) }],
+                checks: Vec::new(),
+                foreign_keys: Vec::new(),
+                comment: None,
+                on_commit: OnCommit::PreserveRows,
+                options: Vec::new(),
+                materialized: None,
+            }));
+            let bytes = encode(&entry);
+            assert_eq!(decode(&bytes), Ok(entry));
+            Format::of(&bytes).unwrap()
+        };
+        assert_eq!(round_trip(false, false), Format(3));
+        assert_eq!(round_trip(false, true), Format::FIVE);
+        assert_eq!(round_trip(true, true), Format::FIVE);
+    }
+}

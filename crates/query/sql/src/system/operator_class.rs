@@ -1,0 +1,112 @@
+//! Operator classes. None changes how an index is kept, so they are only checked and shown.
+
+use rookery_value::{Error, Result, SqlState, Type};
+
+use super::{SystemTable, fixed, values};
+use crate::catalog::{Method, Oid};
+
+/// The classes that are no type's default, each with its oid.
+const OTHERS: [(u32, &str, Method, Type); 7] = [
+    (4091, "jsonb_path_ops", Method::Gin, Type::Jsonb),
+    (4217, "text_pattern_ops", Method::Btree, Type::Text),
+    (4218, "varchar_pattern_ops", Method::Btree, Type::Text),
+    (4219, "bpchar_pattern_ops", Method::Btree, Type::Bpchar),
+    (4229, "text_pattern_ops", Method::Hash, Type::Text),
+    (4230, "varchar_pattern_ops", Method::Hash, Type::Text),
+    (4231, "bpchar_pattern_ops", Method::Hash, Type::Bpchar),
+];
+const FIRST_DEFAULT: u32 = 10000;
+const DEFAULTS_PER_METHOD: u32 = 200;
+const ANYARRAY: u32 = 2277;
+const ANYENUM: u32 = 3500;
+
+pub fn tables() -> Vec<SystemTable> {
+    let columns = "oid oid, opcmethod oid, opcname name, opcnamespace oid = 11, opcowner oid = 10,
+        opcfamily oid = 0, opcintype oid, opcdefault bool, opckeytype oid = 0";
+    vec![fixed(2616, "pg_opclass", columns, |_, sheet| {
+        for (method, ..) in Method::ALL {
+            for ty in input_types().filter(|&ty| has_default(method, ty)) {
+                let input = match ty {
+                    Type::Array(_) => ANYARRAY,
+                    Type::Enum(_) => ANYENUM,
+                    _ => ty.oid(),
+                };
+                let (oid, name) = (class_oid(method, None, ty), default_name(method, ty));
+                sheet.push(values![oid, method.oid(), name, input, true]);
+            }
+        }
+        for (oid, name, method, ty) in OTHERS {
+            sheet.push(values![oid, method.oid(), name, ty.oid(), false]);
+        }
+    })]
+}
+
+/// The type that stands for all those which share a default class with `ty`.
+fn input_type(ty: Type) -> Type {
+    match ty {
+        Type::Varchar => Type::Text,
+        Type::Cidr => Type::Inet,
+        Type::Enum(_) => Type::Enum(0),
+        Type::Array(_) => Type::Text.array().unwrap_or(ty),
+        _ if ty.is_oid_alias() => Type::Oid,
+        _ => ty,
+    }
+}
+
+fn input_types() -> impl Iterator<Item = Type> {
+    Type::all().chain([Type::Enum(0)]).filter(|&ty| input_type(ty) == ty)
+}
+
+fn has_default(method: Method, ty: Type) -> bool {
+    ty.is_ordered() && (method != Method::Gin || ty == Type::Jsonb || ty.is_array())
+}
+
+fn default_name(method: Method, ty: Type) -> String {
+    let name = match input_type(ty) {
+        Type::Array(_) => "array",
+        Type::Enum(_) => "enum",
+        other => other.name(),
+    };
+    match method {
+        Method::Brin if name == "inet" => "inet_inclusion_ops".into(),
+        Method::Brin => format!("{name}_minmax_ops"),
+        _ => format!("{name}_ops"),
+    }
+}
+
+/// The class of a part of an index, which is the default one unless it `named` another.
+pub(super) fn class_oid(method: Method, named: Option<&str>, ty: Type) -> Oid {
+    let other = OTHERS.iter().find(|it| (Some(it.1), it.2) == (named, method));
+    let position = input_types().take_while(|&other| other != input_type(ty)).count() as u32;
+    Oid(other.map_or(FIRST_DEFAULT + DEFAULTS_PER_METHOD * method as u32 + position, |it| it.0))
+}
+
+/// Checks that a class suits a part of type `ty`. Gives its name, unless it goes without saying.
+pub fn admit_class(method: Method, named: Option<&str>, ty: Type) -> Result<Option<String>> {
+    let Some(name) = named else {
+        if has_default(method, ty) {
+            return Ok(None);
+        }
+        let method = method.name();
+        let message =
+            format!("data type {ty} has no default operator class for access method \"{method}\"");
+        return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
+    };
+    let other = OTHERS.iter().find(|it| (it.1, it.2) == (name, method)).map(|it| it.3);
+    // `varchar_ops` and `cidr_ops` are other names for the classes of `text` and `inet`.
+    let is_it = |&ty: &Type| {
+        has_default(method, ty) && default_name(method, ty) == name
+            || name.strip_suffix("_ops") == Some(ty.name()) && has_default(method, ty)
+    };
+    let input = other.or_else(|| Type::all().chain([Type::Enum(0)]).find(is_it));
+    let input = input.ok_or_else(|| Error::unsupported(format!("operator class \"{name}\"")))?;
+    match (input_type(ty), input_type(input)) {
+        (own, input) if own == input => {}
+        (Type::Text, Type::Bpchar) | (Type::Int4, Type::Oid) => {}
+        _ => {
+            let message = format!("operator class \"{name}\" does not accept data type {ty}");
+            return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+        }
+    }
+    Ok(other.map(|_| name.to_owned()))
+}

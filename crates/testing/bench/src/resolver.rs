@@ -17,7 +17,7 @@ const FIXED_LIFE: Duration = Duration::from_hours(24 * 365);
 const REPLY_BYTES_MAX: usize = 512;
 
 pub struct Resolver {
-    servers: Vec<SocketAddr>,
+    servers: Mutex<Vec<SocketAddr>>,
     /// Each host's address, and when that expires.
     cache: Mutex<HashMap<String, (IpAddr, Instant)>>,
     redirects: Mutex<HashMap<IpAddr, IpAddr>>,
@@ -25,7 +25,12 @@ pub struct Resolver {
 
 impl Resolver {
     pub fn new(servers: Vec<SocketAddr>) -> Resolver {
-        Resolver { servers, cache: Mutex::default(), redirects: Mutex::default() }
+        Resolver { servers: servers.into(), cache: Mutex::default(), redirects: Mutex::default() }
+    }
+
+    /// Asks these from now on.
+    pub fn set_servers(&self, servers: Vec<SocketAddr>) {
+        *self.servers.lock() = servers;
     }
 
     /// Gives `to` from now on, wherever a server answers `from`.
@@ -44,8 +49,9 @@ impl Resolver {
         if let Some((address, _)) = cached.filter(|&(_, expiry)| Instant::now() < expiry) {
             return Some(address);
         }
-        let first = usize::from(rand::random::<u16>()).checked_rem(self.servers.len())?;
-        for &server in self.servers.iter().cycle().skip(first).take(self.servers.len()) {
+        let servers = self.servers.lock().clone();
+        let first = usize::from(rand::random::<u16>()).checked_rem(servers.len())?;
+        for &server in servers.iter().cycle().skip(first).take(servers.len()) {
             if let Ok(Ok((address, life))) = timeout(REPLY_PATIENCE, ask(server, host)).await {
                 let address = self.redirects.lock().get(&address).copied().unwrap_or(address);
                 self.cache.lock().insert(host.to_owned(), (address, Instant::now() + life));

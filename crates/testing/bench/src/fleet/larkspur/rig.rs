@@ -19,7 +19,7 @@ pub const ZONE: &str = "db.larkspur.test";
 /// Tells the run inside the namespaces its directory and, after a colon, all its cores.
 const INSIDE: &str = "LARKSPUR_INSIDE";
 /// The most cores that the clients and the network get together, and the fewest.
-const SPARE_CORES: (usize, usize) = (8, 2);
+const SPARE_CORES: (usize, usize) = (14, 2);
 
 #[derive(Clone, clap::Args)]
 pub struct Shape {
@@ -113,6 +113,11 @@ impl Rig {
     pub fn cores_of(&self, node: usize) -> &[usize] {
         let each = usize::from(self.shape.node_cores);
         &self.cores.nodes[node * each..][..each]
+    }
+
+    /// The clients' cores and the network's.
+    pub fn spare_cores(&self) -> [&[usize]; 2] {
+        [&self.cores.clients, &self.cores.network]
     }
 
     /// As `taskset` takes them.

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -16,6 +17,7 @@ use crate::disk::Disk;
 use crate::fleet::roll::{Class, Tenant};
 use crate::local::Api;
 use crate::process::{pinned, printed};
+use crate::resolver::Resolver;
 
 /// The first node's. The operator is beside it, and no round trip away.
 const API: &str = "http://127.0.0.1:7100";
@@ -29,16 +31,19 @@ pub struct Cluster {
     program: PathBuf,
     token: String,
     nodes: Vec<Node>,
+    resolver: Arc<Resolver>,
 }
 
 struct Node {
     process: Child,
     disk: Disk,
     log: PathBuf,
+    is_killed: bool,
 }
 
 impl Node {
     fn kill(&mut self) {
+        self.is_killed = true;
         _ = self.process.kill();
         _ = self.process.wait();
     }
@@ -72,8 +77,14 @@ impl Cluster {
         }
         let program = rig.shape.rookery.path()?;
         let program = program.canonicalize().with_context(|| program.display().to_string())?;
-        let mut cluster =
-            Cluster { dir: dir.to_owned(), program, token: String::new(), nodes: Vec::new() };
+        let resolver = Arc::new(Resolver::new(Vec::new()));
+        let mut cluster = Cluster {
+            dir: dir.to_owned(),
+            program,
+            token: String::new(),
+            nodes: Vec::new(),
+            resolver,
+        };
         (0..nodes).try_for_each(|_| cluster.start_node(rig))?;
         cluster.insist(|it| it.operate("init --secret-file secret"))?;
         let token = cluster.operate("token --secret-file secret")?;
@@ -85,11 +96,18 @@ impl Cluster {
     /// Returns once so many are up.
     pub fn grow(&mut self, rig: &Rig, nodes: usize) -> Result<()> {
         (self.nodes.len()..nodes).try_for_each(|_| self.start_node(rig))?;
+        self.delegate();
         self.insist(|it| {
             let up = it.status()?.iter().filter(|node| node.up).count();
             ensure!(up == nodes, "{up} of {nodes} nodes are up");
             Ok(())
         })
+    }
+
+    /// A real resolver too soon stops asking a name server that is dead.
+    fn delegate(&self) {
+        let living = (0..self.nodes.len()).filter(|&node| !self.nodes[node].is_killed);
+        self.resolver.set_servers(living.map(|it| SocketAddr::new(address_of(it), 53)).collect());
     }
 
     fn start_node(&mut self, rig: &Rig) -> Result<()> {
@@ -113,14 +131,14 @@ impl Cluster {
         // Nothing in the caller's environment may tune it.
         command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
         disk.impose_on(command.stderr(File::options().create(true).append(true).open(&log)?));
-        self.nodes.push(Node { process: command.spawn()?, disk, log });
+        self.nodes.push(Node { process: command.spawn()?, disk, log, is_killed: false });
         Ok(())
     }
 
     fn insist<T>(&mut self, attempt: impl Fn(&Cluster) -> Result<T>) -> Result<T> {
         let deadline = Instant::now() + START_PATIENCE;
         loop {
-            self.check_running(&[])?;
+            self.check_running()?;
             match attempt(self) {
                 Err(_) if Instant::now() < deadline => std::thread::sleep(POLL_PAUSE),
                 result => return result,
@@ -129,9 +147,9 @@ impl Cluster {
     }
 
     /// Fails if a node has ended by itself.
-    pub fn check_running(&mut self, killed: &[usize]) -> Result<()> {
+    pub fn check_running(&mut self) -> Result<()> {
         for (index, node) in self.nodes.iter_mut().enumerate() {
-            if let Some(status) = node.process.try_wait()?.filter(|_| !killed.contains(&index)) {
+            if let Some(status) = node.process.try_wait()?.filter(|_| !node.is_killed) {
                 let log = fs::read_to_string(&node.log)?;
                 let last = log.lines().next_back().unwrap_or_default();
                 anyhow::bail!("node {index} ended ({status}): {last}");
@@ -160,9 +178,11 @@ impl Cluster {
     }
 
     pub fn create(&self, tenants: &[Tenant]) -> Result<Vec<Database>> {
-        let name_servers = (0..self.nodes.len()).map(|it| SocketAddr::new(address_of(it), 53));
-        let api = Api::new(API, &self.token).with_name_servers(name_servers.collect());
-        let create = |it: &Tenant| api.obtain(&it.name, it.size_bytes, it.tps);
+        let api = Api::new(API, &self.token);
+        let create = |it: &Tenant| {
+            let database = api.obtain(&it.name, it.size_bytes, it.tps)?;
+            anyhow::Ok(database.resolved_by(Some(self.resolver.clone())))
+        };
         // The large ones come first and one by one, as they would have come over the years.
         let (large, small) =
             tenants.split_at(tenants.partition_point(|it| it.class == Class::Large));
@@ -184,5 +204,15 @@ impl Cluster {
 
     pub fn kill(&mut self, node: usize) {
         self.nodes[node].kill();
+        self.delegate();
+    }
+
+    /// The most that any living node has had resident.
+    pub fn memory_bytes(&self) -> Result<u64> {
+        let mut living = self.nodes.iter().filter(|node| !node.is_killed);
+        living.try_fold(0, |most: u64, node| {
+            let status = procfs::process::Process::new(node.process.id() as i32)?.status()?;
+            Ok(most.max(status.vmhwm.unwrap_or(0) << 10))
+        })
     }
 }

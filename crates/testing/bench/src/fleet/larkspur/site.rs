@@ -90,12 +90,19 @@ pub struct Outcome {
     flushes_per_second: f64,
     mib_per_second: f64,
     round_trip_ms: (f64, f64),
+    /// Of the clients' cores and of the network's.
+    spare_busy_percent: [f64; 2],
+    /// The most that a node of Rookery's has used so far.
+    pub memory_mib: Option<u64>,
 }
 
+#[derive(Default)]
 struct Reading {
     cpu: Vec<Duration>,
     disks: Counts,
     stolen_seconds: f64,
+    /// Of the mean core of the clients, and of the network.
+    spare_idle_seconds: [f64; 2],
 }
 
 /// Runs so many at once, each as a task, and returns their results in order.
@@ -164,7 +171,7 @@ impl<'a> Site<'a> {
 
     fn unless_a_node_ended<T>(&mut self, result: Result<T>) -> Result<T> {
         if let Cluster::Rookery(cluster) = &mut self.cluster {
-            cluster.check_running(&self.killed)?;
+            cluster.check_running()?;
         }
         result
     }
@@ -254,6 +261,10 @@ impl<'a> Site<'a> {
             flushes > 0 || verdict.done == 0,
             "no flush was seen, so the disks' caps are evaded"
         );
+        let is_pinned = cores.iter().all(|&cores| cores < 1.2 * f64::from(each));
+        ensure!(is_pinned, "a node used more cores than it has");
+        let spare_idle =
+            [0, 1].map(|it| after.spare_idle_seconds[it] - before.spare_idle_seconds[it]);
         let stolen_cores = (after.stolen_seconds - before.stolen_seconds) / seconds;
         let done_tps = verdict.done.max(1) as f64 / f64::from(trial.seconds);
         Ok(Outcome {
@@ -264,6 +275,11 @@ impl<'a> Site<'a> {
             busy_percent: cores.iter().map(|cores| 100.0 * cores / f64::from(each)).collect(),
             flushes_per_second: flushes as f64 / seconds / nodes,
             mib_per_second: (after.disks.bytes - before.disks.bytes) as f64 / MIB / seconds / nodes,
+            spare_busy_percent: spare_idle.map(|idle| 100.0 - 100.0 * idle / seconds),
+            memory_mib: match &self.cluster {
+                Cluster::Rookery(cluster) => Some(cluster.memory_bytes()? >> 20),
+                Cluster::Postgres(_) => None,
+            },
             round_trip_ms: (millis(percentile(&trips, 50)), millis(percentile(&trips, 99))),
         })
     }
@@ -272,8 +288,11 @@ impl<'a> Site<'a> {
         let (machines, kernel) = (self.machines(), KernelStats::current()?);
         let pids = machines.iter().flat_map(|it| it.0.clone()).collect();
         let mut each = Processes::new(pids).cpu_of_each()?.into_iter();
-        let mut reading =
-            Reading { cpu: Vec::new(), disks: Counts::default(), stolen_seconds: 0.0 };
+        let seconds = |ticks: u64| ticks as f64 / procfs::ticks_per_second() as f64;
+        let spare_idle_seconds = self.rig.spare_cores().map(|cores| {
+            seconds(cores.iter().map(|&core| kernel.cpu_time[core].idle).sum()) / cores.len() as f64
+        });
+        let mut reading = Reading { spare_idle_seconds, ..Reading::default() };
         for (node, (pids, disk)) in machines.iter().enumerate() {
             reading.cpu.push(each.by_ref().take(pids.len()).sum());
             let Counts { flushes, bytes } = disk.counts()?;
@@ -281,8 +300,7 @@ impl<'a> Site<'a> {
             reading.disks.bytes += bytes;
             let stolen =
                 self.rig.cores_of(node).iter().flat_map(|&core| kernel.cpu_time[core].steal);
-            reading.stolen_seconds +=
-                stolen.sum::<u64>() as f64 / procfs::ticks_per_second() as f64;
+            reading.stolen_seconds += seconds(stolen.sum());
         }
         Ok(reading)
     }
@@ -320,14 +338,13 @@ impl fmt::Display for Outcome {
         write!(f, "{cpu_micros:.0} us each; nodes {busy}% busy, ")?;
         write!(
             f,
-            "{:.0} flushes and {:.1} MiB a second; ",
+            "{:.0} flushes and {:.1} MiB a second",
             self.flushes_per_second, self.mib_per_second
         )?;
-        write!(
-            f,
-            "round trip {p50:.2} ms, p99 {p99:.2}; lag p99 {:.1}",
-            millis(verdict.lag_p99_micros)
-        )?;
+        self.memory_mib.iter().try_for_each(|mib| write!(f, "; {mib} MiB of memory"))?;
+        let ([clients, network], lag) = (self.spare_busy_percent, millis(verdict.lag_p99_micros));
+        write!(f, "\n      network {network:.0}% busy, round trip {p50:.2} ms, p99 {p99:.2}; ")?;
+        write!(f, "clients {clients:.0}% busy, lag p99 {lag:.1} ms")?;
         self.void.iter().try_for_each(|why| write!(f, "\n      VOID: {why}"))
     }
 }

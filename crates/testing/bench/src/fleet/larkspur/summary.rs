@@ -57,6 +57,9 @@ impl fmt::Display for Finding {
                     }
                     None => write!(f, "below all that were tried")?,
                 }
+                if let Some(mib) = passing.as_ref().and_then(|it| it.memory_mib) {
+                    write!(f, ", in {mib} MiB a node")?;
+                }
                 if !is_confirmed {
                     write!(f, " (the search was cut short)")?;
                 }

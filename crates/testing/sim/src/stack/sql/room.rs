@@ -440,7 +440,7 @@ fn a_database_that_a_commit_takes_past_its_new_size_counts_by_what_it_holds() {
             assert_eq!(size_bytes, if resized.is_ok() { SMALL } else { 10 * MB });
             let counted = size_bytes.max(scene.used_bytes(1).await);
             assert_eq!(scene.counted_bytes().await, counted, "at step {step}");
-            scene.create_another(10 * MB - counted + SMALL).await.unwrap_err();
+            scene.create_another(10 * MB - counted + 1).await.unwrap_err();
             ends.push((is_committed, resized.is_ok()));
             scene.resize(ann(), 10 * MB).await.unwrap();
             session.run_script("DELETE FROM t").await.unwrap();

@@ -125,11 +125,9 @@ impl CopyIn {
 
     async fn parse_and_load(&mut self, context: &mut Context<'_>, is_last: bool) -> Result<()> {
         if self.lines == 0 && self.load.format.header != Header::Absent {
-            let read = self.reader.advance(&self.load.format, is_last);
-            if !read.map_err(|error| self.load.in_line(error, 1))? {
+            if !self.read_header(is_last).map_err(|error| self.load.in_line(error, 1))? {
                 return Ok(());
             }
-            self.check_header().map_err(|error| self.load.in_line(error, 1))?;
             self.lines = 1;
         }
         let parser = Parser::new(self.load.clone(), context);
@@ -214,6 +212,20 @@ impl CopyIn {
         }
         self.rows += 1;
         Ok(())
+    }
+
+    /// Returns false if it has yet to come. An empty file has an empty one.
+    fn read_header(&mut self, is_last: bool) -> Result<bool> {
+        let read = self.reader.advance(&self.load.format, is_last);
+        self.reader.check_encoding()?;
+        match read? {
+            true => {}
+            false if is_last || self.reader.has_ended() => {
+                self.reader.split(&self.load.format, b"")?
+            }
+            false => return Ok(false),
+        }
+        self.check_header().map(|()| true)
     }
 
     fn check_header(&self) -> Result<()> {

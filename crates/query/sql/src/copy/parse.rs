@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::channel::oneshot;
 use rookery_value::cast::{self, CastContext};
-use rookery_value::{Error, Result, Settings, Value, binary, text};
+use rookery_value::{Error, Result, Settings, SqlState, Value, binary, text};
 
 use super::Load;
 use super::format::Kind;
@@ -43,7 +43,12 @@ impl Parser {
         let (mut parsed, mut bytes) = (Parsed { values: vec![], records: 0, goes_on: Ok(true) }, 0);
         while bytes < bytes_max {
             let start = parsed.values.len();
-            parsed.goes_on = self.parse_record(reader, is_last, &mut parsed.values);
+            parsed.goes_on = (self.parse_record(reader, is_last, &mut parsed.values)).map_err(
+                |error| match error.state {
+                    SqlState::CHARACTER_NOT_IN_REPERTOIRE => error,
+                    _ => reader.check_encoding().err().unwrap_or(error),
+                },
+            );
             if !matches!(parsed.goes_on, Ok(true)) {
                 break;
             }
@@ -82,8 +87,11 @@ impl Parser {
         if !reader.advance(&self.load.format, is_last)? {
             return Ok(false);
         }
-        self.check_width(reader)?;
-        let kind = self.load.format.kind;
+        let (kind, misfit) = (self.load.format.kind, self.check_width(reader));
+        // As in PostgreSQL, the fields of a short line are read before one is missed.
+        if kind == Kind::Binary || reader.fields().len() > self.load.columns().len() {
+            misfit.clone()?;
+        }
         for (column, field) in self.load.columns().zip(reader.fields()) {
             values.push(match field {
                 None => Value::Null,
@@ -91,7 +99,7 @@ impl Parser {
                     .map_err(|error| in_column(error, kind, column, field))?,
             });
         }
-        Ok(true)
+        misfit.map(|()| true)
     }
 
     fn check_width(&self, reader: &Reader) -> Result<()> {

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use memchr::memchr3;
+use memchr::{memchr2, memchr3};
 use rookery_kv::ROW_BYTES_MAX;
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{Error, Result, SqlState, text};
 
 use super::BINARY_SIGNATURE;
 use super::format::{Format, Kind};
@@ -14,6 +14,19 @@ const RECORD_BYTES_MAX: usize = 2 * ROW_BYTES_MAX + 1024;
 /// More than any table has, so the record is refused whatever follows.
 const FIELDS_MAX: usize = 2048;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LineEnd {
+    Newline,
+    Return,
+    Both,
+}
+
+impl LineEnd {
+    fn length(self) -> usize {
+        if self == LineEnd::Both { 2 } else { 1 }
+    }
+}
+
 #[derive(Default)]
 pub struct Reader {
     buffer: Vec<u8>,
@@ -21,6 +34,10 @@ pub struct Reader {
     start: usize,
     searched: usize,
     in_quotes: bool,
+    /// That of the first line, to which all others are held.
+    line_end: Option<LineEnd>,
+    /// The last record's text, until the next chunk comes.
+    line: Range<usize>,
     past_signature: bool,
     /// The end marker was read, and what follows it is ignored.
     ended: bool,
@@ -36,7 +53,7 @@ impl Reader {
         }
         self.buffer.drain(..self.start);
         self.searched = self.searched.saturating_sub(self.start);
-        self.start = 0;
+        (self.start, self.line) = (0, 0..0);
         if self.buffer.len() > RECORD_BYTES_MAX {
             let message = format!("a row of COPY data is over {} MiB", RECORD_BYTES_MAX >> 20);
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
@@ -59,12 +76,17 @@ impl Reader {
         while self.start - first < bytes
             && format.kind != Kind::Binary
             && !self.ended
-            && let Some(end) = self.find_newline(format)
+            && let Ok(Some(ending)) = self.find_line_end(format, false)
         {
-            (self.start, self.searched) = (end + 1, end + 1);
+            self.searched += ending.length();
+            self.start = self.searched;
         }
         let buffer = self.buffer[first..self.start].to_vec();
-        (!buffer.is_empty()).then(|| Reader { buffer, ..Reader::default() })
+        (!buffer.is_empty()).then(|| Reader {
+            buffer,
+            line_end: self.line_end,
+            ..Reader::default()
+        })
     }
 
     pub fn fields(&self) -> impl ExactSizeIterator<Item = Option<&[u8]>> {
@@ -81,45 +103,70 @@ impl Reader {
         if format.kind == Kind::Binary {
             return self.advance_binary(is_last);
         }
-        let end = match self.find_newline(format) {
-            Some(end) => end,
-            None if is_last && self.start < self.buffer.len() => self.buffer.len(),
+        self.line = self.start..self.start;
+        let found = self.find_line_end(format, is_last);
+        let (end, next) = match found.inspect_err(|_| self.line.end = self.searched)? {
+            Some(ending) => (self.searched, self.searched + ending.length()),
+            None if is_last && self.start < self.buffer.len() => {
+                (self.buffer.len(), self.buffer.len())
+            }
             None => return Ok(false),
         };
         let buffer = std::mem::take(&mut self.buffer);
         let line = &buffer[self.start..end];
-        let line = line.strip_suffix(b"\r").unwrap_or(line);
-        self.start = buffer.len().min(end + 1);
-        self.searched = self.start;
-        self.ended = line == b"\\.";
-        let split = match format.kind {
-            _ if self.ended => Ok(()),
-            Kind::Csv => self.split_csv(format, line),
-            _ => self.split_text(format, line),
-        };
+        (self.line.end, self.start, self.searched) = (end, next, next);
+        self.ended = line == b"\\." && end < next;
+        let split = if self.ended { Ok(()) } else { self.split(format, line) };
         self.buffer = buffer;
         split.map(|()| !self.ended)
     }
 
-    fn find_newline(&mut self, format: &Format) -> Option<usize> {
+    /// Of the text that was last read. PostgreSQL checks it before it looks for any field there.
+    pub fn check_encoding(&self) -> Result<()> {
+        text::utf8(&self.buffer[self.line.clone()]).map(drop)
+    }
+
+    /// Leaves `searched` at the end of the next record, if that has come.
+    fn find_line_end(&mut self, format: &Format, is_last: bool) -> Result<Option<LineEnd>> {
         let is_csv = format.kind == Kind::Csv;
         let (quote, escape) = if is_csv { (format.quote, format.escape) } else { (b'\\', b'\\') };
         loop {
             let rest = &self.buffer[self.searched..];
-            let found = memchr3(b'\n', quote, escape, rest);
+            let found = match self.in_quotes {
+                true => memchr2(quote, escape, rest),
+                false => memchr3(b'\n', b'\r', quote, rest),
+            };
             self.searched += found.unwrap_or(rest.len());
-            let byte = rest[found?];
-            if byte == b'\n' && !self.in_quotes {
-                return Some(self.searched);
+            let Some(found) = found else { return Ok(None) };
+            let (byte, next) = (rest[found], rest.get(found + 1));
+            if !self.in_quotes && matches!(byte, b'\n' | b'\r') {
+                let ending = match (byte, next) {
+                    (b'\n', _) => LineEnd::Newline,
+                    _ if self.line_end == Some(LineEnd::Return) => LineEnd::Return,
+                    (_, Some(b'\n')) => LineEnd::Both,
+                    (_, None) if !is_last => return Ok(None),
+                    _ => LineEnd::Return,
+                };
+                let is_usual = *self.line_end.get_or_insert(ending) == ending;
+                return if is_usual { Ok(Some(ending)) } else { Err(stray(byte, is_csv)) };
             }
             if byte == escape && (!is_csv || (self.in_quotes && escape != quote)) {
                 // What it escapes may be in the next chunk.
-                self.buffer.get(self.searched + 1)?;
+                if next.is_none() {
+                    return Ok(None);
+                }
                 self.searched += 1;
-            } else if byte == quote {
+            } else {
                 self.in_quotes = !self.in_quotes;
             }
             self.searched += 1;
+        }
+    }
+
+    pub fn split(&mut self, format: &Format, line: &[u8]) -> Result<()> {
+        match format.kind {
+            Kind::Csv => self.split_csv(format, line),
+            _ => self.split_text(format, line),
         }
     }
 
@@ -127,16 +174,12 @@ impl Reader {
         while self.fields.len() < FIELDS_MAX {
             let (raw, start) = (line, self.bytes.len());
             loop {
-                let plain = memchr3(format.delimiter, b'\\', b'\r', line).unwrap_or(line.len());
+                let plain = memchr2(format.delimiter, b'\\', line).unwrap_or(line.len());
                 self.bytes.extend_from_slice(&line[..plain]);
                 line = &line[plain..];
                 match line {
                     [b'\\', b'.', ..] => return Err(malformed("end-of-copy marker corrupt")),
                     [b'\\', escaped @ ..] => line = unescape(escaped, &mut self.bytes),
-                    [b'\r', ..] => {
-                        let error = malformed("literal carriage return found in data");
-                        return Err(error.with_hint("Use \"\\r\" to represent carriage return."));
-                    }
                     _ => break,
                 }
             }
@@ -171,8 +214,6 @@ impl Reader {
                     (inside, quoted) = (!inside, true);
                 } else if !inside && byte == delimiter {
                     break true;
-                } else if !inside && byte == b'\r' {
-                    return Err(malformed("unquoted carriage return found in data"));
                 } else {
                     self.bytes.push(byte);
                 }
@@ -260,6 +301,18 @@ fn unescape<'a>(text: &'a [u8], out: &mut Vec<u8>) -> &'a [u8] {
     &text[length..]
 }
 
+/// For a line that ends otherwise than the first.
+fn stray(byte: u8, is_csv: bool) -> Error {
+    let (name, letter) = if byte == b'\n' { ("newline", 'n') } else { ("carriage return", 'r') };
+    let (kind, cure) = match is_csv {
+        true => ("unquoted", "quoted CSV field".to_owned()),
+        false => ("literal", format!("\"\\{letter}\"")),
+    };
+    malformed(format!("{kind} {name} found in data"))
+        .with_detail("Every line must end as the first does.")
+        .with_hint(format!("Use {cure} to represent {name}."))
+}
+
 pub fn malformed(message: impl Into<String>) -> Error {
     Error::new(SqlState::BAD_COPY_FILE_FORMAT, message)
 }
@@ -294,9 +347,22 @@ mod tests {
 
     #[test]
     fn text_has_escapes_nulls_and_an_end_marker() {
-        let data = b"a\\tb\t\\N\r\n\\\\N\t\\101\\x42\\q\nx\\\ny\t\n\\.\nignored\n";
+        let data = b"a\\tb\t\\N\n\\\\N\t\\101\\x42\\q\nx\\\ny\t\n\\.\nignored\n";
         assert_eq!(read("FORMAT text", data).unwrap(), "a\tb|-;\\N|ABq;x\ny|");
         assert_eq!(read("FORMAT text", b"no\tnewline").unwrap(), "no|newline");
+    }
+
+    #[test]
+    fn lines_end_in_any_one_way() {
+        let ends = ["\n", "\r", "\r\n"];
+        for (options, within) in [("FORMAT csv", "\"\r\n\""), ("DELIMITER ','", "\\\r\\\n")] {
+            for (first, later) in ends.iter().flat_map(|first| ends.map(|later| (*first, later))) {
+                let data = format!("a,{within}{first}b,c{later}\\.{later}d,e{later}");
+                let rows = read(options, data.as_bytes()).ok();
+                assert_eq!(rows.as_deref(), (first == later).then_some("a|\r\n;b|c"), "{data:?}");
+            }
+            assert_eq!(read(options, b"a,b\r").unwrap(), "a|b");
+        }
     }
 
     #[test]

@@ -253,6 +253,10 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [A node that lost 40% of its processor to another task was not found slow](bugs/robbed-node-was-not-slow.md)
 - [A flood was spread over more nodes once its neighbour had slowed down](bugs/slowed-neighbour-was-overlooked.md)
 - [A new fleet put all its first tenants in the second cell](bugs/first-cell-thought-itself-full.md)
+- [A prepared DELETE removed another row after SET TIME ZONE](bugs/prepared-literal-was-read-again.md)
+- [A setting was forgotten, and a stale statement was never prepared again](bugs/settings-and-stale-statements.md)
+- [COPY refused lines that end in a carriage return](bugs/copy-refused-carriage-returns.md)
+- [SKIP LOCKED skipped rows that nobody had claimed](bugs/skip-locked-skipped-unclaimed-rows.md)
 - [The first cell took a node too many](bugs/founder-is-dealt-another-cell.md)
 - [`make test` failed beside PostgreSQL 15.20](bugs/list-of-built-ins-held-for-one-release.md)
 - [The last of a new database's first crowd were aborted](bugs/first-crowd-gives-up-together.md)

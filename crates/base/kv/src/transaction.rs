@@ -72,7 +72,7 @@ pub trait Transaction: Send {
     async fn unclaim(&mut self, index: IndexId, key: &[u8]) -> Result<()>;
 
     /// Some of the keys and ranges within `range` that others have locked for writing just now. It
-    /// takes no lock. Of a single key it always tells. Those who insert there within `delay` wait
+    /// takes no lock. Of a single key it always tells, or fails if that merely lies amid very many locks. Those who insert there within `delay` wait
     /// until then for this transaction to end.
     async fn claims(
         &mut self,
@@ -126,9 +126,6 @@ pub trait Transaction: Send {
     /// Undoes the writes since `savepoint`, which stays, and forgets later savepoints. The locks since
     /// then claim nothing any more, but still guard what was read, since the client may use that.
     fn rollback_to(&mut self, savepoint: Savepoint);
-
-    /// Has a rollback to `savepoint`, or to a later one, leave the present locks as they are.
-    fn keep_locks(&mut self, savepoint: Savepoint);
 
     /// Forgets `savepoint` and those after it, and keeps their writes.
     fn release(&mut self, savepoint: Savepoint);

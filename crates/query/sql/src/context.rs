@@ -62,6 +62,8 @@ pub struct TransactionState {
     pub(crate) advisory: BTreeMap<AdvisoryLock, usize>,
     /// Set when it asks for an advisory lock, for the caller to take and then confirm the leader.
     pub asked_for_lock: bool,
+    /// The schema has changed under a statement, which then made no sense. For the caller to take.
+    pub has_failed_to_plan: bool,
     /// It may have waited for an advisory lock of its session's.
     pub session_has_waited: bool,
     /// The name of a statement that no block may hold, for the caller to take. PostgreSQL commits such a one at once.
@@ -83,6 +85,37 @@ struct Private {
     edits: Arc<BTreeSet<Oid>>,
 }
 
+/// The catalog as it was when a cursor was opened.
+pub(crate) struct FormerCatalog(Private);
+
+/// A context that shows a [`FormerCatalog`] until this is dropped.
+pub(crate) struct LookingBack<'a, 'c> {
+    pub context: &'a mut Context<'c>,
+    present: Option<(Option<Private>, Lookups)>,
+}
+
+impl Drop for LookingBack<'_, '_> {
+    fn drop(&mut self) {
+        if let Some(present) = self.present.take() {
+            (self.context.state.private, self.context.state.lookups) = present;
+        }
+    }
+}
+
+impl<'c> Context<'c> {
+    pub(crate) fn keep_catalog(&self) -> FormerCatalog {
+        let unedited = || Private { generation: self.generation().clone(), edits: Arc::default() };
+        FormerCatalog(self.state.private.clone().unwrap_or_else(unedited))
+    }
+
+    /// For making a system table's rows. What those show is locked already, so their lookups are dropped.
+    pub(crate) fn look_back(&mut self, former: Option<&FormerCatalog>) -> LookingBack<'_, 'c> {
+        let TransactionState { private, lookups, .. } = &mut *self.state;
+        let present = former.map(|it| (private.replace(it.0.clone()), std::mem::take(lookups)));
+        LookingBack { context: self, present }
+    }
+}
+
 #[derive(Clone)]
 pub struct Savepoint {
     kv: kv::Savepoint,
@@ -95,11 +128,6 @@ impl Savepoint {
     /// The part of [`Context::rollback_to`] that others wait for, and that can be done ahead of it.
     pub fn undo_locks_and_writes(&self, kv: &mut dyn Transaction) {
         kv.rollback_to(self.kv);
-    }
-
-    /// See [`Transaction::keep_locks`].
-    pub fn keep_locks(&self, kv: &mut dyn Transaction) {
-        kv.keep_locks(self.kv);
     }
 }
 

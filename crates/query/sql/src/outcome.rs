@@ -12,6 +12,8 @@ use crate::{Context, CopyIn, CopyOut, OutputColumn, Prepared};
 pub enum Outcome {
     Done(Tag),
     Rows(Box<Portal>),
+    /// Rows that were not described, and that only a simple query shows.
+    Aside(Box<Portal>),
     CopyIn(Box<CopyIn>),
     CopyOut(Box<CopyOut>),
 }
@@ -44,7 +46,6 @@ pub struct Portal {
     command: &'static str,
     columns: Arc<[OutputColumn]>,
     rows: Rows,
-    reads_catalog: bool,
 }
 
 enum Rows {
@@ -60,7 +61,7 @@ impl Portal {
     ) -> Box<Portal> {
         let cursor = query.plan.open();
         let rows = Rows::Running { query, cursor, frame };
-        Box::new(Portal { command: "SELECT", columns, rows, reads_catalog: false })
+        Box::new(Portal { command: "SELECT", columns, rows })
     }
 
     pub(crate) fn ready(
@@ -68,12 +69,7 @@ impl Portal {
         columns: Arc<[OutputColumn]>,
         rows: Vec<Vec<Value>>,
     ) -> Box<Portal> {
-        Box::new(Portal {
-            command,
-            columns,
-            rows: Rows::Ready(rows.into_iter()),
-            reads_catalog: false,
-        })
+        Box::new(Portal { command, columns, rows: Rows::Ready(rows.into_iter()) })
     }
 
     /// These differ from the plan's if the schema changed while the statement waited for it.
@@ -84,8 +80,8 @@ impl Portal {
     /// Call it before the first row, if other statements may come between its rows.
     pub fn make_cursor(&mut self, prepared: &Prepared, context: &mut Context<'_>) {
         let Rows::Running { query, cursor, frame } = &mut self.rows else { return };
+        frame.catalog = Some(Box::new(context.keep_catalog()));
         if prepared.minds_reading_ahead() {
-            self.reads_catalog = prepared.reads_catalog();
             frame.snapshot = Some(context.state.snapshots.take(prepared.indexes()));
             if prepared.locks_rows() {
                 (*cursor, frame.rows_to_fetch) = (query.plan.open_for_fetches(), Some(1));
@@ -100,7 +96,7 @@ impl Portal {
         }
     }
 
-    pub fn locks_rows(&self) -> bool {
+    fn locks_rows(&self) -> bool {
         matches!(&self.rows, Rows::Running { frame, .. } if frame.rows_to_fetch.is_some())
     }
 
@@ -115,8 +111,8 @@ impl Portal {
             let size = context.kv.size(index);
             (rows, (size.bytes / size.rows.max(1)).max(0) as usize)
         });
-        !(snapshot.is_full(coming)
-            || self.reads_catalog && statement.is_some_and(Prepared::is_utility))
+        // It would claim rows that nobody has fetched, so it rather fails once its images have no room.
+        self.locks_rows() || !snapshot.is_full(coming)
     }
 
     /// For one that has been read to its end, and so needs no more before-images.
@@ -174,6 +170,9 @@ impl Portal {
     }
 
     pub fn tag(&self, rows_sent: u64) -> Tag {
-        Tag { command: self.command, rows: (self.command != "EXPLAIN").then_some(rows_sent) }
+        Tag {
+            command: self.command,
+            rows: (!matches!(self.command, "EXPLAIN" | "UPDATE 0")).then_some(rows_sent),
+        }
     }
 }

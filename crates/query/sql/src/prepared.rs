@@ -34,6 +34,7 @@ pub struct Prepared {
     statement: Arc<Statement>,
     id: QueryId,
     outline: Option<u64>,
+    basis: Option<u64>,
     declared: Vec<Option<Type>>,
     search_path: Arc<[String]>,
     catalog: Arc<Catalog>,
@@ -52,6 +53,8 @@ pub struct Prepared {
 enum Action {
     Query(Arc<Query>),
     Write(Write),
+    /// `UPDATE pg_settings`, as the query that calls `set_config`.
+    Configure(Arc<Query>),
     CopyIn(Arc<copy::Load>),
     CopyOut(copy::Dump),
     Explain(Box<Explain>),
@@ -78,6 +81,12 @@ impl Prepared {
     /// of any length. `None` unless it reads or writes the rows of a table.
     pub fn outline(&self) -> Option<u64> {
         self.outline
+    }
+
+    /// If it has literals that depend on the session: a digest of all that makes PostgreSQL analyse a prepared
+    /// statement again when it changes, and so read those again.
+    pub fn basis(&self) -> Option<u64> {
+        self.basis
     }
 
     /// Those of all its tables.
@@ -126,14 +135,6 @@ impl Prepared {
         self.bound.writes
     }
 
-    pub(crate) fn reads_catalog(&self) -> bool {
-        self.bound.relations.contains(&Oid::HEAD)
-    }
-
-    pub(crate) fn is_utility(&self) -> bool {
-        matches!(self.action, Action::Utility)
-    }
-
     /// The rows of a table of which it may be about to write very many, and how many.
     pub(crate) fn bulk_target(&self) -> Option<(IndexId, usize)> {
         let Action::Write(write) = &self.action else { return None };
@@ -157,7 +158,7 @@ impl Prepared {
             Action::CopyOut(dump) => dump.write().map(Write::command),
             Action::Explain(explain) if !explain.analyze => return None,
             Action::Explain(explain) => explain.write().map(Write::command),
-            Action::Query(_) | Action::Utility => None,
+            Action::Query(_) | Action::Configure(_) | Action::Utility => None,
         };
         own.or(self.bound.writes.then_some("SELECT FOR UPDATE"))
     }
@@ -292,7 +293,7 @@ impl Context<'_> {
             let done = Box::pin(ddl::run(self, &prepared.statement, arguments)).await;
             return done.map(Outcome::Done).map_err(|error| self.polish(error, prepared.text()));
         }
-        let mut frame = Frame::new(&prepared.bound.shape, parameters).counted_in(self);
+        let mut frame = self.frame(prepared, parameters)?;
         let columns = || prepared.columns.clone().unwrap_or_default();
         if let Action::Explain(explain) = &prepared.action {
             let lines = Box::pin(explain.run(self, &prepared.bound.shape, frame)).await?;
@@ -310,10 +311,24 @@ impl Context<'_> {
                     None => Outcome::Done(Tag::counted(write.command(), count)),
                 }
             }
+            Action::Configure(query) => Box::pin(configure(query, self, frame)).await?,
             Action::CopyIn(load) => Outcome::CopyIn(load.start(frame)),
             Action::CopyOut(dump) => Outcome::CopyOut(Box::pin(dump.start(self, frame)).await?),
             Action::Explain(_) | Action::Utility => unreachable!("it was run above"),
         })
+    }
+
+    fn frame(&mut self, prepared: &Prepared, mut parameters: Vec<Value>) -> Result<Frame> {
+        if !prepared.bound.literals.is_empty() {
+            let settings = match prepared.basis {
+                Some(basis) => self.session.literal_settings(basis)?,
+                None => self.session.settings().clone(),
+            };
+            for literal in &prepared.bound.literals {
+                parameters.push(literal.read(&settings)?);
+            }
+        }
+        Ok(Frame::new(&prepared.bound.shape, parameters).counted_in(self))
     }
 
     fn tell_searches_of(&mut self, prepared: &Prepared) {
@@ -354,7 +369,9 @@ impl Context<'_> {
             }
             // The values are already of these types.
             let types: Vec<_> = original.parameters().iter().copied().map(Some).collect();
-            replanned = Some(Box::pin(self.prepare(&original.statement, &types)).await?);
+            let again = Box::pin(self.prepare(&original.statement, &types)).await;
+            self.state.has_failed_to_plan = again.is_err();
+            replanned = Some(again?);
         }
     }
 
@@ -402,10 +419,18 @@ impl Context<'_> {
         declared: &[Option<Type>],
     ) -> Result<Prepared> {
         let (catalog, search_path) = (self.catalog(), self.session.search_path());
-        let mut binder = Binder::new(names, declared).knowing(&*self.kv, self.cache);
+        let parameter_count = declared.len().max(statement.parameter_count);
+        let mut binder = Binder::new(names, declared)
+            .knowing(&*self.kv, self.cache)
+            .with_literals_after(parameter_count);
         let action = match tree::given(statement.tree.as_ref())? {
             NodeEnum::SelectStmt(select) if ddl::destination(select).is_none() => {
                 Action::Query(Arc::new(binder.query(select, &[])?))
+            }
+            NodeEnum::UpdateStmt(update)
+                if let Some(query) = binder.update_of_settings(update)? =>
+            {
+                Action::Configure(Arc::new(query))
             }
             tree @ (NodeEnum::InsertStmt(_)
             | NodeEnum::UpdateStmt(_)
@@ -444,7 +469,11 @@ impl Context<'_> {
             let width = columns.as_ref().map(|columns| columns.len());
             FxBuildHasher.hash_one((command, &bound.relations, bound.writes, width))
         });
+        // PostgreSQL analyses these anew for each run.
+        let keeps_literals = !bound.literals.is_empty()
+            && !matches!(action, Action::Utility | Action::CopyIn(_) | Action::CopyOut(_));
         Ok(Prepared {
+            basis: keeps_literals.then(|| basis(catalog, &bound, search_path)),
             statement: statement.clone(),
             id: QueryId(rookery_syntax::normalize(&statement.text).id),
             outline,
@@ -467,6 +496,34 @@ fn tables<'a>(catalog: &'a Catalog, bound: &'a Bound) -> impl Iterator<Item = &'
         Entry::Table(table) => Some(&**table),
         _ => None,
     })
+}
+
+/// The schemas that exist, those of them that are searched, and the definitions of the relations that it uses.
+fn basis(catalog: &Catalog, bound: &Bound, search_path: &[String]) -> u64 {
+    let schemas = Vec::from_iter(catalog.entries().filter_map(|entry| match entry {
+        Entry::Schema(schema) => Some(&schema.name),
+        _ => None,
+    }));
+    let exists = |name: &&String| {
+        schemas.contains(name) || matches!(&***name, "pg_catalog" | "information_schema")
+    };
+    // It comes first unless it is given another place.
+    let searched =
+        Vec::from_iter(search_path.iter().filter(exists).skip_while(|name| *name == "pg_catalog"));
+    let used = bound.relations.iter().filter_map(|&oid| catalog.entry(oid));
+    let used = Vec::from_iter(used.filter(|entry| entry.relations().next().is_some()));
+    xxhash_rust::xxh3::xxh3_64(&rookery_runtime::format::encode(&(schemas, searched, used)))
+}
+
+/// As in PostgreSQL, it gives the new values as rows, and says that it has updated none.
+async fn configure(query: &Arc<Query>, context: &mut Context<'_>, frame: Frame) -> Result<Outcome> {
+    context.refuse_if_read_only("UPDATE")?;
+    let (columns, mut rows) = (describe(&query.outputs), Vec::new());
+    let mut calls = Portal::running(columns.clone(), query.clone(), frame);
+    while let Some(row) = calls.next(context).await? {
+        rows.push(row);
+    }
+    Ok(Outcome::Aside(Portal::ready("UPDATE 0", columns, rows)))
 }
 
 /// The binder counts a position in bytes, and a client in characters.

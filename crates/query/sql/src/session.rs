@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use rookery_kv::{self as kv, Spilled, Wait};
-use rookery_value::{Notice, Result};
+use rookery_value::{Notice, Result, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Sessions;
@@ -20,6 +20,10 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
 
     /// The name and the value of each, as SHOW ALL gives them.
     fn all_settings(&self) -> Vec<(&str, &str)>;
+
+    /// What the literals of the statement that now begins are read by. Those of a prepared one keep their
+    /// meaning for as long as its plan has the same [`basis`](crate::Prepared::basis).
+    fn literal_settings(&mut self, basis: u64) -> Result<Settings>;
 
     fn is_read_only(&self) -> bool;
 

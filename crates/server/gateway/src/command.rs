@@ -257,7 +257,10 @@ impl Session {
                 "DISCARD SEQUENCES"
             }
             // Plans belong to the leader and are always current.
-            Discard::Plans => "DISCARD PLANS",
+            Discard::Plans => {
+                self.statements.forget_readings();
+                "DISCARD PLANS"
+            }
             Discard::Temporary => self.discard_temporary(last).await.map(|()| "DISCARD TEMP")?,
         })
     }
@@ -468,6 +471,9 @@ impl Session {
             self.check_login().await?;
         }
         self.block.has_queried |= matches!(work, Work::Execute(..) | Work::Open(..));
+        if matches!(work, Work::Execute(..) | Work::Open(..) | Work::Describe { .. }) {
+            self.reading = None;
+        }
         let view = SessionView {
             database: &self.database,
             user: &self.user,
@@ -495,7 +501,10 @@ impl Session {
         Ok(reply)
     }
 
-    pub fn absorb(&mut self, reply: Reply) -> Result<Progress> {
+    pub fn absorb(&mut self, mut reply: Reply) -> Result<Progress> {
+        if let Some(basis) = reply.effects.take_reading() {
+            self.reading = Some(Box::new(self.present_reading(basis)));
+        }
         let Effects { rejected, notices, settings, drawn, sequel, .. } = reply.effects;
         self.block.has_run_statement = reply.effects.has_run_statement;
         self.sequel = sequel.filter(|_| reply.result.is_ok());
@@ -503,7 +512,10 @@ impl Session {
             self.client.output.truncate(parse_complete);
             self.statements.remove("");
         }
-        if reply.result.as_ref().is_err_and(protocol::is_change_of_shape) {
+        // By this a driver knows a prepared statement that a change of the schema has left stale.
+        if reply.result.as_ref().is_err_and(|it| rejected || protocol::is_fault_of_bind(it))
+            && self.is_extended
+        {
             message::retract_bind(&mut self.client.output);
         }
         notices.iter().for_each(|notice| self.notice(notice));
@@ -515,9 +527,7 @@ impl Session {
             rookery_budget::reserve(reply.wire.len())?;
         }
         self.client.output.extend_from_slice(&reply.wire);
-        if reply.result.is_ok() {
-            self.settings.adopt(settings);
-        }
+        self.settings.adopt(settings, reply.result.is_ok());
         reply.result
     }
 }

@@ -20,7 +20,7 @@ use crate::client::violation;
 use crate::command::{Wanted, is_remote};
 use crate::message::{self, Output};
 use crate::pipeline::{Next, Source};
-use crate::portal::{Portal, Rows, bound, cannot_run};
+use crate::portal::{Binding, Portal, Rows, cannot_run};
 use crate::prepared::Prepared;
 use crate::session::Session;
 
@@ -74,7 +74,11 @@ impl Session {
         if name.is_empty() {
             self.close_portal("");
         }
-        let rows = Rows::Bound(bind.parameters, argument_formats);
+        let is_early = !(bind.parameters.is_empty() || runs_next(&name, self.client.ahead()));
+        let settings =
+            (is_early && self.may_send_readings()).then(|| self.settings.current().for_input());
+        let rows =
+            Rows::Bound(Binding { values: bind.parameters, formats: argument_formats, settings });
         let depth = Some(self.block.depth());
         self.portals.insert(
             name,
@@ -99,8 +103,7 @@ impl Session {
         let (prepared, formats) = match target_type {
             b'S' => (self.statements.get(&name)?.clone(), Formats::default()),
             b'P' => {
-                let runs_next = matches!(self.client.ahead().next(), Some((b'E', body))
-                    if message::string(body).is_ok_and(|(next, _)| next == name));
+                let runs_next = runs_next(&name, self.client.ahead().take(1));
                 let portal = self.portals.get_mut(&name)?;
                 if runs_next && portal.prepared.description().is_none() && portal.is_unrun() {
                     portal.owes_description = true;
@@ -148,6 +151,9 @@ impl Session {
         }
         self.show_running(&prepared.text);
         self.start_statement();
+        if prepared.description().is_none() {
+            self.note_undescribed_run(&prepared);
+        }
         let portal = self.portals.get_mut(&name)?;
         self.block.admit(&prepared.class)?;
         let owed = std::mem::take(&mut portal.owes_description);
@@ -160,25 +166,25 @@ impl Session {
         let syncs_next = matches!(self.client.ahead().next(), Some((b'S', _)));
         let last = syncs_next && prepared.class != Class::CopyIn;
         let rest = match std::mem::replace(&mut portal.rows, Rows::Broken) {
-            Rows::Bound(arguments, formats) if joins => {
+            Rows::Bound(binding) if joins => {
                 let mut queued = std::mem::take(&mut self.queued);
-                self.enqueue(&mut queued, Source::Bound(prepared, arguments, formats), wanted);
+                self.enqueue(&mut queued, Source::Bound(prepared, binding), wanted);
                 self.queued = queued;
                 if is_followed {
                     return Ok(());
                 }
                 self.run_queued(if last { Next::End } else { Next::More }).await?
             }
-            Rows::Bound(arguments, formats)
-                if limit.is_some() && own_tag(&prepared.class, 0).is_some() =>
-            {
-                let query = prepared.query(bound(&arguments, formats));
+            Rows::Bound(binding) if limit.is_some() && own_tag(&prepared.class, 0).is_some() => {
+                let query = prepared.query(binding.arguments());
                 Box::pin(self.run_and_hold(&name, &prepared, query, wanted.clone())).await?;
                 return Box::pin(self.execute_again(&name, &prepared, wanted)).await;
             }
-            Rows::Bound(arguments, formats) => {
-                let query = prepared.query(bound(&arguments, formats));
-                self.run(&prepared.class, query, &prepared.text, wanted, last).await?
+            Rows::Bound(binding) => {
+                let query = prepared.query(binding.arguments());
+                let ran = self.run(&prepared.class, query, &prepared.text, wanted, last).await;
+                prepared.keep_reading(self.reading.take());
+                ran?
             }
             Rows::AtLeader(id) => {
                 Box::pin(self.deliver(Work::Fetch(wanted.of(id)), id, last)).await?
@@ -229,6 +235,12 @@ fn own_tag(class: &Class, rows: u64) -> Option<String> {
         Class::Show(_) => Some("SHOW".to_owned()),
         _ => None,
     }
+}
+
+/// Whether these frames run that portal, and do nothing before but describe.
+fn runs_next<'a>(portal: &str, frames: impl Iterator<Item = (u8, &'a [u8])>) -> bool {
+    let names = |body: &[u8]| matches!(body.strip_prefix(portal.as_bytes()), Some([0, ..]));
+    matches!(frames.take(2).find(|frame| frame.0 != b'D'), Some((b'E', body)) if names(body))
 }
 
 /// Whether these frames bind the unnamed statement to the unnamed portal, and run it.

@@ -16,7 +16,6 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
 use rookery_backend::protocol::{Finished, PortalId, Query, Reply, TxnOutcome, Work};
-use rookery_backend::wire::Formats;
 use rookery_syntax::{Class, Piece, TransactionControl};
 use rookery_transaction::NOTE_BYTES_MAX;
 use rookery_value::{Error, Result};
@@ -24,7 +23,7 @@ use rookery_value::{Error, Result};
 use crate::command::{Wanted, lifted, rows_in_tag};
 use crate::message::Output;
 use crate::outcome::Ending;
-use crate::portal::bound;
+use crate::portal::Binding;
 use crate::prepared::Prepared;
 use crate::session::Session;
 
@@ -51,7 +50,7 @@ struct Queued<'a> {
 }
 
 pub enum Source<'a> {
-    Bound(Arc<Prepared>, Vec<Option<Bytes>>, Formats),
+    Bound(Arc<Prepared>, Binding),
     /// With the simple query that it is part of.
     Piece(&'a Piece<'a>, &'a str),
 }
@@ -70,9 +69,7 @@ pub enum Next {
 impl Source<'_> {
     fn query(&self) -> Query<'_> {
         match self {
-            Source::Bound(prepared, arguments, formats) => {
-                prepared.query(bound(arguments, formats.clone()))
-            }
+            Source::Bound(prepared, binding) => prepared.query(binding.arguments()),
             Source::Piece(piece, _) => lifted(piece),
         }
     }
@@ -86,8 +83,8 @@ impl Source<'_> {
     }
 
     fn bytes(&self) -> usize {
-        let Source::Bound(_, arguments, _) = self else { return self.texts().1.len() };
-        self.texts().1.len() + arguments.iter().flatten().map(Bytes::len).sum::<usize>()
+        let Source::Bound(_, binding) = self else { return self.texts().1.len() };
+        self.texts().1.len() + binding.bytes()
     }
 
     fn locate(&self, error: Error) -> Error {
@@ -203,7 +200,11 @@ impl Session {
         }
         self.resume_at(statement);
         let last = rest.is_empty() && next == Next::End;
-        let delivered = match self.absorb(reply) {
+        let progress = self.absorb(reply);
+        if let Source::Bound(prepared, _) = &statement.source {
+            prepared.keep_reading(self.reading.take());
+        }
+        let delivered = match progress {
             Ok(progress) => self.deliver_rest(progress, statement.portal, last).await,
             Err(error) => Err(error),
         };

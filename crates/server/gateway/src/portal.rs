@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
 use rookery_backend::protocol::{self, Arguments, PortalId, Progress, Query, Work};
+use rookery_backend::settings::Settings;
 use rookery_backend::wire::{Formats, Preface};
 use rookery_syntax::{Class, Direction, Excerpt};
 use rookery_value::{Error, Result, SqlState};
@@ -40,7 +41,7 @@ pub struct Portal {
 
 pub enum Rows {
     /// Not yet run, with its arguments.
-    Bound(Vec<Option<Bytes>>, Formats),
+    Bound(Binding),
     AtLeader(PortalId),
     Held(Held),
     Spent,
@@ -54,8 +55,7 @@ impl Portal {
     }
 
     pub fn argument_bytes(&self) -> usize {
-        let Rows::Bound(arguments, _) = &self.rows else { return 0 };
-        arguments.iter().flatten().map(Bytes::len).sum()
+        if let Rows::Bound(binding) = &self.rows { binding.bytes() } else { 0 }
     }
 
     fn bytes(&self) -> usize {
@@ -68,9 +68,27 @@ impl Portal {
     }
 }
 
-pub fn bound<'a>(arguments: &'a [Option<Bytes>], formats: Formats) -> Arguments<'a> {
-    let encoded = arguments.iter().map(|bytes| bytes.as_deref().map(serde_bytes::Bytes::new));
-    Arguments::Bound(encoded.collect(), formats)
+/// The arguments of a Bind message, which the leader reads when the portal first runs.
+pub struct Binding {
+    pub values: Vec<Option<Bytes>>,
+    pub formats: Formats,
+    /// Those to read them by, unless it runs before anything can change them.
+    pub settings: Option<Settings>,
+}
+
+impl Binding {
+    pub fn arguments(&self) -> Arguments<'_> {
+        let encoded = self.values.iter().map(|bytes| bytes.as_deref().map(serde_bytes::Bytes::new));
+        let bound = Arguments::Bound(encoded.collect(), self.formats.clone());
+        match &self.settings {
+            Some(settings) => Arguments::BoundUnder(settings.clone(), Box::new(bound)),
+            None => bound,
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.values.iter().flatten().map(Bytes::len).sum()
+    }
 }
 
 #[derive(Default)]
@@ -189,17 +207,18 @@ impl Session {
         let id = self.portals.new_id();
         let portal = self.portals.get_mut(name)?;
         let prepared = portal.prepared.clone();
-        let Rows::Bound(arguments, formats) = std::mem::replace(&mut portal.rows, Rows::Broken)
-        else {
+        let Rows::Bound(binding) = std::mem::replace(&mut portal.rows, Rows::Broken) else {
             return Err(cannot_run(name));
         };
-        let work = Work::Open(prepared.query(bound(&arguments, formats.clone())), id);
-        let progress = self.step(work, Ending::Stay).await?;
+        let work = Work::Open(prepared.query(binding.arguments()), id);
+        let progress = self.step(work, Ending::Stay).await;
+        prepared.keep_reading(self.reading.take());
+        let progress = progress?;
         let portal = self.portals.get_mut(name)?;
         portal.may_be_query = false;
         portal.rows = match progress {
             Progress::Suspended { .. } => Rows::AtLeader(id),
-            _ => Rows::Bound(arguments, formats),
+            _ => Rows::Bound(binding),
         };
         Ok(())
     }
@@ -394,8 +413,8 @@ impl Session {
             |portal| protocol::Output { portal, limit, formats, preface: Preface::Nothing, skip };
         let rows = std::mem::replace(&mut portal.rows, Rows::Broken);
         let (id, work) = match &rows {
-            Rows::Bound(arguments, formats) => {
-                let query = prepared.query(bound(arguments, formats.clone()));
+            Rows::Bound(binding) => {
+                let query = prepared.query(binding.arguments());
                 (new_id, Work::Execute(query, output(new_id)))
             }
             Rows::AtLeader(id) => (*id, Work::Fetch(output(*id))),
@@ -408,8 +427,9 @@ impl Session {
         if let Work::Execute(..) = work {
             self.open_bound_portals(|_| true).await?;
         }
-        let progress = self.step(work, Ending::Stay).await?;
-        let (count, rest) = match self.stream(progress, Ending::Stay).await? {
+        let progress = self.step(work, Ending::Stay).await;
+        prepared.keep_reading(self.reading.take());
+        let (count, rest) = match self.stream(progress?, Ending::Stay).await? {
             Progress::Suspended { rows } => (rows, Some(id)),
             Progress::Done { rows, .. } => (rows, None),
             _ => return Err(Error::internal("the leader did not finish the fetch")),

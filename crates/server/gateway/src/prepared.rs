@@ -1,12 +1,19 @@
 //! Prepared statements, whether from a Parse message or from PREPARE.
 //!
 //! A session keeps only a statement's text and description. Plans are the leader's, shared by all
-//! sessions and found by text, so a failover loses nothing that the client prepared.
+//! sessions and found by text, so a failover loses nothing that the client prepared. If a literal in it
+//! depends on the time or on a setting, the session also keeps how that was read, and sends it with each run.
 
 use std::sync::{Arc, OnceLock};
 
-use rookery_backend::protocol::{self, Arguments, Description, PortalId, Progress, Query, Work};
+use parking_lot::Mutex;
+use rookery_backend::protocol::{
+    self, Arguments, Description, PortalId, Progress, Query, Reading, Work,
+};
+use rookery_backend::settings::Settings;
 use rookery_backend::wire::Column;
+use rookery_runtime::UnixMicros;
+use rookery_runtime::format::Format;
 use rookery_syntax::{Class, Excerpt, Statement};
 use rookery_value::{Error, Result, SqlState, Type};
 use rustc_hash::FxHashMap;
@@ -27,6 +34,10 @@ pub struct Prepared {
     pub declared: Vec<Option<Type>>,
     /// With the shape of its columns. From then on, neither may change.
     described: OnceLock<(Description, u64)>,
+    /// Never set for a statement that has needed none.
+    reading: OnceLock<Mutex<Option<Box<Reading>>>>,
+    /// If it was run without being described: the settings then, and the start of that transaction.
+    first_run: OnceLock<(Settings, UnixMicros)>,
 }
 
 impl Prepared {
@@ -36,7 +47,8 @@ impl Prepared {
             declared.resize(declared.len().max(*parameter_count), None);
         }
         let (text, class) = (text.clone(), class.clone());
-        Arc::new(Prepared { text, class, declared, described: OnceLock::new() })
+        let (described, reading, first_run) = Default::default();
+        Arc::new(Prepared { text, class, declared, described, reading, first_run })
     }
 
     pub fn description(&self) -> Option<&Description> {
@@ -54,7 +66,21 @@ impl Prepared {
             }
             None => (self.declared.iter().copied().collect(), None),
         };
+        // A cursor's query has the reading of its DECLARE, if that was prepared.
+        let arguments = match self.reading.get().and_then(|reading| reading.lock().clone()) {
+            Some(reading) if !matches!(arguments, Arguments::Prepared(..)) => {
+                Arguments::Prepared(reading, Box::new(arguments))
+            }
+            _ => arguments,
+        };
         Query { text: &self.text, declared, arguments, shape }
+    }
+
+    /// Call it with [`Session::reading`] after each description or run, even one that has failed.
+    pub fn keep_reading(&self, reading: Option<Box<Reading>>) {
+        if reading.is_some() {
+            *self.reading.get_or_init(Mutex::default).lock() = reading;
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -70,13 +96,18 @@ pub struct Statements {
 
 impl Statements {
     pub fn get(&self, name: &str) -> Result<&Arc<Prepared>> {
-        self.by_name.get(name).ok_or_else(|| {
-            let message = match name {
-                "" => "unnamed prepared statement does not exist".to_owned(),
-                _ => format!("prepared statement \"{name}\" does not exist"),
-            };
-            Error::new(SqlState::INVALID_SQL_STATEMENT_NAME, message)
+        let missing = |message| Error::new(SqlState::INVALID_SQL_STATEMENT_NAME, message);
+        self.by_name.get(name).ok_or_else(|| match name {
+            "" => missing("unnamed prepared statement does not exist".to_owned()),
+            // By this routine a driver knows to prepare it again.
+            _ => missing(format!("prepared statement \"{name}\" does not exist"))
+                .with_routine("FetchPreparedStatement"),
         })
+    }
+
+    /// The literals of each are read again when it next runs.
+    pub fn forget_readings(&self) {
+        self.by_name.values().filter_map(|it| it.reading.get()).for_each(|it| *it.lock() = None);
     }
 
     pub fn insert(&mut self, name: String, prepared: Arc<Prepared>) -> Result<()> {
@@ -135,9 +166,48 @@ impl Session {
     ) -> Result<Description> {
         self.run_queued(Next::More).await?;
         let work = Work::Describe { text, declared: declared.to_vec() };
-        match Box::pin(self.step(work, Ending::AsFound)).await? {
+        let mut reply = Box::pin(self.ask_leader(work, Vec::new(), Ending::AsFound)).await?;
+        // That is no fault of any Parse or Bind before it.
+        reply.effects.rejected = false;
+        match self.absorb(reply)? {
             Progress::Described(description) => Ok(description),
             _ => Err(Error::internal("the leader did not describe the statement")),
+        }
+    }
+
+    pub fn present_reading(&self, basis: u64) -> Reading {
+        let transaction_start = self.block.start.unwrap_or(self.statement_start);
+        Reading {
+            settings: self.settings.current().for_input(),
+            transaction_start,
+            basis: Some(basis),
+        }
+    }
+
+    /// Whether every leader takes a statement's former settings.
+    pub fn may_send_readings(&self) -> bool {
+        self.gateway.cluster.format() >= Format::FIVE
+    }
+
+    /// Before a statement runs whose Parse left its work to the first run. No leader has said whether it
+    /// needs a reading, so it gets one if it runs again under other settings or in a later transaction.
+    pub fn note_undescribed_run(&self, prepared: &Prepared) {
+        let (settings, start) =
+            (self.settings.current(), self.block.start.unwrap_or(self.statement_start));
+        let Some((former, transaction_start)) = prepared.first_run.get() else {
+            // One that is queued may yet change the settings.
+            if self.queued.is_empty() {
+                prepared.first_run.get_or_init(|| (settings.clone(), start));
+            }
+            return;
+        };
+        if (former, *transaction_start) != (settings, start) && self.may_send_readings() {
+            let reading = Reading {
+                settings: former.for_input(),
+                transaction_start: *transaction_start,
+                basis: None,
+            };
+            prepared.reading.get_or_init(|| Mutex::new(Some(Box::new(reading))));
         }
     }
 
@@ -146,7 +216,8 @@ impl Session {
         if let Some(description) = prepared.description() {
             return Ok(description);
         }
-        let Prepared { text, class, declared, described } = prepared;
+        let Prepared { text, class, declared, described, .. } = prepared;
+        self.reading = None;
         let description = match class {
             _ if is_remote(class) => self.ask_description(text, declared).await?,
             Class::DeclareCursor { query, .. } => {
@@ -158,6 +229,7 @@ impl Session {
                 Description { parameters, columns: None }
             }
         };
+        prepared.keep_reading(self.reading.take());
         let shape = protocol::shape(description.columns.as_deref().unwrap_or_default());
         Ok(&described.get_or_init(|| (description, shape)).0)
     }
@@ -236,7 +308,9 @@ impl Session {
         let casts: Vec<_> = arguments.iter().zip(types).map(cast).collect();
         let row = format!("SELECT {}", casts.join(", "));
         let query = prepared.query(Arguments::Selected(&row));
-        self.run_at_leader(query, wanted, last).await.map_err(unlocate)
+        let ran = self.run_at_leader(query, wanted, last).await;
+        prepared.keep_reading(self.reading.take());
+        ran.map_err(unlocate)
     }
 }
 

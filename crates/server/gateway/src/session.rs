@@ -9,7 +9,7 @@ use pgwire::messages::response::{EmptyQueryResponse, ReadyForQuery};
 use pgwire::messages::startup::{BackendKeyData, SecretKey};
 use rookery_admission::SessionShare;
 use rookery_backend::pipeline::latest_start;
-use rookery_backend::protocol::{DdlContinuation, Drawn};
+use rookery_backend::protocol::{DdlContinuation, Drawn, Reading};
 use rookery_runtime::{Moment, UnixMicros};
 use rookery_syntax::{Class, Piece, parse_script};
 use rookery_value::{Error, Notice, Result, Severity, SqlState};
@@ -55,6 +55,8 @@ pub struct Session {
     /// What the last step left to be done in another transaction.
     pub sequel: Option<Box<DdlContinuation>>,
     pub statements: Statements,
+    /// How the last statement's literals were read, if that is to be kept with it.
+    pub reading: Option<Box<Reading>>,
     pub portals: Portals,
     /// Statements that wait to go to the leader along with the next.
     pub queued: Pipeline<'static>,
@@ -90,6 +92,7 @@ impl Session {
             has_parted: false,
             withholds_rows: false,
             sequel: None,
+            reading: None,
             statements: Statements::default(),
             portals: Portals::default(),
             queued: Pipeline::default(),

@@ -16,7 +16,7 @@ const MODES: [&str; 3] =
     ["transaction_isolation", "transaction_read_only", "transaction_deferrable"];
 
 pub struct Layers {
-    /// What RESET returns to.
+    /// What RESET returns to. It names every setting of the application's own that was ever set.
     initial: Settings,
     /// What a rollback returns to.
     committed: Settings,
@@ -53,7 +53,13 @@ impl Layers {
     }
 
     pub fn restore(&mut self, snapshot: &Snapshot) {
-        self.now = snapshot.clone();
+        let restored = |then: &Settings, now: &Settings| {
+            if then == now { then.clone() } else { then.with_names_of(&self.initial) }
+        };
+        self.now = Snapshot {
+            lasting: restored(&snapshot.lasting, &self.now.lasting),
+            current: restored(&snapshot.current, &self.now.current),
+        };
     }
 
     /// Other changes outlast the savepoint that they were made under, but READ ONLY does not.
@@ -80,6 +86,7 @@ impl Layers {
         if name.strip_prefix("default_").is_some_and(settings::is_transaction_mode) {
             self.keep_modes(&self.now.current.clone())?;
         }
+        self.define(name)?;
         let value = value.or_else(|| self.initial.explicit(name));
         self.now.current = self.now.current.with(name, value)?;
         if !local && !settings::is_transaction_mode(name) {
@@ -88,12 +95,27 @@ impl Layers {
         Ok(())
     }
 
+    /// A setting of the application's own exists from its first mention on, whatever is rolled back.
+    fn define(&mut self, name: &str) -> Result<()> {
+        if settings::is_custom(name) && self.initial.explicit(name).is_none() {
+            self.initial = self.initial.with(name, None)?;
+            for layer in [&mut self.committed, &mut self.now.lasting, &mut self.now.current] {
+                *layer = layer.with_names_of(&self.initial);
+            }
+        }
+        Ok(())
+    }
+
     /// Takes up the changes that a statement made at the leader, which has checked them.
-    pub fn adopt(&mut self, changes: Vec<Change>) {
+    pub fn adopt(&mut self, changes: Vec<Change>, has_succeeded: bool) {
         for Change { name, value, local } in changes {
             // The statement may have committed, so it is too late to fail. Only a change that would
             // overflow the settings, and that the leader could not foresee, is lost.
-            let _ = self.set(&name, value.as_deref(), local);
+            let _ = if has_succeeded {
+                self.set(&name, value.as_deref(), local)
+            } else {
+                self.define(&name)
+            };
         }
     }
 

@@ -81,10 +81,10 @@ impl Recipe {
     /// The index and locator that these arguments make. Settings are ignored, which at worst makes
     /// for a detour.
     pub fn follow(&self, arguments: &Arguments<'_>) -> Option<(IndexId, Vec<u8>)> {
-        let (encoded, formats) = match arguments {
+        let (encoded, formats) = match arguments.bare() {
             Arguments::Bound(encoded, formats) => (encoded, Some(formats)),
             Arguments::Lifted { literals, .. } => (literals, None),
-            Arguments::Selected(_) => return None,
+            _ => return None,
         };
         let mut locator = Vec::new();
         for &Part { argument, field: Field { ty, order }, is_cast } in &self.parts {

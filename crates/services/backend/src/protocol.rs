@@ -203,6 +203,46 @@ pub enum Arguments<'a> {
     Lifted { literals: Encoded<'a>, original: &'a str },
     /// The one row of this query, for `EXECUTE name (...)`.
     Selected(&'a str),
+    /// From format 5. These arguments, for a prepared statement whose literals have been read before.
+    Prepared(Box<Reading>, #[serde(borrow)] Box<Arguments<'a>>),
+    /// From format 5. Those of a Bind message, with the settings at that time, which have since changed.
+    BoundUnder(Settings, #[serde(borrow)] Box<Arguments<'a>>),
+}
+
+impl<'a> Arguments<'a> {
+    /// Without what says how to read them.
+    pub fn bare(&self) -> &Arguments<'a> {
+        match self {
+            Arguments::Prepared(_, inner) | Arguments::BoundUnder(_, inner) => inner.bare(),
+            bare => bare,
+        }
+    }
+}
+
+/// How a prepared statement's literals were read, of which some may depend on the time or on a setting.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Reading {
+    pub settings: Settings,
+    pub transaction_start: UnixMicros,
+    /// [`rookery_sql::Prepared::basis`], if it is known.
+    pub basis: Option<u64>,
+}
+
+/// From format 5. The name of a [`Change`] that is no setting's: the last statement's literals were read
+/// by the session as it was then, and the value is their basis.
+const LITERALS_READ: &str = "rookery.literals_read";
+
+impl Effects {
+    pub(crate) fn note_reading(&mut self, basis: u64) {
+        let (name, value) = (LITERALS_READ.to_owned(), Some(basis.to_string()));
+        self.settings.push(Change { name, value, local: true });
+    }
+
+    /// The basis of a new [`Reading`]. Call it before looking at the settings.
+    pub fn take_reading(&mut self) -> Option<u64> {
+        let place = self.settings.iter().position(|change| change.name == LITERALS_READ)?;
+        self.settings.remove(place).value?.parse().ok()
+    }
 }
 
 /// Which rows the client wants, and how.
@@ -267,7 +307,7 @@ pub enum TxnOutcome {
 /// What a statement did to its session.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Effects {
-    /// The statement's text made no sense, which PostgreSQL would have said in answer to Parse.
+    /// The statement's text made no sense, which PostgreSQL would have said in answer to Parse or Bind.
     pub rejected: bool,
     /// The gateway should not try it again, say because it waited for its tenant's share in vain.
     pub refused: bool,
@@ -354,9 +394,13 @@ impl From<Error> for Reply {
 
 pub(crate) const CHANGE_OF_SHAPE: &str = "RevalidateCachedQuery";
 
+/// Begins the context of an error in the value of a parameter.
+pub(crate) const IN_PARAMETER: &str = "parameter $";
+
 /// PostgreSQL would have said so in answer to Bind.
-pub fn is_change_of_shape(error: &Error) -> bool {
+pub fn is_fault_of_bind(error: &Error) -> bool {
     error.routine.as_deref() == Some(CHANGE_OF_SHAPE)
+        || error.context.as_ref().is_some_and(|it| it.starts_with(IN_PARAMETER))
 }
 
 /// Completes "terminating connection".

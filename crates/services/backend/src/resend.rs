@@ -86,7 +86,7 @@ pub fn seems_lasting(work: &Work<'_>) -> bool {
         let mut words = text.split(|it: char| !it.is_ascii_alphabetic() && it != '_');
         words.any(|word| LASTING_FUNCTIONS.iter().any(|name| word.eq_ignore_ascii_case(name)))
     };
-    names(query.text) || matches!(query.arguments, Arguments::Selected(text) if names(text))
+    names(query.text) || matches!(query.arguments.bare(), Arguments::Selected(text) if names(text))
 }
 
 /// Whether the step failed only because it was not one to be sent once.

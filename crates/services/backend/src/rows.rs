@@ -30,13 +30,11 @@ pub(crate) struct Portal {
     failure: Option<Error>,
     /// If not, no write can change its rows.
     reads_relations: bool,
-    /// How many of the present savepoints are older. A rollback to any other leaves it open.
-    pub depth: usize,
 }
 
 impl Portal {
-    pub fn new(rows: Box<sql::Portal>, reads_relations: bool, depth: usize) -> Box<Portal> {
-        Box::new(Portal { rows, finished: None, failure: None, reads_relations, depth })
+    pub fn new(rows: Box<sql::Portal>, reads_relations: bool) -> Box<Portal> {
+        Box::new(Portal { rows, finished: None, failure: None, reads_relations })
     }
 
     pub fn may_need_finishing(&self) -> bool {
@@ -132,8 +130,7 @@ impl Worker<'_, '_, '_> {
         for id in ids {
             let Some(mut portal) = self.open.portals.remove(&id) else { continue };
             if portal.may_need_finishing() && !portal.rows.outlasts(write, &self.sql().0) {
-                let (mut finished, locks_rows) =
-                    (sql::SpillQueue::default(), portal.rows.locks_rows());
+                let mut finished = sql::SpillQueue::default();
                 self.session.is_reading_ahead = true;
                 portal.failure = loop {
                     portal.rows.expect(usize::MAX);
@@ -145,11 +142,6 @@ impl Worker<'_, '_, '_> {
                     }
                 };
                 self.session.is_reading_ahead = false;
-                // It gives its rows as claimed, even after a rollback to before it read them.
-                let later = self.open.savepoints.get(portal.depth);
-                if let Some(savepoint) = later.filter(|_| locks_rows) {
-                    savepoint.sql.keep_locks(self.open.kv.kv());
-                }
                 portal.rows.forget_snapshot();
                 portal.finished = Some(finished);
             }

@@ -7,13 +7,14 @@ use futures::future::BoxFuture;
 use rookery_function::Effort;
 use rookery_kv::{self as kv, Spilled, Wait};
 use rookery_runtime::Env;
+use rookery_runtime::format::Format;
 use rookery_sql::activity::{Activity, Interruption, Sessions, StatementStatistics};
 use rookery_sql::{AdvisoryLock, Drawn};
 use rookery_value::{self as value, Error, Notice, Result, SqlState, Timestamp};
 
 use crate::advisory::{AdvisoryLocks, Prolonged};
 use crate::contention::Surroundings;
-use crate::protocol::{Change, Effects, SessionView};
+use crate::protocol::{Change, Effects, Reading, SessionView};
 use crate::settings::{self, IDEMPOTENCY_KEY, Settings};
 use crate::survey::{Survey, Surveyed, Surveyor};
 
@@ -39,6 +40,8 @@ pub(crate) struct Session<'a, 'k> {
     activity: Option<Arc<Activity>>,
     statements: Option<Arc<[StatementStatistics]>>,
     pub for_values: value::Settings,
+    /// Set while a statement begins whose gateway keeps it: its reading, if it has one yet.
+    pub prepared: Option<Option<Box<Reading>>>,
     /// To be claimed before the step ends.
     pub idempotency_key: Option<String>,
     pub effects: Effects,
@@ -63,6 +66,7 @@ impl<'a, 'k> Session<'a, 'k> {
             effort: Effort::default(),
             activity: None,
             statements: None,
+            prepared: None,
             idempotency_key: None,
             effects: Effects::default(),
             env,
@@ -119,6 +123,13 @@ impl<'a, 'k> Session<'a, 'k> {
         surveyed.found
     }
 
+    /// Has the gateway keep the literals of its prepared statement as they are read now.
+    pub fn note_reading(&mut self, basis: u64) {
+        if self.advisory_locks.backend.coordinator.format() >= Format::FIVE {
+            self.effects.note_reading(basis);
+        }
+    }
+
     pub fn follows_command(&self) -> bool {
         self.view.follows_command
     }
@@ -167,6 +178,18 @@ impl rookery_sql::Session for Session<'_, '_> {
 
     fn all_settings(&self) -> Vec<(&str, &str)> {
         self.view.settings.all()
+    }
+
+    fn literal_settings(&mut self, basis: u64) -> Result<value::Settings> {
+        match self.prepared.take() {
+            Some(Some(reading)) if reading.basis.is_none_or(|then| then == basis) => {
+                let now = Timestamp::from_unix_micros(reading.transaction_start.0);
+                return reading.settings.for_values(now);
+            }
+            Some(_) => self.note_reading(basis),
+            None => {}
+        }
+        Ok(self.for_values.clone())
     }
 
     fn is_read_only(&self) -> bool {

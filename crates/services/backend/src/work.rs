@@ -161,7 +161,6 @@ impl Worker<'_, '_, '_> {
         }
         let count = backlog.savepoints.saturating_sub(savepoints.len());
         let made = sql.savepoints(count, restored).into_iter();
-        self.open.portals.values_mut().for_each(|it| it.depth = it.depth.min(savepoints.len()));
         savepoints.extend(made.map(|sql| Savepoint { sql, prolonged_locks }));
         self.open.savepoints = savepoints;
         Ok(())
@@ -188,6 +187,7 @@ impl Worker<'_, '_, '_> {
         if matches!(then, Then::Stay) {
             prepared = self.sql().0.secure(&prepared).await?.unwrap_or(prepared);
         }
+        prepared.basis().inspect(|&basis| self.session.note_reading(basis));
         let columns = prepared.columns().map(<[_]>::to_vec);
         Ok(Description { parameters: prepared.parameters().to_vec(), columns })
     }
@@ -203,7 +203,21 @@ impl Worker<'_, '_, '_> {
         self.session.effects.is_relocatable = prepared.is_pure_read();
         self.open.kv.name_statement(query.text);
         self.schedule(&prepared, &arguments, self.begins && lone).await?;
-        let outcome = self.sql().0.execute(&prepared, arguments).await?;
+        self.session.prepared = match &query.arguments {
+            Arguments::Prepared(reading, _) => Some(Some(reading.clone())),
+            _ => query.shape.map(|_| None),
+        };
+        let outcome = self.sql().0.execute(&prepared, arguments).await;
+        self.session.prepared = None;
+        self.session.effects.rejected |= std::mem::take(&mut self.open.state.has_failed_to_plan);
+        let outcome = match outcome? {
+            Outcome::Aside(rows)
+                if output.preface == Preface::Description && query.shape.is_none() =>
+            {
+                Outcome::Rows(rows)
+            }
+            outcome => outcome,
+        };
         match self.open.state.stands_alone.take() {
             // A sequel would commit all that came before it, and its pipeline may yet fail.
             Some(command) if self.open.has_run_statement || self.session.follows_command() => {
@@ -218,12 +232,12 @@ impl Worker<'_, '_, '_> {
         preface(self.wire, columns, query.shape, &output)?;
         let stream = match outcome {
             Outcome::Done(tag) => return Ok(done(tag)),
+            Outcome::Aside(rows) => return Ok(done(rows.tag(0))),
             Outcome::Rows(mut rows) => {
                 if output.limit.is_some() {
                     rows.make_cursor(&prepared, &mut self.sql().0);
                 }
-                let depth = self.open.savepoints.len();
-                Stream::Rows(Portal::new(rows, prepared.reads_relations(), depth), output, 0)
+                Stream::Rows(Portal::new(rows, prepared.reads_relations()), output, 0)
             }
             Outcome::CopyIn(copy) => {
                 wire::start_copy(self.wire, b'G', copy.is_binary(), copy.width());
@@ -253,7 +267,7 @@ impl Worker<'_, '_, '_> {
     /// For a query that is better begun at another partition.
     async fn hint(&mut self, query: &Query<'_>) -> Option<Box<Hint>> {
         let detour = self.open.kv.detour().await?;
-        if let Arguments::Selected(_) = query.arguments {
+        if let Arguments::Selected(_) = query.arguments.bare() {
             return None;
         }
         let (prepared, arguments) = self.bind(query).await.ok()?;
@@ -266,13 +280,28 @@ impl Worker<'_, '_, '_> {
 
     async fn bind(&mut self, query: &Query<'_>) -> Result<(Arc<Prepared>, Vec<Value>)> {
         let prepared = self.prepare(query.text, &query.declared).await;
-        match &query.arguments {
-            Arguments::Bound(encoded, formats) => self.decode(prepared?, encoded, formats),
+        let (mut arguments, mut earlier) = (&query.arguments, None);
+        while let Arguments::Prepared(_, inner) | Arguments::BoundUnder(_, inner) = arguments {
+            if let Arguments::BoundUnder(settings, _) = arguments {
+                earlier = Some(Box::new(settings.for_values(self.session.for_values.now)?));
+            }
+            arguments = inner;
+        }
+        let settings = earlier.as_deref().unwrap_or(&self.session.for_values);
+        match arguments {
+            Arguments::Prepared(..) | Arguments::BoundUnder(..) => {
+                unreachable!("they were opened above")
+            }
+            Arguments::Bound(encoded, formats) => {
+                Self::decode(prepared?, encoded, formats, settings)
+            }
             Arguments::Lifted { literals, original } => {
                 // A column's fields steer how the literal of an interval is read, but not a parameter.
                 let plan =
                     prepared.ok().filter(|it| !it.parameters().contains(&value::Type::Interval));
-                match plan.and_then(|plan| self.decode(plan, literals, &Formats::default()).ok()) {
+                match plan.and_then(|plan| {
+                    Self::decode(plan, literals, &Formats::default(), settings).ok()
+                }) {
                     Some(bound) => Ok(bound),
                     None => Ok((Box::pin(self.prepare(original, &[])).await?, Vec::new())),
                 }
@@ -282,10 +311,10 @@ impl Worker<'_, '_, '_> {
     }
 
     fn decode(
-        &self,
         prepared: Arc<Prepared>,
         encoded: &Encoded,
         formats: &Formats,
+        settings: &value::Settings,
     ) -> Result<(Arc<Prepared>, Vec<Value>)> {
         if let Some(index) = (encoded.len()..prepared.parameters().len()).last() {
             let message = format!("there is no parameter ${}", index + 1);
@@ -298,11 +327,11 @@ impl Worker<'_, '_, '_> {
                 Some(bytes) if formats.is_binary(index) => value::binary::parse(bytes, *ty),
                 Some(bytes) if sql::is_named(*ty) => value::text::utf8(bytes).map(Value::text),
                 Some(bytes) => value::text::utf8(bytes)
-                    .and_then(|text| value::text::parse(text, *ty, &self.session.for_values)),
+                    .and_then(|text| value::text::parse(text, *ty, settings)),
             };
-            values.push(
-                value.map_err(|error| error.with_context(format!("parameter ${}", index + 1)))?,
-            );
+            values.push(value.map_err(|error| {
+                error.with_context(format!("{}{}", protocol::IN_PARAMETER, index + 1))
+            })?);
         }
         Ok((prepared, values))
     }

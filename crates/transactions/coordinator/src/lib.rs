@@ -115,6 +115,11 @@ impl Coordinator {
         self.evaluator.get_or_init(|| evaluator);
     }
 
+    /// The one in force.
+    pub fn format(&self) -> format::Format {
+        self.cluster.format()
+    }
+
     /// Has the work of transactions that are anchored elsewhere charged to their tenants here.
     pub fn pace_with(&self, shares: Arc<Shares>) {
         self.shares.get_or_init(|| shares);

@@ -27,6 +27,7 @@ pub(crate) enum Mark {
     LockTimeout(Option<Duration>),
     Advise(Advice),
     PlainRead(bool),
+    /// Only a build of format 4 sends it.
     KeepLocks(Savepoint),
 }
 

@@ -669,10 +669,6 @@ impl Transaction for SplitTransaction {
         self.unsent.push_back(Unsent::Undo);
     }
 
-    fn keep_locks(&mut self, savepoint: Savepoint) {
-        self.mark(Mark::KeepLocks(savepoint));
-    }
-
     fn release(&mut self, savepoint: Savepoint) {
         self.savepoints = savepoint.0 - 1;
         self.mark(Mark::Release(savepoint));

@@ -135,6 +135,13 @@ impl Drop for Waiting<'_> {
 }
 
 impl LocalTransaction {
+    /// Has a rollback to `savepoint`, or to a later one, leave the present locks as they are.
+    pub fn keep_locks(&mut self, savepoint: Savepoint) {
+        let locks = &mut self.leader.shared().locks;
+        (savepoint.0..=self.savepoints)
+            .for_each(|it| locks.set_savepoint(self.owner, Savepoint(it)));
+    }
+
     pub(crate) fn new(
         leader: Arc<Leader>,
         owner: GlobalTxnId,
@@ -1032,6 +1039,12 @@ impl Transaction for LocalTransaction {
         }
         // One that has prepared may have been answered already, and a search waits for its rows.
         let counts = |holder| holder != self.owner && !shared.prepared.contains_key(&holder);
+        if shared.locks.is_only_spanned(index, &range.start, counts)
+            && *range == KeyRange::only(&range.start)
+        {
+            let message = "cannot skip locked rows, because another transaction has locked too many rows of this table to keep them apart from the rest";
+            return Err(kv::Error::TooLarge(message.into()));
+        }
         Ok(shared.locks.written(index, range, counts))
     }
 
@@ -1124,12 +1137,6 @@ impl Transaction for LocalTransaction {
         let runs = self.buffer.rollback_to(savepoint);
         self.unstage(runs);
         self.undo_locks(savepoint);
-    }
-
-    fn keep_locks(&mut self, savepoint: Savepoint) {
-        let locks = &mut self.leader.shared().locks;
-        (savepoint.0..=self.savepoints)
-            .for_each(|it| locks.set_savepoint(self.owner, Savepoint(it)));
     }
 
     fn release(&mut self, savepoint: Savepoint) {

@@ -122,6 +122,9 @@ impl Binder<'_> {
         if !text.contains('-') || read(IntervalStyle::SqlStandard) == Ok(interval) {
             return Ok(Expr::constant(interval.into(), Type::Interval));
         }
+        if let Some(parameter) = self.as_parameter(text, Type::Interval, typmod) {
+            return Ok(parameter);
+        }
         let arguments = vec![
             Expr::constant(text.into(), Type::Text),
             Expr::constant(typmod.0.into(), Type::Int4),
@@ -147,6 +150,8 @@ impl Binder<'_> {
             let message =
                 format!("column \"{name}\" is of type {wanted} but expression is of type {given}");
             let error = Error::new(SqlState::DATATYPE_MISMATCH, message);
+            // By this routine a driver knows a prepared statement whose parameter has the former type.
+            let error = error.with_routine("transformAssignedExpr");
             return Err(error.with_hint("You will need to rewrite or cast the expression."))
                 .at(expr.location);
         }
@@ -258,6 +263,9 @@ impl Binder<'_> {
                 &Settings { zone, now, interval_style, ..Settings::default() },
             );
             if elsewhere.ok().as_ref() != Some(&value) {
+                if let Some(parameter) = self.as_parameter(literal, to, Typmod::NONE) {
+                    return Ok(parameter);
+                }
                 let literal = Expr::constant(Value::text(literal), Type::Unknown);
                 return Ok(Expr::apply(Op::Cast { from: Type::Unknown, to }, vec![literal], to));
             }

@@ -18,6 +18,7 @@ mod expression;
 mod from;
 mod grouping;
 mod grouping_sets;
+mod literal;
 mod locking;
 mod mention;
 mod output;
@@ -25,6 +26,7 @@ mod record;
 mod scope;
 mod select;
 mod set;
+mod settings;
 mod subquery;
 mod table;
 mod target;
@@ -37,8 +39,10 @@ use std::sync::Arc;
 use rookery_kv::{Access, ColumnId, ColumnSet, Transaction};
 use rookery_syntax::ast::{Node, NodeEnum, SelectStmt};
 use rookery_value::{Error, Result, SqlState, Type};
+use rustc_hash::FxHashMap;
 
 pub use expression::require_collatable;
+pub use literal::Literal;
 pub use mention::{Mention, Spread, Taken};
 pub use scope::{Clause, is_star};
 pub use target::Target;
@@ -79,6 +83,10 @@ pub struct Binder<'a> {
     /// The innermost is last. There is always one, for the clauses of INSERT, UPDATE and DELETE.
     scopes: Vec<Scope>,
     parameters: Vec<Option<Type>>,
+    /// The position of the first parameter that stands for one of `literals`, if any may.
+    first_literal: Option<usize>,
+    /// Each with its place among them.
+    literals: FxHashMap<Literal, usize>,
     shape: Shape,
     unpopulated: Option<String>,
     relations: BTreeSet<Oid>,
@@ -113,6 +121,8 @@ struct Origin {
 pub struct Bound {
     pub shape: Shape,
     pub parameters: Vec<Type>,
+    /// A run takes their values after those of the parameters.
+    pub literals: Vec<Literal>,
     /// The catalog entries that it relies on.
     pub relations: Vec<Oid>,
     /// A materialized view that it reads, and that has yet to be filled.
@@ -165,6 +175,8 @@ impl<'a> Binder<'a> {
             planner: Planner::new(None),
             scopes: vec![Scope::default()],
             parameters: parameters.iter().map(|ty| ty.filter(|&ty| ty != Type::Unknown)).collect(),
+            first_literal: None,
+            literals: FxHashMap::default(),
             shape: Shape::default(),
             unpopulated: None,
             relations: BTreeSet::new(),
@@ -268,12 +280,12 @@ impl<'a> Binder<'a> {
         let outer = std::mem::replace(&mut self.scopes, vec![Scope::default()]);
         let named = std::mem::take(&mut self.columns);
         let literals = std::mem::take(&mut self.relative_literals);
-        let database = self.database.take();
+        let (database, first_literal) = (self.database.take(), self.first_literal.take());
         self.show_table(row, None);
         let node = tree::given(target.val.as_deref())?;
         let expr = self.unmentioned(|binder| binder.expr(node, clause));
         (self.scopes, self.columns, self.relative_literals) = (outer, named, literals);
-        self.database = database;
+        (self.database, self.first_literal) = (database, first_literal);
         Ok(expr.map_err(unplaced)?.at(-1))
     }
 
@@ -289,7 +301,10 @@ impl<'a> Binder<'a> {
                 Error::new(SqlState::INDETERMINATE_DATATYPE, message)
             })
         };
+        let literals =
+            BTreeMap::from_iter(self.literals.into_iter().map(|(it, place)| (place, it)));
         Ok(Bound {
+            literals: literals.into_values().collect(),
             parameters: self.parameters.iter().enumerate().map(typed).collect::<Result<_>>()?,
             shape: self.shape,
             relations: self.relations.into_iter().collect(),

@@ -14,17 +14,21 @@ impl Binder<'_> {
         if relation.relname != "pg_settings" || self.system_table(relation).is_none() {
             return Ok(None);
         }
-        let refusal = || Error::unsupported("an UPDATE of pg_settings that does more than set `setting`");
+        let refusal =
+            || Error::unsupported("an UPDATE of pg_settings that does more than set `setting`");
         let [target] = Vec::from_iter(tree::each!(ResTarget in update.target_list))[..] else {
             return Err(refusal());
         };
-        if target.name != "setting" || !target.indirection.is_empty() || update.returning_clause.is_some() {
+        if target.name != "setting"
+            || !target.indirection.is_empty()
+            || update.returning_clause.is_some()
+        {
             return Err(refusal());
         }
         let alias = relation.alias.as_ref().map_or(&relation.relname, |alias| &alias.aliasname);
         let alias = rookery_function::quote_identifier(alias);
         let text = format!("pg_catalog.set_config({alias}.name, NULL::pg_catalog.text, false)");
-        let mut call = crate::ddl::parse_expression(&text)?;
+        let mut call = crate::ddl::formula::parse_expression(&text)?;
         if let Some(NodeEnum::FuncCall(call)) = &mut call.node
             && let Some(NodeEnum::TypeCast(cast)) = &mut call.args[1].node
             && !matches!(tree::inner(&target.val), Some(NodeEnum::SetToDefault(_)))

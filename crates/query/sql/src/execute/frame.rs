@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use super::Snapshot;
 use super::source::Kept;
 use crate::catalog::Oid;
-use crate::context::Context;
+use crate::context::{Context, FormerCatalog};
 use crate::error::memory_error;
 use crate::expr::{Slot, is_identical};
 use crate::plan::{CacheId, TableRow};
@@ -58,6 +58,8 @@ pub struct Frame {
     pub(crate) changed: ChangedRows,
     /// Only a cursor that goes on reading after its transaction has written has one.
     pub(crate) snapshot: Option<Arc<Snapshot>>,
+    /// The same, for the system tables.
+    pub(crate) catalog: Option<Box<FormerCatalog>>,
     /// Only a cursor that locks rows has it.
     pub(crate) rows_to_fetch: Option<usize>,
 }
@@ -108,6 +110,7 @@ impl Frame {
             next_subquery_is_plain: shape.has_plain_subqueries,
             changed: ChangedRows::new(&shape.targets),
             snapshot: None,
+            catalog: None,
             rows_to_fetch: None,
         }
     }

@@ -56,10 +56,16 @@ impl Operator for Computing {
                 return Ok(true);
             }
             let batch = match &self.plan.name {
-                None => self.plan.rows.batch(context, &mut self.position).await?,
+                None => {
+                    let then = context.look_back(frame.catalog.as_deref());
+                    self.plan.rows.batch(then.context, &mut self.position).await?
+                }
                 Some(_) if std::mem::replace(&mut self.position, 1) > 0 => None,
                 Some(name) => match name.value(context, frame).await?.as_str() {
-                    Some(name) => Some(self.plan.rows.named(context, name).await?),
+                    Some(name) => {
+                        let then = context.look_back(frame.catalog.as_deref());
+                        Some(self.plan.rows.named(then.context, name).await?)
+                    }
                     None => None,
                 },
             };

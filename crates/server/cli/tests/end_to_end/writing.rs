@@ -274,12 +274,44 @@ fn a_rollback_to_a_savepoint_undoes_a_span_of_locks_however_many_came_before() {
     let cluster = Cluster::start();
     let url = cluster.create("shop");
     sql(&url, "CREATE TABLE job (id int PRIMARY KEY)");
-    sql(&url, "INSERT INTO job SELECT generate_series(1, 450)");
-    let lock = |id| format!("SELECT FROM job WHERE id >= {id} AND id < {} FOR UPDATE;", id + 1);
-    let [kept, undone] = [1..=150, 151..=450].map(|ids| String::from_iter(ids.map(lock)));
+    sql(&url, "INSERT INTO job SELECT generate_series(1, 14400)");
+    let [kept, undone] = [1..=4800, 4801..=14400].map(lock_as_ranges);
     let mut client = connect(&url).unwrap();
     client.batch_execute(&format!("BEGIN; {kept} SAVEPOINT s; {undone} ROLLBACK TO s")).unwrap();
-    assert_eq!(count_unclaimed(&url), "300");
+    assert_eq!(count_unclaimed(&url), "9600");
+}
+
+/// Some 8,000 of them make a span.
+fn lock_as_ranges(ids: impl Iterator<Item = i32>) -> String {
+    ids.map(|id| format!("SELECT FROM job WHERE id >= {id} AND id < {id} + 1 FOR UPDATE;"))
+        .collect()
+}
+
+#[test]
+fn skip_locked_never_skips_the_rows_between_many_locks_in_silence() {
+    const TAKE: &str =
+        "SELECT count(*) FROM (SELECT FROM job WHERE <picked> FOR UPDATE SKIP LOCKED) it";
+    let cluster = Cluster::start();
+    for url in [cluster.create("whole"), cluster.create_split("split")] {
+        let (holder, worker) = (&mut connect(&url).unwrap(), &mut connect(&url).unwrap());
+        sql(&url, "CREATE TABLE job (id int PRIMARY KEY)");
+        sql(&url, "INSERT INTO job SELECT generate_series(1, 20000)");
+        let mut take = |picked: &str| match worker.query_one(&TAKE.replace("<picked>", picked), &[])
+        {
+            Ok(row) => row.get::<_, i64>(0).to_string(),
+            Err(error) => error.code().unwrap().code().to_owned(),
+        };
+        for mode in ["UPDATE", "SHARE"] {
+            let locks = lock_as_ranges((1..2000).step_by(2)).replace("UPDATE", mode);
+            holder.batch_execute(&format!("BEGIN; {locks}")).unwrap();
+            assert_eq!(take("id <= 2000"), "1000", "{mode}");
+            holder.batch_execute("ROLLBACK").unwrap();
+        }
+        holder.batch_execute(&format!("BEGIN; {}", lock_as_ranges((1..20000).step_by(2)))).unwrap();
+        assert_eq!(take("id IN (1, 2, 4001, 12001, 19999)"), "1");
+        assert_eq!(take("id = 4002"), "54000");
+        holder.batch_execute("ROLLBACK").unwrap();
+    }
 }
 
 #[test]
@@ -289,8 +321,7 @@ fn cursors_and_savepoints_claim_and_give_the_rows_that_postgresql_does() {
     let client = &mut connect(&url).unwrap();
     sql(&url, "CREATE TABLE job (id int PRIMARY KEY); CREATE SEQUENCE turn");
     sql(&url, "INSERT INTO job SELECT generate_series(0, 300)");
-    let lock = |id| format!("SELECT FROM job WHERE id >= {id} AND id < {id} + 1 FOR UPDATE;");
-    let span = String::from_iter((1..=300).map(lock));
+    let span = lock_as_ranges((301..4500).chain(1..=300).chain(-5000..0));
     for holding in [
         "DECLARE c CURSOR FOR SELECT FROM job FOR UPDATE; FETCH c",
         &format!("DELETE FROM job WHERE id = 0; SAVEPOINT s; {span} ROLLBACK TO s"),

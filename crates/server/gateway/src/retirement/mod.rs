@@ -241,7 +241,10 @@ impl Session {
             || self.remote.holds_locks()
             || self.portals.holds_rows()
             || retirement.has_prepared_by_sql
-            || retirement.setup.as_ref().is_some_and(|setup| setup != self.settings.lasting())
+            || retirement
+                .setup
+                .as_ref()
+                .is_some_and(|setup| !setup.is_like(self.settings.lasting()))
     }
 }
 

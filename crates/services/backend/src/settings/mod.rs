@@ -7,6 +7,7 @@
 mod kind;
 mod table;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,15 +61,34 @@ impl<T: AsRef<str>> Settings<T> {
     /// Sets a value that has passed [`check`], or returns to the default.
     pub fn with(&self, name: &str, value: Option<&str>) -> Result<Settings> {
         // A setting of the application's own, once it exists, is emptied but never forgotten.
-        let value = value.or_else(|| table::find(name).is_none().then_some(""));
+        let value = value.or_else(|| is_custom(name).then_some(""));
         let kept = self.pairs().filter(|pair| pair.0 != name);
-        let pairs = kept.chain(value.map(|value| (name, value)));
-        let text: String = pairs.flat_map(|(name, value)| [name, "\0", value, "\0"]).collect();
-        if text.len() > BYTES_MAX {
+        let changed = pack(kept.chain(value.map(|value| (name, value))));
+        if changed.0.len() > BYTES_MAX.max(self.0.as_ref().len()) {
             let message = format!("a session's settings may take at most {BYTES_MAX} bytes");
             return Err(Error::new(SqlState::CONFIGURATION_LIMIT_EXCEEDED, message));
         }
-        Ok(Settings(text.into()))
+        Ok(changed)
+    }
+
+    /// These, with an empty value for each of the application's own settings that only `other` has.
+    pub fn with_names_of(&self, other: &Settings) -> Settings {
+        let own = BTreeSet::from_iter(self.pairs().map(|pair| pair.0));
+        let new = other.pairs().filter(|(name, _)| !own.contains(name) && is_custom(name));
+        pack(self.pairs().chain(new.map(|(name, _)| (name, ""))))
+    }
+
+    /// Whether they differ only in order, and in settings of the application's own that are empty.
+    pub fn is_like(&self, other: &Settings) -> bool {
+        let counts = |(name, value): &(&str, &str)| !(value.is_empty() && is_custom(name));
+        self.borrowed() == other.borrowed()
+            || BTreeSet::from_iter(self.pairs().filter(counts))
+                == other.pairs().filter(counts).collect()
+    }
+
+    /// Only those that decide how values are read.
+    pub fn for_input(&self) -> Settings {
+        pack(self.pairs().filter(|pair| matches!(pair.0, "timezone" | "intervalstyle")))
     }
 
     /// One of the timeouts, all of which are off by default.
@@ -96,6 +116,15 @@ impl<T: AsRef<str>> Settings<T> {
         }
         Ok(settings)
     }
+}
+
+fn pack<'a>(pairs: impl Iterator<Item = (&'a str, &'a str)>) -> Settings {
+    Settings(String::from_iter(pairs.flat_map(|(name, value)| [name, "\0", value, "\0"])).into())
+}
+
+/// Whether a name that has passed [`check`] is of the application's own.
+pub fn is_custom(name: &str) -> bool {
+    name.contains('.') && !name.starts_with("rookery.")
 }
 
 /// Whether the setting lasts for one transaction, and starts from its `default_` twin.

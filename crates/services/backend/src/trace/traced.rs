@@ -329,10 +329,6 @@ impl Transaction for Traced {
         self.inner.kv().rollback_to(savepoint);
     }
 
-    fn keep_locks(&mut self, savepoint: Savepoint) {
-        self.inner.kv().keep_locks(savepoint);
-    }
-
     fn release(&mut self, savepoint: Savepoint) {
         self.inner.kv().release(savepoint);
     }

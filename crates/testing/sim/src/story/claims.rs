@@ -266,9 +266,8 @@ fn a_cursor_claims_only_the_rows_that_it_has_fetched() {
     });
 }
 
-/// It reads the catalog, so it is read ahead of DDL.
 #[test]
-fn a_cursor_that_was_read_ahead_under_a_savepoint_gives_no_row_unclaimed() {
+fn a_cursor_on_the_catalog_claims_only_what_it_fetches_after_ddl() {
     const DECLARE: &str = "DECLARE c CURSOR FOR SELECT FROM jobs WHERE EXISTS (TABLE pg_class) FOR UPDATE SKIP LOCKED";
     const UNDONE: &str = "CREATE TABLE other (); ROLLBACK TO s";
     whole_and_split(async |fleet| {
@@ -276,6 +275,7 @@ fn a_cursor_that_was_read_ahead_under_a_savepoint_gives_no_row_unclaimed() {
             (format!("{DECLARE}; SAVEPOINT s; {UNDONE}; FETCH ALL c"), 0),
             (format!("SAVEPOINT r; {DECLARE}; RELEASE r; SAVEPOINT s; {UNDONE}; FETCH ALL c"), 0),
             (format!("SAVEPOINT s; {DECLARE}; SAVEPOINT t; {UNDONE}"), 20),
+            (format!("{DECLARE}; FETCH c; CREATE TABLE other (); FETCH c"), 18),
         ];
         for (holding, expected) in stories {
             assert_given(&fleet, &[(&holding, expected)]).await;
@@ -286,10 +286,15 @@ fn a_cursor_that_was_read_ahead_under_a_savepoint_gives_no_row_unclaimed() {
 #[test]
 fn skip_locked_gives_the_rows_of_a_span_that_was_undone() {
     whole_and_split(async |fleet| {
-        let lock = |id| format!("SELECT FROM jobs WHERE id >= {id} AND id < {id} + 1 FOR UPDATE;");
-        // A span has neither the first 128 locks nor those after the 256th, so the jobs must also come between.
-        for first in [2, 150] {
-            let locks = String::from_iter((first..=300).chain(2..first).map(lock));
+        let lock = |first: i32, last: i32| {
+            format!(
+                "SELECT FROM generate_series({first}, {last}) it,
+                LATERAL (SELECT FROM jobs WHERE id >= it AND id < it + 1 FOR UPDATE) one;"
+            )
+        };
+        // A span has neither the first 512 locks nor those after the 8,192nd, so the jobs must also come between.
+        for first in [2, 4500] {
+            let locks = lock(first, 9000) + &lock(2, first - 1);
             let holding =
                 format!("DELETE FROM jobs WHERE id = 1; SAVEPOINT s; {locks} ROLLBACK TO s");
             assert_given(&fleet, &[(&holding, 19)]).await;

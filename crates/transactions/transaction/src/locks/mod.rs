@@ -7,9 +7,11 @@
 //! leaves. A deadlock is a cycle of those pointers, found at the moment that it closes. It costs an
 //! abort only if nobody in it can jump a queue, give way, or read around a writer (`overtaking`).
 
+mod claimed;
 mod holders;
 mod listing;
 mod overtaking;
+mod ranges;
 mod savepoints;
 mod searches;
 mod stale;
@@ -24,9 +26,11 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use claimed::{Claimed, may_be_skipped};
 use holders::Holders;
 pub use listing::ListedLock;
 use overtaking::Overtaking;
+use ranges::Ranges;
 use savepoints::{Replaced, Serial};
 use stale::{REMOVED_AT_ONCE_MAX, Stale};
 pub(crate) use standing::Standing;
@@ -44,8 +48,10 @@ const UNSPANNED_MAX: usize = 512;
 const UNSPANNED_WEIGHT_MAX: usize = SPAN_WEIGHT / 2;
 /// A long key takes more memory.
 const KEY_BYTES_PER_WEIGHT: usize = 64;
-/// Ranges are searched one by one, so there may be far fewer of them.
+/// Ranges take longer to search, so there may be far fewer of them.
 const RANGE_WEIGHT: usize = 256;
+/// But a span of those that write or claim would keep SKIP LOCKED from the rows between. Unit tests want spans sooner.
+const CLAIMING_RANGE_WEIGHT: usize = if cfg!(test) { RANGE_WEIGHT } else { 8 };
 const CLAIMS_SEARCHED_MAX: usize = 1024;
 
 pub(crate) type Key = SmallVec<[u8; 32]>;
@@ -139,6 +145,8 @@ pub(crate) struct LockTable {
     /// In order of arrival.
     waiters: Vec<Waiter>,
     stale: Stale,
+    /// Of those that have had a span.
+    claimed: BTreeMap<GlobalTxnId, Claimed>,
     serial: Serial,
     /// UNDO-2.
     unused_table_locks: Vec<(GlobalTxnId, IndexId, Serial)>,
@@ -148,7 +156,7 @@ pub(crate) struct LockTable {
 #[derive(Default)]
 struct IndexLocks {
     keys: BTreeMap<Key, Holders>,
-    ranges: Vec<(GlobalTxnId, Access, KeyRange)>,
+    ranges: Ranges,
 }
 
 #[derive(Default)]
@@ -326,7 +334,7 @@ impl IndexLocks {
             Span::Range(range) => (None, Some(self.keys.range::<[u8], _>(range.bounds()))),
         };
         let keys = one.into_iter().chain(many.into_iter().flatten().map(|(_, holders)| holders));
-        let ranges = self.ranges.iter().filter(|(_, _, range)| claim.touches(range));
+        let ranges = self.ranges.near(claim).filter(|(_, _, range)| claim.touches(range));
         keys.flat_map(|it| it.against(claim.access))
             .chain(ranges.map(|&(owner, access, _)| (owner, access)))
     }
@@ -334,7 +342,7 @@ impl IndexLocks {
     fn holds(&self, owner: GlobalTxnId, claim: &LockRequest) -> bool {
         let enough =
             |holder: GlobalTxnId, access: Access| holder == owner && access.covers(claim.access);
-        let mut ranges = self.ranges.iter().filter(|it| enough(it.0, it.1)).map(|it| &it.2);
+        let mut ranges = self.ranges.near(claim).filter(|it| enough(it.0, it.1)).map(|it| &it.2);
         match &claim.span {
             Span::Range(wanted) => ranges.any(|range| range.covers(wanted)),
             Span::Key(key) => {
@@ -383,14 +391,15 @@ impl LockTable {
     ) -> Result<(), LockRequest> {
         self.sweep_if_released(owner);
         self.note_use(owner, &claim);
-        if self.holds(owner, &claim) {
-            return Ok(());
-        }
-        if self.stretch(owner, &claim) {
+        if self.holds(owner, &claim) || self.stretch(owner, &claim) {
+            self.note_absorbed(owner, &claim);
             return Ok(());
         }
         let claim = match self.weight(owner, claim.class()) {
-            WEIGHT_MAX.. => self.spanning(owner, claim),
+            WEIGHT_MAX.. => {
+                self.note_absorbed(owner, &claim);
+                self.spanning(owner, claim)
+            }
             _ => claim,
         };
         if self.blocker(owner, &claim, self.waiters.len()).is_some() {
@@ -454,7 +463,7 @@ impl LockTable {
             let held = holders.against(Access::EXISTS).filter(writes);
             held.map(move |(_, access)| (LockRequest::key(index, key, access).to_range(), access))
         });
-        let ranges = locks.ranges.iter().filter(|it| writes(&(it.0, it.1)) && it.2.overlaps(range));
+        let ranges = locks.ranges.overlapping(range).filter(|it| writes(&(it.0, it.1)));
         keys.chain(ranges.map(|it| (it.2.clone(), it.1))).take(CLAIMS_SEARCHED_MAX).collect()
     }
 
@@ -487,7 +496,7 @@ impl LockTable {
         let mut keys = locks.keys.range::<[u8], _>(range.bounds());
         let counts = |(holder, access)| claims(access) && !self.stale.is_released(holder);
         let key = keys.rfind(|(_, holders)| holders.against(Access::EXISTS).any(counts));
-        let ranges = locks.ranges.iter().filter(|it| claims(it.1) && it.2.overlaps(range));
+        let ranges = locks.ranges.overlapping(range).filter(|it| claims(it.1));
         let ends = ranges.map(|it| it.2.end.clone().unwrap_or(vec![u8::MAX]));
         ends.chain(key.map(|it| it.0.to_vec())).max()
     }
@@ -720,7 +729,8 @@ impl LockTable {
         if crosses_mark {
             let span = self.spanning(owner, claim.clone());
             if self.conflicting(owner, &span).next().is_none() {
-                return self.replace_with_span(owner, span);
+                self.replace_with_span(owner, span);
+                return self.note_absorbed(owner, &claim);
             }
         }
         let table_lock = claim.is_table_lock().then_some(claim.index);
@@ -737,7 +747,7 @@ impl LockTable {
         let locks = self.indexes.entry(claim.index).or_default();
         match &claim.span {
             Span::Key(key) => locks.keys.entry(key.clone()).or_default().add(owner, claim.access),
-            Span::Range(range) => locks.ranges.push((owner, claim.access, range.clone())),
+            Span::Range(range) => locks.ranges.add((owner, claim.access, range.clone())),
         }
         let holdings = self.holdings.entry(owner).or_default();
         match holdings.weights.iter_mut().find(|(class, _)| *class == claim.class()) {
@@ -763,6 +773,9 @@ impl LockTable {
         let holdings = self.holdings.entry(owner).or_default();
         let is_spannable = holdings.spannable(span.class());
         let claims = Vec::from_iter(holdings.claims.extract_if(.., |it| is_spannable(it)));
+        let claimed = self.claimed.entry(owner).or_default();
+        let own = claims.iter().skip(holdings.spanned.contains(&span.class()).into());
+        own.for_each(|it| claimed.note(it, it.serial));
         let left = || holdings.claims.iter().filter(|it| it.class() == span.class());
         let left_ranges = Vec::from_iter(left().filter_map(|it| match &it.span {
             Span::Key(_) => None,
@@ -775,7 +788,8 @@ impl LockTable {
             holdings.spanned.push(span.class());
         }
         self.remove(owner, claims, [span.class()]);
-        self.indexes.entry(span.index).or_default().ranges.extend(left_ranges);
+        let ranges = &mut self.indexes.entry(span.index).or_default().ranges;
+        left_ranges.into_iter().for_each(|it| ranges.add(it));
         self.record(owner, span);
         // To the front, where `stretch` finds it at once however much else the owner holds.
         self.holdings.entry(owner).or_default().claims.rotate_right(1);
@@ -804,11 +818,11 @@ impl LockTable {
             return false;
         }
         let ranges = &mut self.indexes.get_mut(&claim.index).expect("it has the span").ranges;
-        let listed = ranges.iter_mut().find(|it| (it.0, it.1) == (owner, access) && it.2 == *span);
-        let listed = &mut listed.expect("a claim that is held is in the table").2;
-        listed.end = Some(KeyRange::successor(key));
+        let mut listed = ranges.remove(owner, access, span);
+        listed.2.end = Some(KeyRange::successor(key));
         self.holdings.get_mut(&owner).expect("it holds the span").claims[place].span =
-            Span::Range(listed.clone());
+            Span::Range(listed.2.clone());
+        ranges.add(listed);
         true
     }
 
@@ -824,6 +838,7 @@ impl LockTable {
         let Some(Holdings { claims, weights, .. }) = self.holdings.remove(&owner) else { return };
         self.remove(owner, claims, weights.iter().map(|(class, _)| *class));
         self.stale.release(owner);
+        self.claimed.remove(&owner);
         self.unused_table_locks.retain(|it| it.0 != owner);
     }
 
@@ -835,8 +850,7 @@ impl LockTable {
         classes: impl IntoIterator<Item = Class>,
     ) {
         for (index, writes) in classes {
-            let ranges = &mut self.indexes.entry(index).or_default().ranges;
-            ranges.retain(|it| it.0 != owner || it.1.writes().is_empty() == writes);
+            self.indexes.entry(index).or_default().ranges.remove_all(owner, writes);
         }
         if claims.len() > REMOVED_AT_ONCE_MAX {
             return self.stale.add(owner, claims);
@@ -961,6 +975,10 @@ fn span_of<'a>(claim: &LockRequest, others: impl Iterator<Item = &'a LockRequest
 fn weight(claim: &LockRequest) -> usize {
     match &claim.span {
         Span::Key(key) => 1 + key.len() / KEY_BYTES_PER_WEIGHT,
+        Span::Range(KeyRange { start, end }) if claim.class().1 || may_be_skipped(claim.access) => {
+            CLAIMING_RANGE_WEIGHT
+                + (start.len() + end.as_ref().map_or(0, Vec::len)) / KEY_BYTES_PER_WEIGHT
+        }
         Span::Range(_) => RANGE_WEIGHT,
     }
 }

@@ -122,8 +122,10 @@ impl LockTable {
         savepoint: Savepoint,
         count: usize,
     ) -> Option<usize> {
-        let Holdings { claims, spanned, savepoints, .. } = self.holdings.get(&owner)?;
+        let savepoints = &self.holdings.get(&owner)?.savepoints;
         let savepoint = savepoints.get(savepoint.0 - 1).copied().unwrap_or_default();
+        self.forget_claims_since(owner, savepoint);
+        let Holdings { claims, spanned, .. } = &self.holdings[&owner];
         if let Some(place) = claims[..spanned.len()].iter().position(|it| it.serial > savepoint) {
             match self.stale.has_keys_of(owner) {
                 true => self.sweep_some_of(owner),
@@ -188,11 +190,7 @@ impl LockTable {
         let locks = self.indexes.entry(held.index).or_default();
         match &held.span {
             Span::Key(key) => locks.remove_key(owner, key, held.access),
-            Span::Range(range) => {
-                let is_it = |it: &(_, _, _)| (it.0, it.1, &it.2) == (owner, held.access, range);
-                let listed = locks.ranges.iter().position(is_it);
-                locks.ranges.remove(listed.expect("a claim that is held is in the table"));
-            }
+            Span::Range(range) => drop(locks.ranges.remove(owner, held.access, range)),
         }
         self.unused_table_locks.retain(|it| it.2 != held.serial);
         let read = LockRequest { access, ..held };

@@ -72,7 +72,7 @@ fn a_large_copy_is_checked_read_back_and_undone_as_a_small_one_is() {
 
     client.batch_execute("BEGIN; SAVEPOINT start").unwrap();
     for (bad, state) in
-        [(line(5), "23505"), ("170001,,,\n".into(), "23505"), ("x\n".into(), "22P04")]
+        [(line(5), "23505"), ("170001,,,\n".into(), "23505"), ("3\n".into(), "22P04")]
     {
         let data = lines(1..85_001) + &bad + &lines(85_001..86_000) + "later\n";
         let error = copy_in(client, statement, data.as_bytes()).unwrap_err();
@@ -277,7 +277,8 @@ fn a_rollback_to_a_savepoint_undoes_a_span_of_locks_however_many_came_before() {
     sql(&url, "INSERT INTO job SELECT generate_series(1, 14400)");
     let [kept, undone] = [1..=4800, 4801..=14400].map(lock_as_ranges);
     let mut client = connect(&url).unwrap();
-    client.batch_execute(&format!("BEGIN; {kept} SAVEPOINT s; {undone} ROLLBACK TO s")).unwrap();
+    client.batch_execute(&format!("BEGIN; {kept} SAVEPOINT s")).unwrap();
+    client.batch_execute(&format!("{undone} ROLLBACK TO s")).unwrap();
     assert_eq!(count_unclaimed(&url), "9600");
 }
 

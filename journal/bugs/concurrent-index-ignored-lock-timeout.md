@@ -20,3 +20,5 @@ The test that replaced the script is stricter: it has the same limits, and deman
 A second independent review attacked the telling apart, on real processes, whole and in three partitions, and found nothing. Behind short transactions the index was built: in one query with `COMMIT; BEGIN`, either `AND CHAIN` or an advisory lock,
 in a pipeline, and outside a block. Behind a long one 55P03 came after 1.3 to 1.4 s: whether it idled, kept writing, kept rolling back to a savepoint, was one statement, was the second of its query, or stood among short ones.
 Each case ran once, with no fault. Both tests of short transactions fail with the fix taken out.
+
+**Later.** With a `lock_timeout` of 1 ms the error once came after 1,254 ms. The leader ended each attempt by that timeout too, so its wait was too short for most surveys to see. Now only the gateway heeds it.

@@ -41,7 +41,10 @@ impl Worker<'_, '_, '_> {
     pub async fn work(&mut self, work: Work<'_>, then: Option<Then>) -> Result<Progress> {
         let (is_followed, then) = (then.is_none(), then.unwrap_or(Then::Stay));
         let commits = matches!(then, Then::Commit(_));
-        self.open.kv.set_lock_timeout(self.session.settings().timeout("lock_timeout"));
+        // The gateway times such a step's waits, and would miss one that ends at once.
+        let is_timed_here = !matches!(work, Work::DdlContinuation(..));
+        let lock_timeout = self.session.settings().timeout("lock_timeout");
+        self.open.kv.set_lock_timeout(lock_timeout.filter(|_| is_timed_here));
         self.open.kv.open_statement().await.map_err(kv_error)?;
         // Under a savepoint, READ ONLY could still be undone.
         // And an idempotency key is a row, which a transaction on a snapshot could not write.

@@ -2,6 +2,7 @@
 
 The reasons for the design, with what was tried and what failed. [bugs.md](bugs/early.md) has the bugs up to 371472b, [promise-checks.md](promise-checks.md) the runs of the
 checks, and [what-the-fixes-cost.md](what-the-fixes-cost.md) the price of what follows.
+[larkspur-measure.md](larkspur-measure.md) has the choices behind `make larkspur`.
 
 **Open** bugs are the README's [known issues](../docs/known-issues.md), worst first, each with its test. One of them has [a fix that was undone](bugs/salvage-forgot-a-drop.md). **Fixed** since 371472b are those below, worst kind first.
 Each file says how its bug showed, its cause, its fix, its test, its cost, and how the fix was attacked. Where a narrower case remains, it is among the known issues.

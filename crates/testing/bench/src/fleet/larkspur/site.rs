@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use procfs::{CurrentSI, KernelStats};
 use serde::Serialize;
 use tempfile::TempDir;
@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use super::judge::Verdict;
 use super::rig::Rig;
 use super::{Side, network, postgres, rookery};
-use crate::database::Database;
+use crate::database::{Database, Setback};
 use crate::disk::{Caps, Counts, Disk};
 use crate::fleet::roll::{Class, Tenant};
 use crate::fleet::shop::{self, Books, Teller};
@@ -28,6 +28,12 @@ use crate::report::MIB;
 /// How many tenants are filled, connected or audited at once, for each node.
 const AT_ONCE: usize = 24;
 const LARGE_FILLED_AT_ONCE: usize = 3;
+const RETRIES: u32 = 3;
+/// While loading. It is no limit, but bytes are counted only under a cap.
+const LOADING_MIB: u32 = 100_000;
+/// The load's compactions are over once the nodes write less in a second, or after so many seconds.
+const QUIET_BYTES: u64 = 2 << 20;
+const QUIET_SECONDS_MAX: u32 = 30;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(60);
 /// Short, so that an overloaded trial leaves little behind for the next.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -116,14 +122,34 @@ async fn at_once<T: Send + 'static>(
     Ok(done.into_iter().map(|it| it.1).collect())
 }
 
+/// Whether it is worth trying again, as it is when a busy server turns work away.
+fn is_transient(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|error| Setback::of(error) != Setback::Fatal)
+}
+
 async fn fill(tenant: Tenant, database: Database) -> Result<(Database, Arc<Books>)> {
-    let filling = async {
+    let mut attempts = 0;
+    loop {
         let client = database.connect_within(CONNECT_PATIENCE).await?;
-        shop::fill(&client, &tenant).await?;
-        Books::open(&client, &tenant).await
-    };
-    let books = filling.await.with_context(|| format!("fill {}", tenant.name))?;
-    Ok((database, Arc::new(books)))
+        let filled = shop::fill(&client, &tenant).and_then(|()| Books::open(&client, &tenant));
+        match filled.await.with_context(|| format!("fill {}", tenant.name)) {
+            Err(error) if is_transient(&error) && attempts < RETRIES => attempts += 1,
+            books => return Ok((database, Arc::new(books?))),
+        }
+    }
+}
+
+async fn audit(name: String, database: Database, books: Arc<Books>) -> Result<Vec<String>> {
+    let (mut attempts, mut wrong) = (0, Vec::new());
+    loop {
+        let client = database.connect_within(CONNECT_PATIENCE).await?;
+        match books.audit(&client, &mut wrong).await.with_context(|| format!("audit {name}")) {
+            Err(error) if is_transient(&error) && attempts < RETRIES => attempts += 1,
+            ended => {
+                return ended.map(|()| wrong.iter().map(|it| format!("{name}: {it}")).collect());
+            }
+        }
+    }
 }
 
 impl<'a> Site<'a> {
@@ -137,7 +163,7 @@ impl<'a> Site<'a> {
         let (shops, killed) = (Vec::new(), Vec::new());
         let mut site = Site { rig, cluster, tenants: tenants.to_vec(), shops, killed, _dir: dir };
         // Rookery learns its disk from how long flushes take, so that stays.
-        site.cap_disks(Caps::of_flushes(rig.shape.disk.flush_micros))?;
+        site.cap_disks(Caps { iops: 0, mib: LOADING_MIB, ..rig.shape.disk })?;
         let databases = match &site.cluster {
             Cluster::Rookery(cluster) => cluster.create(tenants)?,
             Cluster::Postgres(cluster) => cluster.create(tenants).await?,
@@ -158,15 +184,27 @@ impl<'a> Site<'a> {
         let filled = site.unless_a_node_ended(filled)?;
         site.shops.extend(filled);
         if let Cluster::Postgres(cluster) = &site.cluster {
-            site.cap_disks(Caps::default())?;
+            site.cap_disks(Caps { mib: LOADING_MIB, ..Caps::default() })?;
             cluster.tidy().await?;
         }
+        site.await_quiet().await?;
         site.cap_disks(rig.shape.disk)?;
         let [created, large, all] = [created, large_filled, began.elapsed()].map(|it| it.as_secs());
         eprintln!(
             "{side} on {nodes} nodes: tenants created after {created} s, the large ones filled after {large} s, all after {all} s"
         );
         Ok(site)
+    }
+
+    async fn await_quiet(&self) -> Result<()> {
+        for _ in 0..QUIET_SECONDS_MAX {
+            let before = self.read()?.disks.bytes;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            if self.read()?.disks.bytes - before < QUIET_BYTES {
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn unless_a_node_ended<T>(&mut self, result: Result<T>) -> Result<T> {
@@ -309,12 +347,7 @@ impl<'a> Site<'a> {
     pub async fn audit(mut self) -> Result<Vec<String>> {
         let names = self.tenants.iter().map(|it| it.name.clone());
         let audits =
-            names.zip(self.shops.iter().cloned()).map(async |(name, (database, books))| {
-                let mut wrong = Vec::new();
-                let client = database.connect_within(CONNECT_PATIENCE).await?;
-                books.audit(&client, &mut wrong).await.with_context(|| format!("audit {name}"))?;
-                Ok(Vec::from_iter(wrong.iter().map(|complaint| format!("{name}: {complaint}"))))
-            });
+            names.zip(self.shops.iter().cloned()).map(|(name, it)| audit(name, it.0, it.1));
         let began = Instant::now();
         let wrong = at_once(AT_ONCE * self.machines().len(), audits).await;
         eprintln!("  audited in {} s", began.elapsed().as_secs());

@@ -2,7 +2,7 @@
 
 **Problem.** Loads were three to eight times slower than PostgreSQL's. `rookery-bench load` times six shapes of load on both.
 A row took the leader's mutex twice, a lookup in the store, a place in a tree and several allocations, all on one thread, which
-then stood still while each 8 MiB was logged and applied. [docs/benchmarks.md](../docs/benchmarks.md) has the final figures.
+then stood still while each 8 MiB was logged and applied. [benchmark-runs.md](benchmark-runs.md) has the final figures.
 
 The steps below were timed once or twice each on otherwise idle virtual machines of 8 cores, which the client shared, with
 3 million rows. Runs there differ by a fifth. Each cell is seconds.

@@ -41,7 +41,7 @@ up to a quarter more by its size, and the disk's part of the limit is 33 ms, whe
 85% of the knee to 80%, so that nodes are filled no further than before. Part of the pattern was the benchmark's: the small documents
 together fitted in one memtable, and were overwritten before they were flushed.
 
-Those three mixes have thereby been fitted to, and three others replace them in [the figures](../docs/benchmarks.md).
+Those three mixes have thereby been fitted to, and three others replace them in [the figures](benchmark-runs.md).
 
 **A bad spell was learned as the disk.** On shared hosts one node had a knee of 1.3 MB a second, beside others' 1 GB. Three slow periods at its highest load
 were proof, and were kept for a day, during which nothing tested them. Waits that are too long at under half of the curve's knee are now believed only after ten

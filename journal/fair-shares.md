@@ -4,7 +4,7 @@
 sixteen scans took its neighbours' p99 from 14 ms to about a second, a bulk update did the same, and sixteen sorts
 took a node of 2 GiB to 5.9 GB. Yet a tenant that declared 200 tps and is alone must keep the whole machine, and a node
 does not know its capacity: that depends on the mix, and on the disks of the followers.
-[docs/shares.md](../docs/shares.md) has the rules, and [docs/benchmarks.md](../docs/benchmarks.md) all the runs.
+[docs/shares.md](../docs/shares.md) has the rules, and [benchmark-runs.md](benchmark-runs.md) all the runs.
 
 ## Rations
 Considered, and not built:

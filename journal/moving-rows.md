@@ -61,7 +61,7 @@ possible owners, an insert locks it at both, and a transaction whose old rows ha
 ones at the other partition. So most transactions cross partitions for as long as the move lasts. Copying
 behind the scenes and handing over at the end (the first option) would not have that. It was not built.
 
-p99 during a move over p99 before it, at about 2,000 transfers a second (docs/benchmarks.md has the setting):
+p99 during a move over p99 before it, at about 2,000 transfers a second ([benchmark-runs.md](benchmark-runs.md) has the setting):
 
 | | to 4 by hash | to 8 by family | to 1 |
 | --- | --- | --- | --- |

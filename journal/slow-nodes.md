@@ -23,7 +23,7 @@ A large leader stays if it would overload each of its followers; its small neigh
 
 **The directory stays.** Moving it would end the autopilot's term, and lose the verdict with it. It is slower where it is, and no commit waits for it.
 
-**Measured** in [the figures](../docs/benchmarks.md#packing). The first runs seemed to show that 19 to 97 tenants of other nodes suffered too. Part of that was the
+**Measured** in [the figures](benchmark-runs.md#packing). The first runs seemed to show that 19 to 97 tenants of other nodes suffered too. Part of that was the
 benchmark, which asked for leaders one by one and so counted some that had already been handed over as another node's. The worst of them also had twice the load.
 The warm-up was raised from 15 to 30 s in the same change (509c56b), which helps: a tenant that has yet to send anything is not handed over. With 15 s, 5, 1 and 0 of the node's own were late.
 

@@ -75,7 +75,7 @@ begins again whenever the row floats, because only a beginning can be sent on.
 **Two recipes were missing,** both found with `cuts market`, which the cutter had not been written for. An insert under
 an undeclared parent took a detour every time, since its new id is no argument. And so did an id that was sent as text and cast.
 
-The figures are in [docs/benchmarks.md](../docs/benchmarks.md).
+The figures are in [benchmark-runs.md](benchmark-runs.md).
 
 **Left as it is.** Ids are drawn at the home, which costs most inserts a round trip: that is the price of their order.
 An id that the client chose, or a new value of a unique column, is checked at other partitions, and no layout can

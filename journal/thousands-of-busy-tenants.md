@@ -1,7 +1,7 @@
 # One load over thousands of tenants
 
 **Problem.** The same commits, scattered over 9,000 tenants, should keep 85% of one tenant's throughput. `rookery-bench scatter`
-gave 70%, and a commit cost 414 µs of processor time against 251. **The aim is missed**; [docs/benchmarks.md](../docs/benchmarks.md)
+gave 70%, and a commit cost 414 µs of processor time against 251. **The aim is missed**; [benchmark-runs.md](benchmark-runs.md)
 has the final figures. Those here are single runs on an idle virtual machine: six cores for three nodes, two for 128 clients, a 2 ms flush.
 
 **Where it goes.** The two profiles were subtracted, symbol by symbol. No function accounts for more than 16 µs of the 200.

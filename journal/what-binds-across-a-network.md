@@ -31,7 +31,7 @@ concave in load. A node that led 900 tps was 45% busy and one with 5,000 was 65%
 transaction that is drawn from the mean says that no node has room.
 
 ## What is left at 60,000
-With load made even, 8 to 22 tenants are still over, where PostgreSQL has none ([the runs](../docs/benchmarks.md#the-main-job-on-separate-machines)). On the first balancer they were all large ones, and we guessed that they were those
+With load made even, 8 to 22 tenants are still over, where PostgreSQL has none ([the runs](benchmark-runs.md#the-main-job-on-separate-machines)). On the first balancer they were all large ones, and we guessed that they were those
 that it kept moving. With calmer thresholds it still moved leaders in most rounds, since a node's utilization wavers by 20 points or more, and 15 were over. We then guessed at compaction, and put RocksDB's
 threads in the idle scheduling class: 22. So the cause of the wavering is not known. A transaction takes twice as long as PostgreSQL's at the median, so the same spell costs it more of the limit. In the first of those runs the
 first ten seconds were the worst, as one node's backlog from the warm-up drained.

@@ -37,5 +37,8 @@ A second user for each password, which is what people do on PostgreSQL, would ha
 **The audit log is each node's own.** In the directory it would survive a disk, but would cost every call a commit, let a stranger fill the control plane, and be silent
 about `fleet forget`, which is used when the directory is down. So it is files on each node, gathered when they are read.
 
+**A panic's message stays out of the log** if it was put together while running, since it may quote a tenant's row. Its place is logged. `ROOKERY_LOG_PANIC_TEXT` puts
+the message back, for debugging on one's own data.
+
 **Were the tests able to fail?** Ten checks were switched off at once (the scope, read-only, revocation twice, the server's proof, the
 rebuke, the umask, retirement, the demand for TLS, and renewal), and 12 of the 18 attacks then got through.

@@ -49,6 +49,9 @@ pub struct Restore {
 
 #[derive(Args)]
 pub struct Schedule {
+    // Backups are off until this is given, since only the operator knows a place that outlives the
+    // cluster. They undo a `DROP TABLE` or the loss of all disks, which replicas cannot; that gain
+    // has no figure. Turn them on before a cluster holds data that matters. See journal/backups.md.
     /// A directory that every node sees, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PLACE")]
     to: Option<String>,
@@ -58,6 +61,9 @@ pub struct Schedule {
     /// How many of each database's backups stay, besides all younger than COUNT periods [at first: 7]
     #[arg(long, value_name = "COUNT")]
     keep: Option<u32>,
+    // Off by default, since a cluster cannot tell that it is not a copy, and a copy would remove
+    // its original's backups. It frees the room of the earlier backups, which was not measured.
+    // Give it once, on the original. See journal/bugs/copy-removes-its-originals-backups.md.
     /// Let --keep remove the backups from before all nodes were moved or rebooted. Never on a test bed
     #[arg(long)]
     adopt: bool,

@@ -15,7 +15,9 @@ use tracing_subscriber::prelude::*;
 /// Overridden by `ROOKERY_LOG`, which is written like `RUST_LOG`.
 /// The log engine warns of "corruption" at the end of its last file after every restart.
 const FILTER: &str = "warn,rookery=info,raft_engine=error";
-/// For whoever is hunting a bug on data of their own.
+/// Set to anything, it logs a panic's whole message, and not only its place. That helps to find a
+/// bug, and has no figure. It is off because a message can quote a tenant's rows. Turn it on only
+/// for data of your own. See journal/whom-to-trust.md.
 const PANIC_TEXT_VARIABLE: &str = "ROOKERY_LOG_PANIC_TEXT";
 
 #[derive(Clone, Copy, ValueEnum)]

@@ -41,6 +41,9 @@ pub struct Options {
     join: Vec<String>,
     #[command(flatten)]
     secret: SecretFile,
+    // Off by default, since a node cannot find out what fails with it. With zones, a commit
+    // survives the loss of a whole zone, and without them only that of one node. No effect on speed
+    // was measured. Turn it on wherever machines share a rack or a site. See journal/zones.md.
     /// What fails together with this node, such as a rack. Replicas go to different zones
     #[arg(long)]
     zone: Option<String>,
@@ -59,6 +62,11 @@ pub struct Options {
     /// The HOST:PORT in databases' URLs, such as a load balancer's [default: this node's]
     #[arg(long, value_name = "ADDRESS")]
     public_address: Option<String>,
+    // Off by default, since it needs a delegated zone, port 53, and clients that reach every node.
+    // It saves the hop to the leader: a transaction of two writes takes 6 round trips in a row, and
+    // not 8 or 9. A slow node then slows only the tenants that it leads. Turn it on for any real
+    // fleet, as `make larkspur` does. See journal/names-that-follow-leaders.md, and
+    // journal/fewer-trips.md for the counts.
     /// Be a name server for this zone, in which each database's host leads to its leader. Give every node the same
     #[arg(long, value_name = "ZONE", value_parser = parse_dns_zone)]
     dns_zone: Option<String>,
@@ -68,12 +76,19 @@ pub struct Options {
     /// The address at which clients reach this node, for DNS answers [default: that of --advertise]
     #[arg(long, value_name = "IP", requires = "dns_zone")]
     sql_advertise: Option<IpAddr>,
+    // Off by default, since only the operator has a certificate that clients trust. With one,
+    // drivers can verify the server, and SQL from other machines must use TLS. The gain is in
+    // safety, and was not measured. Turn it on before clients connect over a network that others
+    // share. See journal/whom-to-trust.md.
     /// The certificate chain that clients are shown, in PEM. It is read again when it changes [default: a self-signed one]
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_chain: Option<PathBuf>,
     /// The private key of --tls-chain, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_chain")]
     tls_key: Option<PathBuf>,
+    // Wider scopes, here and in `plain_api`, are off because they expose rows and tokens on the
+    // wire. They admit clients that have no TLS; a gain in speed was not measured for clients.
+    // Widen one only on a network that you trust. See journal/whom-to-trust.md.
     /// Who may use SQL without TLS: nobody, machine (this one), private (networks) or anyone
     /// [default: private, or machine with --tls-chain]
     #[arg(long, value_name = "WHO")]
@@ -81,12 +96,22 @@ pub struct Options {
     /// Who may use the API without TLS, likewise
     #[arg(long, value_name = "WHO", default_value = "machine")]
     plain_api: AddressScope,
+    // Off by default, since whoever is named here can claim any address. Without it all clients of
+    // a balancer have its address, and wait in line with one that guesses passwords. That gain was
+    // not measured. Turn it on for a balancer that hides its clients' addresses. See
+    // journal/limits-that-lock-nobody-out.md.
     /// The IP addresses of load balancers that name their clients by the PROXY protocol, version 2
     #[arg(long, value_name = "ADDRESSES", value_delimiter = ',')]
     proxies: Vec<IpAddr>,
+    // Off by default, since it only slows the node. It lets one machine stand in for a cloud's
+    // disks: with fsync=2ms, a small write to the log took 2.13 to 2.18 ms. Turn it on for
+    // benchmarks and tests. See journal/simulated-disk.md.
     /// Simulate a slower disk, such as fsync=2ms,iops=500,mib=100
     #[arg(long, value_name = "SPEC")]
     disk: Option<DiskSpec>,
+    // Off by default, since it only slows the node. It shows the round trips that loopback hides: a
+    // lone read took 2.3 of them, where an outside measurement gave 2.1. Turn it on for benchmarks
+    // and tests. See journal/simulated-latency.md.
     /// Simulate a network: add this round trip, such as 1ms, to every connection. Give every node the same
     #[arg(long, value_name = "TIME", value_parser = parse_round_trip)]
     rtt: Option<Duration>,

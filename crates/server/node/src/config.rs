@@ -12,6 +12,8 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// What operators call this machine. By default, its advertised address.
     pub name: Option<String>,
+    /// What fails together with this node. This and the other fields that are off by default are
+    /// explained at the options that set them, in `cli/src/node.rs`.
     pub zone: Option<String>,
     /// Holds the same on every node of a cluster. Whoever knows that is a node.
     pub secret_file: PathBuf,
@@ -27,6 +29,7 @@ pub struct Config {
     pub api_listen: SocketAddr,
     /// The `HOST:PORT` in customers' URLs. By default, the shared SQL port, or else this node's own.
     pub public_address: Option<String>,
+    /// Saves most statements a hop, and needs a delegated zone: see `--dns-zone`.
     pub dns: Option<Dns>,
     /// In a local cluster, the ports that every node listens on at once.
     pub shared: Option<SharedPorts>,

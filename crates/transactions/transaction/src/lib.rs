@@ -21,7 +21,8 @@
 //! A transaction that spans partitions has a [`LocalTransaction`] at each. This crate keeps what a
 //! partition must know of it (`anchor_guard`, `prepared`), and knows nothing of how they are reached.
 //!
-//! A writer of a hot row need not wait for the last one's flush (`early_release`), unless its tenant is split.
+//! A writer of a hot row need not wait for the last one's flush (`early_release`). In a split
+//! tenant that holds only at the transaction's anchor.
 
 mod ahead;
 mod anchor_guard;

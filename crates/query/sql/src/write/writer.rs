@@ -2,7 +2,7 @@
 //!
 //! W1. A key that must be unique is read with the write lock that inserting it needs.
 //! W2. An update logs only the cells that it sets, and holds read locks on every column that
-//!     shares an index, a constraint or a generated column with them (DESIGN.md, H6). Its
+//!     shares an index, a constraint or a generated column with them (ARCHITECTURE.md, H6). Its
 //!     [`Change`] names them before the row is first read, so no lock is upgraded.
 //! W3. An update that sets a column of the row's key owns every column, since it may move them.
 //!     It takes the row's existence only if it does: generated SQL often sets a key to itself,
@@ -343,7 +343,7 @@ impl TableWriter {
     }
 
     /// Adds the failing row to an update's error. The client will see every column of it, so the
-    /// others are locked and read now (DESIGN.md, R3).
+    /// others are locked and read now (ARCHITECTURE.md, R3).
     async fn explain(
         &self,
         context: &mut Context<'_>,

@@ -70,6 +70,10 @@ pub enum Command {
     /// Say whether connections are retired when the database's leader moves, so that pools follow it
     Connections {
         name: String,
+        // `always` brought every pool that was tried to the leader (HikariCP to 83%), which saves
+        // each statement a round trip. It is off because applications saw 163 errors in 138,000
+        // requests. Turn it on for one that retries after 57P01. See
+        // journal/retiring-connections.md.
         /// auto: if their pools absorb that. always: even if the application then sees SQLSTATE 57P01
         #[arg(long, value_name = "auto|off|always", value_parser = parse_policy)]
         retire: RetirePolicy,
@@ -98,6 +102,11 @@ pub enum Command {
         /// Call off the one that is under way, and keep the present layout
         #[arg(long, conflicts_with_all = ["partitions", "by", "layout"])]
         cancel: bool,
+        // `workload` commits 1.7 to 3.7 times as much as `hash`, for under half the CPU
+        // (docs/benchmarks.md). It is not the default because its result depends on recent traffic:
+        // with no trace it can only guess from the schema. Choose it for any database that has been
+        // in typical use, as the autopilot does. See journal/cutting.md and
+        // journal/cheap-split-transactions.md.
         /// How to choose the partition of each row
         #[arg(long, default_value = "hash")]
         by: By,

@@ -74,6 +74,8 @@ pub struct ShapeOptions {
     /// The port of all databases. The API and the nodes take those above it [default: 6543]
     #[arg(long)]
     port: Option<u16>,
+    // This, `dns_zone`, `disk` and `rtt` are off by default. They become options of each node, and
+    // `node::Options` says what each gains, when to turn it on, and where the journal has it.
     /// Deal the nodes out over this many zones
     #[arg(long, value_name = "COUNT")]
     zones: Option<NonZeroU16>,

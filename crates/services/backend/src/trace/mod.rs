@@ -4,7 +4,7 @@
 //!     it one in so many, chosen by chance. The others pay for one atomic load and one draw.
 //! T2. Traces are bounded for each tenant and for the node, and the oldest part goes first.
 //! T3. An idle tenant's trace is dropped: soon if it is too short to cut from, and else in minutes.
-//!     One sweeper sees to that, and runs only while there are traces (DESIGN.md, R8).
+//!     One sweeper sees to that, and runs only while there are traces (ARCHITECTURE.md, R8).
 //! T4. A trace holds keys. It is never logged or stored, and leaves only to be cut.
 
 mod outline;

@@ -23,7 +23,7 @@ one node of each cell.
 The obvious order is to claim the name at the root and then create the tenant in its cell. But a creation that is
 held up on its way can then arrive after its claim was released and taken by another cell. So the *directory*
 claims, inside the transaction that holds the name's lock, and every request to the root bears a number drawn under
-that lock (`directory/root/deeds.rs`). A claim that is left over does no harm, so nothing has to clean up.
+that lock (`directory/root/name_ownership.rs`). A claim that is left over does no harm, so nothing has to clean up.
 
 ## How a gateway reaches another cell
 - *Pipe the connection to a node of the tenant's cell.* A node then needs one link for each cell. But nine in ten

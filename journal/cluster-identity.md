@@ -33,4 +33,4 @@ kept across restarts. It ends when a node at one of those addresses is linked to
 A copy that is told to join its original does so. That is a second run of one node, which is not this file's subject.
 
 ## Damage
-A node with a bad block may hold the last sound copy of every other block. So it starts over only on its peers' word: see [bug-rot-empties-the-cluster.md](bugs/rot-empties-the-cluster.md).
+A node with a bad block may hold the last sound copy of every other block. So it starts over only on its peers' word: see [rot-empties-the-cluster.md](bugs/rot-empties-the-cluster.md).

@@ -23,7 +23,7 @@ queues, caches and pushed-down work, and nothing compared the two on anything bu
 - SQLsmith and SQLancer were not used. The first checks no answers. The second compares a database
   with itself, needs a JVM, and knows nothing of layouts.
 
-**What it found** is in [bugs.md](bugs/early.md). The first run differed on 24 of 30 seeds, all from one bug
+**What it found** is in [bugs/early.md](bugs/early.md). The first run differed on 24 of 30 seeds, all from one bug
 that committed undone writes. I had expected wrong rows from the planner, from outer joins and
 correlated subqueries above all. There were none. Every bug was at a seam: between a savepoint and a
 commit, or between a commit's acknowledgement and its application.

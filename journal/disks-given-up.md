@@ -14,7 +14,7 @@ ended, and a commit was lost. And nothing but `fleet forget` ended it, so a powe
 3. In each partition's log, by removing the voter. That wakes every sleeping group, and needs the leader that the wait is keeping from us.
 4. On the peers' disks: a replica believes a bar only if another member reports it too, and a bar can be lifted.
 
-**Decision.** The fourth. The rules are BAR-1 to BAR-5 in `multiraft/src/quarantines.rs`, and P8 to P10 in `recall.rs`. Bars are one small
+**Decision.** The fourth. The rules are BAR-1 to BAR-5 in `multiraft/src/quarantines.rs`, and P8 to P10 in `rejoin.rs`. Bars are one small
 record per node, whatever the number of groups, and nothing in them needs the directory.
 
 **Our first design was wrong** in assuming that a forgotten node restarts, and so must speak to every member before it takes part. One that was
@@ -31,7 +31,7 @@ or a second restart would make a copy look sound. A snapshot of a volume shows n
 people to run it. Now the last voter is *salvaged* (`multiraft/src/host/salvage.rs`). We thought of letting forgotten voters vote and acknowledge by proxy, which
 would keep every change in the log. But they may return, with other committed entries at the same indexes, before they have been removed. So the survivor leaps to a position
 that they cannot have reached, as the only member. That leap would also make the true members of a partition erase themselves, if the survivor had merely missed its own removal,
-so every node of the cell is asked first. Two losses in the midst of a swap leave two voters and no majority: see [bug-salvage-left-out-moves.md](bugs/salvage-left-out-moves.md).
+so every node of the cell is asked first. Two losses in the midst of a swap leave two voters and no majority: see [salvage-left-out-moves.md](bugs/salvage-left-out-moves.md).
 
 ## Two holes that a second reader closed
 **A salvaged directory may lack its newest tenants.** Their nodes then erased them as orphans, and the sequence drew their ids again. Refusing to salvage a directory

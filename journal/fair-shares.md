@@ -51,7 +51,7 @@ Worst p99 in ms, 10 s each, on a shared machine at a load of 80 to 110, where th
   beside the flood. At 0.2 and 10 it had 40 and 39, in alternating runs, and the flood got 6,600 and 4,100 tps for 5,200 and 5,400.
   The second build also had 25 minutes of other commits in it.
 - **Yielding did not yield.** A task that wakes itself keeps tokio's thread from its sockets for 61 turns. `Env::wake_later`.
-- **Turns deadlocked** on calls to the same node; see [bugs.md](bugs/early.md).
+- **Turns deadlocked** on calls to the same node; see [bugs/early.md](bugs/early.md).
 - **A wrong guess:** that a flood would be the worst neighbour. Its 256 connections bound the queue that it makes, and small
   tenants stayed at 25 ms or less with no protection. Nor did a storm of logins hurt. Long statements did.
 - **Another:** that compaction was what a bulk update's neighbours waited for. With the store's threads at a lower priority the order

@@ -8,7 +8,7 @@ volume shows nothing. Commits were lost in silence, and their last copies erased
 Which cluster a disk belongs to is in [cluster-identity.md](cluster-identity.md).
 
 ## The design
-The code has the rules in full: RUN-1 to 6 in `multiraft/src/runs.rs`, P9 to P14 in `recall.rs`, and ASIDE-1 to 4 in `host/aside.rs`.
+The code has the rules in full: RUN-1 to 6 in `multiraft/src/runs.rs`, P9 to P14 in `rejoin.rs`, and ASIDE-1 to 4 in `host/aside.rs`.
 
 1. **A disk is current, unproved or old.** It is current if this run made it, has caught up on it, or was given proof. A single replica is also
    current once it has recalled and owes nothing.
@@ -90,6 +90,6 @@ are drawn afterwards differ without saying which is the original. The two could 
 
 **Attacked.** An independent review read the code, and ran real processes under a load that checked every read: two processes of one node while any one or two of the four were frozen, and
 minutes of power cuts, rolling restarts, kills in mid-start, and single old or empty disks. None lost a commit or needed a person. Other cases broke it in four ways:
-[bug-trace-of-an-old-disk-was-not-used.md](bugs/trace-of-an-old-disk-was-not-used.md) (two), [bug-upgrade-lost-a-forget.md](bugs/upgrade-lost-a-forget.md) and
-[bug-succeeded-peer-never-expired.md](bugs/succeeded-peer-never-expired.md). Both arguments stand. The first rules out a fix for fleets of every size, not for five nodes alone, where five replicas would do.
+[trace-of-an-old-disk-was-not-used.md](bugs/trace-of-an-old-disk-was-not-used.md) (two), [upgrade-lost-a-forget.md](bugs/upgrade-lost-a-forget.md) and
+[succeeded-peer-never-expired.md](bugs/succeeded-peer-never-expired.md). Both arguments stand. The first rules out a fix for fleets of every size, not for five nodes alone, where five replicas would do.
 The second covered less than the code lost. Two changed tests had become weaker, and are strict again: the simulator forgot a disk on any node's complaint, even after mere kills, and the model had no power cuts left.

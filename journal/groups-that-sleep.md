@@ -30,5 +30,5 @@ began, even if its leader is deposed meanwhile.
 
 **Wrong guesses.** That a group would always be woken by somebody when it mattered. The simulator
 found several that were not: a move whose leader fell asleep, a removed replica that never heard of
-it, a founder whose invitations were lost. Each is in `bugs.md`. Nodes now also compare notes every
+it, a founder whose invitations were lost. Each is in [bugs/early.md](bugs/early.md). Nodes now also compare notes every
 half minute, which is the safety net that timers are in textbook Raft.

@@ -16,7 +16,7 @@ The first two were rejected by these arguments, not by measurement. The rules ar
 
 SKIP LOCKED must never wait, and any lock on the range can. So it looks with `Access::UNLOCKED`,
 tries each row's lock, and skips a row that has changed meanwhile. Its search is validated before the commit:
-see [bug-skip-locked-phantoms.md](bugs/skip-locked-phantoms.md).
+see [skip-locked-phantoms.md](bugs/skip-locked-phantoms.md).
 
 ## What it measures
 Eight clients ran 25 transactions each of twelve patterns, with and without a secondary index:

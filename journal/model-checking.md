@@ -29,7 +29,7 @@ steps of the report. `make regressions` takes each fix out again:
 | not doing so beside a copied disk | 475 | copy; commit without one; restart on the copy; empty the other holder; read |
 
 **It found two new ones,** both in serving after a zone is lost, and neither a wrong answer: a replaced leader that would not vote for a new
-member, and a lost answer to a snapshot. [bugs.md](bugs/early.md) has them. The simulator cannot see either, since it allows a partition far longer to recover.
+member, and a lost answer to a snapshot. [bugs/early.md](bugs/early.md) has them. The simulator cannot see either, since it allows a partition far longer to recover.
 
 **What `make model` covers.** Each scenario has one write, and up to one further election (two for the first). None failed at 7a1dbf3.
 

@@ -33,12 +33,12 @@ so one that is too much for any cell does not tour them. New tenants go to the c
 
 ## What the checks showed
 - The first 147 seeds of `cells` found two bugs, and the next 800 two more. An independent sweep found a fifth. All are in
-  `bugs.md`, and none gave a wrong answer.
+  [bugs/early.md](bugs/early.md), and none gave a wrong answer.
 - **A wrong guess.** I took R4 and R5 to be all that depended on the directory's identity. But a split's order bore a number from the
   directory's own terms, so a tenant that came to a younger cell could not be split. Chaos met the same bug within a minute.
 - Each of the seven planted bugs was found: five within seven seeds, the missing search for far members at seed 22, and the
   disowned partitions at seed 137.
 - Chaos on twelve nodes in two cells, for 317 s: 24 kinds of fault, 103 passages, 116 splits and merges, 270,000 commits, and no broken promise.
 - Another run, of 277 s, failed: a node was never up again, since it waited for lost disks about partitions that no tenant had. That fits the
-  retired partitions of `bugs.md`, whose mend it lacked. With the mend, the same seed passed but ended one fault short of the one that had failed,
+  retired partitions of [bugs/early.md](bugs/early.md), whose mend it lacked. With the mend, the same seed passed but ended one fault short of the one that had failed,
   and 17 faults of only the kinds involved, with 34 passages, passed too.

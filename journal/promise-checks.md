@@ -2,7 +2,7 @@
 
 `docs/promises.md` says what is promised and what checks it. This is the record of the long runs of
 `rookery-bench chaos`, failures included, in order. They were made by someone who had not written the
-code under test, though the fixes that they led to are that person's. `bugs.md` has each finding.
+code under test, though the fixes that they led to are that person's. [bugs/early.md](bugs/early.md) has each finding.
 
 Every run had splits, merges, moves and schema changes going on. A seed fixes the faults, and not how
 the processes interleave. Transactions are those attempted; about four in five commit, and most of the
@@ -119,7 +119,7 @@ All ran one build, from before the fixes for that failure and for a node that a 
 ## The checks at 321501b and d39a64a
 Made with new seeds and the shipped build settings, by someone who had written neither the product nor the tests, but who then wrote three of
 the fixes. No run was repeated on the same build. **None gave a wrong answer or lost a commit, except one seed before these:** 63500474, in which
-`IF NOT EXISTS` had locked nothing. d39a64a has the fix for that, and otherwise the same server. [bugs.md](bugs/early.md) has every failure.
+`IF NOT EXISTS` had locked nothing. d39a64a has the fix for that, and otherwise the same server. [bugs/early.md](bugs/early.md) has every failure.
 
 | | 321501b | d39a64a |
 | --- | --- | --- |
@@ -243,7 +243,7 @@ as in seed 505362098, so they may be one bug. Seeds 879637120 and 3412912853, wh
 
 ## The check repeated after those fixes
 On the code of 421d864, with new seeds, by a second checker who had written none of it. The five seeds that failed above pass now, though changed code can change a schedule.
-**No run lost a commit or gave a wrong answer in SQL, but six failed,** and [bugs.md](bugs/early.md) has each.
+**No run lost a commit or gave a wrong answer in SQL, but six failed,** and [bugs/early.md](bugs/early.md) has each.
 
 | run | volume | outcome |
 | --- | --- | --- |
@@ -260,7 +260,7 @@ change, to when a node is `up`, has had only `make test`.
 
 ## The check after reconciling
 On 4225e90 with the change that became 1511c95, built as it is shipped. The checker wrote none of it. Seeds were new, from 800,000,000, and no failed run
-was repeated but to read its trace. **No run lost a commit or gave a wrong answer. Three seeds stalled,** so the aim of no failure is missed. [bugs.md](bugs/early.md#still-open) has their causes.
+was repeated but to read its trace. **No run lost a commit or gave a wrong answer. Three seeds stalled,** so the aim of no failure is missed. [bugs/early.md](bugs/early.md#still-open) has their causes.
 
 | run | volume | outcome |
 | --- | --- | --- |
@@ -408,7 +408,7 @@ To see whether such an insert is ever refused and yet applied, two more runs sen
 **Not searched:** splits that the autopilot makes for strain (it only cut again), a real S3 server, a directory for backups that fills or hangs, and cuts of single links between cells.
 
 ## The long checks at f7406d8
-They had not been run since most of the fixes in [bugs.md](bugs/early.md). They ran side by side on 32 cores that others were using for builds, at a load average of 40 to 145, so the times and latencies say little.
+They had not been run since most of the fixes in [bugs/early.md](bugs/early.md). They ran side by side on 32 cores that others were using for builds, at a load average of 40 to 145, so the times and latencies say little.
 
 | check | commit | took | outcome |
 | --- | --- | --- | --- |
@@ -668,7 +668,7 @@ There were 3,387,727 transactions and 3,032 faults and orders. Other work shared
 
 **`no-recovery`: a node that returned on an old disk waited for "the latest disks" of itself,** after `stale-forget` and after `killall-restore`. Every database served meanwhile, and its rows were right.
 Both times that node had been the one left by a `wipe-two-forget`, under two minutes before, and had then salvaged one more partition by itself, as it does [one that no record lists](bugs/unlisted-replica-kept-a-node-down.md).
-Such a partition keeps its one voter, which on an old disk waits for an operator (P13 in `recall.rs`). The logs do not name the partition. In the first run a database was dropped between the two deaths; in the third, 4 s before the first.
+Such a partition keeps its one voter, which on an old disk waits for an operator (P13 in `rejoin.rs`). The logs do not name the partition. In the first run a database was dropped between the two deaths; in the third, 4 s before the first.
 With no load, a drop between the deaths and then an old disk showed it in three runs of three, and in neither of two without the drop. A restart did not help, and the `fleet forget` that the node advises did ([test](../tests/known-issues/replicas/dropped_replica_keeps_an_old_disk_from_being_up.py)).
 Those two clusters had no further fault, so their rows were not read again after a last restart of all nodes.
 

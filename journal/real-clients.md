@@ -18,7 +18,7 @@ through a shared fixture: one `inet` column failed all of `queries`. None of the
 - asyncpg prepares a statement again after a change of its table only if the error names the C function that
   PostgreSQL raises it in. The error now has that field.
 - `pg_dump --format=custom` reads `pg_shseclabel`, which the plain format does not. Only the plain one had been tried.
-- On a split tenant, Django's `test_nested_commit_rollback` saw a rolled-back row commit (see `bugs.md`).
+- On a split tenant, Django's `test_nested_commit_rollback` saw a rolled-back row commit (see [bugs/early.md](bugs/early.md)).
 
 **What is accepted and does nothing.** GIN and BRIN indexes can only make a query faster, and are in most
 real dumps. Refusing them fails the restore; building them is a project. They are kept in the schema, and have

@@ -32,7 +32,7 @@ optimised binaries. In the others `sql` and `function` were optimised less. Each
 A few attacks were added or mended between the runs. In the second, ten trials in a row had a quiet p99 of 23 to 178 ms.
 
 **What it found, beyond the issue's list.** [Large rows](large-rows.md). Half a row sent before an error, and the cost of freeing locks
-([bugs.md](bugs/early.md)). Clients evicted from the lobby without a word. Eight tenants, each running up no debt, who together stopped a node for 5 s with
+([bugs/early.md](bugs/early.md)). Clients evicted from the lobby without a word. Eight tenants, each running up no debt, who together stopped a node for 5 s with
 small changes of their schemas. And two things that showed only once the report said *when* the slowest payment was due:
 
 - *At 0.0 s.* A node learned that it had a crowd at its watch's next round, up to 50 ms after the offender's first statements. It now

@@ -26,7 +26,7 @@ peak, and one long poll stalled its sockets. It was removed in 0b38c50. The othe
   to take the lock, to test it and to free it. With 256 clients that is 8 KiB, last written by another core.
 - A batch of commits freed all its locks in one critical section, long enough to put everyone to sleep.
 
-**The cure.** What seldom changes is read from atomics (`bulletin.rs`). Readers of a crowded key lie in a
+**The cure.** What seldom changes is read from atomics (`atomics.rs`). Readers of a crowded key lie in a
 tree that other readers do not walk (`locks/holders.rs`). Commits free their locks one at a time, just after the
 view is swapped, which is safe since holding a lock longer always is. And a thread spins before it sleeps.
 

@@ -15,4 +15,4 @@ their last commit under different builds disagree, so that their tenant is woken
 
 **Attacked.** An independent review read every use of the revision: each is for equality, and it is zero only before the first change, but for a chance of one in 2^64.
 Whole and split databases that had changed since a backup by the build of format 1 got a new one after the upgrade, and then none while unchanged. The backups'
-ids did come round again: see [bug-backup-after-a-rollback-is-removed.md](backup-after-a-rollback-is-removed.md).
+ids did come round again: see [backup-after-a-rollback-is-removed.md](backup-after-a-rollback-is-removed.md).

@@ -15,6 +15,6 @@ backup holds. An open transaction takes up a new size at its next step, its comm
 
 **Attacked.** An independent review shrank databases under open, staged and chained transactions and a `COPY`, and committed eight at once that each fitted alone, whole and split. One case got through: a single long statement that commits
 by itself never has a next step, and stored 20 MB in a size of 1 kB. A resize now tells each partition's leader, and a step that outlasts one takes up the new size
-(`transaction/src/resizes.rs`, `a_statement_that_outlasts_a_resize_commits_only_within_the_new_size`). So a resize wakes the database, and waits a moment for a partition that has no leader. A leader that it cannot reach is not told.
+([since removed](../resize-is-one-write.md), with its test). So a resize wakes the database, and waits a moment for a partition that has no leader. A leader that it cannot reach is not told.
 
 A second review shrank a database under a query of two statements, a block and `CREATE TABLE AS`, whole and split. Each got 53100.

@@ -15,4 +15,4 @@ Decoding a catalog forgets a foreign key without a parent, for databases that we
 
 **Attacked.** An independent review backed up and restored two split tenants with a temporary enum in columns, indexes, a predicate, an INCLUDE list and a materialized
 view, and read, wrote and dumped the copies. Nothing failed. A `regclass` default that names a temporary table comes back as a number. It also found that `DROP TABLE` was
-not stopped by such a default or check; see [bug-named-relation-could-be-dropped.md](named-relation-could-be-dropped.md).
+not stopped by such a default or check; see [named-relation-could-be-dropped.md](named-relation-could-be-dropped.md).

@@ -17,4 +17,4 @@ it runs on the log or the store, it refuses links to earlier builds and they ref
 
 **Attacked.** An independent review upgraded clusters of the last build of format 1, one cell after SIGTERM and two after SIGKILL, with whole and split databases, large
 values and backups. Checksums of all rows were the same, also after restoring old and new backups. The earlier build then refused every disk and a new backup, and
-changed no file. `tests/formats/next.patch` no longer applied after a later change, and is mended.
+changed no file. The patch that `make upgrade` then used no longer applied after a later change, and is mended.

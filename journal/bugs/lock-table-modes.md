@@ -12,4 +12,4 @@ So each holder of the first write-locks any one of 56 columns, and the second re
 **Cost.** A 57th explicit holder of `ROW EXCLUSIVE` waits, and two that have waited together may get the lock one after the other. A holder of `ROW SHARE` or `ROW EXCLUSIVE` counts as a writer in a move. `ACCESS SHARE`, and any mode in a
 read-only transaction, still gives way and reads on in a snapshot.
 
-**Attacked.** An independent review read the modes against PostgreSQL's table, and tried them beside SKIP LOCKED. That took a lock on the table for a claim on every row: see [bug-skip-locked-unclaimed-rows.md](skip-locked-unclaimed-rows.md).
+**Attacked.** An independent review read the modes against PostgreSQL's table, and tried them beside SKIP LOCKED. That took a lock on the table for a claim on every row: see [skip-locked-unclaimed-rows.md](skip-locked-unclaimed-rows.md).

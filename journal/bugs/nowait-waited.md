@@ -12,4 +12,4 @@ same locks as one that waits.
 **Cost.** Where PostgreSQL gives rows past another's uncommitted insert, this is 55P03. One more request between nodes, `Op::TryLockRange`. Not measured.
 
 **Attacked.** An independent review saw `nowait.slt` wait until it was stopped on a build without the fix. Lone sessions ran 4,700 `NOWAIT` and `SKIP LOCKED` queries straight after their own commits and rollbacks, during 19 splits and merges, and
-none failed or skipped. With stalled disks one did: see [bug-answered-commit-counted-as-a-claim.md](answered-commit-counted-as-a-claim.md).
+none failed or skipped. With stalled disks one did: see [answered-commit-counted-as-a-claim.md](answered-commit-counted-as-a-claim.md).

@@ -21,4 +21,4 @@ directory's first change of leader, ids have 12 or 13 digits, and a larger one i
 
 **Attacked.** An independent review read where the nonce comes from (creations, new passwords, splits, restores, passages), and searched for code that orders by id. In the simulator, splits and passages went on across a salvage
 of the directory. Databases of 371472b were only read about. It found that `db show` listed partitions by id, so that the home need no longer be first. They are now listed by age
-(`the_home_is_shown_first_whatever_ids_the_other_partitions_have`). And a block that is on record did not keep a lost database from being erased: see `bug-mirror-outlives-a-loss.md`.
+(`the_home_is_shown_first_whatever_ids_the_other_partitions_have`). And a block that is on record did not keep a lost database from being erased: see [mirror-outlives-a-loss.md](mirror-outlives-a-loss.md).

@@ -20,7 +20,7 @@ seconds and a survivor that is put back to an older disk. Its partitions are the
 each creation flushes three stores; not measured. A page of the feed has one more field.
 
 **Attacked.** An independent review salvaged either cell's directory during and after a passage, had forgotten nodes return, and cut the power, all in the simulator. It found and fixed:
-- `bug-mirror-outlives-a-loss.md`, `bug-salvage-takes-back-a-database.md` and `bug-charter-is-removed.md`.
+- [mirror-outlives-a-loss.md](mirror-outlives-a-loss.md), [salvage-takes-back-a-database.md](salvage-takes-back-a-database.md) and [charter-is-removed.md](charter-is-removed.md).
 - A replica of the directory that lagged with its links up left a new database in no flushed mirror. The leader now waits up to 20 ms for every replica to have the log before it hands out a page with tenants,
   and has the mirrors flushed otherwise (`a_database_that_a_lagging_replica_of_the_directory_missed_is_listed_again_after_a_power_cut`). The cost is not measured.
 - The test of the power cut passed without the flush, since a crash in the simulator often keeps what was not flushed. It now runs twelve seeds, and fails without it.

@@ -4,7 +4,7 @@
 
 **Cause.** [The second count](commit-raced-a-shrinking.md) was a task in that node's memory.
 
-**Fix.** The commit that records a customer's smaller size also records the former one, until somebody has counted (`control/src/directory/shrinking.rs`). The steward counts too, and gives the former size back if the database has outgrown the new one.
+**Fix.** The commit that records a customer's smaller size also records the former one, until somebody has counted ([since removed](../resize-is-one-write.md)). The steward counts too, and gives the former size back if the database has outgrown the new one.
 A further resize by the customer keeps the record, and the database changes no cell meanwhile.
 
 **Test.** `a_shrinking_is_counted_again_though_the_node_that_took_the_call_crashes`.

@@ -21,4 +21,4 @@ the search would now see it. One that was pinned before a search has not changed
 read-locks the table. Not measured.
 
 **Attacked.** An independent review ran 180 stories on real processes, whole (with 62 columns) and split, with and without an index. They crossed searches (repeated, by key, in a cursor, around undone and failed writes) with later
-cascades, upserts, changes of key and DDL, some under savepoints. No own write hid a phantom, but another lock did: see [bug-answered-commit-counted-as-a-claim.md](answered-commit-counted-as-a-claim.md).
+cascades, upserts, changes of key and DDL, some under savepoints. No own write hid a phantom, but another lock did: see [answered-commit-counted-as-a-claim.md](answered-commit-counted-as-a-claim.md).

@@ -4,7 +4,7 @@
 
 **Cause.** The search takes no lock, and nothing checked it later.
 
-**Fix.** A lock on the range would make workers wait for each other. So the search is validated (`execute/search.rs`): its range
+**Fix.** A lock on the range would make workers wait for each other. So the search is validated (`execute/search/mod.rs`): its range
 is read again around later statements, and once the transaction has all its locks. A row that it should have found, and that
 nobody has claimed, is a 40001. By itself that aborted half the takes of a queue with two busy producers, if batches were not full
 or jobs had priorities. So an insert into a range that has just been searched now waits for the searcher, for half a second at
@@ -20,4 +20,4 @@ get 40001 in those two cases.
 **Attacked.** An independent review tried the excuses that validation accepts, and two let a phantom commit. Another's lock on a *range*, even an empty one, excused every row that anybody put there later. Now only a lock on the
 entry itself does, so a bulk write that was under way can cost a worker a 40001. And the transaction's own lock on one column excused another's change to the rest. It now counts only if it bears on the searched columns. Both are in the test.
 
-What it left open is in [bug-skip-locked-own-writes.md](skip-locked-own-writes.md).
+What it left open is in [skip-locked-own-writes.md](skip-locked-own-writes.md).

@@ -19,4 +19,4 @@ a foreign key has locked is given, where PostgreSQL skips it. One more request b
 rows: SKIP LOCKED now goes past that lock, or waits for `EXCLUSIVE`. And a worker that skipped a floating row kept the locks that it had taken at the partitions before the row's own, so others went on skipping it. The row's partition is now
 found and asked first, which costs a round trip (`skip_locked_keeps_no_lock_on_a_row_that_it_has_skipped`).
 
-What it left open, and wide tables, are in [bug-skip-locked-unpicked-rows.md](skip-locked-unpicked-rows.md).
+What it left open, and wide tables, are in [skip-locked-unpicked-rows.md](skip-locked-unpicked-rows.md).

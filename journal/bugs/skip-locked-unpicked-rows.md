@@ -14,7 +14,7 @@ first looks without locks for how far that is. It then locks and reads that stre
 **Cost.** Columns share lock bits from the 60th, where they did from the 64th. Two transactions that each fail to match one row, and then write it, now deadlock with 40001 where they took turns. Across partitions, a row that
 fails its test and a `LIMIT ... FOR UPDATE` each cost a round trip. One more request between nodes, `Op::Unclaim`. Not measured.
 
-What this left is in [bug-cursor-read-ahead.md](cursor-read-ahead.md) and [bug-undone-locks-stayed.md](undone-locks-stayed.md).
+What this left is in [cursor-read-ahead.md](cursor-read-ahead.md) and [undone-locks-stayed.md](undone-locks-stayed.md).
 
 **Attacked.** An independent review compared with PostgreSQL which rows stay locked after 25 statements that test a row twice, or lock or write it and then fail to match it, whole and split. No claim was lost. One waits where
 PostgreSQL gives rows, as documented: `LIMIT` over a sort of rows found by key. Eight kinds of queue with six workers, one of 69 columns, gave no job twice and had no new error. Loans and copied rows were only read.

@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, whole rows in casts, null tests, JSON and windows after ADD, DROP and
-RENAME. No difference, but for the dump: see [bug-dumped-views.md](dumped-views.md).
+RENAME. No difference, but for the dump: see [dumped-views.md](dumped-views.md).

@@ -15,7 +15,7 @@ use serde_bytes::ByteBuf;
 
 use crate::apply::Applier;
 use crate::message::Chunk;
-use crate::record::Record;
+use crate::record::{Record, Standing};
 use crate::state::{Generation, Prefix};
 use crate::{Members, Position, State, View};
 
@@ -129,8 +129,15 @@ impl Job {
             }
             Work::Erase(partition) => {
                 let mut batch = StoreBatch::default();
-                Prefix::partition(partition).erase(&mut batch);
-                store.write(batch).map(|()| Outcome::Erased(partition))?
+                let prefix = Prefix::partition(partition);
+                prefix.erase(&mut batch);
+                store.write(batch)?;
+                let tombstone = log.record(GroupId(partition.0));
+                let tombstone = tombstone.and_then(|it| format::decode::<Record>(&it).ok());
+                if tombstone.is_some_and(|it| it.standing == Standing::Dropped) {
+                    store.shred(prefix.bytes()..&prefix.end());
+                }
+                Outcome::Erased(partition)
             }
             Work::ReadEntries(partition, indexes) => {
                 // They may have been truncated meanwhile, and Raft will then ask for a snapshot.

@@ -17,6 +17,7 @@ pub(crate) mod reserve;
 mod rows;
 mod scrub;
 mod seal;
+mod shred;
 mod store;
 mod temporary;
 

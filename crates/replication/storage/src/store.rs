@@ -37,6 +37,9 @@ pub trait Store: Send + Sync + 'static {
     /// Durably keeps what `fill` writes in a file beside the store, which only a person deletes.
     fn set_aside(&self, name: &str, fill: &mut Fill<'_>) -> Result<()>;
 
+    /// Has a range that was just deleted leave the files soon, and the log's dropped entries with it.
+    fn shred(&self, _keys: Range<&[u8]>) {}
+
     /// Whether a bulk write should wait. If it went on, every writer would soon have to.
     fn is_behind(&self) -> bool {
         false

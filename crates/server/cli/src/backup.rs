@@ -11,7 +11,7 @@ use rookery_control::api::{
 use ureq::http::{Method, StatusCode};
 
 use crate::client::Client;
-use crate::db::{drop_database, parse_size};
+use crate::db::{dropped, parse_size};
 use crate::output::{Output, or_dash, size, spinner, table};
 
 #[derive(Args)]
@@ -113,7 +113,7 @@ impl Restore {
             let _spinner = spinner(format!("restoring {name}"));
             created.database = await_chore(client, &name)?;
             if created.database.restoring {
-                drop_database(client, &name)?;
+                dropped::purge(client, &name, Some(created.database.id))?;
                 bail!("{name} was not restored: {}", created.database.failure.unwrap_or_default());
             }
         }

@@ -146,17 +146,29 @@ impl Client {
         send(&self.connect()?, &request, REPLY_TIMEOUT)
     }
 
+    /// For a call about the database with this id, which may have been dropped. `query` needs no escaping.
+    pub fn call_for<T: DeserializeOwned>(
+        &self,
+        id: &str,
+        method: Method,
+        path: &[&str],
+        query: &str,
+    ) -> Result<T, Error> {
+        let mut request = self.request(method, path, &());
+        *request.uri_mut() = format!("{}{query}", request.uri()).parse().expect("it is escaped");
+        self.repeat(with_id(request, id))
+    }
+
     /// Has a change name the database that it is for, so that it reaches no later one of that name,
     /// wherever it is held up.
-    fn pin(&self, mut request: Request<Vec<u8>>, path: &[&str]) -> Result<Request<Vec<u8>>, Error> {
+    fn pin(&self, request: Request<Vec<u8>>, path: &[&str]) -> Result<Request<Vec<u8>>, Error> {
         if let (false, ["databases", name, ..]) = (request.method().is_safe(), path) {
             let id = match self.get::<Database>(&["databases", name, "state"]) {
                 // It is sent all the same, for the audit log, and then fits no database.
                 Err(error) if error.has_status(StatusCode::NOT_FOUND) => String::new(),
                 found => found?.id,
             };
-            let tag = format!("\"{}\"", escape(&id)).parse().expect("it is escaped");
-            request.headers_mut().insert(header::IF_MATCH, tag);
+            return Ok(with_id(request, &id));
         }
         Ok(request)
     }
@@ -224,6 +236,12 @@ impl Client {
             .body(body)
             .expect("the URL was checked, and all else is escaped")
     }
+}
+
+fn with_id(mut request: Request<Vec<u8>>, id: &str) -> Request<Vec<u8>> {
+    let tag = format!("\"{}\"", escape(id)).parse().expect("it is escaped");
+    request.headers_mut().insert(header::IF_MATCH, tag);
+    request
 }
 
 fn send<T: DeserializeOwned>(

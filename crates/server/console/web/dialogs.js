@@ -149,9 +149,10 @@ export function DropDialog({ database: { name }, onClose }) {
   }
   return html`
     <${Modal} onClose=${onClose}>
-      <${Form} title="Drop ${name}" verb="Drop for good" tone="primary dangerous"
+      <${Form} title="Drop ${name}" verb="Drop" tone="primary dangerous"
         act=${drop} onCancel=${onClose}>
-        <p>All its rows are deleted, and this cannot be undone.</p>
+        <p>Its sessions end now, and its rows are erased in a day.
+          Until then <code>rookery db undrop ${name}</code> brings it back.</p>
         <${Field} name="name" label="Type its name to confirm" autofocus />
       <//>
     <//>`;

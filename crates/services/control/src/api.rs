@@ -211,6 +211,33 @@ pub struct Database {
     pub failure: Option<String>,
 }
 
+/// A database that has been dropped, and can be brought back.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct DroppedDatabase {
+    #[serde(flatten)]
+    pub database: Database,
+    pub held_bytes: u64,
+    pub dropped_unix_seconds: i64,
+    /// It is purged soon after this. That is later if the cluster is down meanwhile.
+    pub expires_unix_seconds: i64,
+    /// Its customer's dropped databases take too much room, and this one is purged as soon as that
+    /// customer creates or resizes a database.
+    pub surplus: bool,
+}
+
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
+pub struct DropQuery {
+    /// Erase it now, even if it has been dropped already. That needs its `id` in `If-Match`.
+    #[serde(default)]
+    pub purge: bool,
+}
+
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
+pub struct DroppedQuery {
+    /// Only those that had this name.
+    pub name: Option<String>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct CreatedDatabase {
     /// The only time that the password is told.

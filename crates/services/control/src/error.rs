@@ -36,11 +36,28 @@ pub enum Error {
     /// The caller meant another database than the one that has this name now.
     #[error("{0}")]
     Mismatch(String),
+    /// The caller must say by its id which database it means.
+    #[error("{0}")]
+    Unidentified(String),
 }
 
 impl Error {
     pub(crate) fn no_database(name: &str) -> Error {
         Error::NotFound(format!("there is no database {name:?}; `rookery db list` names them"))
+    }
+
+    pub(crate) fn not_dropped(name: &str) -> Error {
+        Error::NotFound(format!(
+            "there is no database {name:?} to bring back: it was not dropped, is not yours, or has \
+             been purged; `rookery db list --dropped` names those that are kept"
+        ))
+    }
+
+    pub(crate) fn name_taken(name: &str) -> Error {
+        Error::Refused(format!(
+            "the name {name:?} has been taken since, and another database of that name already \
+             exists; drop that first, and then name this one with `--id`"
+        ))
     }
 
     pub(crate) fn not_for_customers() -> Error {

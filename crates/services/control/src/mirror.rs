@@ -61,6 +61,8 @@ pub struct Mirror {
 pub struct State {
     /// Those that this cell is responsible for.
     pub tenants: BTreeMap<Arc<str>, Arc<TenantRecord>>,
+    /// Those of `tenants` that have been dropped, and are kept.
+    dropped: BTreeMap<Arc<str>, Arc<TenantRecord>>,
     /// Those that are arriving, and those that are leaving and no longer among `tenants`.
     pub passages: BTreeMap<Arc<str>, Arc<TenantRecord>>,
     /// Those of `tenants` on which the steward has begun something.
@@ -101,12 +103,19 @@ impl State {
 
     fn remove_tenant(&mut self, name: &str) -> Option<Arc<TenantRecord>> {
         self.restless.remove(name);
+        self.dropped.remove(name);
         let former = self.passages.remove(name).or(self.tenants.remove(name))?;
         if !self.labels.is_empty() {
             self.labels.remove(&Label::of(&former));
         }
         former.partitions.iter().for_each(|partition| _ = self.own.remove(&partition.id));
         Some(former)
+    }
+
+    fn own_dropped(&self) -> impl Iterator<Item = PartitionId> {
+        let dropped = self.dropped.values().chain(self.departures().filter(|it| it.is_dropped()));
+        let partitions = dropped.flat_map(|record| &record.partitions).map(|it| it.id);
+        partitions.filter(|id| self.own.contains_key(id))
     }
 
     fn departures(&self) -> impl Iterator<Item = &Arc<TenantRecord>> {
@@ -130,7 +139,11 @@ impl State {
         if record.leaving_for().is_none() {
             self.restless
                 .extend(record.is_restless().then(|| (record.name.clone(), record.clone())));
-            self.labels.extend(owner.has_names.then(|| (Label::of(&record), record.name.clone())));
+            if record.is_dropped() {
+                self.dropped.insert(record.name.clone(), record.clone());
+            } else if owner.has_names {
+                self.labels.insert(Label::of(&record), record.name.clone());
+            }
             self.tenants.insert(record.name.clone(), record);
         }
         former
@@ -210,6 +223,7 @@ impl Mirror {
             .load(Keyspace::Mirror)?
             .into_iter()
             .for_each(|change| state.apply(change, &owner));
+        cluster.refuse_sessions(state.own_dropped().collect());
         let (waiters, queue) = mpsc::channel(WAITERS_MAX);
         let env = cluster.env().clone();
         let mirror = Arc::new(Mirror {
@@ -236,8 +250,9 @@ impl Mirror {
         self.state.read()
     }
 
+    /// Never one that has been dropped, whatever `name` is.
     pub fn tenant(&self, name: &str) -> Option<Arc<TenantRecord>> {
-        self.read().tenants.get(name).cloned()
+        self.read().tenants.get(name).filter(|it| !it.is_dropped()).cloned()
     }
 
     pub fn labelled(&self, label: Label) -> Option<Arc<TenantRecord>> {
@@ -245,7 +260,7 @@ impl Mirror {
         state.tenants.get(state.labels.get(&label)?).cloned()
     }
 
-    /// Even of a tenant that is leaving.
+    /// Even of a tenant that is leaving, or is dropped.
     pub fn record(&self, name: &str) -> Option<Arc<TenantRecord>> {
         let state = self.read();
         state.tenants.get(name).or(state.passages.get(name)).cloned()
@@ -263,6 +278,15 @@ impl Mirror {
     /// Every tenant in order of name, to be gone through without holding up the gateways.
     pub fn tenants(&self) -> Vec<Arc<TenantRecord>> {
         self.read().tenants.values().cloned().collect()
+    }
+
+    /// The same without those that have been dropped, which only need their replicas looked after.
+    pub fn served(&self) -> Vec<Arc<TenantRecord>> {
+        self.read().tenants.values().filter(|it| !it.is_dropped()).cloned().collect()
+    }
+
+    pub fn dropped(&self) -> Vec<Arc<TenantRecord>> {
+        self.read().dropped.values().cloned().collect()
     }
 
     /// Everything here and how far it reaches, if that is past `beyond`.
@@ -465,6 +489,7 @@ impl Mirror {
         }
         changes.into_iter().for_each(|change| state.apply(change, &self.owner));
         state.cursor = cursor;
+        self.cluster.refuse_sessions(state.own_dropped().collect());
         self.generation.fetch_add(1, Ordering::Release);
         if suspends {
             self.suspensions.notify_one();

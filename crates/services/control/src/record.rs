@@ -24,6 +24,14 @@ const HOLD: Duration = Duration::from_secs(3600);
 pub const CUSTOMER_QUOTA_DEFAULT: Totals =
     Totals { databases: 100, size_bytes: 1_000_000_000_000, tps: 10_000 };
 
+/// No name that a customer can give has it.
+const DROPPED_MARK: char = '~';
+
+/// What a tenant is called while it is dropped (DROP-1).
+pub fn dropped_name(name: &str, id: TenantId) -> String {
+    format!("{name}{DROPPED_MARK}{id}")
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantRecord {
     pub name: Arc<str>,
@@ -97,6 +105,16 @@ impl TenantRecord {
     /// from its former self before any password is checked.
     pub fn user(&self) -> String {
         self.id.to_string()
+    }
+
+    /// Whether it is only kept so that it can be brought back.
+    pub fn is_dropped(&self) -> bool {
+        self.name.contains(DROPPED_MARK)
+    }
+
+    /// Its name, or the one that it had until it was dropped.
+    pub fn given_name(&self) -> &str {
+        self.name.split_once(DROPPED_MARK).map_or(&self.name, |(given, _)| given)
     }
 
     pub fn account(&self) -> Account {

@@ -279,11 +279,11 @@ impl Tenants {
         Some(Tenant { is_suspended: tenant.is_suspended || seen.is_suspended, ..tenant })
     }
 
-    /// `nodes` are those that the tenant may be on, and that may be far. One that is half restored is not there.
+    /// `nodes` are those that the tenant may be on, and that may be far. One that is half restored or dropped is not there.
     fn describe(&self, record: &TenantRecord, nodes: &[NodeInfo]) -> Option<Tenant> {
         nodes.iter().for_each(|node| self.agent.cluster.network().introduce(node));
         let verifiers = record.former_verifiers.iter().chain([&record.verifier]);
-        (!record.is_restoring()).then(|| Tenant {
+        (!record.is_restoring() && !record.is_dropped()).then(|| Tenant {
             name: record.name.to_string(),
             account: record.account(),
             home: record.home().id,

@@ -349,8 +349,11 @@ impl Api {
         Ok(serde_json::from_value(self.show(name)?["partitions"][0].take())?)
     }
 
+    /// For good, so that a long run leaves nothing on the disks.
     pub fn drop_database(&self, name: &str) -> Result<()> {
-        let request = self.agent.delete(format!("{}/{name}", self.databases));
+        let state = self.show(&format!("{name}/state"))?;
+        let request = self.agent.delete(format!("{}/{name}?purge=true", self.databases));
+        let request = request.header("if-match", state["id"].as_str().unwrap_or_default());
         decode::<serde_json::Value>(request.header("authorization", &self.authorization).call()?)
             .map(drop)
     }

@@ -3,6 +3,7 @@
 //! The address and the verdict follow their payloads instead of leading them, so that adding them
 //! to a buffer with room to spare copies nothing.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -103,6 +104,7 @@ impl Verdict {
 struct LeaderDispatch {
     cluster: Arc<Cluster>,
     service: Arc<dyn LeaderService>,
+    is_for_sessions: bool,
 }
 
 #[async_trait]
@@ -115,6 +117,13 @@ impl Service for LeaderDispatch {
         if knock == RequestMode::Bootstrap {
             self.cluster.found(partition, &request);
             return Verdict::Answered(Bytes::new()).seal();
+        }
+        // What continues finds its transaction ended, and may have a snapshot to give back.
+        if self.is_for_sessions
+            && knock == RequestMode::Fresh
+            && self.cluster.refusing.read().contains(&partition)
+        {
+            return Verdict::Gone.seal();
         }
         let pressing = knock == RequestMode::Continuing || self.service.serves_while_draining();
         match self.cluster.find_leader(partition, knock, pressing).await {
@@ -133,7 +142,19 @@ impl Service for LeaderDispatch {
 impl Cluster {
     /// Passes requests for `id` to `service`, for the partitions that this node leads.
     pub fn serve(self: &Arc<Self>, id: ServiceId, service: Arc<dyn LeaderService>) {
-        self.network.serve(id, Arc::new(LeaderDispatch { cluster: self.clone(), service }));
+        let (cluster, is_for_sessions) = (self.clone(), id == ServiceId::Backend);
+        self.network.serve(id, Arc::new(LeaderDispatch { cluster, service, is_for_sessions }));
+    }
+
+    /// Ends the transactions of these partitions, and tells sessions that they are gone, until a call
+    /// leaves them out. So a gateway that has yet to hear of a drop commits nothing.
+    pub fn refuse_sessions(&self, partitions: BTreeSet<PartitionId>) {
+        let former = std::mem::replace(&mut *self.refusing.write(), partitions.clone());
+        for &partition in partitions.difference(&former) {
+            if self.leader(partition).is_some() {
+                self.tell(Event::StepDown { partition });
+            }
+        }
     }
 
     async fn find_leader(

@@ -66,6 +66,8 @@ pub struct Cluster {
     former_leaders: Mutex<BTreeMap<PartitionId, Vec<Weak<Leader>>>>,
     /// Requests that wait at this node for a partition's leader to be known.
     waiting: Mutex<BTreeMap<PartitionId, Vec<oneshot::Sender<dispatch::Found>>>>,
+    /// The partitions of tenants that have been dropped, and are kept.
+    refusing: RwLock<BTreeSet<PartitionId>>,
     witnessed: RwLock<FxHashMap<PartitionId, u64>>,
     routes: router::Routes,
     call_lost: Notify,
@@ -99,6 +101,7 @@ impl Cluster {
             leaders: RwLock::default(),
             former_leaders: Mutex::default(),
             waiting: Mutex::default(),
+            refusing: RwLock::default(),
             witnessed: RwLock::default(),
             routes: router::Routes::default(),
             call_lost: Notify::new(),

@@ -93,6 +93,10 @@ pub enum Event {
         partition: PartitionId,
         transferees: Vec<NodeId>,
     },
+    /// Ends this node's term as the partition's leader, and every transaction of that term.
+    StepDown {
+        partition: PartitionId,
+    },
     Destroy {
         partition: PartitionId,
         /// The last list that any node is known to have had, or an empty one (ASIDE-4).
@@ -339,6 +343,7 @@ impl Host {
             Event::HandOver { partition, transferees } => {
                 self.with(partition, |replica, out| replica.hand_over(&transferees, out));
             }
+            Event::StepDown { partition } => self.with(partition, Replica::step_down),
             Event::Members { partition, members } => {
                 self.deliver(partition, Input::Members(*members))
             }

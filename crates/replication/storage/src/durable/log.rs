@@ -12,6 +12,7 @@
 //! D6. A read that fails beside `reclaim` proves nothing, and is repeated after it.
 //! D7. The engine copies the entries of old files before it gives those up. So `reclaim` waits while
 //!     most of the log was appended since entries were last dropped: the next truncation frees that uncopied.
+//! D8. When it is made to, the engine gives files up without regard to a write that is under way. So none is.
 //!
 //! If a sync fails, the engine panics, and the node must exit. The engine also caches the block
 //! that each thread read last, by its position alone: one thread must not read from two logs.
@@ -23,6 +24,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use raft_engine::env::FileSystem;
+use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use rustc_hash::FxHashMap;
 
@@ -175,6 +177,29 @@ impl<F: FileSystem> DurableLog<F> {
     fn awaits_truncation(&self) -> bool {
         let twice_bytes = 2 * self.appended_bytes.load(Ordering::Relaxed);
         twice_bytes > self.options.total_bytes && twice_bytes > self.queue_bytes()[0]
+    }
+
+    /// All that [`DurableLog::rewrite`] may have to copy.
+    pub fn file_bytes(&self) -> u64 {
+        self.queue_bytes().iter().sum()
+    }
+
+    /// Copies what is needed to new files, and deletes the old ones with every entry that was dropped
+    /// before the call. Writes wait only while files are opened and closed.
+    pub fn rewrite(&self) -> Result<()> {
+        /// The engine's number for the step that copies, after which it would give files up (D8).
+        const COPYING: u64 = 2;
+        let (_reclaiming, purger) = (self.reclaiming.lock(), self.engine.purge_manager());
+        let begin_new_files = || {
+            let _writing = self.writing.lock(); // D8
+            purger.must_purge_all_stale();
+            self.engine.file_span(LogQueue::Append).1 - 1
+        };
+        purger.must_rewrite_append_queue(Some(begin_new_files()), Some(COPYING));
+        begin_new_files();
+        purger.must_rewrite_rewrite_queue();
+        self.commit(LogBatch::default())?; // D4
+        self.delete_unneeded_files()
     }
 
     fn delete_unneeded_files(&self) -> Result<()> {

@@ -105,6 +105,7 @@ impl Reserve {
     pub fn keep(&self) {
         std::thread::scope(|scope| {
             scope.spawn(|| self.keep_tidy());
+            scope.spawn(|| self.keep_shredding());
             loop {
                 let began = Instant::now();
                 let (least, most) = MEASURING_PAUSE.into_inner();
@@ -133,6 +134,33 @@ impl Reserve {
         let files = fs::read_dir(self.directory.join("store")).into_iter().flatten().flatten();
         let tables = files.filter(|it| it.path().extension().is_some_and(|it| it == "sst"));
         tables.filter_map(|it| it.metadata().ok()).map(|it| it.len()).sum()
+    }
+
+    fn keep_shredding(&self) {
+        loop {
+            let began = Instant::now();
+            if let Err(error) = self.shred() {
+                tracing::warn!(%error, "purged rows are still in some files");
+            }
+            std::thread::sleep(reclaim::DELAY.max(began.elapsed() * REST_FACTOR));
+        }
+    }
+
+    /// Rewrites the files that hold purged ranges, if there is room to (`shred.rs`).
+    pub(crate) fn shred(&self) -> crate::Result<()> {
+        let has_room = |bytes| self.store.room().is_none_or(|it| it.spare_bytes >= bytes as i64);
+        let ranges = self.store.ready_to_shred();
+        if ranges.is_empty() || !has_room(0) {
+            return Ok(());
+        }
+        self.store.flush()?;
+        ranges.iter().for_each(|range| self.store.rewrite(range));
+        // What is in the files of new writes is copied twice.
+        if has_room(2 * self.log.file_bytes()) {
+            self.log.rewrite()?;
+            self.store.to_shred.remove_first(ranges.len())?;
+        }
+        Ok(())
     }
 
     /// The log and the store drop what is dead only as more is written, and on a full disk little is.

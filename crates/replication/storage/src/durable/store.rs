@@ -20,13 +20,15 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rocksdb::{
-    BlockBasedOptions, Cache, CompactOptions, DB, DBCompressionType, DataBlockIndexType, ErrorKind,
-    InfoLogger, LogLevel, MergeOperands, Options, ReadOptions, ReadTier, WriteBatch, WriteOptions,
+    BlockBasedOptions, BottommostLevelCompaction, Cache, CompactOptions, DB, DBCompressionType,
+    DataBlockIndexType, ErrorKind, InfoLogger, LogLevel, MergeOperands, Options, ReadOptions,
+    ReadTier, WriteBatch, WriteOptions,
 };
 
 use super::reclaim::{self, Reclaimer};
 use super::reserve::Footprint;
 use super::rows::{Advice, RowCache, WriteNumber};
+use super::shred::Backlog;
 use super::temporary::TemporaryFiles;
 use super::{Progress, StorageOptions, damaged};
 use crate::disk::Disk;
@@ -73,6 +75,7 @@ pub struct DurableStore {
     room: Mutex<Option<Room>>,
     temporary_files: Arc<TemporaryFiles>,
     damage_file: PathBuf,
+    pub(super) to_shred: Backlog,
 }
 
 struct Shared {
@@ -159,6 +162,7 @@ impl DurableStore {
             room: Mutex::default(),
             temporary_files: TemporaryFiles::new(directory),
             damage_file,
+            to_shred: Backlog::open(directory),
         })
     }
 
@@ -204,6 +208,23 @@ impl DurableStore {
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
         self.shared.db.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
+    }
+
+    /// Those that can be compacted away now.
+    pub(super) fn ready_to_shred(&self) -> Vec<Range<Vec<u8>>> {
+        let has_snapshots = self.count(c"rocksdb.num-snapshots") > 0;
+        let oldest = has_snapshots.then(|| self.count(c"rocksdb.oldest-snapshot-sequence"));
+        let mut ranges = self.to_shred.ready(oldest);
+        ranges.retain(|_| self.known_damage().is_none()); // S4
+        ranges
+    }
+
+    /// Rewrites every file that has keys of this range. It blocks.
+    pub(super) fn rewrite(&self, keys: &Range<Vec<u8>>) {
+        let mut options = CompactOptions::default();
+        options.set_exclusive_manual_compaction(false);
+        options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
+        self.shared.db.compact_range_opt(Some(&keys.start), Some(&keys.end), &options);
     }
 
     fn count(&self, property: &CStr) -> u64 {
@@ -399,6 +420,11 @@ impl Store for DurableStore {
 
     fn set_aside(&self, name: &str, fill: &mut crate::Fill<'_>) -> Result<()> {
         super::aside::keep(self.shared.db.path(), name, fill)
+    }
+
+    fn shred(&self, keys: Range<&[u8]>) {
+        let sequence = self.shared.db.latest_sequence_number();
+        self.to_shred.add(keys.start.to_vec()..keys.end.to_vec(), sequence);
     }
 
     fn room(&self) -> Option<Room> {

@@ -170,6 +170,37 @@ fn reads_succeed_while_their_entries_are_being_moved() {
 }
 
 #[test]
+fn a_rewrite_beside_writes_keeps_what_is_needed_and_no_byte_of_an_erased_group() {
+    let directory = tempfile::tempdir().unwrap();
+    let log = open(directory.path(), DefaultFileSystem, true).unwrap();
+    log.write(vec![append(1, 1..20, b"idle"), append(3, 1..5, b"a secret")]).unwrap();
+    log.rewrite().unwrap();
+    log.write(vec![append(3, 5..9, b"a secret")]).unwrap();
+    log.write(vec![LogWrite::Erase { group: GroupId(3) }, record(3, "gone")]).unwrap();
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            (1..300).for_each(|it| log.write(vec![append(2, it..it + 1, &[0; 900])]).unwrap());
+        });
+        log.rewrite().unwrap();
+        while !writer.is_finished() {
+            log.rewrite().unwrap();
+        }
+    });
+    drop(log);
+    for file in std::fs::read_dir(directory.path()).unwrap().flatten() {
+        assert!(!String::from_utf8_lossy(&std::fs::read(file.path()).unwrap()).contains("secret"));
+    }
+    let check = || {
+        let log = open(directory.path(), DefaultFileSystem, false).unwrap();
+        let count =
+            |group| log.entries(GroupId(group), 1..300, usize::MAX).unwrap().map(|it| it.len());
+        assert_eq!([1, 2, 3].map(count), [Some(19), Some(299), None]);
+        assert_eq!(log.record(GroupId(3)), Some(b"gone".to_vec()));
+    };
+    std::thread::scope(|scope| drop(scope.spawn(check)));
+}
+
+#[test]
 fn entries_that_await_their_truncation_are_not_copied() {
     let directory = tempfile::tempdir().unwrap();
     let log = open(directory.path(), DefaultFileSystem, true).unwrap();

@@ -49,6 +49,31 @@ fn assert_damaged<T>(outcome: crate::Result<T>) {
 }
 
 #[test]
+fn a_purged_range_leaves_the_files_once_no_snapshot_sees_it_and_even_after_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let storage = Storage::create(directory.path(), options()).unwrap();
+    let write = |write| {
+        let mut batch = StoreBatch::default();
+        batch.push(write);
+        storage.store.write(batch).and_then(|()| storage.store.flush()).unwrap();
+    };
+    let holds_secret = |directory: &Path| {
+        let read = |file| String::from_utf8_lossy(&fs::read(file).unwrap_or_default()).into_owned();
+        files(&directory.join("store"), ".sst").into_iter().any(|it| read(it).contains("secret"))
+    };
+    write(StoreWrite::Put { key: b"b", value: b"a secret" });
+    let reader = storage.store.snapshot();
+    write(StoreWrite::DeleteRange { start: b"a", end: b"c" });
+    storage.store.shred(b"a"..b"c");
+    storage.reserve.shred().unwrap();
+    assert!(holds_secret(directory.path()) && reader.get(b"b", Reach::Disk).unwrap().is_some());
+    let crashed = assemble(directory.path(), directory.path());
+    let restart = || Storage::open(crashed.path(), options()).unwrap().reserve.shred().unwrap();
+    std::thread::scope(|scope| drop(scope.spawn(restart)));
+    assert!(!holds_secret(crashed.path()));
+}
+
+#[test]
 fn a_crash_loses_only_what_the_store_had_not_flushed() {
     let directory = tempfile::tempdir().unwrap();
     let storage = Storage::create(directory.path(), options()).unwrap();

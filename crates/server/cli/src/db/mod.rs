@@ -1,5 +1,6 @@
 //! `rookery db`: the commands of customers, and splitting and moving by hand.
 
+pub mod dropped;
 mod explanation;
 mod moves;
 mod sessions;
@@ -7,18 +8,17 @@ mod usage;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::{Subcommand, ValueEnum};
 use rookery_control::api::{
     ChangeConnections, CreateDatabase, CreatedDatabase, Cut, Database, DatabaseDetail,
     MovePartition, ResizeDatabase, RetirePolicy, SplitDatabase,
 };
-use serde_json::json;
 use ureq::http::Method;
 
 use crate::backup;
-use crate::client::{self, Client};
+use crate::client::Client;
 use crate::output::{Output, list, or_dash, size, table};
 
 #[derive(Subcommand)]
@@ -37,7 +37,11 @@ pub enum Command {
         customer: Option<String>,
     },
     /// List the databases
-    List,
+    List {
+        /// Instead, those that were dropped and can be brought back, and until when
+        #[arg(long)]
+        dropped: bool,
+    },
     /// Show a database, and where its partitions are
     Show { name: String },
     /// Say why a database's transactions had to be retried, and to an operator how its tables are placed
@@ -79,8 +83,23 @@ pub enum Command {
     Suspend { name: String },
     /// Let a suspended database's clients in again
     Resume { name: String },
-    /// Delete a database and all its rows, for good
-    Drop { name: String },
+    /// End a database's sessions and free its name. It is kept for a day, and then erased
+    Drop {
+        name: String,
+        /// Erase it now and for good. If no database has the name, erase the dropped one that had it
+        #[arg(long)]
+        purge: bool,
+        /// Which of that name to purge, from `rookery db list --dropped`
+        #[arg(long, requires = "purge")]
+        id: Option<String>,
+    },
+    /// Bring a dropped database back, with its URL, its passwords and all its rows
+    Undrop {
+        name: String,
+        /// Which of that name, from `rookery db list --dropped` [default: the one dropped last]
+        #[arg(long)]
+        id: Option<String>,
+    },
     /// Back a database up now, and print the backup's address once it is durable
     Backup(backup::Take),
     /// List backups, the latest first
@@ -145,7 +164,8 @@ impl Command {
                 let created: CreatedDatabase = client.call(Method::POST, &["databases"], &order)?;
                 Ok(Output::new(&created, &created.url))
             }
-            Command::List => {
+            Command::List { dropped: true } => dropped::list(client),
+            Command::List { dropped: false } => {
                 let databases: Vec<Database> = client.get(&["databases"])?;
                 let row =
                     |it: &Database| [it.name.clone(), size(it.size_bytes), it.tps.to_string()];
@@ -168,7 +188,9 @@ impl Command {
             Command::Connections { name, retire } => change_connections(client, &name, retire),
             Command::Suspend { name } => change_suspension(client, &name, Method::PUT, "suspended"),
             Command::Resume { name } => change_suspension(client, &name, Method::DELETE, "resumed"),
-            Command::Drop { name } => drop_database(client, &name),
+            Command::Drop { name, purge: false, .. } => dropped::drop_database(client, &name),
+            Command::Drop { name, purge: true, id } => dropped::purge(client, &name, id),
+            Command::Undrop { name, id } => dropped::undrop(client, &name, id),
             Command::Backup(order) => order.run(client),
             Command::Backups { name } => backup::list(client, &name),
             Command::Restore(order) => order.run(client),
@@ -259,19 +281,6 @@ fn describe_chore(database: &Database) -> String {
         (None, false, true) => ", which is being backed up".into(),
         (None, false, false) => String::new(),
     }
-}
-
-/// A drop is never sent twice: someone may have taken the name in between.
-pub fn drop_database(client: &Client, name: &str) -> Result<Output> {
-    match client.call_once::<Database>(Method::DELETE, &["databases", name]) {
-        Ok(_) => {}
-        Err(lost @ client::Error::Lost(_)) => {
-            let databases: Vec<Database> = client.get(&["databases"])?;
-            ensure!(databases.iter().all(|database| database.name != name), lost);
-        }
-        Err(error) => return Err(error.into()),
-    }
-    Ok(Output::new(&json!({ "name": name }), format!("dropped {name}")))
 }
 
 #[cfg(test)]

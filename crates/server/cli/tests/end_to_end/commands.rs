@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use crate::harness::{Cluster, Ports, connect, copy_dir, refusal, rookery, sql, text};
 
 /// Returns the status and the body.
-fn http(cluster: &Cluster, call: &str, headers: &[(&str, &str)], body: &str) -> (u16, Value) {
+pub fn http(cluster: &Cluster, call: &str, headers: &[(&str, &str)], body: &str) -> (u16, Value) {
     let (method, path) = call.split_once(' ').unwrap();
     let mut request = ureq::http::Request::builder().method(method).uri(cluster.api.clone() + path);
     for &(name, value) in headers {
@@ -42,7 +42,7 @@ fn a_database_is_created_used_resized_and_dropped() {
     assert_eq!([&listed[0]["size_bytes"], &listed[0]["tps"]], [2_u64 << 30, 50]);
     assert_eq!(cluster.loads(), [2, 2, 2]);
 
-    cluster.run("db drop shop");
+    cluster.run("db drop shop --purge");
     assert_eq!(cluster.json("db list"), json!([]));
     assert_eq!(cluster.loads(), [1, 1, 1]);
     assert!(connect(&url).is_err());

@@ -76,8 +76,8 @@ fn a_node_that_was_down_gains_the_new_databases_and_loses_the_dropped() {
     shop(&cluster, "old");
     shop(&cluster, "older");
     cluster.kill(0);
-    cluster.run("db drop old");
-    cluster.run("db drop older");
+    cluster.run("db drop old --purge");
+    cluster.run("db drop older --purge");
     let url = shop(&cluster, "new");
     assert_eq!(cluster.replicas("new"), [0, 1, 2]);
 

@@ -53,7 +53,7 @@ fn a_disk_of_an_earlier_cluster_with_the_same_secret_is_refused_and_erases_nothi
         (nodes, success(&mut machines.operator(0, "db create shop --size 1GB --tps 1")))
     };
     let (nodes, _) = found("earlier");
-    success(&mut machines.operator(0, "db drop shop"));
+    success(&mut machines.operator(0, "db drop shop --purge"));
     drop(nodes);
     let (nodes, url) = found("disk");
     sql(&url, "CREATE TABLE t AS SELECT 1");

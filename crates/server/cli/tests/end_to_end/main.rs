@@ -13,6 +13,7 @@ mod contention;
 mod cuts;
 mod damage;
 mod dns;
+mod dropped;
 mod dumps;
 mod edits;
 mod faults;

@@ -174,7 +174,7 @@ fn a_database_that_is_dropped_mid_move_leaves_nothing_behind() {
     let cluster = Cluster::start_with("--nodes 4 --disk fsync=20ms");
     shop(&cluster, "shop");
     cluster.run(&move_command(&cluster, "shop", spare_node(&cluster, "shop")));
-    cluster.run("db drop shop");
+    cluster.run("db drop shop --purge");
     eventually("the directory alone", || (cluster.loads().iter().sum::<u64>() == 3).then_some(()));
 }
 

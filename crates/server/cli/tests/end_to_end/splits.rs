@@ -92,7 +92,7 @@ fn a_split_that_cannot_work_is_refused_and_one_that_is_dropped_midway_leaves_not
     holder.batch_execute("begin; update account set balance = 0").unwrap();
     cluster.run("db split bank --partitions 4 --by hash");
     cluster.refuses("db split bank --partitions 2 --by hash", "under way");
-    cluster.run("db drop bank");
+    cluster.run("db drop bank --purge");
     eventually("only the directory is left", || (cluster.loads() == [1, 1, 1]).then_some(()));
 }
 
@@ -105,7 +105,7 @@ fn a_tenant_that_is_dropped_while_its_rows_move_leaves_nothing() {
     cluster.run("db split bank --partitions 4 --by hash");
     let rows_done = || cluster.show("bank")["split_rows_done"].as_u64();
     eventually("rows on their way", || rows_done().filter(|&rows| rows > 0));
-    cluster.run("db drop bank");
+    cluster.run("db drop bank --purge");
     eventually("only the directory is left", || (cluster.loads() == [1, 1, 1]).then_some(()));
 }
 

@@ -18,7 +18,7 @@ use super::{CHANGE_PATIENCE, REPORT_PATIENCE};
 use crate::agent::Agent;
 use crate::api::{
     CreateDatabase, CreatedDatabase, Database, DatabaseDetail, NodeName, PartitionDetail,
-    ResizeDatabase, RetirePolicy,
+    ResizeDatabase,
 };
 use crate::calls::QuotaCheck;
 use crate::cells::CellRequest;
@@ -115,7 +115,7 @@ impl Control {
     pub(crate) async fn list_here(&self, scope: &Scope) -> Result<Vec<Database>> {
         self.mirror.catch_up(CHANGE_PATIENCE).await?;
         let (departures, tenants) = (self.mirror.departures(), self.mirror.tenants());
-        let is_covered = |record: &&Arc<TenantRecord>| scope.reaches(record);
+        let is_covered = |it: &&Arc<TenantRecord>| scope.reaches(it) && !it.is_dropped();
         Ok(tenants
             .iter()
             .chain(&departures)
@@ -291,29 +291,8 @@ impl Control {
         Ok(())
     }
 
-    /// Nodes that do not answer destroy their replicas when they are back.
-    pub async fn drop_database(&self, scope: &Scope, name: &str) -> Result<Database> {
-        let record = self.current_in(scope, name).await?;
-        let request = Request::Drop { name: name.to_owned(), id: record.id };
-        self.order::<()>(&request).await?;
-        self.tell_all(agent::Request::Sweep).await;
-        if let Some(BackupJob::Restore { source, hold, .. }) = record.backup_job.as_deref() {
-            self.backups.release_order(source, *hold).await;
-        }
-        if self.mirror.read().suspended.contains(&record.id) {
-            // Its id is never used again, so a record that stays behind only takes room.
-            let resume = Request::Suspend { tenant: record.id, is_suspended: false };
-            _ = self.change_unconfirmed::<()>(&resume).await;
-        }
-        if self.mirror.retire_policy(record.id) != RetirePolicy::Auto {
-            let reset = Request::SetRetirePolicy { tenant: record.id, policy: RetirePolicy::Auto };
-            _ = self.change_unconfirmed::<()>(&reset).await;
-        }
-        Ok(summary(&record))
-    }
-
     fn absence_of(&self, scope: &Scope, name: &str) -> Error {
-        let leaving = self.mirror.record(name).filter(|record| scope.reaches(record));
+        let leaving = self.mirror.record(name).filter(|it| scope.reaches(it) && !it.is_dropped());
         leaving.map_or(Error::no_database(name), |_| Error::changing_cells(name))
     }
 
@@ -394,7 +373,7 @@ pub async fn announce_size(
 
 pub fn summary(record: &TenantRecord) -> Database {
     Database {
-        name: record.name.to_string(),
+        name: record.given_name().to_owned(),
         id: record.id.to_string(),
         customer: record.customer.as_deref().map(str::to_owned),
         size_bytes: record.quota.size_bytes,

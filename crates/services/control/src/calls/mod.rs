@@ -10,6 +10,7 @@ mod audit;
 mod backups;
 mod connections;
 mod databases;
+mod dropped;
 mod layouts;
 mod metrics;
 mod moves;

@@ -266,7 +266,7 @@ impl DirectoryLeader {
 
     /// It also forgets those that have been dropped.
     fn tenants_due(&self) -> Vec<Arc<str>> {
-        let (mut tenants, now) = (self.agent().mirror.tenants(), self.cluster().env().now());
+        let (mut tenants, now) = (self.agent().mirror.served(), self.cluster().env().now());
         let due = &mut self.directory.calendar.due.lock().1;
         due.retain(|_, at| *at > now);
         tenants.retain(|record| !due.contains_key(&record.id) && !record.has_chore_to_do());

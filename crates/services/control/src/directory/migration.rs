@@ -86,6 +86,8 @@ pub enum Progress {
     Underway(NameOwnership),
     Arrived,
     Dropped,
+    /// It has been dropped and is kept, so the passage goes on under another name (DROP-1).
+    Kept,
 }
 
 /// The old cell's part.
@@ -181,6 +183,7 @@ impl DirectoryLeader {
                 }
                 Progress::Underway(_) => self.cluster().env().sleep(pause).await,
                 Progress::Arrived => return self.close_file(&record, false).await,
+                Progress::Kept => return self.note_dropped_on_arrival(&record).await,
                 Progress::Dropped => return self.close_file(&record, true).await,
             }
             pause = PAUSE_MAX.min(pause * 2);
@@ -353,13 +356,16 @@ impl DirectoryLeader {
         let Enquiry { name, id, offer: asked, is_deeded } = enquiry;
         let mut rows = Rows::locking(&self.leader).await?;
         let is_this_passage = |record: &TenantRecord| matches!(record.migration.as_deref(), Some(CellMigration::Arriving { offer, .. }) if *offer == asked);
-        let Some(mut record) = rows.record(&name).await?.filter(is_this_passage) else {
+        let record = rows.record_even_if_dropped(&name, id).await?;
+        let Some(mut record) = record.filter(is_this_passage) else {
             let lives = rows.has_partition(PartitionId(id.0)).await?;
             return rows
                 .conclude(Ok(if lives { Progress::Arrived } else { Progress::Dropped }))
                 .await;
         };
-        if !is_deeded || record.is_on_visitors() {
+        if *record.name != name {
+            return rows.conclude(Ok(Progress::Kept)).await;
+        } else if !is_deeded || record.is_on_visitors() {
             let deed = self.stamp(&mut rows)?;
             return rows.conclude(Ok(Progress::Underway(deed))).await;
         }

@@ -10,6 +10,7 @@ mod autopilot;
 mod backup_scheduler;
 mod branches;
 mod cancellation;
+mod dropped;
 mod feed;
 mod fleet_settings;
 mod ids;
@@ -47,6 +48,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use backup_scheduler::{Archive, ArchiveRequest};
+pub use dropped::{DropRequest, DroppedTenant};
 pub use feed::{NEWS_WAIT, Page};
 pub use migration::Destination;
 pub use precedence::Terms;
@@ -89,7 +91,7 @@ pub enum Request {
     Resize { name: String, id: TenantId, resize: ResizeDatabase, check: Option<QuotaCheck> },
     /// `bool`: whether the tenant still has this size, which it has been found to fit.
     KeepSize { name: String, id: TenantId, size_bytes: u64 },
-    /// `()`. It names the id, so that a repeat cannot drop a successor of the same name.
+    /// `()`, once it is purged. It names the id, so that a repeat cannot reach a successor of the same name.
     Drop { name: String, id: TenantId },
     /// `TenantRecord`, once the move is recorded.
     Move { name: String, partition: PartitionId, leader: NodeId, to: String },
@@ -177,6 +179,8 @@ pub enum Request {
     Succeed(CellId),
     /// Whatever this encoded request is answered with.
     Order { order: Box<Order>, request: Vec<u8> },
+    /// As the request says. Since format 5.
+    Drops(DropRequest),
 }
 
 impl Request {
@@ -188,6 +192,7 @@ impl Request {
             | Request::Resize { .. }
             | Request::KeepSize { .. }
             | Request::Drop { .. }
+            | Request::Drops(DropRequest::Drop { .. } | DropRequest::Undrop { .. })
             | Request::Move { .. }
             | Request::Drain { .. }
             | Request::Split { .. }
@@ -212,6 +217,7 @@ impl Request {
             | Request::AwaitNews { .. }
             | Request::Orphans(_)
             | Request::Dropped(_)
+            | Request::Drops(DropRequest::List(..) | DropRequest::ReleaseName(_))
             | Request::MoveBack { .. }
             | Request::Members
             | Request::Register(_)
@@ -337,6 +343,7 @@ pub struct Directory {
     coordinator: Arc<Coordinator>,
     backups: Arc<Backups>,
     calendar: Calendar,
+    retentions: dropped::Retentions,
     sites_checked: branches::Checked,
     feed: Feed,
     reconciler: Reconciler,
@@ -380,6 +387,7 @@ impl Directory {
             coordinator,
             backups,
             calendar: Calendar::default(),
+            retentions: Default::default(),
             sites_checked: Default::default(),
             feed,
             reconciler,
@@ -415,7 +423,10 @@ impl LeaderService for Service {
             (_, Err(error)) => reply::<()>(Err(error.into())),
             (None, Ok(request)) => Service::dispatch(office, request).await,
             (Some(order), Ok(request)) => {
-                let creates = matches!(request, Request::Create(_));
+                let creates = matches!(
+                    request,
+                    Request::Create(_) | Request::Drops(DropRequest::Undrop { .. })
+                );
                 Service::dispatch(office.under(*order, creates), request).await
             }
         }
@@ -440,6 +451,7 @@ impl Service {
                 reply(office.keep_size(&name, id, size_bytes).await)
             }
             Drop { name, id } => reply(office.drop_tenant(&name, id).await),
+            Drops(request) => Box::pin(office.answer_about_drops(request)).await,
             Move { name, partition, leader, to } => {
                 reply(office.order_move(&name, partition, leader, &to).await)
             }

@@ -105,6 +105,7 @@ impl DirectoryLeader {
         self.book(&mut rows, &record).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
         reservation.hand_to_mirror();
+        self.note_growth(&record);
         Ok(record)
     }
 
@@ -168,12 +169,15 @@ impl DirectoryLeader {
         record.quota = quota;
         self.book(&mut rows, &record).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
+        self.note_growth(&record);
         Ok(record)
     }
 
+    /// The purge: it erases the tenant now, whether or not it has been dropped.
     pub(super) async fn drop_tenant(&self, name: &str, id: TenantId) -> Result<()> {
         let mut rows = Rows::locking(&self.leader).await?;
-        let Some(record) = rows.tenant(name).await?.filter(|record| record.id == id) else {
+        let record = rows.record_even_if_dropped(name, id).await?;
+        let Some(record) = record.filter(|it| it.leaving_for().is_none()) else {
             let has_left = rows.has_partition(PartitionId(id.0)).await?;
             return rows
                 .conclude(if has_left { Err(Error::changing_cells(name)) } else { Ok(()) })
@@ -193,6 +197,7 @@ impl DirectoryLeader {
         rows.take_provenance(id).await?;
         rows.take_saved_provenance(id).await?;
         rows.set_cancellation(id, None).await?;
+        rows.remove_retention(id).await?;
         let at = self.cluster().env().wall_clock();
         let removal = Change::Removed { subject: Subject::Tenant(record.name), at };
         rows.publish(&self.directory.feed, removal).await?;
@@ -251,8 +256,14 @@ impl DirectoryLeader {
         survivor: NodeId,
     ) -> Result<()> {
         let mut rows = Rows::locking(&self.leader).await?;
-        let Some(mut record) = rows.tenant(name).await? else { return Ok(()) };
-        let Some(partition) = record.partition_mut(id) else { return Ok(()) };
+        let Some(mut record) = rows.tenant(name).await?.filter(|it| it.partition(id).is_some())
+        else {
+            // A drop or an undrop may just have renamed it.
+            let tenants = self.agent().mirror.tenants();
+            let is_listed = tenants.iter().any(|it| it.partition(id).is_some());
+            return if is_listed { Err(Error::busy(name)) } else { Ok(()) };
+        };
+        let partition = record.partition_mut(id).expect("it was just found");
         (partition.replicas, partition.moving) = (vec![survivor], None);
         partition.abandoned.clear();
         rows.publish(&self.directory.feed, Change::Tenant(record)).await

@@ -81,7 +81,7 @@ impl DirectoryLeader {
         let mirror = &self.agent().mirror;
         mirror.catch_up(PATIENCE).await?;
         let mut databases = BTreeMap::from_iter(listed);
-        for record in mirror.tenants().iter().filter(|it| it.customer.as_ref() == Some(&customer)) {
+        for record in mirror.served().iter().filter(|it| it.customer.as_ref() == Some(&customer)) {
             databases.insert(record.name.to_string(), totals(record.quota));
         }
         let before: Totals = databases.values().copied().sum();

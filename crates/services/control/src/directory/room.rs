@@ -101,6 +101,12 @@ impl DirectoryLeader {
         self.room(sizes).await
     }
 
+    /// Of the nodes that answer.
+    pub(super) async fn free_bytes(&self) -> BTreeMap<NodeId, u64> {
+        let nodes = self.room(BTreeMap::new()).await.nodes;
+        nodes.into_iter().map(|(node, bytes)| (node.id, bytes)).collect()
+    }
+
     async fn room(&self, sizes: BTreeMap<PartitionId, u64>) -> Room {
         let answers = self.agent().ask_all(&agent::Request::Room, SURVEY_PATIENCE).await;
         let nodes = answers.into_iter().filter_map(|(node, room)| Some((node, room.ok()?)));

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use rookery_kv::{Access, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees, Transaction, cells};
 use rookery_layout::{PartitionId, Scheme, TenantId};
 use rookery_packer::Profile;
-use rookery_runtime::format;
+use rookery_runtime::{UnixMicros, format};
 use rookery_transaction::{Leader, LocalTransaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -112,6 +112,23 @@ impl Rows {
         }
         let _until_committed = self.append(feed, change).await?;
         Ok(self.0.commit(None).await?)
+    }
+
+    /// Commits a drop or an undrop. Both names must be locked. To an order, the subject is the given one.
+    pub async fn publish_renamed(
+        mut self,
+        feed: &Feed,
+        former: Arc<str>,
+        record: TenantRecord,
+        at: UnixMicros,
+    ) -> Result<()> {
+        if !self.admit(&Subject::Tenant(record.given_name().into()).key()).await? {
+            return self.conclude(Ok(())).await;
+        }
+        // The removal comes first, so that no mirror ever gives a partition to two tenants.
+        let removal = Change::Removed { subject: Subject::Tenant(former), at };
+        let _until_committed = self.append(feed, removal).await?;
+        self.publish(feed, Change::Tenant(record)).await
     }
 
     /// Readers of the feed wait for the commit only as long as the result is kept.

@@ -4,7 +4,7 @@
 //! takes the caller's [`Scope`].
 
 use axum::body::{Body, to_bytes};
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::{MatchedPath, Query, Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -13,16 +13,18 @@ use rookery_auth::Origin;
 use serde_json::{Map, Value};
 
 use super::{BODY_BYTES_MAX, LAYOUT_BYTES_MAX, Shared};
-use crate::api::{AuditEntry, Failure};
+use crate::api::{AuditEntry, DropQuery, Failure};
 use crate::calls::{CHANGE_PATIENCE, CHECK_PATIENCE};
 use crate::{Bearer, Control, Error, Result, Scope};
 
-const FOR_CUSTOMERS: [(&str, &str); 22] = [
+const FOR_CUSTOMERS: &[(&str, &str)] = &[
     ("GET", "/v1/databases"),
     ("POST", "/v1/databases"),
     ("GET", "/v1/databases/{name}"),
     ("PATCH", "/v1/databases/{name}"),
     ("DELETE", "/v1/databases/{name}"),
+    ("POST", "/v1/databases/{name}/undrop"),
+    ("GET", "/v1/dropped"),
     ("POST", "/v1/databases/{name}/passwords"),
     ("DELETE", "/v1/databases/{name}/passwords"),
     ("PUT", "/v1/databases/{name}/connections"),
@@ -123,6 +125,9 @@ async fn serve(
             return Ok((StatusCode::PAYLOAD_TOO_LARGE, Json(Failure { error })).into_response());
         };
         entry.details = details(&body);
+        if Query::<DropQuery>::try_from_uri(&head.uri).is_ok_and(|it| it.purge) {
+            entry.details.insert_str(0, "purge=true");
+        }
         if !control.may_still_change(bearer, CHANGE_PATIENCE).await? {
             return Ok(unauthorized());
         }

@@ -45,6 +45,7 @@ impl IntoResponse for Error {
             Error::NotFound(_) => StatusCode::NOT_FOUND,
             Error::Refused(_) | Error::Full(_) => StatusCode::CONFLICT,
             Error::Mismatch(_) => StatusCode::PRECONDITION_FAILED,
+            Error::Unidentified(_) => StatusCode::PRECONDITION_REQUIRED,
             Error::Moved(_) => StatusCode::MISDIRECTED_REQUEST,
             Error::Unavailable(_) | Error::Abandoned(_) => StatusCode::SERVICE_UNAVAILABLE,
         };

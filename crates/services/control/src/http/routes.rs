@@ -13,7 +13,8 @@ use super::body::Body;
 use super::openapi::does;
 use super::{LAYOUT_BYTES_MAX, Shared};
 use crate::api::*;
-use crate::{Control, Result, Scope};
+use crate::orders::MEANT;
+use crate::{Control, Error, Result, Scope};
 
 const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -44,7 +45,9 @@ fn databases() -> Routes {
         .api_route("/v1/databases", post_with(create, does("Create a database, once for each Idempotency-Key")))
         .api_route("/v1/databases/{name}", get_with(show, does("Show a database and its partitions")))
         .api_route("/v1/databases/{name}", patch_with(resize, does("Change a database's size or rate")))
-        .api_route("/v1/databases/{name}", delete_with(drop_database, does("Drop a database, for good")))
+        .api_route("/v1/databases/{name}", delete_with(drop_database, does("Drop a database, which is kept for a day unless it is purged")))
+        .api_route("/v1/databases/{name}/undrop", post_with(undrop, does("Bring a dropped database back")))
+        .api_route("/v1/dropped", get_with(list_dropped, does("List the dropped databases that can be brought back")))
         .api_route("/v1/databases/{name}/explanation", get_with(explain, does("Say how rows are placed, and why")))
         .api_route("/v1/databases/{name}/moves", post_with(move_partition, does("Move a partition's leader")))
         .api_route("/v1/databases/{name}/passages", post_with(change_cell, does("Move a database to another cell")))
@@ -147,8 +150,32 @@ async fn drop_database(
     State(control): Shared,
     Extension(scope): Within,
     Path(name): Name,
+    Query(query): Query<DropQuery>,
 ) -> Answer<Database> {
-    control.drop_database(&scope, &name).await.map(Json)
+    let dropped = match query.purge {
+        false => control.drop_database(&scope, &name).await,
+        true if MEANT.try_with(|_| ()).is_err() => Err(Error::Unidentified(
+            "a purge cannot be undone, so it needs the database's `id` in If-Match".into(),
+        )),
+        true => control.purge_database(&scope, &name).await,
+    };
+    dropped.map(Json)
+}
+
+async fn undrop(
+    State(control): Shared,
+    Extension(scope): Within,
+    Path(name): Name,
+) -> Answer<Database> {
+    control.undrop_database(&scope, &name).await.map(Json)
+}
+
+async fn list_dropped(
+    State(control): Shared,
+    Extension(scope): Within,
+    Query(query): Query<DroppedQuery>,
+) -> Answer<Vec<DroppedDatabase>> {
+    control.list_dropped(&scope, query.name.as_deref()).await.map(Json)
 }
 
 async fn change_connections(

@@ -116,7 +116,7 @@ impl<'a> Backups<'a> {
             copy.wrong(format_args!("{address} has {found}, and was asked for after {least}"));
         }
         self.tenant.logbook.count_change("restore");
-        self.operate(&format!("db drop {}", copy.name)).await.map(drop)
+        self.operate(&format!("db drop {} --purge", copy.name)).await.map(drop)
     }
 
     async fn operate(&self, words: &str) -> Result<serde_json::Value> {

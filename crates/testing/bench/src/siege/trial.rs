@@ -138,7 +138,7 @@ async fn attack(offenders: Vec<Arc<Offender>>) -> Result<()> {
 async fn clean_up(cluster: &Cluster, mut tenants: Vec<Tenant>) -> Result<()> {
     tenants.push(cluster.create_neighbour().await?);
     for tenant in tenants {
-        cluster.operate(&format!("db drop {}", tenant.name)).await?;
+        cluster.operate(&format!("db drop {} --purge", tenant.name)).await?;
     }
     Ok(())
 }

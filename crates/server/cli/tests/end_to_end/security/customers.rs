@@ -86,7 +86,16 @@ fn a_customers_token_reaches_its_own_databases_and_nothing_else() {
         }
     }
     allowed.sort();
-    assert_eq!(allowed, ["GET /v1/databases", "GET /v1/quota", "GET /v1/search", "GET /v1/tokens"]);
+    assert_eq!(
+        allowed,
+        [
+            "GET /v1/databases",
+            "GET /v1/dropped",
+            "GET /v1/quota",
+            "GET /v1/search",
+            "GET /v1/tokens"
+        ]
+    );
     assert_eq!((cluster.json("db list"), cluster.json("token list")), before);
 }
 

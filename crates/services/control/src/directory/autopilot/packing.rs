@@ -365,6 +365,9 @@ pub(super) fn seats(census: &Census, partition: &PartitionRecord) -> Vec<NodeId>
 
 pub(super) fn demand(census: &Census, record: &TenantRecord, partition: PartitionId) -> Demand {
     let (quota, profile) = (record.quota, census.profile(partition));
+    if record.is_dropped() {
+        return Demand::new(profile.map_or(0, |it| it.stored_bytes), 0, std::iter::empty());
+    }
     let measured = profile.and_then(|profile| Demand::measured(profile, census.now(), quota.tps));
     measured.unwrap_or_else(|| Demand::expected(quota.size_bytes, quota.tps))
 }

@@ -66,7 +66,7 @@ impl DirectoryLeader {
 
     /// The sums of all tenants' sizes and rates.
     pub(in crate::directory) fn declared(&self) -> (u64, u64) {
-        let quotas = self.agent().mirror.tenants().into_iter().map(|record| record.quota);
+        let quotas = self.agent().mirror.served().into_iter().map(|record| record.quota);
         quotas.fold((0, 0), |(bytes, tps), quota| {
             (bytes.saturating_add(quota.size_bytes), tps + u64::from(quota.tps))
         })

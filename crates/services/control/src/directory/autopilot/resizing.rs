@@ -89,7 +89,7 @@ impl DirectoryLeader {
             return Vec::new();
         };
         let rooms = self.rooms();
-        let (tenants, census) = (self.agent().mirror.tenants(), self.directory.census.lock());
+        let (tenants, census) = (self.agent().mirror.served(), self.directory.census.lock());
         let is_busy = |record: &&Arc<TenantRecord>| {
             let profiles = record.serving().filter_map(|it| census.profile(it.id));
             is_neighbour(profiles, census.now())

@@ -79,7 +79,7 @@ impl DirectoryLeader {
     }
 
     fn heaviest_on(&self, node: NodeId, resource: Resource) -> Vec<Arc<TenantRecord>> {
-        let (tenants, now) = (self.agent().mirror.tenants(), self.cluster().env().wall_clock());
+        let (tenants, now) = (self.agent().mirror.served(), self.cluster().env().wall_clock());
         let census = self.directory.census.lock();
         let weigh = |record: Arc<TenantRecord>| {
             let there = record.serving().filter(|partition| partition.replicas.contains(&node));

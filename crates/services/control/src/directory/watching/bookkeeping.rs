@@ -73,7 +73,7 @@ impl DirectoryLeader {
         rows.put_ledger(&ledger).await
     }
 
-    /// The same for a tenant that is being dropped, whose ledger stays to be billed.
+    /// The same for a tenant that is being purged, whose ledger stays to be billed.
     pub(in crate::directory) async fn close_ledger(
         &self,
         rows: &mut Rows,
@@ -116,7 +116,7 @@ impl DirectoryLeader {
         let now = self.agent().cell_time().await;
         let ledger = rows.take_ledger(record.id).await?;
         let mut ledger = ledger.unwrap_or_else(|| {
-            Ledger::new(record.id, record.name.clone(), record.customer.clone(), now)
+            Ledger::new(record.id, record.given_name().into(), record.customer.clone(), now)
         });
         let entry = self.watching().unbooked.lock().remove(&record.id);
         // An order that is refused after this, or given up, would take the smaller size along.

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
@@ -38,7 +39,7 @@ pub struct Ledger {
     months: BTreeMap<Month, Usage>,
     /// Hours have been added up to here. From here on they are those of the next two fields.
     as_of: UnixMicros,
-    /// `None` once the tenant is dropped.
+    /// `None` while the tenant is dropped.
     quota: Option<Quota>,
     partitions: BTreeMap<PartitionId, Standing>,
     /// Since the tenant was made: by adding up readings, and as they were put in `months`.
@@ -64,6 +65,7 @@ pub struct Terms {
     quota: Quota,
     partitions: Vec<PartitionId>,
     splitting: bool,
+    is_dropped: bool,
 }
 
 /// In UTC, counted from the first of the year zero.
@@ -73,7 +75,12 @@ pub struct Month(i32);
 impl From<&TenantRecord> for Terms {
     fn from(record: &TenantRecord) -> Terms {
         let partitions = record.serving().map(|partition| partition.id).collect();
-        Terms { quota: record.quota, partitions, splitting: record.splitting }
+        Terms {
+            quota: record.quota,
+            partitions,
+            splitting: record.splitting,
+            is_dropped: record.is_dropped(),
+        }
     }
 }
 
@@ -119,7 +126,7 @@ impl Ledger {
     /// `terms` hold from now on, and must not be older than `entry`.
     pub fn book(&mut self, terms: &Terms, entry: Entry, now: UnixMicros) {
         self.pass_time(now);
-        self.quota = Some(terms.quota);
+        self.quota = Some(terms.quota).filter(|_| !terms.is_dropped);
         self.partitions.extend(entry.partitions);
         self.partitions.retain(|id, _| terms.partitions.contains(id));
 
@@ -155,6 +162,15 @@ impl Ledger {
         }
     }
 
+    /// About how long it has been billed for, if it has mostly had this size or this rate.
+    pub fn lifetime(&self, Quota { size_bytes, tps }: Quota) -> Duration {
+        let hours = |it: &Usage| {
+            (it.size_byte_hours / size_bytes as f64).max(it.tps_hours / f64::from(tps))
+        };
+        let seconds = self.months.values().map(hours).sum::<f64>() * 3600.0;
+        Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
+    }
+
     pub fn close(&mut self) {
         self.quota = None;
         self.partitions.clear();
@@ -174,7 +190,9 @@ impl Ledger {
 
     /// A clock that steps back adds nothing until it has caught up.
     fn pass_time(&mut self, now: UnixMicros) {
-        let Some(Quota { size_bytes, tps }) = self.quota else { return };
+        let Some(Quota { size_bytes, tps }) = self.quota else {
+            return self.as_of = self.as_of.max(now);
+        };
         let used_bytes: u64 = self.partitions.values().map(|it| it.used_bytes).sum();
         while self.as_of < now && self.months.len() < MONTHS_MAX {
             let month = Month::of(self.as_of);
@@ -233,7 +251,12 @@ mod tests {
 
     fn tenant(tps: u32, partitions: &[u64]) -> Terms {
         let partitions = partitions.iter().copied().map(PartitionId).collect();
-        Terms { quota: Quota { size_bytes: 1000, tps }, partitions, splitting: false }
+        Terms {
+            quota: Quota { size_bytes: 1000, tps },
+            partitions,
+            splitting: false,
+            is_dropped: false,
+        }
     }
 
     /// With so many transactions read, and these tallies at partitions of ten bytes each.

@@ -86,7 +86,7 @@ impl DirectoryLeader {
         readings.sort_by_key(|reading| reading.partition);
         let Watching { history, unbooked, .. } = self.watching();
         let (mut history, mut unbooked) = (history.lock(), unbooked.lock());
-        let tenants = if readings.is_empty() { Vec::new() } else { self.agent().mirror.tenants() };
+        let tenants = if readings.is_empty() { Vec::new() } else { self.agent().mirror.served() };
         for record in tenants {
             // A partition whose leader has just changed can have two readings.
             for id in record.partitions.iter().map(|partition| partition.id) {

@@ -38,7 +38,7 @@ impl Found {
 
 impl DirectoryLeader {
     pub(super) fn overview(&self) -> Overview {
-        let tenants = self.agent().mirror.tenants();
+        let tenants = self.agent().mirror.served();
         let glances: Vec<_> = tenants.iter().map(|record| self.glance(record)).collect();
         let count = |is: fn(&Glance) -> bool| glances.iter().filter(|it| is(it)).count();
         let (declared_bytes, declared_tps) = self.declared();
@@ -70,7 +70,7 @@ impl DirectoryLeader {
     }
 
     pub(super) fn search(&self, scope: &Scope, wanted: &str) -> Found {
-        let (part, mut tenants) = (wanted.to_ascii_lowercase(), self.agent().mirror.tenants());
+        let (part, mut tenants) = (wanted.to_ascii_lowercase(), self.agent().mirror.served());
         let has_part = |name: &str| name.to_ascii_lowercase().contains(&part);
         tenants.retain(|record| {
             let customer = record.customer.as_deref();

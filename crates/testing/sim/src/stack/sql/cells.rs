@@ -101,7 +101,7 @@ impl SqlStack {
 
     pub(super) async fn drop_named(&self, fleet: &Fleet, name: String) -> Option<()> {
         let dropped = self.about(fleet, name, |it, name| async move {
-            it.drop_database(&Scope::Operator, &name).await
+            it.purge_database(&Scope::Operator, &name).await
         });
         matches!(dropped.await?, Ok(_) | Err(Error::NotFound(_))).then_some(())
     }

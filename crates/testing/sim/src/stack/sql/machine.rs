@@ -19,11 +19,12 @@ pub struct SimulatedMachine {
     pub shared_mirrors: Option<Arc<SharedMirrors>>,
     /// Or only so slow that twenty small commits a second are too many.
     pub is_small: AtomicBool,
+    pub has_no_room: AtomicBool,
 }
 
 impl Machine for SimulatedMachine {
     fn room_bytes(&self) -> u64 {
-        u64::MAX
+        if self.has_no_room.load(Ordering::Relaxed) { 0 } else { u64::MAX }
     }
 
     fn commons(&self) -> Option<&Commons> {

@@ -12,6 +12,8 @@ mod counting;
 #[cfg(test)]
 mod drains;
 #[cfg(test)]
+mod dropped;
+#[cfg(test)]
 mod isolation;
 #[cfg(test)]
 mod logins;

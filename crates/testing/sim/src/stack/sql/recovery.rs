@@ -211,7 +211,7 @@ fn a_salvaged_directory_takes_what_it_missed_from_the_mirrors() {
         let (mut logins, mut before) = (Vec::new(), Vec::new());
         let meanwhile = async || {
             for name in ["dropped", "replaced"] {
-                _ = scene.call(|it| async move { it.drop_database(operator, name).await }).await;
+                _ = scene.call(|it| async move { it.purge_database(operator, name).await }).await;
             }
             for name in ["missed", "replaced"] {
                 logins.push(scene.create(name, b"second").await.unwrap());
@@ -721,7 +721,7 @@ fn a_salvage_brings_back_no_database_that_a_silent_cell_has_or_has_dropped() {
             scene.send_to(CellId(0)).await;
             if is_dropped {
                 let control = scene.control(new[0]);
-                let drop = async move { control.drop_database(&Scope::Operator, &name(0)).await };
+                let drop = async move { control.purge_database(&Scope::Operator, &name(0)).await };
                 fleet.on(new[0], |_| drop).await.unwrap().unwrap();
             }
             fleet.outside.sleep(REST).await;
@@ -827,7 +827,7 @@ impl Scene {
 
     async fn drop_first(&self) {
         let drop =
-            async |it: Arc<Control>, name: String| it.drop_database(&Scope::Operator, &name).await;
+            async |it: Arc<Control>, name: String| it.purge_database(&Scope::Operator, &name).await;
         let (fleet, stack) = (&*self.fleet, &self.stack);
         fleet.insist("drop", async || stack.about(fleet, name(0), drop).await?.ok()).await;
     }

@@ -452,7 +452,7 @@ fn a_forgotten_replica_that_returns_once_its_partition_has_been_dropped_is_set_a
             }
             let drop = async || {
                 let control = control.clone();
-                let drop = async move { control.drop_database(&Scope::Operator, &name(0)).await };
+                let drop = async move { control.purge_database(&Scope::Operator, &name(0)).await };
                 fleet.on(0, |_| drop).await?.ok()
             };
             fleet.insist("drop a tenant", drop).await;
@@ -496,7 +496,7 @@ fn a_forgotten_replica_of_a_dropped_partition_outlasts_the_silence_of_its_last_h
         let control = stack.listing.nodes.lock()[&leader].control.clone();
         let drop = async || {
             let control = control.clone();
-            let drop = async move { control.drop_database(&Scope::Operator, &name(0)).await };
+            let drop = async move { control.purge_database(&Scope::Operator, &name(0)).await };
             fleet.on(leader, |_| drop).await?.ok()
         };
         fleet.insist("drop a tenant", drop).await;

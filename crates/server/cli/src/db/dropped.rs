@@ -1,0 +1,93 @@
+//! `rookery db drop`, `undrop` and `list --dropped`.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use jiff::Timestamp;
+use rookery_control::api::{Database, DroppedDatabase};
+use serde_json::json;
+use ureq::http::{Method, StatusCode};
+
+use crate::client::{self, Client};
+use crate::output::{Output, or_dash, size, table};
+
+const SURPLUS: &str = "the next create or resize";
+const LIST_PATIENCE: Duration = Duration::from_secs(1);
+
+pub fn list(client: &Client) -> Result<Output> {
+    let dropped: Vec<DroppedDatabase> = client.get(&["dropped"])?;
+    let time = |seconds| or_dash(Timestamp::from_second(seconds).ok());
+    let row = |it: &DroppedDatabase| {
+        let Database { name, id, .. } = it.database.clone();
+        let until = if it.surplus { SURPLUS.to_owned() } else { time(it.expires_unix_seconds) };
+        [name, id, size(it.held_bytes), time(it.dropped_unix_seconds), until]
+    };
+    let text = table(["NAME", "ID", "ROWS", "DROPPED", "KEPT UNTIL"], dropped.iter().map(row));
+    Ok(Output::new(&dropped, text))
+}
+
+/// A drop is never sent twice: someone may have brought the database back in between.
+pub fn drop_database(client: &Client, name: &str) -> Result<Output> {
+    match client.call_once::<Database>(Method::DELETE, &["databases", name]) {
+        Ok(dropped) => warn_of_surplus(client, &dropped),
+        Err(lost @ client::Error::Lost(_)) => {
+            let databases: Vec<Database> = client.get(&["databases"])?;
+            ensure!(databases.iter().all(|database| database.name != name), lost);
+        }
+        Err(error) => return Err(error.into()),
+    }
+    Ok(Output::new(&json!({ "name": name }), format!("dropped {name}")))
+}
+
+/// The drop is done, so it does not fail if the list cannot be had.
+fn warn_of_surplus(client: &Client, dropped: &Database) {
+    let kept: Vec<DroppedDatabase> = client.probe(&["dropped"], LIST_PATIENCE).unwrap_or_default();
+    for it in kept.iter().filter(|it| it.surplus && it.database.customer == dropped.customer) {
+        let Database { name, id, .. } = &it.database;
+        eprintln!(
+            "dropped databases take too much room, so {name} ({id}) is kept only until {SURPLUS}"
+        );
+    }
+}
+
+pub fn purge(client: &Client, name: &str, id: Option<String>) -> Result<Output> {
+    let id = match id {
+        Some(id) => id,
+        None => id_to_purge(client, name)?,
+    };
+    let purged: Database =
+        client.call_for(&id, Method::DELETE, &["databases", name], "?purge=true")?;
+    Ok(Output::new(&purged, format!("purged {name}")))
+}
+
+fn id_to_purge(client: &Client, name: &str) -> Result<String> {
+    match client.get::<Database>(&["databases", name, "state"]) {
+        Err(error) if error.has_status(StatusCode::NOT_FOUND) => {}
+        found => return Ok(found?.id),
+    }
+    let mut ids = ids_of_dropped(client, name)?;
+    if ids.len() > 1 {
+        bail!(
+            "{} dropped databases had that name; give --id, one of {}",
+            ids.len(),
+            ids.join(", ")
+        );
+    }
+    // It is sent even if there is none, for the audit log, and then fits no database.
+    Ok(ids.pop().unwrap_or_default())
+}
+
+pub fn undrop(client: &Client, name: &str, id: Option<String>) -> Result<Output> {
+    let id = match id {
+        Some(id) => id,
+        None => ids_of_dropped(client, name)?.pop().unwrap_or_default(),
+    };
+    let back: Database = client.call_for(&id, Method::POST, &["databases", name, "undrop"], "")?;
+    Ok(Output::new(&back, format!("{name} is back, at the same URL")))
+}
+
+/// The latest comes last.
+fn ids_of_dropped(client: &Client, name: &str) -> Result<Vec<String>> {
+    let dropped: Vec<DroppedDatabase> = client.get_where(&["dropped"], [("name", name)])?;
+    Ok(dropped.into_iter().map(|it| it.database.id).collect())
+}

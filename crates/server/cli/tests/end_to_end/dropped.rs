@@ -1,0 +1,95 @@
+//! Dropped databases: bringing them back, and purging them.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::json;
+
+use crate::commands::http;
+use crate::harness::{Cluster, connect, eventually, open_write, sql, text};
+
+/// Rows are compressed, so it is looked for in parts, of which at least one stays as it is.
+const SECRET: &str = "qZ7xK2vW9jR4mT6yB3nH8cF5dL1gP0sA";
+
+fn holds_secret(path: &Path) -> bool {
+    if let Ok(entries) = fs::read_dir(path) {
+        return entries.flatten().any(|entry| holds_secret(&entry.path()));
+    }
+    let bytes = fs::read(path).unwrap_or_default();
+    let text = String::from_utf8_lossy(&bytes);
+    text.contains(&SECRET[..16]) || text.contains(&SECRET[16..])
+}
+
+fn restart_all(cluster: &Cluster) {
+    (0..3).for_each(|node| cluster.kill(node));
+    (0..3).for_each(|node| cluster.restart(node));
+    (0..3).for_each(|node| cluster.await_up(node));
+}
+
+#[test]
+fn dropped_databases_outlive_a_restart_of_all_nodes_and_purged_ones_are_in_no_file() {
+    let cluster = Cluster::start();
+    let bystander = cluster.create("bystander");
+    sql(&bystander, "CREATE TABLE t AS SELECT generate_series(1, 100) AS id");
+    let fill = format!(
+        "CREATE TABLE t (id int PRIMARY KEY, note text);
+         INSERT INTO t SELECT generate_series(1, 1000), '{SECRET}'"
+    );
+    let [whole, split] = ["whole", "split"].map(|name| cluster.create(name));
+    [&whole, &split].map(|url| sql(url, &fill));
+    cluster.run("db split split --partitions 3 --wait");
+    let mut writer = open_write(&whole, "DELETE FROM t");
+    for name in ["whole", "split"] {
+        assert_eq!(cluster.run(&format!("db drop {name}")), format!("dropped {name}"));
+    }
+    assert!(writer.batch_execute("COMMIT").is_err());
+
+    restart_all(&cluster);
+    for (name, url) in [("whole", &whole), ("split", &split)] {
+        assert!(connect(url).is_err() && cluster.run("db list --dropped").contains(name));
+        cluster.run(&format!("db undrop {name}"));
+        assert_eq!(sql(url, &format!("SELECT count(*) FROM t WHERE note = '{SECRET}'")), "1000");
+    }
+    assert!((0..3).all(|node| holds_secret(&cluster.data_dir(node))));
+
+    cluster.run("db drop whole --purge");
+    cluster.run("db drop split");
+    cluster.kill(2);
+    cluster.run("db drop split --purge");
+    cluster.restart(2);
+    cluster.refuses("db undrop split", "purged");
+    for node in 0..3 {
+        eventually("the last byte", || (!holds_secret(&cluster.data_dir(node))).then_some(()));
+    }
+    restart_all(&cluster);
+    assert_eq!(sql(&bystander, "SELECT count(*) FROM t"), "100");
+}
+
+#[test]
+fn a_delete_that_a_proxy_held_back_can_be_undone_and_a_purge_needs_the_id() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let bearer = format!("Bearer {}", cluster.token);
+    let call = |call, id| {
+        http(&cluster, call, &[("Authorization", bearer.as_str()), ("If-Match", id)], "").0
+    };
+    cluster.create("shop");
+    let first = text(&cluster.show("shop")["id"]);
+    cluster.run("db drop shop");
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE t AS SELECT 7");
+    cluster.refuses("db undrop shop", "has been taken");
+
+    assert_eq!(call("DELETE /v1/databases/shop?purge=true", "*"), 428);
+    assert_eq!(call("DELETE /v1/databases/shop?purge=true", "t1"), 412);
+    assert_eq!(call("DELETE /v1/databases/shop", "*"), 200);
+    cluster.refuses("db drop shop --purge", "give --id");
+    let eve = cluster.run("token create --customer eve");
+    cluster.refuses(&format!("db undrop shop --token {eve}"), "is not yours");
+    cluster.refuses(&format!("db drop shop --purge --id {first} --token {eve}"), "no database");
+    assert_eq!(cluster.json(&format!("db list --dropped --token {eve}")), json!([]));
+
+    assert_eq!(call("POST /v1/databases/shop/undrop", "*"), 200);
+    assert_eq!(call("DELETE /v1/databases/shop?purge=true", &first), 200);
+    assert_eq!(cluster.json("db list --dropped"), json!([]));
+    assert_eq!(sql(&url, "TABLE t"), "7");
+}

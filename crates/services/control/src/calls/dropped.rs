@@ -1,0 +1,169 @@
+//! Dropping a database, bringing it back, and purging it.
+//!
+//! A dropped database has no name at the root, so it is looked for in every cell.
+
+use futures::future::join_all;
+use rookery_layout::TenantId;
+use rookery_runtime::format::Format;
+use rookery_runtime::{CellId, UnixMicros};
+
+use super::{CHANGE_PATIENCE, REPORT_PATIENCE, summary};
+use crate::agent::{self, Agent};
+use crate::api::{Database, DroppedDatabase, RetirePolicy};
+use crate::cells::CellRequest;
+use crate::directory::{DropRequest, DroppedTenant, NameOwnership, Request, RootRequest};
+use crate::node_sync::PATIENCE;
+use crate::orders::MEANT;
+use crate::record::{BackupJob, TenantRecord};
+use crate::{Control, Error, Result, Scope};
+
+impl Control {
+    /// Ends its sessions and frees its name. Its rows are kept for a day, unless it is being restored.
+    pub async fn drop_database(&self, scope: &Scope, name: &str) -> Result<Database> {
+        let record = self.current_in(scope, name).await?;
+        if self.format_in_force().await? < Format::FIVE {
+            return Err(Error::Refused(format!(
+                "a dropped database cannot be kept until `rookery fleet upgrade` has run; run that \
+                 first, or erase {name:?} for good with `rookery db drop --purge`"
+            )));
+        }
+        let held_bytes = self.report(&record).await.and_then(|report| {
+            report.partitions.into_iter().map(|(_, seen)| Some(seen?.1.counted_bytes)).sum()
+        });
+        let request = DropRequest::Drop { name: name.to_owned(), id: record.id, held_bytes };
+        self.order::<()>(&Request::Drops(request)).await?;
+        match record.is_restoring() {
+            true => self.tidy_after_purge(&record).await,
+            false => self.tell_all(agent::Request::CatchUp).await,
+        }
+        Ok(summary(&record))
+    }
+
+    /// Erases the database of this name, or the dropped one whose id is meant. Nodes that do not answer
+    /// erase their replicas when they are back.
+    pub async fn purge_database(&self, scope: &Scope, name: &str) -> Result<Database> {
+        let (cell, record) = match self.current_in(scope, name).await {
+            Ok(record) => (self.cell().unwrap_or(CellId::FIRST), (*record).clone()),
+            Err(error @ (Error::NotFound(_) | Error::Mismatch(_) | Error::Moved(_)))
+                if MEANT.try_with(|_| ()).is_ok() =>
+            {
+                self.dropped_meant(scope, name).await?.ok_or(error)?
+            }
+            Err(error) => return Err(error),
+        };
+        let request = Request::Drop { name: name.to_owned(), id: record.id };
+        self.agent.ask_directory::<()>(cell, &request, CHANGE_PATIENCE).await?;
+        self.tidy_after_purge(&record).await;
+        Ok(summary(&record))
+    }
+
+    async fn tidy_after_purge(&self, record: &TenantRecord) {
+        self.tell_all(agent::Request::Sweep).await;
+        if let Some(BackupJob::Restore { source, hold, .. }) = record.backup_job.as_deref() {
+            self.backups.release_order(source, *hold).await;
+        }
+        self.agent.clear_settings(record.id).await;
+    }
+
+    /// Brings back the database of this name that was dropped last, or the one whose id is meant.
+    pub async fn undrop_database(&self, scope: &Scope, name: &str) -> Result<Database> {
+        let Some((cell, record)) = self.dropped_meant(scope, name).await? else {
+            return match self.current_in(scope, name).await {
+                // An earlier attempt has brought it back.
+                Ok(record) if MEANT.try_with(|_| ()).is_ok() => Ok(summary(&record)),
+                Ok(_) | Err(Error::NotFound(_) | Error::Mismatch(_)) => {
+                    Err(Error::not_dropped(name))
+                }
+                Err(error) => Err(error),
+            };
+        };
+        let check = self.quota_check(scope).await?;
+        let undrop = DropRequest::Undrop { name: name.to_owned(), id: record.id, check };
+        let undrop = Request::Drops(undrop);
+        let attempt = || self.agent.ask_directory::<TenantRecord>(cell, &undrop, CHANGE_PATIENCE);
+        let record = match attempt().await {
+            Err(Error::Moved(_)) => {
+                self.free_name(name).await?;
+                attempt().await?
+            }
+            outcome => outcome?,
+        };
+        // Until its nodes have heard, they tell its sessions that it has been dropped.
+        _ = self.agent.ask_cell::<()>(cell, &CellRequest::Spread, REPORT_PATIENCE).await;
+        Ok(summary(&record))
+    }
+
+    /// A cell may own a name for which it has no database, as after a creation that failed.
+    async fn free_name(&self, name: &str) -> Result<()> {
+        let question = RootRequest::NameOwnership(name.to_owned());
+        let owner: Option<NameOwnership> = self.agent.ask_root(question, CHANGE_PATIENCE).await?;
+        let Some(NameOwnership { cell, .. }) = owner else { return Ok(()) };
+        let release = Request::Drops(DropRequest::ReleaseName(name.to_owned()));
+        self.agent.ask_directory(cell, &release, CHANGE_PATIENCE).await
+    }
+
+    /// Those that can still be brought back, and have that name if one is given. The latest comes last.
+    pub async fn list_dropped(
+        &self,
+        scope: &Scope,
+        name: Option<&str>,
+    ) -> Result<Vec<DroppedDatabase>> {
+        let seconds = |time: UnixMicros| time.0.div_euclid(1_000_000);
+        let describe = |(_, it): (CellId, DroppedTenant)| DroppedDatabase {
+            database: summary(&it.record),
+            held_bytes: it.held_bytes,
+            dropped_unix_seconds: seconds(it.dropped_at),
+            expires_unix_seconds: seconds(it.expires_at),
+            surplus: it.is_surplus,
+        };
+        Ok(self.dropped(scope, name).await?.into_iter().map(describe).collect())
+    }
+
+    async fn dropped_meant(
+        &self,
+        scope: &Scope,
+        name: &str,
+    ) -> Result<Option<(CellId, TenantRecord)>> {
+        let is_meant = |id: TenantId| MEANT.try_with(|it| *it == id.to_string()).unwrap_or(true);
+        let mut dropped = self.dropped(scope, Some(name)).await?.into_iter();
+        Ok(dropped.rfind(|(_, it)| is_meant(it.record.id)).map(|(cell, it)| (cell, it.record)))
+    }
+
+    /// The latest comes last. Clocks decide that only between cells.
+    async fn dropped(
+        &self,
+        scope: &Scope,
+        name: Option<&str>,
+    ) -> Result<Vec<(CellId, DroppedTenant)>> {
+        if self.format_in_force().await? < Format::FIVE {
+            return Ok(Vec::new());
+        }
+        let list = Request::Drops(DropRequest::List(scope.clone(), name.map(str::to_owned)));
+        let ask =
+            |cell| self.agent.ask_directory::<Vec<DroppedTenant>>(cell, &list, CHANGE_PATIENCE);
+        let (cells, mut all) = (self.all_cells().await?, Vec::new());
+        for (&cell, theirs) in cells.iter().zip(join_all(cells.iter().copied().map(ask)).await) {
+            let mut latest = UnixMicros::default();
+            for dropped in theirs? {
+                latest = latest.max(dropped.dropped_at);
+                all.push((latest, (cell, dropped)));
+            }
+        }
+        all.sort_by_key(|&(at, _)| at);
+        Ok(all.into_iter().map(|(_, it)| it).collect())
+    }
+}
+
+impl Agent {
+    /// Removes what the root records of a tenant that has been purged. Its id is never used again, so a
+    /// record that stays behind only takes room.
+    pub(crate) async fn clear_settings(&self, tenant: TenantId) {
+        let is_suspended = self.mirror.read().suspended.contains(&tenant);
+        let resume = is_suspended.then_some(Request::Suspend { tenant, is_suspended: false });
+        let reset = (self.mirror.retire_policy(tenant) != RetirePolicy::Auto)
+            .then_some(Request::SetRetirePolicy { tenant, policy: RetirePolicy::Auto });
+        for request in resume.into_iter().chain(reset) {
+            _ = self.ask_directory::<()>(self.root(), &request, PATIENCE).await;
+        }
+    }
+}

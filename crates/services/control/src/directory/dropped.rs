@@ -1,0 +1,400 @@
+//! Keeping a dropped tenant for a day, and bringing it back.
+//!
+//! DROP-1. A drop only renames the tenant, to a name that nobody can ask for ([`dropped_name`]). So its
+//!     name is free, no login or call finds it, and its replicas are repaired and moved like any others.
+//! DROP-2. The day is counted on steady clocks, in short steps, and never read off a wall clock (R1).
+//!     Time in which no directory leads does not count, so a tenant may be kept for longer.
+//! DROP-3. Only a customer's own creating or resizing purges its dropped tenants early, and only those that
+//!     had existed for less than a day. The others all existed a day ago, so the quota bounds them.
+//! DROP-4. A tenant that is being restored has nothing but what its backup has, and is not kept.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rookery_kv::{Access, IndexId};
+use rookery_layout::{PartitionId, Quota, TenantId};
+use rookery_runtime::{Moment, NodeId, UnixMicros};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
+use super::{DirectoryLeader, reply};
+use crate::api::Totals;
+use crate::calls::QuotaCheck;
+use crate::node_sync::PATIENCE;
+use crate::record::{TenantRecord, dropped_name};
+use crate::{Error, Result, Scope};
+
+/// From a dropped tenant to its [`Retention`].
+const RETENTIONS: IndexId = IndexId(SUBJECTS.0 + 75);
+
+const RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// No step counts for more, however far a steady clock has jumped (DROP-2).
+const COUNT_INTERVAL: Duration = Duration::from_secs(300);
+const LOOK_INTERVAL: Duration = Duration::from_secs(10);
+const COUNTED_PER_COMMIT_MAX: usize = 256;
+/// A customer may keep this many, or as many as its quota has databases.
+const KEPT_COUNT_MIN: u64 = 1000;
+
+/// Each is answered with the type that its comment names. A `name` is the one that the customer gave.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum DropRequest {
+    /// `()`. `held_bytes` is `None` if its partitions could not be asked.
+    Drop { name: String, id: TenantId, held_bytes: Option<u64> },
+    /// `TenantRecord`
+    Undrop { name: String, id: TenantId, check: Option<QuotaCheck> },
+    /// `Vec<DroppedTenant>`: those within the scope, and of that name if one is given, the latest last.
+    List(Scope, Option<String>),
+    /// `()`, once this cell, which must have no tenant of that name, has given the name up.
+    ReleaseName(String),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DroppedTenant {
+    pub record: TenantRecord,
+    pub dropped_at: UnixMicros,
+    /// At the earliest.
+    pub expires_at: UnixMicros,
+    pub held_bytes: u64,
+    /// Its customer's next creation or resize would purge it (DROP-3).
+    pub is_surplus: bool,
+}
+
+/// It does not go down the feed. If a recovery has lost it, the tenant gets the default, and a new day.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Retention {
+    /// Larger for a later drop.
+    serial: u64,
+    /// Only for people to read.
+    dropped_at: UnixMicros,
+    /// At least.
+    kept_for: Duration,
+    /// How long the tenant had existed, if that is known.
+    lifetime: Option<Duration>,
+    held_bytes: u64,
+}
+
+type Customer = Option<Arc<str>>;
+type Kept = (Arc<TenantRecord>, Retention);
+
+/// What this node remembers from one of its terms to the next.
+#[derive(Default)]
+pub struct Retentions {
+    /// When it last counted, and what the rows said then.
+    counted: Mutex<(Moment, BTreeMap<TenantId, Retention>)>,
+    /// The customers that have created or resized a tenant, with those that they had dropped by then.
+    grown: Mutex<BTreeMap<Customer, Vec<Arc<TenantRecord>>>>,
+    growth: Notify,
+}
+
+impl Rows {
+    async fn retention(&mut self, id: TenantId, access: Access) -> Result<Retention> {
+        Ok(self.get(RETENTIONS, &id.0.to_be_bytes(), access).await?.unwrap_or_default())
+    }
+
+    async fn set_retention(&mut self, id: TenantId, retention: &Retention) -> Result<()> {
+        self.set(RETENTIONS, &id.0.to_be_bytes(), Some(retention)).await
+    }
+
+    pub(super) async fn remove_retention(&mut self, id: TenantId) -> Result<()> {
+        self.set::<Retention>(RETENTIONS, &id.0.to_be_bytes(), None).await
+    }
+
+    /// Locks the tenant with this id, which has that name or had it until it was dropped. It may be leaving.
+    pub(super) async fn record_even_if_dropped(
+        &mut self,
+        name: &str,
+        id: TenantId,
+    ) -> Result<Option<TenantRecord>> {
+        match self.record(name).await?.filter(|it| it.id == id) {
+            None => self.record(&dropped_name(name, id)).await,
+            found => Ok(found),
+        }
+    }
+}
+
+impl DirectoryLeader {
+    pub(super) async fn answer_about_drops(&self, request: DropRequest) -> bytes::Bytes {
+        match request {
+            DropRequest::Drop { name, id, held_bytes } => {
+                reply(self.drop_and_keep(&name, id, held_bytes).await)
+            }
+            DropRequest::Undrop { name, id, check } => reply(self.undrop(&name, id, check).await),
+            DropRequest::List(scope, name) => reply(self.list_dropped(&scope, name).await),
+            DropRequest::ReleaseName(name) => reply(self.release_unused(&name).await),
+        }
+    }
+
+    async fn drop_and_keep(&self, name: &str, id: TenantId, held_bytes: Option<u64>) -> Result<()> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let mut record = match rows.record_even_if_dropped(name, id).await? {
+            Some(record) if record.is_dropped() => return rows.conclude(Ok(())).await,
+            Some(record) if record.leaving_for().is_none() => record,
+            _ if rows.has_partition(PartitionId(id.0)).await? => {
+                return rows.conclude(Err(Error::changing_cells(name))).await;
+            }
+            _ => return rows.conclude(Ok(())).await,
+        };
+        if record.is_restoring() {
+            self.close_ledger(&mut rows, &record).await?;
+            return self.erase(rows, record).await; // DROP-4
+        }
+        if record.splitting {
+            rows.set_cancellation(id, Some("the database was dropped")).await?;
+        }
+        let former = std::mem::replace(&mut record.name, dropped_name(name, id).into());
+        record.backup_job = None;
+        self.book(&mut rows, &record).await?;
+        let measured = |id| Some(self.directory.census.lock().profile(id)?.stored_bytes);
+        let retention = Retention {
+            serial: rows.draw()?,
+            dropped_at: self.agent().cell_time().await,
+            kept_for: Duration::ZERO,
+            lifetime: rows.ledger(id).await?.map(|it| it.lifetime(record.quota)),
+            held_bytes: held_bytes
+                .unwrap_or_else(|| record.serving().filter_map(|it| measured(it.id)).sum()),
+        };
+        rows.set_retention(id, &retention).await?;
+        let release = self.release(&mut rows, name).await?;
+        self.publish_renamed(rows, former, record).await?;
+        release.await;
+        Ok(())
+    }
+
+    async fn undrop(
+        &self,
+        name: &str,
+        id: TenantId,
+        check: Option<QuotaCheck>,
+    ) -> Result<TenantRecord> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let mut record = match rows.record_even_if_dropped(name, id).await? {
+            Some(record) if record.is_dropped() => record,
+            record => return rows.conclude(record.ok_or_else(|| Error::not_dropped(name))).await,
+        };
+        let verdict = if rows.record(name).await?.is_some() {
+            Err(Error::name_taken(name))
+        } else if record.migration.is_some() {
+            // The cell that it is leaving knows it by the other name.
+            Err(Error::busy(name))
+        } else {
+            let held_bytes = rows.retention(id, SHARED).await?.held_bytes;
+            let size_bytes = record.quota.size_bytes.max(held_bytes);
+            self.check_quota(&mut rows, check, name, Quota { size_bytes, ..record.quota }).await?
+        };
+        if let Err(refusal) = verdict {
+            return rows.conclude(Err(refusal)).await;
+        }
+        self.claim(&mut rows, name).await?;
+        let former = std::mem::replace(&mut record.name, name.into());
+        rows.remove_retention(id).await?;
+        self.book(&mut rows, &record).await?;
+        self.publish_renamed(rows, former, record.clone()).await.map(|()| record)
+    }
+
+    /// For a tenant that was dropped in the cell that it is leaving for, and so has no use for its name here.
+    pub(super) async fn note_dropped_on_arrival(&self, left: &TenantRecord) -> Result<()> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let Some(mut record) = rows.record(&left.name).await?.filter(|it| it == left) else {
+            return Ok(());
+        };
+        record.name = dropped_name(&left.name, left.id).into();
+        let release = self.release(&mut rows, &left.name).await?;
+        self.publish_renamed(rows, left.name.clone(), record).await?;
+        release.await;
+        self.agent().mirror.catch_up(PATIENCE).await
+    }
+
+    async fn publish_renamed(&self, rows: Rows, from: Arc<str>, to: TenantRecord) -> Result<()> {
+        let now = self.cluster().env().wall_clock();
+        rows.publish_renamed(&self.directory.feed, from, to, now).await
+    }
+
+    async fn release_unused(&self, name: &str) -> Result<()> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        if rows.record(name).await?.is_some() {
+            return rows.conclude(Err(Error::name_taken(name))).await;
+        }
+        rows.confirm().await?;
+        let release = self.release(&mut rows, name).await?;
+        rows.commit().await?;
+        release.await;
+        Ok(())
+    }
+
+    async fn list_dropped(
+        &self,
+        scope: &Scope,
+        name: Option<String>,
+    ) -> Result<Vec<DroppedTenant>> {
+        let mirror = &self.agent().mirror;
+        mirror.catch_up(PATIENCE).await?;
+        let is_meant = |it: &TenantRecord| {
+            scope.reaches(it) && name.as_ref().is_none_or(|name| name == it.given_name())
+        };
+        let mut records = mirror.dropped();
+        let customers = records.iter().filter(|it| is_meant(it)).map(|it| it.customer.clone());
+        let customers = BTreeSet::from_iter(customers);
+        if customers.is_empty() {
+            return Ok(Vec::new());
+        }
+        records.retain(|it| customers.contains(&it.customer));
+        let (mut kept, rooms) = (self.with_retentions(records).await?, self.free_bytes().await);
+        kept.sort_by(|one, other| one.0.customer.cmp(&other.0.customer));
+        let each = kept.chunk_by(|one, other| one.0.customer == other.0.customer);
+        let surplus = each.flat_map(|kept| surplus(kept, self.limit_for(kept), &rooms));
+        let surplus = BTreeSet::from_iter(surplus.map(|it| it.0.id));
+        kept.retain(|(record, _)| is_meant(record));
+        kept.sort_by_key(|(_, retention)| retention.serial);
+        let now = self.agent().cell_time().await;
+        let describe = |(record, it): Kept| DroppedTenant {
+            dropped_at: it.dropped_at,
+            expires_at: UnixMicros(
+                now.0.saturating_add(RETENTION.saturating_sub(it.kept_for).as_micros() as i64),
+            ),
+            held_bytes: it.held_bytes,
+            is_surplus: surplus.contains(&record.id),
+            record: Arc::unwrap_or_clone(record),
+        };
+        Ok(kept.into_iter().map(describe).collect())
+    }
+
+    async fn with_retentions(&self, records: Vec<Arc<TenantRecord>>) -> Result<Vec<Kept>> {
+        let (mut rows, mut kept) = (Rows::snapshot(&self.leader)?, Vec::new());
+        for record in records {
+            let retention = rows.retention(record.id, SHARED).await?;
+            kept.push((record, retention));
+        }
+        rows.conclude(Ok(kept)).await
+    }
+
+    /// `kept` are one customer's.
+    fn limit_for(&self, kept: &[Kept]) -> Totals {
+        self.agent().mirror.read().quota_of(kept[0].0.customer.as_deref())
+    }
+
+    /// DROP-3. To be called once a tenant has been created or resized.
+    pub(super) fn note_growth(&self, grown: &TenantRecord) {
+        let (mut dropped, retentions) = (self.agent().mirror.dropped(), &self.directory.retentions);
+        dropped.retain(|it| it.customer == grown.customer);
+        if !dropped.is_empty() {
+            retentions.grown.lock().insert(grown.customer.clone(), dropped);
+            retentions.growth.notify_one();
+        }
+    }
+
+    /// Runs until the term ends.
+    pub(super) async fn purge_when_due(&self) {
+        let (office, env) = (self.on_own_authority(), self.cluster().env());
+        loop {
+            if let Err(error) = office.purge_surplus().await.and(office.count_time().await) {
+                tracing::info!(%error, "dropped databases will be looked at again");
+            }
+            _ = env.timeout(LOOK_INTERVAL, self.directory.retentions.growth.notified()).await;
+        }
+    }
+
+    /// DROP-3.
+    async fn purge_surplus(&self) -> Result<()> {
+        let next = || self.directory.retentions.grown.lock().pop_first();
+        while let Some((_, records)) = next() {
+            let (kept, rooms) = (self.with_retentions(records).await?, self.free_bytes().await);
+            for kept in surplus(&kept, self.limit_for(&kept), &rooms) {
+                self.purge(
+                    kept,
+                    "early, since its customer's dropped databases took too much room",
+                )
+                .await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// DROP-2. A step is added to what this node read before it, so no two leaders count the same time.
+    async fn count_time(&self) -> Result<()> {
+        let (env, counted) = (self.cluster().env(), &self.directory.retentions.counted);
+        if env.now() - counted.lock().0 < COUNT_INTERVAL {
+            return Ok(());
+        }
+        let (before, mut kept) = (std::mem::take(&mut counted.lock().1), Vec::new());
+        for records in self.agent().mirror.dropped().chunks(COUNTED_PER_COMMIT_MAX) {
+            let mut rows = Rows::locking(&self.leader).await?;
+            for record in records {
+                if rows.record(&record.name).await?.is_none() {
+                    continue;
+                }
+                let mut retention = rows.retention(record.id, EXCLUSIVE).await?;
+                if retention.serial == 0 {
+                    retention.serial = rows.draw()?;
+                    retention.dropped_at = self.agent().cell_time().await;
+                }
+                if let Some(then) =
+                    before.get(&record.id).filter(|it| it.serial == retention.serial)
+                {
+                    retention.kept_for = retention.kept_for.max(then.kept_for + COUNT_INTERVAL);
+                }
+                rows.set_retention(record.id, &retention).await?;
+                kept.push((record.clone(), retention));
+            }
+            rows.commit().await?;
+        }
+        *counted.lock() = (env.now(), kept.iter().map(|(it, row)| (it.id, *row)).collect());
+        for kept in kept.iter().filter(|(_, it)| it.kept_for >= RETENTION) {
+            self.purge(kept, "a day after it was dropped").await?;
+        }
+        Ok(())
+    }
+
+    /// Does nothing if the tenant has been brought back since it was seen, even if it was dropped again.
+    async fn purge(&self, (seen, retention): &Kept, when: &str) -> Result<()> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let Some(record) = rows.tenant(&seen.name).await? else { return Ok(()) };
+        if rows.retention(seen.id, EXCLUSIVE).await?.serial != retention.serial {
+            return Ok(());
+        }
+        self.close_ledger(&mut rows, &record).await?;
+        self.erase(rows, record).await?;
+        let (name, id) = (seen.given_name(), seen.id);
+        let details = format!("database {name:?}, with the id {id}, is purged {when}");
+        tracing::warn!("{details}");
+        self.agent().note_in_audit_log("PURGE", &format!("dropped/{name}"), details).await;
+        self.agent().clear_settings(id).await;
+        Ok(())
+    }
+}
+
+/// DROP-3. Those of one customer's dropped tenants that must go for the rest to fit: to be within its quota,
+/// and to hold no more on any node than is free there. Those that existed for the shortest time go first,
+/// so a program that drops and creates in a loop purges its own.
+fn surplus<'a>(kept: &'a [Kept], limit: Totals, rooms: &BTreeMap<NodeId, u64>) -> Vec<&'a Kept> {
+    let shares = |(record, retention): &'a Kept| {
+        let share = retention.held_bytes / record.serving().count().max(1) as u64;
+        record.serving().flat_map(|it| it.destined()).map(move |&node| (node, share))
+    };
+    let (mut count, mut bytes, mut held) = (kept.len() as u64, 0, BTreeMap::<NodeId, u64>::new());
+    for kept in kept {
+        bytes += kept.1.held_bytes;
+        shares(kept).for_each(|(node, share)| *held.entry(node).or_default() += share);
+    }
+    let mut young = Vec::from_iter(kept);
+    young.retain(|(_, it)| it.lifetime.is_some_and(|lifetime| lifetime < RETENTION));
+    young.sort_by_key(|(_, it)| (it.lifetime, it.serial));
+    let (mut freed, mut surplus) = (BTreeMap::<NodeId, u64>::new(), Vec::new());
+    for kept in young {
+        let mut crowds = |(node, _): (NodeId, u64)| {
+            let freed = *freed.entry(node).or_default();
+            rooms.get(&node).is_some_and(|room| held[&node] - freed > room.saturating_add(freed))
+        };
+        if count > limit.databases.max(KEPT_COUNT_MIN)
+            || bytes > limit.size_bytes
+            || shares(kept).any(&mut crowds)
+        {
+            (count, bytes) = (count - 1, bytes - kept.1.held_bytes);
+            shares(kept).for_each(|(node, share)| *freed.entry(node).or_default() += share);
+            surplus.push(kept);
+        }
+    }
+    surplus
+}

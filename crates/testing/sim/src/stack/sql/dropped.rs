@@ -1,0 +1,377 @@
+//! Databases that are dropped, kept for a day, and brought back or purged.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use rookery_control::api::{
+    ChangeCell, CreateDatabase, Cut, Database, DroppedDatabase, SetQuota, SplitDatabase,
+};
+use rookery_control::{Control, Error, Scope, directory_of};
+use rookery_layout::PartitionId;
+use rookery_runtime::CellId;
+use rookery_runtime::format::Format;
+use tokio_postgres::NoTls;
+use tokio_postgres::error::SqlState;
+
+use super::{SqlSession, SqlStack, name};
+use crate::fleet::Fleet;
+use crate::run;
+use crate::stack::Operator;
+use crate::world::{Process, Wires, World};
+
+const HOUR: Duration = Duration::from_secs(3600);
+const ROWS: u64 = 500;
+
+struct Scene {
+    fleet: Arc<Fleet>,
+    stack: SqlStack,
+}
+
+fn ann() -> Scope {
+    Scope::Customer("ann".into())
+}
+
+impl Scene {
+    /// Until it is answered with something that no retry would cure.
+    async fn call<T, F>(&self, call: impl Fn(Arc<Control>) -> F) -> Result<T, Error>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        let is_final = |it: &Result<T, Error>| {
+            !matches!(it, Err(Error::Unavailable(_) | Error::Abandoned(_) | Error::Moved(_)))
+        };
+        let attempt = async || self.stack.control(&self.fleet, &call).await.filter(is_final);
+        self.fleet.insist("have a call answered", attempt).await
+    }
+
+    async fn create(&self, scope: Scope, name: &str) -> Result<String, Error> {
+        let order =
+            CreateDatabase { name: name.into(), size_bytes: 1 << 20, tps: 1, customer: None };
+        let create = |it: Arc<Control>| {
+            let (scope, order) = (scope.clone(), order.clone());
+            async move { it.create_database(&scope, order, None).await }
+        };
+        self.call(create).await.map(|it| it.database.id)
+    }
+
+    async fn drop(&self, name: &str) {
+        let drop =
+            async |it: Arc<Control>, name: String| it.drop_database(&Scope::Operator, &name).await;
+        let attempt = async || self.stack.about(&self.fleet, name.into(), drop).await?.ok();
+        self.fleet.insist("drop", attempt).await;
+    }
+
+    async fn undrop(&self, scope: Scope, name: &str) -> Result<Database, Error> {
+        self.call(|it| {
+            let (scope, name) = (scope.clone(), name.to_owned());
+            async move { it.undrop_database(&scope, &name).await }
+        })
+        .await
+    }
+
+    async fn dropped(&self) -> Vec<DroppedDatabase> {
+        self.call(async |it| it.list_dropped(&Scope::Operator, None).await).await.unwrap()
+    }
+
+    async fn listed(&self) -> Vec<String> {
+        let all = self.call(async |it| it.list_databases(&Scope::Operator).await).await;
+        all.unwrap().into_iter().map(|it| it.name).collect()
+    }
+
+    async fn order_split(&self) {
+        let order = || SplitDatabase { partitions: 3, by: Cut::Hash };
+        self.call(move |it| async move { it.split_database(&name(0), order()).await })
+            .await
+            .unwrap();
+    }
+
+    async fn await_rest(&self) -> Vec<PartitionId> {
+        let shown = self.fleet.insist("end all moves", || self.stack.settled(&self.fleet, 0)).await;
+        shown.iter().map(|it| PartitionId(it.id)).collect()
+    }
+
+    async fn assert_whole(&self) {
+        let mut session = SqlSession::new(&self.fleet, &self.stack.listing, 0);
+        let mut count = None;
+        for _ in 0..100 {
+            count = count.or(session.count("kept").await);
+        }
+        assert_eq!(count, Some(ROWS));
+    }
+
+    async fn assert_no_login(&self, database: &str) {
+        for machine in self.fleet.machines() {
+            let mut login = self.stack.listing.credentials(0);
+            let stream = self.stack.listing.dial(&self.fleet, machine).unwrap();
+            let refusal = login.dbname(database).connect_raw(stream, NoTls).await.err().unwrap();
+            assert_eq!(refusal.code(), Some(&SqlState::INVALID_PASSWORD), "{refusal:?}");
+        }
+    }
+
+    async fn restart_all(&self) {
+        self.fleet.machines().for_each(|machine| self.fleet.crash(machine));
+        self.fleet.machines().for_each(|machine| self.fleet.start(machine));
+        self.fleet.insist("have all up", || self.stack.check_all_up(&self.fleet)).await;
+    }
+
+    fn holders(&self, partition: PartitionId) -> Vec<usize> {
+        self.fleet.machines().filter(|&it| self.fleet.stored(it).contains(&partition)).collect()
+    }
+
+    async fn await_erasure(&self, partitions: &[PartitionId]) {
+        let is_erased = async || partitions.iter().all(|&it| self.holders(it).is_empty());
+        self.fleet.insist("erase every replica", async || is_erased().await.then_some(())).await;
+    }
+
+    async fn hours_billed(&self) -> f64 {
+        let report = self.call(async |it| it.all_usage(None).await).await.unwrap();
+        let usage = report.databases.into_iter().find(|it| it.name == name(0)).unwrap().usage;
+        usage.tps_hours
+    }
+}
+
+fn play<F: Future<Output = ()> + Send + 'static>(
+    seed: u64,
+    (machines, cell_nodes): (usize, usize),
+    story: impl FnOnce(Scene) -> F + Send + 'static,
+) {
+    let (world, stack) = (World::new(seed), SqlStack::new(1, cell_nodes));
+    let outside = Process::new(&world, String::new());
+    let fleet = Fleet::new(&outside, machines, Box::new(stack.clone()));
+    let scene = Scene { fleet: fleet.clone(), stack };
+    world.block_on(&outside, async move {
+        let Scene { fleet, stack } = &scene;
+        run::start(fleet).await;
+        fleet.stack.found(fleet).await;
+        scene.call(async |it| it.autopilot(Some(false)).await).await.unwrap();
+        let fill = format!(
+            "CREATE TABLE kept (n int PRIMARY KEY); INSERT INTO kept SELECT generate_series(1, {ROWS})"
+        );
+        fleet.insist("fill", || stack.run_script(fleet, 0, &fill)).await;
+        story(scene).await;
+    });
+    run::end(&fleet);
+}
+
+#[test]
+fn a_dropped_database_comes_back_with_every_row_after_a_restart_of_all_nodes() {
+    // Whole, split, and at several moments of a split.
+    let splits = [None, Some(20_000), Some(0), Some(20), Some(60), Some(150)];
+    for (seed, split_millis) in (0..).zip(splits) {
+        play(seed, (4, 4), async move |scene| {
+            if let Some(millis) = split_millis {
+                scene.order_split().await;
+                scene.fleet.outside.sleep(Duration::from_millis(millis)).await;
+            }
+            scene.drop(&name(0)).await;
+            scene.restart_all().await;
+            let id = scene.dropped().await[0].database.id.clone();
+            assert!(scene.listed().await.is_empty());
+            scene.assert_no_login(&name(0)).await;
+            scene.assert_no_login(&format!("{}~{id}", name(0))).await;
+            assert_eq!(scene.undrop(Scope::Operator, &name(0)).await.unwrap().id, id);
+            let partitions = scene.await_rest().await;
+            assert!(split_millis != Some(20_000) || partitions.len() == 3);
+            scene.assert_whole().await;
+            scene.stack.drop_tenant(&scene.fleet, 0).await.unwrap();
+            scene.await_erasure(&partitions).await;
+        });
+    }
+}
+
+#[test]
+fn a_dropped_database_is_repaired_and_drained_and_is_not_billed() {
+    play(0, (5, 5), async |scene| {
+        let (fleet, home) = (&scene.fleet, scene.fleet.stack.partitions(0)[0]);
+        let (before, billed) = (scene.holders(home), scene.hours_billed().await);
+        fleet.outside.sleep(Duration::from_secs(10)).await;
+        let ten_seconds = scene.hours_billed().await - billed;
+        scene.drop(&name(0)).await;
+        let billed = scene.hours_billed().await;
+        fleet.insist("drain", || scene.stack.set_draining(fleet, before[0], true)).await;
+        let is_drained = async || (!scene.holders(home).contains(&before[0])).then_some(());
+        fleet.insist("empty the machine", is_drained).await;
+        fleet.wipe(before[1]);
+        fleet.start(before[1]);
+        fleet.outside.sleep(Duration::from_secs(90)).await;
+        assert_eq!(scene.holders(home).len(), 3);
+        assert_eq!(scene.hours_billed().await, billed);
+        scene.undrop(Scope::Operator, &name(0)).await.unwrap();
+        assert!(scene.hours_billed().await - billed < ten_seconds);
+        scene.assert_whole().await;
+    });
+}
+
+#[test]
+fn a_dropped_database_is_purged_after_a_day_and_no_sooner_whatever_the_clocks_say() {
+    play(0, (3, 3), async |scene| {
+        let (fleet, home) = (&scene.fleet, scene.fleet.stack.partitions(0)[0]);
+        scene.drop(&name(0)).await;
+        for years in [10, -20, 0] {
+            let micros = years * 365 * 24 * HOUR.as_micros() as i64;
+            fleet.machines().for_each(|machine| fleet.set_clock_error(machine, micros));
+            scene.restart_all().await;
+            fleet.outside.sleep(HOUR * 8 - Duration::from_secs(30)).await;
+            assert_eq!((scene.dropped().await.len(), scene.holders(home).len()), (1, 3));
+        }
+        fleet.outside.sleep(HOUR).await;
+        assert!(scene.dropped().await.is_empty() && scene.holders(home).is_empty());
+        assert!(matches!(scene.undrop(Scope::Operator, &name(0)).await, Err(Error::NotFound(_))));
+    });
+}
+
+#[test]
+fn a_gateway_that_has_not_heard_of_a_drop_commits_nothing() {
+    play(0, (7, 7), async |scene| {
+        let (fleet, home) = (&scene.fleet, scene.fleet.stack.partitions(0)[0]);
+        let (directory, holders) =
+            (scene.holders(directory_of(CellId::FIRST)), scene.holders(home));
+        let is_bystander = |it: &usize| !directory.contains(it) && !holders.contains(it);
+        let gateway = fleet.machines().find(is_bystander).unwrap();
+        let mut sessions = [0, 1].map(|_| SqlSession::new(fleet, &scene.stack.listing, 0));
+        for (session, script) in sessions.iter_mut().zip(["BEGIN; DELETE FROM kept", "SELECT 1"]) {
+            crate::stack::Session::enter_by(session, gateway);
+            session.run_script(script).await.unwrap();
+        }
+        let leader = fleet.leader_of(home).unwrap().0;
+        let change_links = |change: fn(&Wires, usize, usize)| {
+            for other in fleet.machines().filter(|it| *it != gateway && *it != leader) {
+                change(&fleet.wires, gateway, other);
+                change(&fleet.wires, other, gateway);
+            }
+        };
+        change_links(Wires::cut);
+        let control = scene.stack.listing.nodes.lock()[&leader].control.clone();
+        let drop = |_| async move { control.drop_database(&Scope::Operator, &name(0)).await };
+        fleet.on(leader, drop).await.unwrap().unwrap();
+        for (session, script) in sessions.iter_mut().zip(["COMMIT", "DELETE FROM kept"]) {
+            assert_ne!(session.state_after(script).await, "ok");
+        }
+        change_links(Wires::mend);
+        scene.undrop(Scope::Operator, &name(0)).await.unwrap();
+        scene.restart_all().await;
+        scene.assert_whole().await;
+    });
+}
+
+#[test]
+fn an_undrop_that_cannot_be_done_changes_nothing_in_any_cell() {
+    for seed in 0..3 {
+        play(seed, (6, 3), async |scene| {
+            let quota = |databases| {
+                let (customer, size_bytes, tps) = (Some("ann".into()), None, None);
+                move |it: Arc<Control>| {
+                    let order = SetQuota { customer: customer.clone(), databases, size_bytes, tps };
+                    async move { it.set_quota(order).await.map(drop) }
+                }
+            };
+            scene.create(ann(), "shop").await.unwrap();
+            scene.drop("shop").await;
+            let second = scene.create(ann(), "shop").await.unwrap();
+            scene.drop("shop").await;
+            let eve = Scope::Customer("eve".into());
+            assert!(matches!(scene.undrop(eve.clone(), "shop").await, Err(Error::NotFound(_))));
+            // Whichever cell it is in.
+            scene.create(eve, "shop").await.unwrap();
+            for cell in [0, 1] {
+                let send = async move |it: Arc<Control>, name: String| {
+                    it.change_cell(&name, ChangeCell { cell }).await
+                };
+                let attempt = async || scene.stack.about(&scene.fleet, "shop".into(), send).await;
+                scene.fleet.insist("move", async || attempt().await?.ok()).await;
+                scene.fleet.outside.sleep(Duration::from_secs(10)).await;
+                assert!(matches!(scene.undrop(ann(), "shop").await, Err(Error::Refused(_))));
+            }
+            scene.drop("shop").await;
+            scene.call(quota(Some(0))).await.unwrap();
+            assert!(matches!(scene.undrop(ann(), "shop").await, Err(Error::Forbidden(_))));
+            assert_eq!((scene.dropped().await.len(), scene.listed().await), (3, vec![name(0)]));
+            scene.call(quota(Some(1))).await.unwrap();
+            assert_eq!(scene.undrop(ann(), "shop").await.unwrap().id, second);
+            assert!(scene.create(Scope::Operator, "shop").await.is_err());
+        });
+    }
+}
+
+#[test]
+fn a_database_that_is_dropped_on_its_way_to_another_cell_frees_its_name_and_arrives() {
+    for (seed, millis) in (0..).zip([0, 30, 300, 1500]) {
+        play(seed, (6, 3), async move |scene| {
+            let (fleet, home) = (&scene.fleet, scene.fleet.stack.partitions(0)[0]);
+            let from = scene.call(async |it| it.cell_of_tenant(&name(0)).await).await;
+            let to = CellId(1 - from.unwrap().unwrap().0);
+            let set_job_time = |limit| {
+                let nodes = fleet.machines_in(to).into_iter().filter_map(|it| fleet.node(it));
+                nodes.for_each(|node| node.process.set_job_time_max(limit));
+            };
+            set_job_time(Duration::from_millis(100));
+            let send = async move |it: Arc<Control>, name: String| {
+                it.change_cell(&name, ChangeCell { cell: to.0 }).await
+            };
+            scene.stack.about(fleet, name(0), send).await.unwrap().unwrap();
+            fleet.outside.sleep(Duration::from_millis(millis)).await;
+            scene.drop(&name(0)).await;
+            set_job_time(Duration::from_millis(1));
+            scene.create(Scope::Operator, &name(0)).await.unwrap();
+            scene.stack.drop_tenant(fleet, 0).await.unwrap();
+            fleet.outside.sleep(Duration::from_secs(30)).await;
+            assert_eq!(scene.holders(home), fleet.machines_in(to));
+            assert_eq!((scene.dropped().await.len(), scene.listed().await.len()), (1, 0));
+            scene.undrop(Scope::Operator, &name(0)).await.unwrap();
+            scene.assert_whole().await;
+        });
+    }
+}
+
+#[test]
+fn a_loop_of_drops_and_creations_purges_its_own_databases_and_not_an_older_one() {
+    play(0, (3, 3), async |scene| {
+        let fleet = &scene.fleet;
+        fleet.outside.sleep(Duration::from_secs(60)).await;
+        scene.drop(&name(0)).await;
+        for _ in 0..1010 {
+            scene.create(Scope::Operator, "scratch").await.unwrap();
+            scene.drop("scratch").await;
+        }
+        let kept = scene.dropped().await;
+        assert_eq!((kept.len(), kept.iter().filter(|it| it.surplus).count()), (1001, 1));
+        assert!(kept[0].database.name == name(0) && !kept[0].surplus);
+
+        // Neither a shortage of room, nor a drop, nor another customer purges anything.
+        let machine = scene.stack.listing.machines.lock()[&0].clone();
+        machine.has_no_room.store(true, Ordering::Relaxed);
+        scene.create(ann(), "shop").await.unwrap();
+        fleet.outside.sleep(Duration::from_secs(30)).await;
+        let kept = scene.dropped().await;
+        assert!(kept.len() == 1001 && kept[0].surplus);
+        scene.create(Scope::Operator, "scratch").await.unwrap();
+        let is_purged = async || scene.dropped().await.iter().all(|it| !it.surplus).then_some(());
+        fleet.insist("make room", is_purged).await;
+    });
+}
+
+#[test]
+fn a_drop_erases_nothing_until_the_fleet_is_upgraded() {
+    let (world, stack) = (World::new(0), SqlStack::new(1, 3));
+    for machine in 0..3 {
+        let old = super::machine::SimulatedMachine::default();
+        old.formats.lock().newest = Format::BASE;
+        stack.listing.machines.lock().insert(machine, Arc::new(old));
+    }
+    let outside = Process::new(&world, String::new());
+    let fleet = Fleet::new(&outside, 3, Box::new(stack.clone()));
+    let scene = Scene { fleet: fleet.clone(), stack };
+    world.block_on(&outside, async move {
+        run::start(&scene.fleet).await;
+        scene.fleet.stack.found(&scene.fleet).await;
+        let drop = async |it: Arc<Control>| it.drop_database(&Scope::Operator, &name(0)).await;
+        let refusal = scene.call(drop).await.unwrap_err().to_string();
+        assert!(refusal.contains("fleet upgrade") && refusal.contains("--purge"), "{refusal}");
+        assert_eq!((scene.listed().await.len(), scene.dropped().await.len()), (1, 0));
+        scene.stack.drop_tenant(&scene.fleet, 0).await.unwrap();
+        scene.await_erasure(&scene.fleet.stack.partitions(0)).await;
+    });
+    run::end(&fleet);
+}

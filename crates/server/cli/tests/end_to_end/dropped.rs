@@ -36,7 +36,8 @@ fn dropped_databases_outlive_a_restart_of_all_nodes_and_purged_ones_are_in_no_fi
          INSERT INTO t SELECT generate_series(1, 1000), '{SECRET}'"
     );
     let [whole, split] = ["whole", "split"].map(|name| cluster.create(name));
-    [&whole, &split].map(|url| sql(url, &fill));
+    sql(&whole, &fill);
+    sql(&split, &fill);
     cluster.run("db split split --partitions 3 --wait");
     let mut writer = open_write(&whole, "DELETE FROM t");
     for name in ["whole", "split"] {

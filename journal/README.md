@@ -7,6 +7,7 @@ checks, and [what-the-fixes-cost.md](what-the-fixes-cost.md) the price of what f
 Each file says how its bug showed, its cause, its fix, its test, its cost, and how the fix was attacked. Where a narrower case remains, it is among the known issues.
 
 ## Lost rows, commits, databases or backups
+- [A late `DELETE` or a slip erased a database: keeping dropped ones](keeping-dropped-databases.md)
 - [After a split, an insert took a key that was in use](bugs/fresh-keys-at-a-handover.md)
 - [A reader that gave way twice forgot what it had read](bugs/reader-gave-way-twice.md)
 - [A reader that gave way missed that a unique key had passed to another row](bugs/unique-key-passed-to-another-row.md)

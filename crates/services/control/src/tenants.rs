@@ -227,7 +227,8 @@ impl Tenants {
     ) -> Result<Option<Arc<Sighting>>> {
         let (began, last_seen) =
             (self.agent.cluster.env().now(), self.sighting(name).map(|(_, seen)| seen));
-        let seen = self.agent.search(name, id, last_seen.as_deref(), patience).await?.map(Arc::new);
+        let seen = self.agent.search(name, id, last_seen.as_deref(), patience).await?;
+        let seen = seen.filter(|it| !it.record.is_dropped()).map(Arc::new);
         let RemoteTenants { sightings, dropped, .. } = &mut *self.abroad.lock();
         if sightings.get(name).is_some_and(|(at, _)| *at > began) {
             return Ok(seen);
@@ -283,7 +284,8 @@ impl Tenants {
     fn describe(&self, record: &TenantRecord, nodes: &[NodeInfo]) -> Option<Tenant> {
         nodes.iter().for_each(|node| self.agent.cluster.network().introduce(node));
         let verifiers = record.former_verifiers.iter().chain([&record.verifier]);
-        (!record.is_restoring() && !record.is_dropped()).then(|| Tenant {
+        (!record.is_dropped()).then_some(())?;
+        (!record.is_restoring()).then(|| Tenant {
             name: record.name.to_string(),
             account: record.account(),
             home: record.home().id,

@@ -81,7 +81,7 @@ fn a_delete_that_a_proxy_held_back_can_be_undone_and_a_purge_needs_the_id() {
     cluster.refuses("db undrop shop", "has been taken");
 
     assert_eq!(call("DELETE /v1/databases/shop?purge=true", "*"), 428);
-    assert_eq!(call("DELETE /v1/databases/shop?purge=true", "t1"), 412);
+    assert_eq!(call("DELETE /v1/databases/shop?purge=true", "t0"), 412);
     assert_eq!(call("DELETE /v1/databases/shop", "*"), 200);
     cluster.refuses("db drop shop --purge", "give --id");
     let eve = cluster.run("token create --customer eve");

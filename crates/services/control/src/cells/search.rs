@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::{CellRequest, birthplace};
 use crate::agent::Agent;
 use crate::directory::{NameOwnership, RootRequest};
-use crate::record::TenantRecord;
+use crate::record::{TenantRecord, dropped_name};
 use crate::{Error, Result};
 
 /// How long a cell waits for its own directory before it answers from its mirror.
@@ -45,7 +45,8 @@ struct Search<'a> {
 }
 
 impl Agent {
-    /// Says that there is no such tenant here only if the mirror has caught up.
+    /// Says that there is no such tenant here only if the mirror has caught up. With its id, one
+    /// that has been dropped is found too.
     pub(super) async fn find(&self, name: &str, id: Option<TenantId>) -> Result<Option<Sighting>> {
         self.await_missed_news().await;
         // A client is told that a tenant which is being restored does not exist, and it may be done.
@@ -54,7 +55,8 @@ impl Agent {
             return Ok(Some(sighting));
         }
         let caught_up = self.mirror.catch_up(CATCH_UP_PATIENCE).await;
-        let sighting = self.sight(name);
+        let dropped = id.filter(|_| caught_up.is_ok()).map(|id| dropped_name(name, id));
+        let sighting = dropped.and_then(|name| self.sight(&name)).or_else(|| self.sight(name));
         let will_do = id.is_none() && sighting.is_some();
         let is_expected = sighting.as_ref().is_some_and(is_expected);
         if will_do || is_expected { Ok(sighting) } else { caught_up.map(|()| sighting) }

@@ -15,14 +15,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rookery_kv::{Access, IndexId};
 use rookery_layout::{PartitionId, Quota, TenantId};
-use rookery_runtime::{Moment, NodeId, UnixMicros};
+use rookery_runtime::format::Format;
+use rookery_runtime::{CellId, Moment, NodeId, UnixMicros};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
-use super::{DirectoryLeader, reply};
-use crate::api::Totals;
-use crate::calls::QuotaCheck;
+use super::{DirectoryLeader, Request, reply};
+use crate::api::{Database, Totals};
+use crate::calls::{QuotaCheck, summary};
 use crate::node_sync::PATIENCE;
 use crate::record::{TenantRecord, dropped_name};
 use crate::{Error, Result, Scope};
@@ -34,6 +35,8 @@ const RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// No step counts for more, however far a steady clock has jumped (DROP-2).
 const COUNT_INTERVAL: Duration = Duration::from_secs(300);
 const LOOK_INTERVAL: Duration = Duration::from_secs(10);
+/// How long a list waits for the nodes to say what is free.
+const LISTING_PATIENCE: Duration = Duration::from_millis(500);
 const COUNTED_PER_COMMIT_MAX: usize = 256;
 /// A customer may keep this many, or as many as its quota has databases.
 const KEPT_COUNT_MIN: u64 = 1000;
@@ -241,7 +244,8 @@ impl DirectoryLeader {
             return Ok(Vec::new());
         }
         records.retain(|it| customers.contains(&it.customer));
-        let (mut kept, rooms) = (self.with_retentions(records).await?, self.free_bytes().await);
+        let rooms = self.cluster().env().timeout(LISTING_PATIENCE, self.free_bytes()).await;
+        let (mut kept, rooms) = (self.with_retentions(records).await?, rooms.unwrap_or_default());
         kept.sort_by(|one, other| one.0.customer.cmp(&other.0.customer));
         let each = kept.chunk_by(|one, other| one.0.customer == other.0.customer);
         let surplus = each.flat_map(|kept| surplus(kept, self.limit_for(kept), &rooms));
@@ -259,6 +263,24 @@ impl DirectoryLeader {
             record: Arc::unwrap_or_clone(record),
         };
         Ok(kept.into_iter().map(describe).collect())
+    }
+
+    /// Adds to each cell's list what it has dropped, under the names that those have now.
+    pub(super) async fn add_dropped_abroad(&self, lists: &mut [(CellId, Result<Vec<Database>>)]) {
+        let request = Request::Drops(DropRequest::List(Scope::Operator, None));
+        let is_in_force = self.cluster().format() >= Format::FIVE;
+        for (cell, list) in lists.iter_mut().filter(|it| is_in_force && it.1.is_ok()) {
+            let dropped =
+                self.agent().ask_directory::<Vec<DroppedTenant>>(*cell, &request, PATIENCE);
+            let describe = |DroppedTenant { record, .. }| Database {
+                name: record.name.to_string(),
+                ..summary(&record)
+            };
+            match (dropped.await, &mut *list) {
+                (Ok(dropped), Ok(list)) => list.extend(dropped.into_iter().map(describe)),
+                (dropped, _) => *list = dropped.map(|_| Vec::new()),
+            }
+        }
     }
 
     async fn with_retentions(&self, records: Vec<Arc<TenantRecord>>) -> Result<Vec<Kept>> {

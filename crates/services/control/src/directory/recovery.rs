@@ -27,7 +27,9 @@ use crate::cells::{CellRequest, Sighting};
 use crate::lost_disks::advice;
 use crate::node_sync::{PARTITIONS_PER_REQUEST_MAX, PATIENCE};
 use crate::placement::Health;
-use crate::record::{CellMigration, Change, Subject, Succession, TenantRecord, Version};
+use crate::record::{
+    CellMigration, Change, Subject, Succession, TenantRecord, Version, dropped_name,
+};
 use crate::{Error, Result, Scope, agent};
 
 const CANCELLATION: &str = "the directory lost the order, with the nodes that were forgotten";
@@ -102,7 +104,9 @@ impl DirectoryLeader {
 
     async fn lists_abroad(&self) -> Vec<(CellId, Result<Vec<Database>>)> {
         let (agent, list) = (self.agent(), CellRequest::List(Scope::Operator));
-        agent.ask_cells(agent.other_cells(), &list, PATIENCE).await
+        let mut lists = agent.ask_cells(agent.other_cells(), &list, PATIENCE).await;
+        self.add_dropped_abroad(&mut lists).await;
+        lists
     }
 
     /// RECOVER-6. Does nothing unless a recovery has asked for it.
@@ -151,8 +155,10 @@ impl DirectoryLeader {
         mut record: TenantRecord,
         abroad: &Holders,
     ) -> Option<TenantRecord> {
-        let find = CellRequest::Find { name: record.name.to_string(), id: Some(record.id) };
-        let cells = abroad.get(&*record.name).filter(|_| record.migration.is_none());
+        let name = record.given_name();
+        let find = CellRequest::Find { name: name.to_owned(), id: Some(record.id) };
+        let cells = abroad.get(&dropped_name(name, record.id)).or(abroad.get(name));
+        let cells = cells.filter(|_| record.migration.is_none());
         for &cell in cells.into_iter().flatten() {
             let seen = self.agent().ask_cell::<Option<Sighting>>(cell, &find, PATIENCE).await;
             let Some(Sighting { record: theirs, .. }) = seen.ok().flatten() else { continue };

@@ -208,7 +208,7 @@ impl DirectoryLeader {
     /// LOSS-3. The tenant may have arrived, and gone on to a third cell, before this one heard of that.
     pub(in crate::directory) async fn call_off_passage(&self, left: &TenantRecord) -> Result<()> {
         let agent = self.agent();
-        let find = CellRequest::Find { name: left.name.to_string(), id: Some(left.id) };
+        let find = CellRequest::Find { name: left.given_name().to_owned(), id: Some(left.id) };
         let answers =
             agent.ask_cells::<Option<Sighting>>(agent.other_cells(), &find, PATIENCE).await;
         if let Some(cell) = agent.first_awaited(&answers).await {

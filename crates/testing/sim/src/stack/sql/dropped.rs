@@ -9,8 +9,8 @@ use rookery_control::api::{
 };
 use rookery_control::{Control, Error, Scope, directory_of};
 use rookery_layout::PartitionId;
-use rookery_runtime::CellId;
 use rookery_runtime::format::Format;
+use rookery_runtime::{CellId, Env};
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
 
@@ -106,7 +106,7 @@ impl Scene {
             let mut login = self.stack.listing.credentials(0);
             let stream = self.stack.listing.dial(&self.fleet, machine).unwrap();
             let refusal = login.dbname(database).connect_raw(stream, NoTls).await.err().unwrap();
-            assert_eq!(refusal.code(), Some(&SqlState::INVALID_PASSWORD), "{refusal:?}");
+            assert_eq!(refusal.code(), Some(&SqlState::INVALID_CATALOG_NAME), "{refusal:?}");
         }
     }
 
@@ -116,13 +116,22 @@ impl Scene {
         self.fleet.insist("have all up", || self.stack.check_all_up(&self.fleet)).await;
     }
 
-    fn holders(&self, partition: PartitionId) -> Vec<usize> {
-        self.fleet.machines().filter(|&it| self.fleet.stored(it).contains(&partition)).collect()
+    async fn holders(&self, partition: PartitionId) -> Vec<usize> {
+        let mut holders = Vec::new();
+        for machine in self.fleet.machines() {
+            let hosted = self.fleet.hosted(machine).await.unwrap();
+            if hosted.contains(&partition) || self.fleet.stored(machine).contains(&partition) {
+                holders.push(machine);
+            }
+        }
+        holders
     }
 
     async fn await_erasure(&self, partitions: &[PartitionId]) {
-        let is_erased = async || partitions.iter().all(|&it| self.holders(it).is_empty());
-        self.fleet.insist("erase every replica", async || is_erased().await.then_some(())).await;
+        for &partition in partitions {
+            let is_erased = async || self.holders(partition).await.is_empty().then_some(());
+            self.fleet.insist("erase every replica", is_erased).await;
+        }
     }
 
     async fn hours_billed(&self) -> f64 {
@@ -185,18 +194,18 @@ fn a_dropped_database_comes_back_with_every_row_after_a_restart_of_all_nodes() {
 fn a_dropped_database_is_repaired_and_drained_and_is_not_billed() {
     play(0, (5, 5), async |scene| {
         let (fleet, home) = (&scene.fleet, scene.fleet.stack.partitions(0)[0]);
-        let (before, billed) = (scene.holders(home), scene.hours_billed().await);
+        let (before, billed) = (scene.holders(home).await, scene.hours_billed().await);
         fleet.outside.sleep(Duration::from_secs(10)).await;
         let ten_seconds = scene.hours_billed().await - billed;
         scene.drop(&name(0)).await;
         let billed = scene.hours_billed().await;
         fleet.insist("drain", || scene.stack.set_draining(fleet, before[0], true)).await;
-        let is_drained = async || (!scene.holders(home).contains(&before[0])).then_some(());
+        let is_drained = async || (!scene.holders(home).await.contains(&before[0])).then_some(());
         fleet.insist("empty the machine", is_drained).await;
         fleet.wipe(before[1]);
         fleet.start(before[1]);
         fleet.outside.sleep(Duration::from_secs(90)).await;
-        assert_eq!(scene.holders(home).len(), 3);
+        assert_eq!(scene.holders(home).await.len(), 3);
         assert_eq!(scene.hours_billed().await, billed);
         scene.undrop(Scope::Operator, &name(0)).await.unwrap();
         assert!(scene.hours_billed().await - billed < ten_seconds);
@@ -209,15 +218,17 @@ fn a_dropped_database_is_purged_after_a_day_and_no_sooner_whatever_the_clocks_sa
     play(0, (3, 3), async |scene| {
         let (fleet, home) = (&scene.fleet, scene.fleet.stack.partitions(0)[0]);
         scene.drop(&name(0)).await;
-        for years in [10, -20, 0] {
+        let dropped_at = fleet.outside.now();
+        for (years, hours) in [(10, 8), (-20, 16), (0, 24)] {
             let micros = years * 365 * 24 * HOUR.as_micros() as i64;
             fleet.machines().for_each(|machine| fleet.set_clock_error(machine, micros));
             scene.restart_all().await;
-            fleet.outside.sleep(HOUR * 8 - Duration::from_secs(30)).await;
-            assert_eq!((scene.dropped().await.len(), scene.holders(home).len()), (1, 3));
+            let passed = fleet.outside.now() - dropped_at;
+            fleet.outside.sleep(HOUR * hours - passed - Duration::from_secs(5)).await;
+            assert_eq!((scene.dropped().await.len(), scene.holders(home).await.len()), (1, 3));
         }
         fleet.outside.sleep(HOUR).await;
-        assert!(scene.dropped().await.is_empty() && scene.holders(home).is_empty());
+        assert!(scene.dropped().await.is_empty() && scene.holders(home).await.is_empty());
         assert!(matches!(scene.undrop(Scope::Operator, &name(0)).await, Err(Error::NotFound(_))));
     });
 }
@@ -227,7 +238,7 @@ fn a_gateway_that_has_not_heard_of_a_drop_commits_nothing() {
     play(0, (7, 7), async |scene| {
         let (fleet, home) = (&scene.fleet, scene.fleet.stack.partitions(0)[0]);
         let (directory, holders) =
-            (scene.holders(directory_of(CellId::FIRST)), scene.holders(home));
+            (scene.holders(directory_of(CellId::FIRST)).await, scene.holders(home).await);
         let is_bystander = |it: &usize| !directory.contains(it) && !holders.contains(it);
         let gateway = fleet.machines().find(is_bystander).unwrap();
         let mut sessions = [0, 1].map(|_| SqlSession::new(fleet, &scene.stack.listing, 0));
@@ -317,7 +328,7 @@ fn a_database_that_is_dropped_on_its_way_to_another_cell_frees_its_name_and_arri
             scene.create(Scope::Operator, &name(0)).await.unwrap();
             scene.stack.drop_tenant(fleet, 0).await.unwrap();
             fleet.outside.sleep(Duration::from_secs(30)).await;
-            assert_eq!(scene.holders(home), fleet.machines_in(to));
+            assert_eq!(scene.holders(home).await, fleet.machines_in(to));
             assert_eq!((scene.dropped().await.len(), scene.listed().await.len()), (1, 0));
             scene.undrop(Scope::Operator, &name(0)).await.unwrap();
             scene.assert_whole().await;

@@ -10,7 +10,7 @@ use rookery_control::api::{
 use rookery_control::{Control, Error, Scope, directory_of};
 use rookery_layout::PartitionId;
 use rookery_runtime::format::Format;
-use rookery_runtime::{CellId, Env};
+use rookery_runtime::CellId;
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
 

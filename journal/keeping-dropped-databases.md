@@ -21,6 +21,9 @@ Wall clocks may be years off, all of them together. The leader adds five minutes
 so leaders that alternate count no time twice, and a jump counts for one step. One clock for all drops would be fewer writes, but a leader
 with an old reading could then jump it past a drop that was made while it lagged.
 
+Counting alone was not enough: the simulator's steady clocks run at rates of their own, and the first story lost its database before the day was over.
+So the cell's wall clocks must agree too, or else two days are counted.
+
 ## The bound
 A program may drop and create within its quota for ever, so neither call may be refused, and something has to be purged early.
 | rule | why not |

@@ -2,7 +2,8 @@
 //!
 //! DROP-1. A drop only renames the tenant, to a name that nobody can ask for ([`dropped_name`]). So its
 //!     name is free, no login or call finds it, and its replicas are repaired and moved like any others.
-//! DROP-2. The day is counted on steady clocks, in short steps, and never read off a wall clock (R1).
+//! DROP-2. The day is counted on steady clocks, in short steps, since a wall clock may jump (R1). A steady
+//!     one may run fast, so the cell's wall clocks must agree, or else two days must have been counted.
 //!     Time in which no directory leads does not count, so a tenant may be kept for longer.
 //! DROP-3. Only a customer's own creating or resizing purges its dropped tenants early, and only those that
 //!     had existed for less than a day. The others all existed a day ago, so the quota bounds them.
@@ -70,7 +71,7 @@ pub struct DroppedTenant {
 struct Retention {
     /// Larger for a later drop.
     serial: u64,
-    /// Only for people to read.
+    /// By the cell's time.
     dropped_at: UnixMicros,
     /// At least.
     kept_for: Duration,
@@ -363,7 +364,11 @@ impl DirectoryLeader {
             rows.commit().await?;
         }
         *counted.lock() = (env.now(), kept.iter().map(|(it, row)| (it.id, *row)).collect());
-        for kept in kept.iter().filter(|(_, it)| it.kept_for >= RETENTION) {
+        let yesterday = self.agent().cell_time().await - RETENTION;
+        let is_due = |it: &Retention| {
+            it.kept_for >= if it.dropped_at <= yesterday { RETENTION } else { RETENTION * 2 }
+        };
+        for kept in kept.iter().filter(|(_, it)| is_due(it)) {
             self.purge(kept, "a day after it was dropped").await?;
         }
         Ok(())

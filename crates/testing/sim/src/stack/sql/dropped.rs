@@ -9,8 +9,8 @@ use rookery_control::api::{
 };
 use rookery_control::{Control, Error, Scope, directory_of};
 use rookery_layout::PartitionId;
-use rookery_runtime::format::Format;
 use rookery_runtime::CellId;
+use rookery_runtime::format::Format;
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
 
@@ -218,17 +218,22 @@ fn a_dropped_database_is_purged_after_a_day_and_no_sooner_whatever_the_clocks_sa
     play(0, (3, 3), async |scene| {
         let (fleet, home) = (&scene.fleet, scene.fleet.stack.partitions(0)[0]);
         scene.drop(&name(0)).await;
-        let dropped_at = fleet.outside.now();
+        let dropped_at = fleet.outside.wall_clock();
+        let has_passed = |time| fleet.outside.wall_clock() - time >= dropped_at;
         for (years, hours) in [(10, 8), (-20, 16), (0, 24)] {
             let micros = years * 365 * 24 * HOUR.as_micros() as i64;
             fleet.machines().for_each(|machine| fleet.set_clock_error(machine, micros));
             scene.restart_all().await;
-            let passed = fleet.outside.now() - dropped_at;
-            fleet.outside.sleep(HOUR * hours - passed - Duration::from_secs(5)).await;
+            while !has_passed(HOUR * hours - Duration::from_secs(60)) {
+                fleet.outside.sleep(Duration::from_secs(10)).await;
+            }
             assert_eq!((scene.dropped().await.len(), scene.holders(home).await.len()), (1, 3));
         }
-        fleet.outside.sleep(HOUR).await;
-        assert!(scene.dropped().await.is_empty() && scene.holders(home).await.is_empty());
+        while !scene.dropped().await.is_empty() {
+            assert!(!has_passed(HOUR * 32), "no steady clock is that slow");
+            fleet.outside.sleep(HOUR / 6).await;
+        }
+        scene.await_erasure(&[home]).await;
         assert!(matches!(scene.undrop(Scope::Operator, &name(0)).await, Err(Error::NotFound(_))));
     });
 }

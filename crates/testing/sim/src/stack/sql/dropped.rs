@@ -230,7 +230,7 @@ fn a_dropped_database_is_purged_after_a_day_and_no_sooner_whatever_the_clocks_sa
             assert_eq!((scene.dropped().await.len(), scene.holders(home).await.len()), (1, 3));
         }
         while !scene.dropped().await.is_empty() {
-            assert!(!has_passed(HOUR * 32), "no steady clock is that slow");
+            assert!(!has_passed(HOUR * 28), "no steady clock is that slow");
             fleet.outside.sleep(HOUR / 6).await;
         }
         scene.await_erasure(&[home]).await;

@@ -1,280 +1,128 @@
 # Journal
 
-The reasons for the design, with what was tried and what failed. [bugs.md](bugs/early.md) has the bugs up to 371472b, [promise-checks.md](promise-checks.md) the runs of the
-checks, and [what-the-fixes-cost.md](what-the-fixes-cost.md) the price of what follows.
-[larkspur-measure.md](larkspur-measure.md) has the choices behind `make larkspur`.
+One file for each design decision: the problem, the options with their numbers, and what failed. An entry uses the names and figures of its day;
+[docs/](../README.md#pages) describes the product as it is. The mended bugs have [a list of their own](bugs/README.md).
 
-**Open** bugs are the README's [known issues](../docs/known-issues.md), worst first, each with its test. One of them has [a fix that was undone](bugs/salvage-forgot-a-drop.md). **Fixed** since 371472b are those below, worst kind first.
-Each file says how its bug showed, its cause, its fix, its test, its cost, and how the fix was attacked. Where a narrower case remains, it is among the known issues.
+## Replication, and disks that cannot be trusted
+- [Raft groups with no timers](groups-that-sleep.md)
+- [A restarted node asks what it promised](old-disks.md)
+- [What a restarted node believes from its own disk](what-a-disk-is-believed-on.md)
+- [Going on by proof](going-on-by-proof.md)
+- [Going on without a disk](disks-given-up.md)
+- [Which cluster a disk belongs to](cluster-identity.md)
+- [No change of members makes a partition less safe](zones.md)
+- [Repair, draining and moving are one mechanism](repair.md)
+- [Handing over without a pause, and without losing a reader](handing-over.md)
+- [What a node does about a flipped bit](rot.md)
+- [Telling a damaged log from a torn write](telling-damage-from-a-torn-write.md)
+- [Formats: one number for everything, switched on for the whole fleet at once](formats.md)
 
-## Lost rows, commits, databases or backups
-- [After a split, an insert took a key that was in use](bugs/fresh-keys-at-a-handover.md)
-- [A reader that gave way twice forgot what it had read](bugs/reader-gave-way-twice.md)
-- [A reader that gave way missed that a unique key had passed to another row](bugs/unique-key-passed-to-another-row.md)
-- [ORDER BY with FOR UPDATE gave the last row that was scanned](bugs/locked-sort.md)
-- [A WITH query that was mentioned twice ran twice](bugs/with-twice.md)
-- [A column's interval fields were ignored in reading text](bugs/interval-fields.md)
-- [After DROP COLUMN, a view with column aliases read and wrote the next column](bugs/view-aliases.md)
-- [SET ... = DEFAULT through a view took the table's default](bugs/view-default-in-update.md)
-- [ALTER COLUMN TYPE changed what indexes, checks and defaults meant](bugs/retyped-formulas.md)
-- [A cast to bpchar was stored as one to char(1)](bugs/stored-text-differs-from-its-tree.md)
-- [A dump gave back expressions that failed, or meant something else](bugs/dumped-expressions.md)
-- [A pipeline that failed had committed its first part](bugs/pipeline-commits-in-part.md)
-- [An order that its caller had given up took effect later](bugs/abandoned-orders.md)
-- [A call that was held up for a moment dropped the next database of its name](bugs/late-call-overtakes.md)
-- [A wrong clock let a late call drop the next database of its name](bugs/wrong-clock-lets-a-late-call-in.md)
-- [A backup stays while it is young](least-age-of-backups.md)
-- [`--keep` removed the backup that was being restored](bugs/keep-removes-a-backup-in-use.md)
-- [A split that was called off could lose its partitions before its home had decided](bugs/abandonment-was-only-prepared.md)
-- [Another cluster with the same secret erased databases](bugs/cluster-has-no-identity.md)
-- [A copy of a cluster dialled the original](bugs/copy-joins-its-original.md)
-- [A node that woke beside its copy voted twice](bugs/succeeded-run-was-heeded.md)
-- [A copy of a disk could stay proved after its original had succeeded it](bugs/succeeded-copy-kept-its-proof.md)
-- [Hearsay of a forget revived old members](bugs/hearsay-of-a-forget.md)
-- [A forgotten disk returned with other members, and later commits were lost](bugs/forgotten-disk-returns-with-other-members.md)
-- [An empty disk beside a snapshot lost a commit](bugs/empty-disk-beside-a-snapshot.md)
-- [Two old disks served without a commit, and replicas then differed for good](bugs/two-old-disks.md)
-- [Two old disks lost a commit in silence, though there was a trace](bugs/trace-of-an-old-disk-was-not-used.md)
-- [A returning disk erased the last copy of a commit](bugs/last-copy-was-erased.md)
-- [A returning replica was erased, and not set aside, if its partition had been merged away](bugs/dropped-replica-was-not-set-aside.md)
-- [Two replicas that were left in the midst of a move could both go on alone](bugs/both-survivors-were-salvaged.md)
-- [One bad bit on each node emptied the cluster](bugs/rot-empties-the-cluster.md)
-- [Partitions were retired by the number of an order](bugs/partitions-retired-by-number.md)
-- [A salvaged directory never listed the databases that it had missed](bugs/salvaged-directory-misses-changes.md)
-- [A salvaged cell served an old copy of a database that had left it](bugs/salvage-takes-back-a-database.md)
-- [A salvage brought back a database that a silent cell had, or had dropped](bugs/salvage-passes-a-silent-cell.md)
-- [A node that returned kept what the directory had lost, or had it erased](bugs/mirror-outlives-a-loss.md)
-- [Builds that all said "format 1" misread each other](bugs/format-pinned-again.md)
-- [An upgrade shut out the only build that could finish a move](bugs/upgrade-strands-a-half-done-move.md)
-- [After commits were given up, a changed database passed for unchanged](bugs/backup-after-lost-commits.md)
-- [After the disks were put back, each new backup was removed as soon as it was taken](bugs/backup-after-a-rollback-is-removed.md)
-- [A test bed on copied disks removed its original's backups](bugs/copy-removes-its-originals-backups.md)
-- [A backup that was renamed within its series was removed](bugs/renamed-backup-was-removed.md)
-- [A node that was far behind was called up](bugs/laggard-was-called-up.md)
-- [`fleet drain` took silence for emptiness](bugs/drain-ends-on-silence.md)
-- [A node on an empty disk denied other cells' databases](bugs/empty-node-takes-itself-for-the-fleet.md)
-- [A new leader of the directory let a late call in if its clock differed a little](bugs/new-leader-compared-wall-clocks.md)
-- [A forgotten replica of a dropped partition was erased on the word of another forgotten node](bugs/drop-was-believed-of-a-forgotten-node.md)
-- [A test bed on snapshots of disks of format 1 or 2 removed its original's backups](bugs/copy-of-early-disks-shared-backups.md)
-- [An offer that was held up gave a database two cells](bugs/late-offer-gave-two-cells.md)
-- [A database was taken back with a list of partitions that was out of date](bugs/taken-back-with-old-partitions.md)
-- [A cell that had come back still counted as forgotten](bugs/returned-cell-stayed-forgotten.md)
-- [An enum that a restore had to keep was lost by the next one, with its columns](bugs/enum-that-a-restore-kept-was-lost-by-the-next.md)
-- [A cell that was lost before it had offered a database made that offer when it returned](bugs/lost-cell-made-its-offer-late.md)
-- [Two lost cells that returned at once gave a database two names](bugs/two-cells-returned-at-once.md)
-- [A replica that went on alone was erased on the word of the nodes that it had left](bugs/survivor-obeyed-a-forgotten-drop.md)
+## Transactions
+- [Locks, and the view that comes with them](locks-and-views.md)
+- [Locking the rows that a scan finds](locking-what-a-scan-finds.md)
+- [Locking names](locking-names.md)
+- [Lending a hot row before its flush](lending-hot-rows.md)
+- [Avoiding the aborts that an application never retries](avoiding-aborts.md)
+- [Transactions larger than memory](large-transactions.md)
+- [What a client is told when its leader dies mid-commit](commit-outcomes.md)
+- [The errors of a failover or a move that are not 40001, and why](errors-that-are-not-40001.md)
+- [What a leader answers from memory](what-a-leader-answers-from-memory.md)
+- [One round to commit at several partitions](one-round-commit.md)
+- [A snapshot across partitions, with no clock](snapshots-across-partitions.md)
+- [What an old snapshot may cost](old-snapshots.md)
+- [A gateway as its leader's witness](witnesses.md)
 
-## Another's rows, and credentials that had ended
-- [A new database opened on another customer's rows](bugs/partition-id-drawn-twice.md)
-- [A wrong clock or a renamed folder decided which backup was the latest](bugs/latest-backup-by-clock-or-name.md)
-- [One session could read and change another's temporary tables](bugs/temporary-tables-of-other-sessions.md)
-- [A retired password went on reading and writing](bugs/retired-password-keeps-working.md)
-- [A node that could not know of a retirement gave out rows for the password](bugs/cut-off-node-accepts-a-retired-password.md)
-- [Some nodes served a database that was suspended](bugs/suspension-is-missed.md)
-- [A node that could not know of a revocation let the token read names and figures](bugs/revoked-token-read-at-a-cut-off-node.md)
-- [A token that a former root had revoked worked again](bugs/former-root-lost-a-revocation.md)
-- [A former root obeyed a token that its heir had revoked, and acknowledged changes that were undone](bugs/former-root-obeyed-a-revoked-token.md)
-- [A revoked token dropped a database where a former root had a witness that knew no better](bugs/revoked-token-dropped-a-database.md)
+## Splitting and moving
+- [Store keys, and where a family's rows are](keys-and-families.md)
+- [Cutting: what is tried, and how the winner is chosen](cutting.md)
+- [Rows with surrogate ids: fresh keys, and children under their parents](surrogate-ids.md)
+- [What a split costs a transaction](cheap-split-transactions.md)
+- [A new layout is built beside the old one, and then handed over to](rebuilding-beside.md)
+- [Rows moved in ordinary transactions](moving-rows.md)
 
-## Nodes that ended, or passed their memory or disk
-- [A panic outside a statement's guard ended the node, and then the next leader](bugs/panics-outside-the-guard.md)
-- [A step that ended its leader with a panic was sent to the next](bugs/fatal-panic-is-sent-on.md)
-- [A backup kept what depended on temporary objects](bugs/dangling-references-in-backups.md)
-- [A statement of 548 bytes took all of a node's memory in the parser](bugs/parser-copies-an-assigned-source.md)
-- [Savepoints took memory and time that nothing could stop](bugs/savepoints-without-bound.md)
-- [One tenant filled the disks, and the nodes ended again and again](bugs/one-tenant-fills-the-disks.md)
-- [A recovery of the directory ended the nodes of a later cell](bugs/charter-is-removed.md)
-- [A node with no room for a replica that it had to set aside stopped at every start](bugs/no-room-to-set-aside.md)
-- [A restore that did not fit was accepted, and ended the nodes](bugs/restore-that-does-not-fit.md)
-- [Many restores at once overran a small disk](bugs/restores-overran-a-small-disk.md)
-- [Many restores at once used up the reserve, and a neighbour's writes were refused](bugs/restores-used-up-the-reserve.md)
-- [A rebuild filled the disk with what it had set aside](bugs/rebuild-fills-the-disk.md)
-- [Large deletes filled a disk that was nearly full, or hung and held up the drop](bugs/deletes-fill-the-disk.md)
-- [Deletes beside an old reader filled a disk, and a refused delete kept smaller ones out](bugs/deletes-beside-a-reader-fill-the-disk.md)
-- [Idempotency keys and staged writes were bounded by nothing](bugs/bytes-that-no-size-counted.md)
-- [A customer stored any amount by declaring sizes below what it held](bugs/customer-stores-past-its-quota.md)
+## Packing and fair shares
+- [What a profile holds, and who keeps it](profiles.md)
+- [How a node learns its disk](disk-model.md)
+- [How the packer searches](packer.md)
+- [An autopilot that serves the limit](serving-the-limit.md)
+- [Finding a node that is slow and not dead](slow-nodes.md)
+- [Fair shares: rations and turns](fair-shares.md)
+- [Budgets: charging a tenant by construction](budgets.md)
+- [Stopping a statement that computes](long-computations.md)
+- [What the store's cache admits](what-the-cache-admits.md)
+- [Limits that lock nobody out](limits-that-lock-nobody-out.md)
+
+## SQL
+- [Values, and a numeric of our own](values-and-numerics.md)
+- [Two stored forms of a value](keys-and-cells.md)
+- [Large rows, in pieces](large-rows.md)
+- [Enums: a value carries its rank and its label](enums.md)
+- [One line for each function](function-registry.md)
+- [Keeping deep and wide statements away from the stack](parser-guard.md)
+- [Lifting literals into parameters](lifting-literals.md)
+- [Rows live in slots, and there is one join](slots-and-one-join.md)
+- [What the planner knows of values](statistics.md)
+- [Spilling to disk](spilling.md)
+- [The catalog, and constraints in bounded memory](catalog-and-constraints.md)
+- [Changing the schema side by side](changing-the-schema-side-by-side.md)
+- [pg_catalog without storing it](system-tables.md)
+- [Telling what we lack from what is misspelt](unsupported-or-misspelt.md)
+
+## Sessions and connections
+- [One round trip for a statement, and no session at the leader](one-trip-per-statement.md)
+- [Advisory locks and temporary tables, when the leader keeps no session](what-a-session-owns.md)
+- [Sessions are found by asking every node, at a price](seeing-sessions.md)
+- [Names that follow leaders](names-that-follow-leaders.md)
+- [Connections that stay behind](retiring-connections.md)
+- [One port for all the nodes of a local cluster](one-port-for-all.md)
+- [Whom to trust, when nobody hands out certificates](whom-to-trust.md)
+
+## The control plane
+- [Every node mirrors the directory](directory-mirror.md)
+- [Creating a tenant is one transaction](provisioning.md)
+- [Three crops of stalls, and what they had in common](reconciling.md)
+- [Cells, and a root that is the first cell's directory](cells.md)
+- [A tenant changes cells record first](passages.md)
+- [Quotas are added up, and suspensions are fleet-wide](quotas-and-suspension.md)
 - [A resize is one write](resize-is-one-write.md)
-- [A write that reached the bucket after its restore kept the backup for good](bugs/late-hold-kept-a-backup.md)
-- [A commit that raced a customer's shrinking got in](bugs/commit-raced-a-shrinking.md)
-- [One slow disk took its own node, and a sound leader, past their memory](bugs/slow-disk-took-two-nodes-past-their-memory.md)
-- [A split of large rows took a node past its memory](bugs/move-of-large-rows-took-all-memory.md)
-- [Backups and restores of large rows took nodes past their memory](bugs/backups-of-large-rows.md)
-- [Small inserts into many tables took a node past its memory, for good](bugs/bound-checks-were-kept-without-limit.md)
-- [WITH RECURSIVE took a node of 1 GiB to 1.6 GiB](bugs/copies-of-a-parse-tree-were-not-charged.md)
-- [An unreadable sector was never repaired](bugs/unreadable-sector.md)
-- [A move held a very large row in memory several times over](bugs/move-held-whole-rows.md)
-- [A customer's shrinking was not counted again if its node crashed](bugs/second-count-was-lost.md)
-- [The count after a shrinking missed a commit that was still in the log](bugs/count-missed-a-commit-in-flight.md)
+- [Usage is the greater of two counts that can only fall short](usage.md)
+- [The console watches the directory, and never the tenants](console.md)
+- [Backups: a tenant's own rows, from one snapshot, with the vault as the only record](backups.md)
+- [A backup stays while it is young](least-age-of-backups.md)
 
-## Wrong answers
-- [SKIP LOCKED gave rows that had changed since it picked them](bugs/skip-locked-stale-rows.md)
-- [SKIP LOCKED had phantoms](bugs/skip-locked-phantoms.md)
-- [A worker's own lock hid a phantom from SKIP LOCKED](bugs/skip-locked-own-writes.md)
-- [SKIP LOCKED skipped rows that nobody had claimed](bugs/skip-locked-unclaimed-rows.md)
-- [SKIP LOCKED skipped rows that were locked and not picked](bugs/skip-locked-unpicked-rows.md)
-- [A commit that had been answered still counted as a claim](bugs/answered-commit-counted-as-a-claim.md)
-- [A transaction lost track of a lock that it had taken over from its session](bugs/prolonged-advisory-lock.md)
-- [A session was told of an advisory lock that the leader had taken back](bugs/advisory-lock-after-a-resolved-commit.md)
-- [Modes of LOCK TABLE that conflict were both granted](bugs/lock-table-modes.md)
-- [The gateway sent `setval` again, and a sequence gave the same values twice](bugs/setval-applied-twice.md)
-- [Clocks that jumped expired idempotency keys within minutes](bugs/clocks-expired-keys-early.md)
-- [A transaction that had written said that it had no id](bugs/written-transaction-without-id.md)
-- [Two errors said that nothing was applied, when something was or might have been](bugs/errors-denied-what-was-applied.md)
-- [A query could fail after its COMMIT, and leave a block without its transaction](bugs/failure-after-a-commit.md)
-- [A portal that failed to open silenced the answers before it, a COMMIT's among them](bugs/portal-silences-a-commit.md)
-- [Portals saw later writes, and writes suffered for portals](bugs/portals-and-later-writes.md)
-- [After a FETCH had failed, the next one skipped rows](bugs/failed-fetch-skips-rows.md)
-- [After a write, a cursor gave the `currval` of another row](bugs/currval-of-a-later-row.md)
-- [A COPY that was stopped as it began got two ReadyForQuery](bugs/copy-ready-twice.md)
-- [FETCH and SHOW ignored the row limit of an Execute message](bugs/fetch-ignores-the-row-limit.md)
-- [An error later in a pipeline brought back what DISCARD ALL had reset](bugs/discard-all-in-a-pipeline.md)
-- [An index disagreed with its table after an upgrade](bugs/stale-indexes.md)
-- [An index went on depending on the time zone after an upgrade](bugs/index-depends-on-the-time-zone.md)
-- [A restore straight after a recovery gave an older backup](bugs/restore-outran-the-branch.md)
-- [Between two series that format 1 had written, a wrong clock chose the latest](bugs/clocks-ordered-backups-of-format-1.md)
-- [A temporary enum in a primary key survived a backup](bugs/temporary-enum-in-a-key.md)
-- [A command failed, and had taken effect](bugs/failed-command-takes-effect.md)
-- [`db split --wait` reported a split that was called off as done](bugs/cancelled-split-reported-as-done.md)
-- [`fleet drain` said that a drain was undone, which nobody had undone](bugs/drain-taken-for-undone.md)
-- [pg_stat_activity and pg_locks left out a silent node without a warning](bugs/surveys-left-out-nodes-in-silence.md)
-- [Deleted rows stayed on the bill](bugs/deleted-rows-stay-on-the-bill.md)
-- [A split put a database over its size, though no row was added](bugs/copies-counted-against-the-size.md)
-- [A change could be missing from the audit log](bugs/audit-log-was-not-flushed.md)
-- [pg_dump failed on views, or gave back other ones](bugs/dumped-views.md)
-- [A dump lost `COLLATE "default"` on a column of type `name`](bugs/default-collation-of-a-name.md)
-- [COLLATE "C" was ignored](bugs/collate-c.md)
-- [`lower` of a `name` changed letters beyond ASCII](bugs/collation-of-name.md)
-- [Regular expressions matched other text than PostgreSQL's, and divided it otherwise](bugs/regular-expressions-matched-other-text.md)
-- [SIMILAR TO took the `]` of a named class for the end of its list](bugs/similar-to-ended-a-list-early.md)
-- [A last group that is repeated no times was not counted](bugs/group-repeated-no-times.md)
-- [Items of IN that read columns were given a common type](bugs/in-list-column.md)
-- [A whole row IN a subquery was missed](bugs/row-in.md)
-- [A constant key of a grouping set was blanked wherever it was written](bugs/grouping-set-constant.md)
-- [schema.table.column found a nearer view or subquery of that name](bugs/qualified-column.md)
-- [The database in a name of three parts was ignored](bugs/other-database.md)
-- [A whole row in a view lacked newer columns](bugs/view-row.md)
-- [t.* was spread among the arguments of a window function](bugs/window-star.md)
-- [A volatile subquery in FROM ran once for all outer rows](bugs/volatile-from.md)
-- [A volatile field of a row was computed twice](bugs/volatile-row-field.md)
-- [Two volatile calls that were written alike became one](bugs/volatile-twins.md)
-- [A volatile WITH query was reused for outer rows with equal values](bugs/volatile-with.md)
-- [The text of a float depended on the split](bugs/float-text.md)
-- [A long name in a string was not found](bugs/long-names-in-strings.md)
-- [ON CONFLICT DO NOTHING met a deferrable key at another point than PostgreSQL](bugs/deferrable-arbiter.md)
-- [An index could be dropped while a default named it](bugs/named-index-could-be-dropped.md)
-- [A relation could be dropped while a default or a check named it](bugs/named-relation-could-be-dropped.md)
-- [With pg_temp first in search_path, a new table was permanent](bugs/pg-temp-in-search-path.md)
-- [VACUUM was accepted after a write in a pipeline](bugs/vacuum-in-a-pipeline.md)
-- [Settings, ON COMMIT and Bind answered otherwise than PostgreSQL](bugs/small-differences-in-sessions.md)
-- [A restore could pass over the latest backup, if that was replaced just then](bugs/latest-backup-was-replaced-in-mid-search.md)
-- [Locks that `ROLLBACK TO` had undone still counted as claims](bugs/undone-locks-stayed.md)
-- [A cursor claimed rows that it had not fetched, or was refused after a write](bugs/cursor-read-ahead.md)
-- [`NOWAIT` took a commit that was stuck for a holder](bugs/stuck-commit-counted-as-a-claim.md)
-- [`db explain` denied aborts that a silent node had counted](bugs/explain-left-out-a-silent-node.md)
-- [A read-only transaction could take an idempotency key only if its database was split](bugs/idempotency-key-in-a-read-only-transaction.md)
-- [VACUUM was accepted after SET in a pipeline](bugs/vacuum-after-set-in-a-pipeline.md)
-- [Three answers that the regression scripts of PostgreSQL 15.20 found](bugs/what-the-scripts-of-15-20-found.md)
-- [An undone span stopped guarding what was read, if `LOCK TABLE` came after it](bugs/undone-span-lost-its-reads.md)
-- [A cursor that was read ahead under a savepoint gave rows that it no longer claimed](bugs/read-ahead-claims-were-undone.md)
-- [A span of locks outlasted a rollback to a savepoint](bugs/span-outlasted-a-rollback.md)
-- [A cursor was read ahead of a bulk write](bugs/cursor-read-ahead-of-a-bulk-write.md)
-- [`db show` listed a node whose drain had ended](bugs/show-lagged-a-removal.md)
-- [A few faulty statements were accepted, and the catalog misnamed some collations](bugs/options-and-collations-unlike-postgresql.md)
+## Speed
+- [As few threads as keep up](few-threads.md)
+- [Why eight threads cost twice as much as one](the-leaders-mutex.md)
+- [The allocator](allocator.md)
+- [Rows in front of RocksDB](row-cache.md)
+- [When to flush the store](when-to-flush.md)
+- [Links between nodes: batching, and what TLS costs](links-between-nodes.md)
+- [Fewer round trips in a row](fewer-trips.md)
+- [Fewer packets](fewer-packets.md)
+- [Bulk loads](bulk-loads.md)
+- [One load over thousands of tenants](thousands-of-busy-tenants.md)
+- [Why the tenants that run orders were over the limit](orders-and-round-trips.md)
+- [What binds the fleet across a network](what-binds-across-a-network.md)
 
-## Waits that did not end, or ended too late
-- [A split never ended under steady writes, or while a table was reloaded](bugs/split-never-ended.md)
-- [A split fell ever further behind steady inserts, and slowed nobody](bugs/rounds-grew-under-inserts.md)
-- [A handover stopped a database for as long as it took to carry a family](bugs/handover-carried-a-family.md)
-- [Updates of different columns took a row past its limit, and a split then retried for ever](bugs/row-grew-past-its-limit.md)
-- [Snapshots of many busy databases never finished, and a long one began again and again](bugs/snapshots-never-finished.md)
-- [Locks outlived their session when the call that would free them did not arrive](bugs/locks-outlive-a-refused-call.md)
-- [A reader of a busy split tenant gave way for ever, and kept its locks after it had ended](bugs/reader-gave-way-for-ever.md)
-- [The queue for the serial lock had no bound](bugs/serial-queue-without-bound.md)
-- [NOWAIT, SKIP LOCKED and plain writes queued for the serial lock](bugs/writes-queued-for-the-serial-lock.md)
-- [An idle writer hung an application whose pool was full](bugs/idle-writer-hangs-a-full-pool.md)
-- [A commit at a healthy partition hung for as long as another was down](bugs/commit-waited-for-a-stuck-lane.md)
-- [With no leader, a query got 40003 after 30 s, and CREATE INDEX CONCURRENTLY waited for ever](bugs/no-leader-kept-statements-waiting.md)
-- [Some waits of a statement heeded neither its timeout nor a request to stop](bugs/waits-that-heeded-no-timeout.md)
-- [NOWAIT waited for a range](bugs/nowait-waited.md)
-- [Over TLS, psycopg waited for ever for answers of certain lengths](bugs/large-tls-record-hangs-libpq.md)
-- [A database that lost two disks in the midst of a move never served again](bugs/salvage-left-out-moves.md)
-- [The last replica never went on if it had missed the beginning of a move](bugs/missed-move-forbade-a-salvage.md)
-- [Cells never found each other again once every node had a new address](bugs/cells-stay-apart.md)
-- [A cell that was lost for good stopped lists, bills and new databases everywhere](bugs/lost-cell-stops-the-fleet.md)
-- [The machines of a lost cell came back empty, and were never used again](bugs/machines-join-a-lost-cell.md)
-- [A partition waited for a disk that another cell had replaced](bugs/stranger-is-located-once.md)
-- [A node could wait for ever for a dead peer's list of partitions](bugs/succeeded-peer-never-expired.md)
-- [A node that was paused during a forget barred the forgotten node when it woke](bugs/late-forget-bars-a-node-that-is-back.md)
-- [After an upgrade, partitions waited for a node that had been forgotten](bugs/upgrade-lost-a-forget.md)
-- [Restarts beside a forgotten voter used up the terms](bugs/restarts-used-up-the-terms.md)
-- [A node that was not `up` did not say which replica it waited for](bugs/wait-to-be-up-was-not-explained.md)
-- [A node that was cut off kept other cells' clients waiting, and blamed the others](bugs/cut-off-node-and-its-clients.md)
-- [A bulk copy went on for as long as rows were inserted ahead of it, and slowed nobody](bugs/bulk-copy-chased-new-rows.md)
-- [The last replica never went on if it had missed a whole move](bugs/missed-whole-move-forbade-a-salvage.md)
-- [Once the first cell was lost, no database could be created anywhere](bugs/lost-root-had-no-successor.md)
-- [A passage to or from a lost cell never ended](bugs/passage-to-a-lost-cell.md)
-- [Two cells stayed apart once both had lost all their contacts](bugs/cells-without-contacts.md)
-- [A firewall that rejected two nodes' connections stopped their databases](bugs/refused-link-had-no-detour.md)
-- [A path that dropped only large packets stopped databases](bugs/path-that-drops-large-packets.md)
-- [A write waited for ever for keys that an idle writer had only searched](bugs/idle-writer-holds-what-it-searched.md)
-- [A statement waited anew for each soft lock, and behind transactions that had nothing to do with it](bugs/soft-waits-add-up.md)
-- [Waits for the serial lock and for update locks ignored `lock_timeout`](bugs/soft-waits-ignored-lock-timeout.md)
-- [A commit at a closed gate could not be stopped, and a throttled writer ignored `lock_timeout`](bugs/closed-gate-heeded-no-timeout.md)
-- [A write that had not begun to commit waited 30 s for its outcome](bugs/lone-write-heeded-no-timeout.md)
-- [A large statement waited behind all of another database's, and past its timeout](bugs/large-statement-waited-for-a-neighbours.md)
-- [A replica that no record listed kept its node from being `up` for good](bugs/unlisted-replica-kept-a-node-down.md)
-- [`CREATE INDEX CONCURRENTLY` ignored `lock_timeout`](bugs/concurrent-index-ignored-lock-timeout.md)
-- [A resize waited without limit for a commit that was stuck](bugs/resize-waited-for-a-stuck-commit.md)
-- [`--size 10` made a database of ten bytes](bugs/size-without-a-unit.md)
-- [A shrinking that was taken back undid a later resize](bugs/shrinking-undid-a-later-resize.md)
+## How it is tested
+- [What the simulator tries, and what it looks at](simulator.md)
+- [Twenty bugs, planted to show that the simulator can fail](planted-bugs.md)
+- [An exhaustive model whose nodes are the real ones](model-checking.md)
+- [Power loss, cuts and bad disks on one machine](faults-on-one-machine.md)
+- [Where the simulated disk meets RocksDB](simulated-disk.md)
+- [A round trip on one machine](simulated-latency.md)
+- [Comparing with PostgreSQL](comparing-with-postgresql.md)
+- [PostgreSQL's regression scripts](regression-scripts.md)
+- [What real clients found](real-clients.md)
+- [The siege](siege.md)
 
-## Needless or untrue errors, and other promises
-- [Moving a leader of a split database aborted short readers](bugs/drain-aborted-readers.md)
-- [A split aborted transactions that only read](bugs/fence-aborted-slow-readers.md)
-- [A reader that was slow to give way was aborted by a split or a move](bugs/slow-readers-were-aborted-in-the-end.md)
-- [A long reader was lost when its node led again](bugs/reader-lost-its-former-leader.md)
-- [A reader that looked at a sequence after a move got 40001](bugs/reader-of-a-sequence-after-a-move.md)
-- [A long statement whose leader died got 57014, though nobody had cancelled it](bugs/resent-statement-was-cancelled.md)
-- [A long wait for a lock ended in 40001 just as its holder committed](bugs/long-lock-wait-blamed-a-failover.md)
-- [40P01 came where PostgreSQL has no deadlock, and came back for ever under a savepoint](bugs/deadlocks-that-postgresql-lacks.md)
-- [A COMMIT at a node that was stopping got FATAL in place of ReadyForQuery](bugs/commit-at-a-stopping-node.md)
-- [An application's own `SELECT 1` was taken for its pool's check](bugs/probe-taken-for-a-check.md)
-- [The bounds on waits for idle writers aborted transactions that had no need to fail](bugs/bounded-waits-aborted-too-much.md)
-- [A writer that had been overtaken could not commit, though the reader had ended](bugs/overtaken-writer-did-not-certify.md)
-- [In a new database, transactions that read, thought and wrote got 40001](bugs/first-transactions-had-no-patience.md)
-- [One partition of a tenant never heard what the others had learned](bugs/partition-that-had-learned-nothing.md)
-- [Two scans of a split table each got some of the update locks](bugs/update-locks-of-a-scan-across-partitions.md)
-- [A read-only transaction was refused an advisory lock](bugs/advisory-lock-in-a-read-only-transaction.md)
-- [A restore failed for good when its directory lost its mount for a moment](bugs/restore-fails-while-its-place-is-away.md)
-- [A restore whose order had no answer kept its backup for ever](bugs/unanswered-restore-left-its-hold.md)
-- [A key could not be dropped while a child had deferred checks](bugs/cascade-with-pending-checks.md)
-- [Two columns of one constraint could not be retyped together](bugs/retyping-two-columns.md)
-- [A subquery that was written twice was not one key](bugs/group-by-subquery.md)
-- [A subquery was not recognized as a key if its columns were qualified otherwise](bugs/subquery-qualified-otherwise.md)
-- [pg_dump stopped at a view that used a whole row within an aliased join](bugs/whole-row-within-a-join.md)
-- [`percentile_cont` of intervals was said not to exist](bugs/percentile-of-intervals-was-missing.md)
-- [A column could not be called `system_user`](bugs/system-user-was-reserved.md)
-- [A foreign key from a timestamp to a date was said to be impossible](bugs/foreign-key-between-dates.md)
-- [A node that lost 40% of its processor to another task was not found slow](bugs/robbed-node-was-not-slow.md)
-- [A flood was spread over more nodes once its neighbour had slowed down](bugs/slowed-neighbour-was-overlooked.md)
-- [A new fleet put all its first tenants in the second cell](bugs/first-cell-thought-itself-full.md)
-- [A prepared DELETE removed another row after SET TIME ZONE](bugs/prepared-literal-was-read-again.md)
-- [A setting was forgotten, and a stale statement was never prepared again](bugs/settings-and-stale-statements.md)
-- [COPY refused lines that end in a carriage return](bugs/copy-refused-carriage-returns.md)
-- [SKIP LOCKED skipped rows that nobody had claimed](bugs/skip-locked-skipped-unclaimed-rows.md)
-- [The first cell took a node too many](bugs/founder-is-dealt-another-cell.md)
-- [`make test` failed beside PostgreSQL 15.20](bugs/list-of-built-ins-held-for-one-release.md)
-- [The last of a new database's first crowd were aborted](bugs/first-crowd-gives-up-together.md)
-- [A writer that read its row back aborted the transaction behind it](bugs/reread-aborts-the-one-behind.md)
-- [A bulk copy of wide rows slowed writers that could not keep it from ending](bugs/bulk-copy-of-wide-rows-stalled.md)
-- [A handover lost a reader if the followers were slow for a tenth of a second](bugs/handover-outran-its-confirmation.md)
-- [A reader was lost when a later leadership of its node ended](bugs/reader-lost-with-a-later-leadership.md)
-- [A move that was given another goal handed over without a drain](bugs/move-with-another-goal-lost-readers.md)
-- [A leader that was replaced before its followers handed over without a drain](bugs/leader-that-went-first-lost-readers.md)
-- [A reader that was expected to write failed at its former leader](bugs/look-ahead-needed-the-leader.md)
-- [A transaction could begin after the drain had ended](bugs/transaction-began-after-the-drain.md)
-- [A reader was lost if a leader handed over while it was asked about a sequence](bugs/reader-lost-while-asking-about-a-sequence.md)
-- [A node that was told to stop lost short readers whose clients were at other nodes](bugs/stopping-node-lost-a-short-reader.md)
-- [The `ROLLBACK` that would have freed a transaction's memory was refused for lack of it](bugs/rollback-refused-for-memory.md)
-- [`db move --wait` said that a node was lost when it had been drained](bugs/move-said-that-a-drained-node-was-lost.md)
-- [A node said that a database had been dropped, though its cell was back](bugs/returned-database-stayed-dropped.md)
+## Records of runs
+- [Benchmark runs up to 686a2d9a](benchmark-runs.md)
+- [First figures beside PostgreSQL](first-figures.md)
+- [The baseline](baseline.md)
+- [What the fixes since 371472b cost](what-the-fixes-cost.md)
+- [The promises, checked on real processes](promise-checks.md)
+- [What Rookery promises, as of 371472b](promises-at-371472b.md)
+- [Limits that remain, and why](limits-that-remain.md)
+- [Runs that passed by seven seconds](near-misses.md)
+- [Trying the deployment guide](deploying.md)

@@ -1,6 +1,6 @@
 # Limits that remain, and why
 
-The list of promises at 371472b ends with [limits that take a promise back](../docs/promises-at-371472b.md#limits-that-take-back-a-promise). This says what became of T4 to T7 and T9.
+The list of promises at 371472b ends with [limits that take a promise back](promises-at-371472b.md#limits-that-take-back-a-promise). This says what became of T4 to T7 and T9.
 
 **T4.** The audit log [is flushed and copied](bugs/audit-log-was-not-flushed.md), and that entry says why up to half a minute of usage can still go uncounted.
 

@@ -303,7 +303,7 @@ The reading missed all three stalls.
 | Tests and regression patches that went with the old mover | Three tests, where the commit says two, and four patches. Their code is gone. `skip_locked_skips_no_row_for_being_moved` and `an_index_that_is_dropped_during_a_split_is_not_copied` remain, but nothing shows that they can still fail |
 
 ## The check at 76e6c5e, against the promises of 371472b
-The list is [docs/promises-at-371472b.md](../docs/promises-at-371472b.md). An independent black-box check records what clients send and get back, with every node
+The list is [promises-at-371472b.md](promises-at-371472b.md). An independent black-box check records what clients send and get back, with every node
 as its own process, and judges the record. It was run once, with new seeds and the shipped build settings, by someone who wrote none of the product, its tests or that check.
 **No commit was lost and no answer was wrong, but three of the four clusters failed,** for two causes.
 
@@ -352,7 +352,7 @@ No busy tenant went more than 17 s without a commit (2.7 s with no crash), and e
 That the two old failures stayed away is weak evidence: they came 2 and 11 times in a run about three times as long, on a busier machine. Chaos was not part of this run.
 
 ## The check at 03bfeef
-The same black-box check, against [the same list](../docs/promises-at-371472b.md), was run once at full length on the release build that CI had just passed, with new seeds, by someone who wrote none of the code.
+The same black-box check, against [the same list](promises-at-371472b.md), was run once at full length on the release build that CI had just passed, with new seeds, by someone who wrote none of the code.
 **All four clusters passed: no broken promise was found.** Every kind of fault that a cluster allows worked on it at least once, and nearly all of them twice.
 
 | cluster | seed | load for | faults and orders | transactions (committed) | backups judged | outcome |
@@ -433,7 +433,7 @@ They had not been run since most of the fixes in [bugs/early.md](bugs/early.md).
 **The siege's** worst p99 was 1.5 s, in `cpu.regular_expression_of_a_whole_quota`. Twice more, alone, that gave 32 and 26 ms, where 371472b gave 96 and 955. The next worst was 368 ms. The latencies need a quiet machine.
 
 ## The check at 7f5ce5d
-The same black-box check as at 03bfeef, against [the same list](../docs/promises-at-371472b.md), was run once at full length, with new seeds, by someone who wrote none of the code.
+The same black-box check as at 03bfeef, against [the same list](promises-at-371472b.md), was run once at full length, with new seeds, by someone who wrote none of the code.
 **No commit was lost and no answer was wrong, but the check failed: one reader was aborted though no node had failed** (P37).
 
 | cluster | seed | load for | faults and orders | transactions (committed) | backups judged | outcome |
@@ -471,7 +471,7 @@ They were read, and not run.
 | 1615633, `a_backup_leaves_out_what_depends_on_temporary_objects` | Stricter, and covers the script that it replaces: the column, the type and the schema must be gone and 4,000 rows kept, whole and split. The old expectation stays for a backup of format 1. It no longer inserts into the table whose key was dropped |
 
 ## The check at 33624d9
-The same black-box check, against [the same list](../docs/promises-at-371472b.md), was run once at full length, with new seeds, by someone who wrote none of the code.
+The same black-box check, against [the same list](promises-at-371472b.md), was run once at full length, with new seeds, by someone who wrote none of the code.
 **All four clusters passed: it found no lost commit, no wrong answer and no other broken promise,** in 1,459,968 transactions and 1,081 faults and orders.
 
 | cluster | seed | load for | faults and orders | transactions (committed) | backups judged | outcome |
@@ -493,7 +493,7 @@ No log has a panic. Six nodes stopped by themselves, as many as there were fault
 **Not checked:** as at 03bfeef, and all that is later than 33624d9. The README's known issues stay open: this check did not show them.
 
 ## The check at 3239a77
-The same black-box check, against [the same list](../docs/promises-at-371472b.md), was run once at full length, with new seeds, by someone who wrote none of the code.
+The same black-box check, against [the same list](promises-at-371472b.md), was run once at full length, with new seeds, by someone who wrote none of the code.
 **No commit was lost and no answer was wrong, but two clusters failed: a node never came `up` again (P20, P51), and a reader was aborted though no node had failed (P37).** Both were then reproduced.
 There were 1,071,090 transactions and 989 faults and orders. The load average had a median of 86 on 32 cores, and reached 104.
 
@@ -555,7 +555,7 @@ That this is what happened is inferred from the suite's code. With the order for
 [known issue](../tests/known-issues/sessions/end_of_a_session_aborts_a_reader_of_the_catalog.py). One more run of that suite on a split tenant scored 1,519, at 992a1f4a and at f7406d8.
 
 ## The check at d6e1c5da
-The same black-box check, against [the same list](../docs/promises-at-371472b.md), was run once at full length, with new seeds, by someone who wrote none of the code.
+The same black-box check, against [the same list](promises-at-371472b.md), was run once at full length, with new seeds, by someone who wrote none of the code.
 **All four clusters passed, no commit was lost and no answer was wrong. But the record shows a broken promise that the check excused: a move to another cell aborts readers (P37).** It was then reproduced with no fault.
 There were 1,517,740 transactions and 1,110 faults and orders. The load average was 27 to 85 on 32 cores, with a median of 57.
 
@@ -646,7 +646,7 @@ and during a move to another cell, which fits the end of a detour and was not tr
 **Not checked:** as at 03bfeef, and all that is later than 1537b9de, such as 8d44e8d7. No fault here has forgotten nodes take a drop by themselves. [A separate attack did, and lost databases](bugs/survivor-obeyed-a-forgotten-drop.md).
 
 ## Three checks at 8dfa4ae0
-The same black-box check, against [the same list](../docs/promises-at-371472b.md), was run three times at full length, with new seeds, by someone who wrote none of the code.
+The same black-box check, against [the same list](promises-at-371472b.md), was run three times at full length, with new seeds, by someone who wrote none of the code.
 **No commit was lost and no answer was wrong. But two runs failed, in the same way: a node on an old disk never came `up` (P7, P51). And the end of a detour aborts readers, which the check excuses.** Both were reproduced, and are known issues now.
 There were 3,387,727 transactions and 3,032 faults and orders. Other work shared the 32 cores: the load average had medians of 97, 174 and 195, and reached 262.
 
@@ -689,7 +689,7 @@ No log has a panic. Nodes stopped by themselves 16 times, in 17 faults of a full
 **Not checked:** as at 03bfeef, and all that is later than 8dfa4ae0, the changes to how drops are obeyed among it. The check does not aim at the README's other known issues.
 
 ## Two checks at 4b1edb38, and one at 1537b9de
-The same black-box check, against [the same list](../docs/promises-at-371472b.md), was run three times at full length, with new seeds. The records were read by someone who wrote none of the code.
+The same black-box check, against [the same list](promises-at-371472b.md), was run three times at full length, with new seeds. The records were read by someone who wrote none of the code.
 **All twelve clusters passed, no commit was lost and no answer was wrong.** But 4b1edb38 [could erase a live database](bugs/salvage-forgot-a-drop.md), and was undone. **Two passes did not find that:** this check never has forgotten nodes take a drop by themselves.
 So it says as little of the fix in 1537b9de. There were 2,935,383 transactions and 2,992 faults and orders. The load average had medians of 176, 210 and 220 on 32 cores, and reached 264.
 

@@ -1,6 +1,6 @@
 # What the fixes since 371472b cost
 
-A right answer outranks a quick one, so every fix was kept whatever it cost. This has the larger costs. Each [bug's file](README.md) has its own.
+A right answer outranks a quick one, so every fix was kept whatever it cost. This has the larger costs. Each [bug's file](bugs/README.md) has its own.
 
 ## Speed
 371472b and d6e1c5d ran in turn, three times each, on an otherwise idle machine of 32 cores, with a round trip of 1 ms and a flush of 2 ms:

@@ -657,7 +657,7 @@ again on the last third. `a_tenant_is_split_cut_again_and_merged_unasked_until_a
   finding that out again. It now remembers.
 
 ## Still open
-Those that can be reproduced are in the README's [known issues](../../docs/known-issues.md), with their tests. Bugs that were fixed since 371472b have [a file each](../README.md).
+Those that can be reproduced are among the [known issues](../../docs/known-issues.md), with their tests. Bugs that were fixed since 371472b have [a file each](../README.md).
 
 These were seen, and have not been reproduced, so they have no test:
 - **The wait for every node to be `up` reached 68 s,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known. A node [now says](wait-to-be-up-was-not-explained.md) which replica it waits for.

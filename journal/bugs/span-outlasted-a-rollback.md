@@ -9,7 +9,7 @@ and under the span, and then undoes the span like any lock. A span is no longer 
 
 What is remembered weighs no more than a transaction may hold: 524,288 keys or 2,048 ranges for each index. Beyond that, each savepoint has one span over the locks from before it, and none from after (UNDO-5).
 
-A span that stands still claims the rows between its locks, with or without a savepoint. That was found here, and is [open](../../tests/known-issues/isolation/span_of_locks_claims_the_rows_between.py). Leaving the [first locks](cursor-read-ahead-of-a-bulk-write.md) out of a span narrows it, and no more. To tell any number of claimed rows from
+A span that stands still claims the rows between its locks, with or without a savepoint. That was found here, and was [mended later](skip-locked-skipped-unclaimed-rows.md). Leaving the [first locks](cursor-read-ahead-of-a-bulk-write.md) out of a span narrows it, and no more. To tell any number of claimed rows from
 their neighbours takes memory for each, and the lock table cannot spill. To wait or fail at a span instead would stop every worker beside a bulk update of its queue, which they now rightly pass.
 
 **Test.** `a_rollback_to_a_savepoint_undoes_a_span_of_locks_however_many_came_before` on real processes, `a_rollback_leaves_the_claims_of_its_savepoint_however_many`, `many_savepoints_take_one_span_each_and_none_keeps_a_later_claim`.

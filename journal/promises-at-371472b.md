@@ -1,10 +1,9 @@
 # What Rookery promises, as of 371472b
 
-This list is fixed, so that each later build can be held against the same promises. [promises.md](promises.md) is the current one,
-and [journal/promise-checks.md](../journal/promise-checks.md) has the runs.
+This fixed list gives the numbers that [the runs of the checks](promise-checks.md) cite. [docs/promises.md](../docs/promises.md) is the current one, and has all of these that still stand.
 
 Sources: **B** the brief, which is the customer's statement of what the product must do. **D** the customer's standing demand (P6 to P9).
-**I** INTERFACE.md, the customer's specification of the commands. Those three are not in this repository. **R** README.md. **A** ARCHITECTURE.md's rules.
+**I** the customer's specification of the commands. Those three are not in this repository. **R** README.md. **A** ARCHITECTURE.md's rules.
 Other names are files in `docs/`, all as they were at 371472b. The last column has the findings (in `code`) or faults (in *italics*) of an independent
 black-box check, which runs every node as its own process and is kept apart from this repository; "no" means not covered
 by this check. **[T1]** to **[T9]** mark a promise of B or D that a documented limit takes back: see [the end](#limits-that-take-back-a-promise).
@@ -119,7 +118,7 @@ by this check. **[T1]** to **[T9]** mark a promise of B or D that a documented l
 | P81 | A command that fails exits non-zero with one line and changes nothing; all take `--json`; a database is created once; `init` founds once | I, promises | no |
 | P82 | `local up`, `start` and `status` return as described; `--disk` keeps real flushes; `make demo` and `make test` work on a fresh Debian | I | only the `local` commands |
 | P83 | An idle tenant costs no thread, timer, heartbeat or file; a statement at its anchor costs one round trip and one log entry | A8, A11 | no |
-| P84 | The commands and fields of INTERFACE.md exist. At 371472b `db undrop`, `db import`, `db restore --at` and `db split --force` do not | I | those that this check uses |
+| P84 | The commands and fields of I exist. At 371472b `db undrop`, `db import`, `db restore --at` and `db split --force` do not | I | those that this check uses |
 
 ## Limits that take back a promise
 | | the limit | takes back |
@@ -128,8 +127,8 @@ by this check. **[T1]** to **[T9]** mark a promise of B or D that a documented l
 | T2 | I, operating: with three replicas, two lost disks lose commits. `fleet forget`, the only way on, loses those that only the forgotten node had | P1, P7, P8 |
 | T3 | operating: after such a loss a split database may show "half of a transaction". A salvaged directory no longer lists some databases, and operating.md says both that their replicas are kept and that they are erased | P2, P8 |
 | T4 | security, operating: the audit log is not flushed and is lost with its disk; up to half a minute of usage, or more, goes uncounted | P8: neither can be recomputed |
-| T5 | R, I: a node that restarts while another is away stops their partitions until a person acts, though a majority is up with all its data. A dead zone is not rebuilt without one. cells: lists, and customers' creates and resizes, fail while any one cell is down; bugs.md: two cells may stay apart for good | P9, P10. P6 allows the wait |
+| T5 | R, I: a node that restarts while another is away stops their partitions until a person acts, though a majority is up with all its data. A dead zone is not rebuilt without one. cells: lists, and customers' creates and resizes, fail while any one cell is down; bugs/early.md: two cells may stay apart for good | P9, P10. P6 allows the wait |
 | T6 | compatibility: sizes and row counts in the catalog, and "relation does not exist", are not serializable (promises.md says that a missed name is) | P2, P3 |
 | T7 | compatibility, shares, connections: a move or failover ends a session that holds an advisory lock, or came by the name, with 57P01; a commit may end in 40003; a reader may get 53000. None is retryable as it stands, and a lone statement's unknown outcome can never be settled | P4 |
 | T8 | security, operating: a node that is cut off, or whose peers are as far behind, accepts a retired password, lets a revoked token read, and ignores a suspension. sessions: `pg_stat_activity` and `pg_locks` leave out a silent node "without a warning" | P6, P7 |
-| T9 | bugs.md: on a starved machine a split kept statements waiting for over 90 s. operating: a transaction of over five seconds is aborted by a split | P11 |
+| T9 | bugs/early.md: on a starved machine a split kept statements waiting for over 90 s. operating: a transaction of over five seconds is aborted by a split | P11 |

@@ -1,0 +1,274 @@
+# Mended bugs
+
+Worst kind first. Each file says how its bug showed, its cause, its fix, its test, its cost, and how the fix was attacked. Those that are still open are the [known issues](../../docs/known-issues.md),
+and so is any narrower case that a fix has left. [early.md](early.md) has the bugs up to 371472b, and [what-the-fixes-cost.md](../what-the-fixes-cost.md) the price of the later fixes.
+
+## Lost rows, commits, databases or backups
+- [After a split, an insert took a key that was in use](fresh-keys-at-a-handover.md)
+- [A reader that gave way twice forgot what it had read](reader-gave-way-twice.md)
+- [A reader that gave way missed that a unique key had passed to another row](unique-key-passed-to-another-row.md)
+- [ORDER BY with FOR UPDATE gave the last row that was scanned](locked-sort.md)
+- [A WITH query that was mentioned twice ran twice](with-twice.md)
+- [A column's interval fields were ignored in reading text](interval-fields.md)
+- [After DROP COLUMN, a view with column aliases read and wrote the next column](view-aliases.md)
+- [SET ... = DEFAULT through a view took the table's default](view-default-in-update.md)
+- [ALTER COLUMN TYPE changed what indexes, checks and defaults meant](retyped-formulas.md)
+- [A cast to bpchar was stored as one to char(1)](stored-text-differs-from-its-tree.md)
+- [A dump gave back expressions that failed, or meant something else](dumped-expressions.md)
+- [A pipeline that failed had committed its first part](pipeline-commits-in-part.md)
+- [An order that its caller had given up took effect later](abandoned-orders.md)
+- [A call that was held up for a moment dropped the next database of its name](late-call-overtakes.md)
+- [A wrong clock let a late call drop the next database of its name](wrong-clock-lets-a-late-call-in.md)
+- [`--keep` removed the backup that was being restored](keep-removes-a-backup-in-use.md)
+- [A split that was called off could lose its partitions before its home had decided](abandonment-was-only-prepared.md)
+- [Another cluster with the same secret erased databases](cluster-has-no-identity.md)
+- [A copy of a cluster dialled the original](copy-joins-its-original.md)
+- [A node that woke beside its copy voted twice](succeeded-run-was-heeded.md)
+- [A copy of a disk could stay proved after its original had succeeded it](succeeded-copy-kept-its-proof.md)
+- [Hearsay of a forget revived old members](hearsay-of-a-forget.md)
+- [A forgotten disk returned with other members, and later commits were lost](forgotten-disk-returns-with-other-members.md)
+- [An empty disk beside a snapshot lost a commit](empty-disk-beside-a-snapshot.md)
+- [Two old disks served without a commit, and replicas then differed for good](two-old-disks.md)
+- [Two old disks lost a commit in silence, though there was a trace](trace-of-an-old-disk-was-not-used.md)
+- [A returning disk erased the last copy of a commit](last-copy-was-erased.md)
+- [A returning replica was erased, and not set aside, if its partition had been merged away](dropped-replica-was-not-set-aside.md)
+- [Two replicas that were left in the midst of a move could both go on alone](both-survivors-were-salvaged.md)
+- [One bad bit on each node emptied the cluster](rot-empties-the-cluster.md)
+- [Partitions were retired by the number of an order](partitions-retired-by-number.md)
+- [A salvaged directory never listed the databases that it had missed](salvaged-directory-misses-changes.md)
+- [A salvaged cell served an old copy of a database that had left it](salvage-takes-back-a-database.md)
+- [A salvage brought back a database that a silent cell had, or had dropped](salvage-passes-a-silent-cell.md)
+- [A node that returned kept what the directory had lost, or had it erased](mirror-outlives-a-loss.md)
+- [Builds that all said "format 1" misread each other](format-pinned-again.md)
+- [An upgrade shut out the only build that could finish a move](upgrade-strands-a-half-done-move.md)
+- [After commits were given up, a changed database passed for unchanged](backup-after-lost-commits.md)
+- [After the disks were put back, each new backup was removed as soon as it was taken](backup-after-a-rollback-is-removed.md)
+- [A test bed on copied disks removed its original's backups](copy-removes-its-originals-backups.md)
+- [A backup that was renamed within its series was removed](renamed-backup-was-removed.md)
+- [A node that was far behind was called up](laggard-was-called-up.md)
+- [`fleet drain` took silence for emptiness](drain-ends-on-silence.md)
+- [A node on an empty disk denied other cells' databases](empty-node-takes-itself-for-the-fleet.md)
+- [A new leader of the directory let a late call in if its clock differed a little](new-leader-compared-wall-clocks.md)
+- [A forgotten replica of a dropped partition was erased on the word of another forgotten node](drop-was-believed-of-a-forgotten-node.md)
+- [A test bed on snapshots of disks of format 1 or 2 removed its original's backups](copy-of-early-disks-shared-backups.md)
+- [An offer that was held up gave a database two cells](late-offer-gave-two-cells.md)
+- [A database was taken back with a list of partitions that was out of date](taken-back-with-old-partitions.md)
+- [A cell that had come back still counted as forgotten](returned-cell-stayed-forgotten.md)
+- [An enum that a restore had to keep was lost by the next one, with its columns](enum-that-a-restore-kept-was-lost-by-the-next.md)
+- [A cell that was lost before it had offered a database made that offer when it returned](lost-cell-made-its-offer-late.md)
+- [Two lost cells that returned at once gave a database two names](two-cells-returned-at-once.md)
+- [A replica that went on alone was erased on the word of the nodes that it had left](survivor-obeyed-a-forgotten-drop.md)
+
+## Another's rows, and credentials that had ended
+- [A new database opened on another customer's rows](partition-id-drawn-twice.md)
+- [A wrong clock or a renamed folder decided which backup was the latest](latest-backup-by-clock-or-name.md)
+- [One session could read and change another's temporary tables](temporary-tables-of-other-sessions.md)
+- [A retired password went on reading and writing](retired-password-keeps-working.md)
+- [A node that could not know of a retirement gave out rows for the password](cut-off-node-accepts-a-retired-password.md)
+- [Some nodes served a database that was suspended](suspension-is-missed.md)
+- [A node that could not know of a revocation let the token read names and figures](revoked-token-read-at-a-cut-off-node.md)
+- [A token that a former root had revoked worked again](former-root-lost-a-revocation.md)
+- [A former root obeyed a token that its heir had revoked, and acknowledged changes that were undone](former-root-obeyed-a-revoked-token.md)
+- [A revoked token dropped a database where a former root had a witness that knew no better](revoked-token-dropped-a-database.md)
+
+## Nodes that ended, or passed their memory or disk
+- [A panic outside a statement's guard ended the node, and then the next leader](panics-outside-the-guard.md)
+- [A step that ended its leader with a panic was sent to the next](fatal-panic-is-sent-on.md)
+- [A backup kept what depended on temporary objects](dangling-references-in-backups.md)
+- [A statement of 548 bytes took all of a node's memory in the parser](parser-copies-an-assigned-source.md)
+- [Savepoints took memory and time that nothing could stop](savepoints-without-bound.md)
+- [One tenant filled the disks, and the nodes ended again and again](one-tenant-fills-the-disks.md)
+- [A recovery of the directory ended the nodes of a later cell](charter-is-removed.md)
+- [A node with no room for a replica that it had to set aside stopped at every start](no-room-to-set-aside.md)
+- [A restore that did not fit was accepted, and ended the nodes](restore-that-does-not-fit.md)
+- [Many restores at once overran a small disk](restores-overran-a-small-disk.md)
+- [Many restores at once used up the reserve, and a neighbour's writes were refused](restores-used-up-the-reserve.md)
+- [A rebuild filled the disk with what it had set aside](rebuild-fills-the-disk.md)
+- [Large deletes filled a disk that was nearly full, or hung and held up the drop](deletes-fill-the-disk.md)
+- [Deletes beside an old reader filled a disk, and a refused delete kept smaller ones out](deletes-beside-a-reader-fill-the-disk.md)
+- [Idempotency keys and staged writes were bounded by nothing](bytes-that-no-size-counted.md)
+- [A customer stored any amount by declaring sizes below what it held](customer-stores-past-its-quota.md)
+- [A write that reached the bucket after its restore kept the backup for good](late-hold-kept-a-backup.md)
+- [A commit that raced a customer's shrinking got in](commit-raced-a-shrinking.md)
+- [One slow disk took its own node, and a sound leader, past their memory](slow-disk-took-two-nodes-past-their-memory.md)
+- [A split of large rows took a node past its memory](move-of-large-rows-took-all-memory.md)
+- [Backups and restores of large rows took nodes past their memory](backups-of-large-rows.md)
+- [Small inserts into many tables took a node past its memory, for good](bound-checks-were-kept-without-limit.md)
+- [WITH RECURSIVE took a node of 1 GiB to 1.6 GiB](copies-of-a-parse-tree-were-not-charged.md)
+- [An unreadable sector was never repaired](unreadable-sector.md)
+- [A move held a very large row in memory several times over](move-held-whole-rows.md)
+- [A customer's shrinking was not counted again if its node crashed](second-count-was-lost.md)
+- [The count after a shrinking missed a commit that was still in the log](count-missed-a-commit-in-flight.md)
+
+## Wrong answers
+- [SKIP LOCKED gave rows that had changed since it picked them](skip-locked-stale-rows.md)
+- [SKIP LOCKED had phantoms](skip-locked-phantoms.md)
+- [A worker's own lock hid a phantom from SKIP LOCKED](skip-locked-own-writes.md)
+- [SKIP LOCKED skipped rows that nobody had claimed](skip-locked-unclaimed-rows.md)
+- [SKIP LOCKED skipped rows that were locked and not picked](skip-locked-unpicked-rows.md)
+- [A commit that had been answered still counted as a claim](answered-commit-counted-as-a-claim.md)
+- [A transaction lost track of a lock that it had taken over from its session](prolonged-advisory-lock.md)
+- [A session was told of an advisory lock that the leader had taken back](advisory-lock-after-a-resolved-commit.md)
+- [Modes of LOCK TABLE that conflict were both granted](lock-table-modes.md)
+- [The gateway sent `setval` again, and a sequence gave the same values twice](setval-applied-twice.md)
+- [Clocks that jumped expired idempotency keys within minutes](clocks-expired-keys-early.md)
+- [A transaction that had written said that it had no id](written-transaction-without-id.md)
+- [Two errors said that nothing was applied, when something was or might have been](errors-denied-what-was-applied.md)
+- [A query could fail after its COMMIT, and leave a block without its transaction](failure-after-a-commit.md)
+- [A portal that failed to open silenced the answers before it, a COMMIT's among them](portal-silences-a-commit.md)
+- [Portals saw later writes, and writes suffered for portals](portals-and-later-writes.md)
+- [After a FETCH had failed, the next one skipped rows](failed-fetch-skips-rows.md)
+- [After a write, a cursor gave the `currval` of another row](currval-of-a-later-row.md)
+- [A COPY that was stopped as it began got two ReadyForQuery](copy-ready-twice.md)
+- [FETCH and SHOW ignored the row limit of an Execute message](fetch-ignores-the-row-limit.md)
+- [An error later in a pipeline brought back what DISCARD ALL had reset](discard-all-in-a-pipeline.md)
+- [An index disagreed with its table after an upgrade](stale-indexes.md)
+- [An index went on depending on the time zone after an upgrade](index-depends-on-the-time-zone.md)
+- [A restore straight after a recovery gave an older backup](restore-outran-the-branch.md)
+- [Between two series that format 1 had written, a wrong clock chose the latest](clocks-ordered-backups-of-format-1.md)
+- [A temporary enum in a primary key survived a backup](temporary-enum-in-a-key.md)
+- [A command failed, and had taken effect](failed-command-takes-effect.md)
+- [`db split --wait` reported a split that was called off as done](cancelled-split-reported-as-done.md)
+- [`fleet drain` said that a drain was undone, which nobody had undone](drain-taken-for-undone.md)
+- [pg_stat_activity and pg_locks left out a silent node without a warning](surveys-left-out-nodes-in-silence.md)
+- [Deleted rows stayed on the bill](deleted-rows-stay-on-the-bill.md)
+- [A split put a database over its size, though no row was added](copies-counted-against-the-size.md)
+- [A change could be missing from the audit log](audit-log-was-not-flushed.md)
+- [pg_dump failed on views, or gave back other ones](dumped-views.md)
+- [A dump lost `COLLATE "default"` on a column of type `name`](default-collation-of-a-name.md)
+- [COLLATE "C" was ignored](collate-c.md)
+- [`lower` of a `name` changed letters beyond ASCII](collation-of-name.md)
+- [Regular expressions matched other text than PostgreSQL's, and divided it otherwise](regular-expressions-matched-other-text.md)
+- [SIMILAR TO took the `]` of a named class for the end of its list](similar-to-ended-a-list-early.md)
+- [A last group that is repeated no times was not counted](group-repeated-no-times.md)
+- [Items of IN that read columns were given a common type](in-list-column.md)
+- [A whole row IN a subquery was missed](row-in.md)
+- [A constant key of a grouping set was blanked wherever it was written](grouping-set-constant.md)
+- [schema.table.column found a nearer view or subquery of that name](qualified-column.md)
+- [The database in a name of three parts was ignored](other-database.md)
+- [A whole row in a view lacked newer columns](view-row.md)
+- [t.* was spread among the arguments of a window function](window-star.md)
+- [A volatile subquery in FROM ran once for all outer rows](volatile-from.md)
+- [A volatile field of a row was computed twice](volatile-row-field.md)
+- [Two volatile calls that were written alike became one](volatile-twins.md)
+- [A volatile WITH query was reused for outer rows with equal values](volatile-with.md)
+- [The text of a float depended on the split](float-text.md)
+- [A long name in a string was not found](long-names-in-strings.md)
+- [ON CONFLICT DO NOTHING met a deferrable key at another point than PostgreSQL](deferrable-arbiter.md)
+- [An index could be dropped while a default named it](named-index-could-be-dropped.md)
+- [A relation could be dropped while a default or a check named it](named-relation-could-be-dropped.md)
+- [With pg_temp first in search_path, a new table was permanent](pg-temp-in-search-path.md)
+- [VACUUM was accepted after a write in a pipeline](vacuum-in-a-pipeline.md)
+- [Settings, ON COMMIT and Bind answered otherwise than PostgreSQL](small-differences-in-sessions.md)
+- [A restore could pass over the latest backup, if that was replaced just then](latest-backup-was-replaced-in-mid-search.md)
+- [Locks that `ROLLBACK TO` had undone still counted as claims](undone-locks-stayed.md)
+- [A cursor claimed rows that it had not fetched, or was refused after a write](cursor-read-ahead.md)
+- [`NOWAIT` took a commit that was stuck for a holder](stuck-commit-counted-as-a-claim.md)
+- [`db explain` denied aborts that a silent node had counted](explain-left-out-a-silent-node.md)
+- [A read-only transaction could take an idempotency key only if its database was split](idempotency-key-in-a-read-only-transaction.md)
+- [VACUUM was accepted after SET in a pipeline](vacuum-after-set-in-a-pipeline.md)
+- [Three answers that the regression scripts of PostgreSQL 15.20 found](what-the-scripts-of-15-20-found.md)
+- [An undone span stopped guarding what was read, if `LOCK TABLE` came after it](undone-span-lost-its-reads.md)
+- [A cursor that was read ahead under a savepoint gave rows that it no longer claimed](read-ahead-claims-were-undone.md)
+- [A span of locks outlasted a rollback to a savepoint](span-outlasted-a-rollback.md)
+- [A cursor was read ahead of a bulk write](cursor-read-ahead-of-a-bulk-write.md)
+- [`db show` listed a node whose drain had ended](show-lagged-a-removal.md)
+- [A few faulty statements were accepted, and the catalog misnamed some collations](options-and-collations-unlike-postgresql.md)
+
+## Waits that did not end, or ended too late
+- [A split never ended under steady writes, or while a table was reloaded](split-never-ended.md)
+- [A split fell ever further behind steady inserts, and slowed nobody](rounds-grew-under-inserts.md)
+- [A handover stopped a database for as long as it took to carry a family](handover-carried-a-family.md)
+- [Updates of different columns took a row past its limit, and a split then retried for ever](row-grew-past-its-limit.md)
+- [Snapshots of many busy databases never finished, and a long one began again and again](snapshots-never-finished.md)
+- [Locks outlived their session when the call that would free them did not arrive](locks-outlive-a-refused-call.md)
+- [A reader of a busy split tenant gave way for ever, and kept its locks after it had ended](reader-gave-way-for-ever.md)
+- [The queue for the serial lock had no bound](serial-queue-without-bound.md)
+- [NOWAIT, SKIP LOCKED and plain writes queued for the serial lock](writes-queued-for-the-serial-lock.md)
+- [An idle writer hung an application whose pool was full](idle-writer-hangs-a-full-pool.md)
+- [A commit at a healthy partition hung for as long as another was down](commit-waited-for-a-stuck-lane.md)
+- [With no leader, a query got 40003 after 30 s, and CREATE INDEX CONCURRENTLY waited for ever](no-leader-kept-statements-waiting.md)
+- [Some waits of a statement heeded neither its timeout nor a request to stop](waits-that-heeded-no-timeout.md)
+- [NOWAIT waited for a range](nowait-waited.md)
+- [Over TLS, psycopg waited for ever for answers of certain lengths](large-tls-record-hangs-libpq.md)
+- [A database that lost two disks in the midst of a move never served again](salvage-left-out-moves.md)
+- [The last replica never went on if it had missed the beginning of a move](missed-move-forbade-a-salvage.md)
+- [Cells never found each other again once every node had a new address](cells-stay-apart.md)
+- [A cell that was lost for good stopped lists, bills and new databases everywhere](lost-cell-stops-the-fleet.md)
+- [The machines of a lost cell came back empty, and were never used again](machines-join-a-lost-cell.md)
+- [A partition waited for a disk that another cell had replaced](stranger-is-located-once.md)
+- [A node could wait for ever for a dead peer's list of partitions](succeeded-peer-never-expired.md)
+- [A node that was paused during a forget barred the forgotten node when it woke](late-forget-bars-a-node-that-is-back.md)
+- [After an upgrade, partitions waited for a node that had been forgotten](upgrade-lost-a-forget.md)
+- [Restarts beside a forgotten voter used up the terms](restarts-used-up-the-terms.md)
+- [A node that was not `up` did not say which replica it waited for](wait-to-be-up-was-not-explained.md)
+- [A node that was cut off kept other cells' clients waiting, and blamed the others](cut-off-node-and-its-clients.md)
+- [A bulk copy went on for as long as rows were inserted ahead of it, and slowed nobody](bulk-copy-chased-new-rows.md)
+- [The last replica never went on if it had missed a whole move](missed-whole-move-forbade-a-salvage.md)
+- [Once the first cell was lost, no database could be created anywhere](lost-root-had-no-successor.md)
+- [A passage to or from a lost cell never ended](passage-to-a-lost-cell.md)
+- [Two cells stayed apart once both had lost all their contacts](cells-without-contacts.md)
+- [A firewall that rejected two nodes' connections stopped their databases](refused-link-had-no-detour.md)
+- [A path that dropped only large packets stopped databases](path-that-drops-large-packets.md)
+- [A write waited for ever for keys that an idle writer had only searched](idle-writer-holds-what-it-searched.md)
+- [A statement waited anew for each soft lock, and behind transactions that had nothing to do with it](soft-waits-add-up.md)
+- [Waits for the serial lock and for update locks ignored `lock_timeout`](soft-waits-ignored-lock-timeout.md)
+- [A commit at a closed gate could not be stopped, and a throttled writer ignored `lock_timeout`](closed-gate-heeded-no-timeout.md)
+- [A write that had not begun to commit waited 30 s for its outcome](lone-write-heeded-no-timeout.md)
+- [A large statement waited behind all of another database's, and past its timeout](large-statement-waited-for-a-neighbours.md)
+- [A replica that no record listed kept its node from being `up` for good](unlisted-replica-kept-a-node-down.md)
+- [`CREATE INDEX CONCURRENTLY` ignored `lock_timeout`](concurrent-index-ignored-lock-timeout.md)
+- [A resize waited without limit for a commit that was stuck](resize-waited-for-a-stuck-commit.md)
+- [`--size 10` made a database of ten bytes](size-without-a-unit.md)
+- [A shrinking that was taken back undid a later resize](shrinking-undid-a-later-resize.md)
+
+## Needless or untrue errors, and other promises
+- [Moving a leader of a split database aborted short readers](drain-aborted-readers.md)
+- [A split aborted transactions that only read](fence-aborted-slow-readers.md)
+- [A reader that was slow to give way was aborted by a split or a move](slow-readers-were-aborted-in-the-end.md)
+- [A long reader was lost when its node led again](reader-lost-its-former-leader.md)
+- [A reader that looked at a sequence after a move got 40001](reader-of-a-sequence-after-a-move.md)
+- [A long statement whose leader died got 57014, though nobody had cancelled it](resent-statement-was-cancelled.md)
+- [A long wait for a lock ended in 40001 just as its holder committed](long-lock-wait-blamed-a-failover.md)
+- [40P01 came where PostgreSQL has no deadlock, and came back for ever under a savepoint](deadlocks-that-postgresql-lacks.md)
+- [A COMMIT at a node that was stopping got FATAL in place of ReadyForQuery](commit-at-a-stopping-node.md)
+- [An application's own `SELECT 1` was taken for its pool's check](probe-taken-for-a-check.md)
+- [The bounds on waits for idle writers aborted transactions that had no need to fail](bounded-waits-aborted-too-much.md)
+- [A writer that had been overtaken could not commit, though the reader had ended](overtaken-writer-did-not-certify.md)
+- [In a new database, transactions that read, thought and wrote got 40001](first-transactions-had-no-patience.md)
+- [One partition of a tenant never heard what the others had learned](partition-that-had-learned-nothing.md)
+- [Two scans of a split table each got some of the update locks](update-locks-of-a-scan-across-partitions.md)
+- [A read-only transaction was refused an advisory lock](advisory-lock-in-a-read-only-transaction.md)
+- [A restore failed for good when its directory lost its mount for a moment](restore-fails-while-its-place-is-away.md)
+- [A restore whose order had no answer kept its backup for ever](unanswered-restore-left-its-hold.md)
+- [A key could not be dropped while a child had deferred checks](cascade-with-pending-checks.md)
+- [Two columns of one constraint could not be retyped together](retyping-two-columns.md)
+- [A subquery that was written twice was not one key](group-by-subquery.md)
+- [A subquery was not recognized as a key if its columns were qualified otherwise](subquery-qualified-otherwise.md)
+- [pg_dump stopped at a view that used a whole row within an aliased join](whole-row-within-a-join.md)
+- [`percentile_cont` of intervals was said not to exist](percentile-of-intervals-was-missing.md)
+- [A column could not be called `system_user`](system-user-was-reserved.md)
+- [A foreign key from a timestamp to a date was said to be impossible](foreign-key-between-dates.md)
+- [A node that lost 40% of its processor to another task was not found slow](robbed-node-was-not-slow.md)
+- [A flood was spread over more nodes once its neighbour had slowed down](slowed-neighbour-was-overlooked.md)
+- [A new fleet put all its first tenants in the second cell](first-cell-thought-itself-full.md)
+- [A prepared DELETE removed another row after SET TIME ZONE](prepared-literal-was-read-again.md)
+- [A setting was forgotten, and a stale statement was never prepared again](settings-and-stale-statements.md)
+- [COPY refused lines that end in a carriage return](copy-refused-carriage-returns.md)
+- [SKIP LOCKED skipped rows that nobody had claimed](skip-locked-skipped-unclaimed-rows.md)
+- [The first cell took a node too many](founder-is-dealt-another-cell.md)
+- [`make test` failed beside PostgreSQL 15.20](list-of-built-ins-held-for-one-release.md)
+- [The last of a new database's first crowd were aborted](first-crowd-gives-up-together.md)
+- [A writer that read its row back aborted the transaction behind it](reread-aborts-the-one-behind.md)
+- [A bulk copy of wide rows slowed writers that could not keep it from ending](bulk-copy-of-wide-rows-stalled.md)
+- [A handover lost a reader if the followers were slow for a tenth of a second](handover-outran-its-confirmation.md)
+- [A reader was lost when a later leadership of its node ended](reader-lost-with-a-later-leadership.md)
+- [A move that was given another goal handed over without a drain](move-with-another-goal-lost-readers.md)
+- [A leader that was replaced before its followers handed over without a drain](leader-that-went-first-lost-readers.md)
+- [A reader that was expected to write failed at its former leader](look-ahead-needed-the-leader.md)
+- [A transaction could begin after the drain had ended](transaction-began-after-the-drain.md)
+- [A reader was lost if a leader handed over while it was asked about a sequence](reader-lost-while-asking-about-a-sequence.md)
+- [A node that was told to stop lost short readers whose clients were at other nodes](stopping-node-lost-a-short-reader.md)
+- [The `ROLLBACK` that would have freed a transaction's memory was refused for lack of it](rollback-refused-for-memory.md)
+- [`db move --wait` said that a node was lost when it had been drained](move-said-that-a-drained-node-was-lost.md)
+- [A node said that a database had been dropped, though its cell was back](returned-database-stayed-dropped.md)

@@ -104,7 +104,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Why the tenants that run orders were over the limit](orders-and-round-trips.md)
 - [What binds the fleet across a network](what-binds-across-a-network.md)
 
-## How it is tested
+## How it is tested and measured
+- [A measure for the fewest nodes](larkspur-measure.md)
 - [What the simulator tries, and what it looks at](simulator.md)
 - [Twenty bugs, planted to show that the simulator can fail](planted-bugs.md)
 - [An exhaustive model whose nodes are the real ones](model-checking.md)

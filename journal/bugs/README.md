@@ -176,6 +176,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A few faulty statements were accepted, and the catalog misnamed some collations](options-and-collations-unlike-postgresql.md)
 
 ## Waits that did not end, or ended too late
+- [A salvage forgot a drop](salvage-forgot-a-drop.md)
 - [A split never ended under steady writes, or while a table was reloaded](split-never-ended.md)
 - [A split fell ever further behind steady inserts, and slowed nobody](rounds-grew-under-inserts.md)
 - [A handover stopped a database for as long as it took to carry a family](handover-carried-a-family.md)

@@ -10,7 +10,7 @@ so it holds little however many rows were deleted. Images leave memory only once
 And a span leaves out its owner's first 512 locks on keys, or 128 on ranges (`transaction/src/locks/mod.rs`). That serves a worker that picks some jobs and then loads others beyond them. A span [still claims](span-outlasted-a-rollback.md)
 the rows between the locks that it does replace, so also those that a load of scattered keys falls among.
 
-A cursor is still read ahead in three cases, which [stayed open for a time](skip-locked-skipped-unclaimed-rows.md). Two are that its images would pass 1 GiB, and that they have found no room: the other choice there is to fail a cursor, or
+A cursor is still read ahead in three cases, which were [narrowed later](skip-locked-skipped-unclaimed-rows.md). Two are that its images would pass 1 GiB, and that they have found no room: the other choice there is to fail a cursor, or
 take the room of a sort, that works today. The third is DDL, if it reads the catalog. Those rows are not read from an index, but made by functions from the transaction's present catalog, some of which also lock it. Running them on a former
 catalog was looked at and not built, since that catalog would have to be put back on every path by which a fetch can fail or be cancelled.
 

@@ -80,6 +80,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## The control plane
 - [Every node mirrors the directory](directory-mirror.md)
 - [Creating a tenant is one transaction](provisioning.md)
+- [Keeping dropped databases](keeping-dropped-databases.md)
 - [Three crops of stalls, and what they had in common](reconciling.md)
 - [Cells, and a root that is the first cell's directory](cells.md)
 - [A tenant changes cells record first](passages.md)

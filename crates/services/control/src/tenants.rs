@@ -227,7 +227,8 @@ impl Tenants {
     ) -> Result<Option<Arc<Sighting>>> {
         let (began, last_seen) =
             (self.agent.cluster.env().now(), self.sighting(name).map(|(_, seen)| seen));
-        let seen = self.agent.search(name, id, last_seen.as_deref(), patience).await?.map(Arc::new);
+        let seen = self.agent.search(name, id, last_seen.as_deref(), patience).await?;
+        let seen = seen.filter(|it| !it.record.is_dropped()).map(Arc::new);
         let RemoteTenants { sightings, dropped, .. } = &mut *self.abroad.lock();
         if sightings.get(name).is_some_and(|(at, _)| *at > began) {
             return Ok(seen);
@@ -279,10 +280,11 @@ impl Tenants {
         Some(Tenant { is_suspended: tenant.is_suspended || seen.is_suspended, ..tenant })
     }
 
-    /// `nodes` are those that the tenant may be on, and that may be far. One that is half restored is not there.
+    /// `nodes` are those that the tenant may be on, and that may be far. One that is half restored or dropped is not there.
     fn describe(&self, record: &TenantRecord, nodes: &[NodeInfo]) -> Option<Tenant> {
         nodes.iter().for_each(|node| self.agent.cluster.network().introduce(node));
         let verifiers = record.former_verifiers.iter().chain([&record.verifier]);
+        (!record.is_dropped()).then_some(())?;
         (!record.is_restoring()).then(|| Tenant {
             name: record.name.to_string(),
             account: record.account(),

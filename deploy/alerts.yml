@@ -124,8 +124,8 @@ groups:
         expr: rookery_replicas_set_aside > 0
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} came back with replicas that may hold commits which `rookery fleet forget` gave up."
-          action: They are in `replicas-set-aside` in its data directory. Move them elsewhere, or delete them.
+          summary: "{{ $labels.instance }} keeps replicas in files, since they may hold the last copy of some commits."
+          action: Run `rookery fleet set-aside list`. Restore what you need, and remove them.
 
       - alert: RookeryServedFromOldDisk
         expr: rookery_served_from_old_disk > 0

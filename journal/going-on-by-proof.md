@@ -69,7 +69,7 @@ The clone is the first run, step for step, and the place for backups answers it 
 are drawn afterwards differ without saying which is the original. The two could notice each other once both have written, which is after the removal. Only the hypervisor knows sooner, and a node cannot count on being told.
 
 ## Not built
-- Nothing reads a replica that was set aside back into a database. The file holds its record, entries and rows (`Remnant`, in `multiraft/src/job.rs`).
+- Reading a replica that was set aside back into a database came [later](what-erases-a-replica.md).
 - If `fleet forget` is wrong, and a majority of *later* members returns where it cannot reach the survivors, it serves until they meet. What it commits
   meanwhile is set aside. To them that is the loss of one node, which they must outlast, so [no fix is possible](#two-nodes-that-are-forgotten-while-they-are-cut-off). It is a known issue.
 - A proof can be stale: if the node ran on another machine meanwhile, and comes back to the first on a snapshot from the moment that it left. Only its

@@ -669,7 +669,7 @@ There were 3,387,727 transactions and 3,032 faults and orders. Other work shared
 **`no-recovery`: a node that returned on an old disk waited for "the latest disks" of itself,** after `stale-forget` and after `killall-restore`. Every database served meanwhile, and its rows were right.
 Both times that node had been the one left by a `wipe-two-forget`, under two minutes before, and had then salvaged one more partition by itself, as it does [one that no record lists](bugs/unlisted-replica-kept-a-node-down.md).
 Such a partition keeps its one voter, which on an old disk waits for an operator (P13 in `rejoin.rs`). The logs do not name the partition. In the first run a database was dropped between the two deaths; in the third, 4 s before the first.
-With no load, a drop between the deaths and then an old disk showed it in three runs of three, and in neither of two without the drop. A restart did not help, and the `fleet forget` that the node advises did ([test](../tests/known-issues/replicas/dropped_replica_keeps_an_old_disk_from_being_up.py)).
+With no load, a drop between the deaths and then an old disk showed it in three runs of three, and in neither of two without the drop. A restart did not help, and the `fleet forget` that the node advises did ([since mended](what-erases-a-replica.md)).
 Those two clusters had no further fault, so their rows were not read again after a last restart of all nodes.
 
 **Readers get 40001 as a detour is closed,** up to 3 s after a cut has healed, with all nodes `up`. [compatibility.md](../docs/compatibility.md) allows that only if a node fails or stops. Six were lost at that instant, and two more that were open across it.

@@ -1,6 +1,6 @@
 # A salvage forgets a drop, and the replica that stays keeps an old disk from being `up`
 
-**This is open.** A fix was tried, lost data, and was undone.
+A first fix lost data, and was undone. It was mended by [other rules](../what-erases-a-replica.md).
 
 **How it showed.** The promise check at 8dfa4ae (seed 849262) dropped a database just before two disks of three were lost. A minute later it started the third node on an old copy of its disk. That node was never `up`,
 and asked for its own latest disk. Every database served, and no commit was lost. Seed 737924 ended in the same way, though its last drop came 4 s before the first node died.
@@ -12,4 +12,4 @@ So the replica [went on alone](unlisted-replica-kept-a-node-down.md), and nobody
 But an independent review had two forgotten nodes take a drop while they were cut off, and then meet the third, which had gone on with that database. They acted on what they remembered before their mirrors had followed the third's directory.
 Five runs of twelve went wrong, and none of twelve without the change. In one, the third node erased five live databases. A remembered drop would have to lapse whenever its directory has been overtaken.
 
-**Test.** [A script](../../tests/known-issues/replicas/dropped_replica_keeps_an_old_disk_from_being_up.py) that is expected to fail.
+**Test.** `a_replica_that_nothing_accounts_for_is_set_aside_and_holds_up_nothing`, `a_purge_waits_for_no_silent_node_and_its_record_outlasts_a_salvage`.

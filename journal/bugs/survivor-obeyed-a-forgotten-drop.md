@@ -9,17 +9,17 @@ So it believed a tombstone that came in the moment between a forgotten node's re
 **Fix.** A replica whose list is from after a leap believes no tombstone from before that (`hear_of_drop` in `multiraft/src/host/aside.rs`). Nor does any believe an earlier tombstone that names a forgotten node,
 and one that takes part believes none from a node that was ever forgotten (`hear_of_drop_from`). Those two were added after the attack below. If the partition really was dropped, the directory or a later tombstone says so.
 
-**Left open.** A replica that is recalling, after a restart, still believes a forgotten member's tombstone that has its own list, and [is erased](../../tests/known-issues/replicas/drop_by_a_forgotten_majority_erases_a_database.py).
+**Left open.** A replica that is recalling, after a restart, still believes a forgotten member's tombstone that has its own list, and is erased ([since mended](../what-erases-a-replica.md)).
 If it did not, it would wait for that member's report for ever, wherever a salvaged directory cannot confirm a real drop. To count the tombstone as an empty report might do, and has not been tried.
 
-In the first case the two keep their tombstones, so the database gets no replica on them again ([test](../../tests/known-issues/replicas/drop_by_a_forgotten_majority_leaves_one_replica.py)).
+In the first case the two keep their tombstones, so the database gets no replica on them again ([since mended](../what-erases-a-replica.md)).
 To let a later list revive a dropped replica would change a rule that every drop relies on, and was not tried.
 
 **Test.** `a_replica_that_went_on_alone_is_not_erased_on_the_word_of_those_that_it_left`, `a_replica_is_not_erased_on_the_word_of_a_forgotten_member_that_has_been_replaced`
 and `a_replica_is_not_erased_on_the_word_of_a_forgotten_member_that_has_the_same_list`. The first case erased nothing in 128 runs with the fix.
 
 **Cost.** After a salvage or a `fleet forget`, a dropped replica may stay until its node next asks the directory. No format or protocol changes.
-**`hear_of_drop_from` brought a lesser bug, which is open:** if the directory cannot confirm the drop either, a node that was paused keeps its replica [until it restarts](../../tests/known-issues/replicas/dropped_replica_stays_on_a_node_that_was_paused.py).
+**`hear_of_drop_from` brought a lesser bug, which is open:** if the directory cannot confirm the drop either, a node that was paused keeps its replica until it restarts ([since mended](../what-erases-a-replica.md)).
 It can also keep one for as long as any node is down. The change was kept, since the bug that it mends erased live databases.
 
 **Attacked.** By someone who did not write it, on real processes at 1537b9de. With three nodes the fix held in five runs of five drops each, in which one of the two had been forgotten once before, and all nodes were `up` afterwards. A backup, a drop and a restore

@@ -9,9 +9,9 @@ And only partitions that a record lists were salvaged, so it waited for its majo
 **Fix.** Such a replica is now salvaged too, under the same rules, once the directory has been asked about it and every other cell disowns it (`salvage_unlisted`). Nothing is erased.
 A node no longer waits for a partition that no record lists to be given three replicas, since nobody would.
 
-**Left open.** The replica stays, and a drain of its node does not end ([test](../../tests/known-issues/replicas/dropped_replica_outlasts_a_salvage.py)). To erase it, the directory would need a record of every drop, for ever.
-In a fleet of several cells the node still waits if another cell cannot disown the partition, because that cell's directory has lost commits ([test](../../tests/known-issues/replicas/dropped_replica_keeps_its_node_waiting_for_another_cell.py)). The database might then live there, so to go on would not be safe.
-And the replica is its partition's only voter, so its node waits for `fleet forget` if it ever returns on an old disk ([test](../../tests/known-issues/replicas/dropped_replica_keeps_an_old_disk_from_being_up.py)).
+**Left open.** The replica stays, and a drain of its node does not end ([since mended](../what-erases-a-replica.md)). To erase it, the directory would need a record of every drop, for ever.
+In a fleet of several cells the node still waits if another cell cannot disown the partition, because that cell's directory has lost commits ([since mended](../what-erases-a-replica.md)). The database might then live there, so to go on would not be safe.
+And the replica is its partition's only voter, so its node waits for `fleet forget` if it ever returns on an old disk ([since mended](../what-erases-a-replica.md)).
 
 **Test.** `a_replica_that_no_record_lists_does_not_keep_the_last_node_from_being_up`.
 

@@ -10,14 +10,14 @@ use rookery_runtime::{NodeId, format};
 use rookery_storage::{
     self as storage, Entry, GroupId, Log, LogWrite, Order, Reach, Store, StoreBatch, StoreWrite,
 };
-use serde::Serialize;
 use serde_bytes::ByteBuf;
 
 use crate::apply::Applier;
 use crate::message::Chunk;
 use crate::record::{Record, Standing};
+use crate::set_aside::set_aside;
 use crate::state::{Generation, Prefix};
-use crate::{Members, Position, State, View};
+use crate::{Members, State, View};
 
 /// The most that one job reads from the log.
 pub(crate) const READ_BYTES_MAX: usize = 1 << 20;
@@ -158,7 +158,7 @@ impl Job {
     }
 }
 
-fn spare_bytes(store: &dyn Store) -> u64 {
+pub(crate) fn spare_bytes(store: &dyn Store) -> u64 {
     store.room().map_or(u64::MAX, |room| room.spare_bytes.try_into().unwrap_or(0))
 }
 
@@ -239,57 +239,6 @@ fn salvage(
         lists.push((partition, members));
     }
     store.flush().map(|()| Outcome::Salvaged(lists))
-}
-
-/// What the file of a replica that was set aside consists of, each after its length in eight bytes.
-#[derive(Serialize)]
-enum SetAsideRecord<'a> {
-    Record(&'a Record),
-    Entry { at: Position, kind: i32, data: &'a serde_bytes::Bytes },
-    Row { key: &'a serde_bytes::Bytes, value: &'a serde_bytes::Bytes },
-}
-
-/// ASIDE-1. The log is read first, so that whatever is truncated meanwhile is among the rows.
-fn set_aside(
-    partition: PartitionId,
-    record: &Record,
-    log: &dyn Log,
-    store: &dyn Store,
-) -> storage::Result<Outcome> {
-    let Position { term, index } = record.last();
-    let bytes = State::read(partition, &*store.snapshot())?.map_or(0, |it| it.stored_bytes());
-    if bytes >= spare_bytes(store) {
-        return Ok(Outcome::NotSetAside(partition, format!("no room for {bytes} bytes")));
-    }
-    store.set_aside(&format!("{}-{term}-{index}", partition.0), &mut |file| {
-        let mut keep = |remnant: SetAsideRecord| {
-            let bytes = format::encode(&remnant);
-            file.write_all(&(bytes.len() as u64).to_le_bytes())
-                .and_then(|()| file.write_all(&bytes))
-        };
-        keep(SetAsideRecord::Record(record))?;
-        let mut next = record.truncated.index + 1;
-        while next <= index {
-            let entries = log.entries(GroupId(partition.0), next..index + 1, READ_BYTES_MAX)?;
-            next += entries.as_ref().map_or(1, |entries| entries.len() as u64);
-            for entry in entries.iter().flatten() {
-                let at = Position { term: entry.term, index: entry.index };
-                keep(SetAsideRecord::Entry {
-                    at,
-                    kind: entry.entry_type as i32,
-                    data: entry.data[..].into(),
-                })?;
-            }
-        }
-        let (prefix, mut kept) = (Prefix::partition(partition), Ok(()));
-        let (keys, reach) = (prefix.bytes()..&prefix.end()[..], Reach::DiskInPassing);
-        store.snapshot().scan(keys, Order::Ascending, reach, &mut |key, value| {
-            kept = keep(SetAsideRecord::Row { key: key.into(), value: value.into() });
-            if kept.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })?;
-        Ok(kept?)
-    })?;
-    Ok(Outcome::SetAside(partition, term))
 }
 
 fn read_chunk(view: &View, start: ByteBuf) -> storage::Result<Chunk> {

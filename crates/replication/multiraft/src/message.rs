@@ -92,9 +92,10 @@ pub(crate) enum Message {
         partition: PartitionId,
         members: Members,
     },
+    /// The sender has a tombstone. That is a reason to ask the directory, and no more (ASIDE-6).
     Dropped {
         partition: PartitionId,
-        /// The last list that the sender knows of (ASIDE-4).
+        /// The last list that the sender knows of.
         members: Members,
     },
     Replica(PartitionId, ReplicaMessage),

@@ -35,7 +35,7 @@ pub(crate) enum Standing {
     Member,
     /// The replica moved away. Its record stays, to point old disks at the members that followed.
     Removed,
-    /// The partition is gone for good. Its record stays, so that nobody brings it back.
+    /// No database has the partition. Its record stays, so that no peer brings it back.
     Dropped,
 }
 

@@ -86,8 +86,12 @@ impl State {
         store: &dyn Snapshot,
     ) -> storage::Result<Option<State>> {
         let bytes = store.get(&state_key(partition), Reach::Disk)?;
+        bytes.map(|bytes| State::decode(partition, &bytes)).transpose()
+    }
+
+    pub(crate) fn decode(partition: PartitionId, bytes: &[u8]) -> storage::Result<State> {
         // A zero after a record that lacks the last field reads as `None`, and is otherwise ignored.
-        bytes.map(|bytes| decode(&[&bytes[..], &[0]].concat(), "the state", partition)).transpose()
+        decode(&[bytes, &[0]].concat(), "the state", partition)
     }
 
     pub(crate) fn write(&self, partition: PartitionId, batch: &mut StoreBatch) {
@@ -114,7 +118,7 @@ pub(crate) fn decode<'a, T: Deserialize<'a>>(
     })
 }
 
-fn state_key(partition: PartitionId) -> [u8; 9] {
+pub(crate) fn state_key(partition: PartitionId) -> [u8; 9] {
     let mut key = [0xff; 9];
     key[..8].copy_from_slice(&partition.0.to_be_bytes());
     key

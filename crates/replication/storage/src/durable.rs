@@ -30,7 +30,6 @@ use std::sync::atomic::AtomicU64;
 
 use raft_engine::env::DefaultFileSystem;
 
-pub use self::aside::SET_ASIDE_REPLICAS;
 use self::log::{DurableLog, LogOptions};
 pub use self::reserve::Reserve;
 use self::reserve::Volume;
@@ -90,6 +89,7 @@ impl Storage {
         let disk = Arc::new(Disk::new(options.disk));
         let progress = Arc::new(Progress::default());
         let (damage, reports) = std::sync::mpsc::sync_channel(1);
+        aside::remove_drafts(&directory.join("store"))?;
         let store = DurableStore::open(
             &directory.join("store"),
             &options,

@@ -15,7 +15,7 @@ mod store;
 mod tests;
 
 pub use disk::{DiskSpec, DiskSpecError, parse_size};
-pub use durable::{Reserve, SET_ASIDE_REPLICAS, Scrubber, Storage, StorageOptions};
+pub use durable::{Reserve, Scrubber, Storage, StorageOptions};
 pub use gauge::{DiskActivity, DiskGauge, DiskProbe};
 pub use log::{Entry, GroupId, Log, LogWrite};
 pub use memory::{MemoryLog, MemoryStore};

@@ -4,6 +4,7 @@
 //! each whole or not at all, and that prefix includes everything written before the last flush.
 //! Keys are never empty, and never start with sixteen bytes of ones.
 
+use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
@@ -34,8 +35,17 @@ pub trait Store: Send + Sync + 'static {
     /// A file on the same disk, which is no part of the store. It blocks.
     fn temporary_file(&self) -> Result<Box<dyn TemporaryFile>>;
 
-    /// Durably keeps what `fill` writes in a file beside the store, which only a person deletes.
+    /// Durably keeps what `fill` writes in a file beside the store, until that is removed.
     fn set_aside(&self, name: &str, fill: &mut Fill<'_>) -> Result<()>;
+
+    /// The names and sizes of those files.
+    fn list_set_aside(&self) -> Result<BTreeMap<String, u64>>;
+
+    /// `name` must have been listed.
+    fn read_set_aside(&self, name: &str) -> Result<Box<dyn std::io::Read>>;
+
+    /// Likewise.
+    fn remove_set_aside(&self, name: &str) -> Result<()>;
 
     /// Has a range that was just deleted leave the files soon, and the log's dropped entries with it.
     fn shred(&self, _keys: Range<&[u8]>) {}

@@ -114,18 +114,26 @@ pub fn list(client: &Client, place: &str) -> Result<Output> {
 impl Restore {
     pub fn run(self, client: &Client) -> Result<Output> {
         let Restore { name, from, size: size_bytes, tps, customer, no_wait } = self;
-        let order = RestoreDatabase { name: name.clone(), from, size_bytes, tps, customer };
-        let mut created: CreatedDatabase = client.call(Method::POST, &["restores"], &order)?;
-        if !no_wait {
-            let _spinner = spinner(format!("restoring {name}"));
-            created.database = await_chore(client, &name)?;
-            if created.database.restoring {
-                dropped::purge(client, &name, Some(created.database.id))?;
-                bail!("{name} was not restored: {}", created.database.failure.unwrap_or_default());
-            }
-        }
-        Ok(Output::new(&created, &created.url))
+        let order = RestoreDatabase { name, from, size_bytes, tps, customer };
+        await_restore(client, client.call(Method::POST, &["restores"], &order)?, no_wait)
     }
+}
+
+pub fn await_restore(
+    client: &Client,
+    mut created: CreatedDatabase,
+    no_wait: bool,
+) -> Result<Output> {
+    let name = created.database.name.clone();
+    if !no_wait {
+        let _spinner = spinner(format!("restoring {name}"));
+        created.database = await_chore(client, &name)?;
+        if created.database.restoring {
+            dropped::purge(client, &name, Some(created.database.id))?;
+            bail!("{name} was not restored: {}", created.database.failure.unwrap_or_default());
+        }
+    }
+    Ok(Output::new(&created, &created.url))
 }
 
 impl Schedule {

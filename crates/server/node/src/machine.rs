@@ -123,11 +123,6 @@ impl Machine for RealMachine {
         self.data_dir.adopt_files()
     }
 
-    fn replicas_set_aside(&self) -> usize {
-        let files = self.data_dir.path().join(rookery_storage::SET_ASIDE_REPLICAS).read_dir();
-        files.map_or(0, Iterator::count)
-    }
-
     fn damage(&self) -> Option<String> {
         self.scrubber.damage().map(str::to_owned)
     }

@@ -30,6 +30,7 @@ mod restore;
 mod retention;
 mod series;
 mod service;
+mod set_aside;
 mod take;
 mod tombstone;
 
@@ -49,6 +50,7 @@ pub use manifest::Manifest;
 pub use restore::Source;
 pub use retention::Retention;
 pub use series::{Entry, Series};
+pub use set_aside::SetAsidePart;
 pub use take::{Need, Order, Outcome};
 
 pub type Result<T> = std::result::Result<T, Error>;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
 use rookery_kv::{IndexId, Pair};
-use rookery_layout::{LayoutVersion, PartitionId};
+use rookery_layout::{Layout, LayoutVersion};
 use rookery_transaction::Leader;
 use serde::{Deserialize, Serialize};
 use tokio::sync::MutexGuard;
@@ -71,19 +71,26 @@ impl Backups {
     }
 
     async fn fill(&self, source: &Source, partitions: &[Placed]) -> Result<()> {
-        let Manifest { mut layout, parts, .. } = self.reopen(source).await?;
-        assert_eq!(parts.len(), partitions.len());
-        let tasks = Vec::from_iter((0..parts.len()).map(|part| Task::Load(source.clone(), part)));
+        let Manifest { layout, parts, .. } = self.reopen(source).await?;
+        let tasks = (0..parts.len()).map(|part| Task::Load(source.clone(), part));
+        self.load_all(layout, tasks.collect(), partitions).await
+    }
+
+    /// Has each of `partitions` do its task, and then gives them the `layout`, in the places of those that it names.
+    pub(crate) async fn load_all(
+        &self,
+        mut layout: Layout,
+        tasks: Vec<Task>,
+        partitions: &[Placed],
+    ) -> Result<()> {
+        assert_eq!(tasks.len(), partitions.len());
         let loads =
             partitions.iter().zip(&tasks).map(|(placed, task)| self.assign::<()>(placed, task));
         // All are waited for, or every new try would queue another behind each that is still loading.
         let failures = join_all(Vec::from_iter(loads)).await.into_iter().filter_map(Result::err);
         failures.max_by_key(|error| matches!(error, Error::Refused(_))).map_or(Ok(()), Err)?;
 
-        let heir = |old: &mut PartitionId| {
-            *old = partitions[parts.iter().position(|it| it.0 == *old).expect("it is sound")].0;
-        };
-        layout.scheme.partitions.iter_mut().for_each(heir);
+        layout.scheme.partitions = partitions.iter().map(|it| it.0).collect();
         // Orders are numbered by a directory, and this may be another.
         (layout.version, layout.order) = (LayoutVersion(1), 0);
         if !layout.is_whole() {
@@ -210,7 +217,12 @@ impl Backups {
         Err(Error::Refused("a node's disk has no room for it; add nodes, or free some room".into()))
     }
 
-    async fn commit(&self, leader: &Arc<Leader>, mut first: u64, pages: Vec<Page>) -> Result<()> {
+    pub(crate) async fn commit(
+        &self,
+        leader: &Arc<Leader>,
+        mut first: u64,
+        pages: Vec<Page>,
+    ) -> Result<()> {
         let mut pages = pages.into_iter().peekable();
         while pages.peek().is_some() {
             if leader.is_draining() {

@@ -11,12 +11,14 @@ use rookery_cluster::{Cluster, LeaderService};
 use rookery_coordinator::Coordinator;
 use rookery_layout::{Layout, PartitionId};
 use rookery_runtime::{Caller, NodeId, Service, ServiceId, UnixMicros, format};
-use rookery_transaction::Leader;
+use rookery_transaction::{Leader, SetAsideSource};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::{Address, BackupStore, Backups, Clock, Error, Order, Placed, Result, Site, Source};
+use crate::{
+    Address, BackupStore, Backups, Clock, Error, Order, Placed, Result, Site, Source, set_aside,
+};
 
 /// Each holds a few chunks in memory. They all share the node's pace, so more would be no faster.
 const TASKS_MAX: usize = 4;
@@ -34,6 +36,8 @@ pub(crate) enum Task {
     /// These two are for the home.
     NoteRestored,
     IsRestored,
+    /// The files of the home and of this partition. From format 5 on.
+    LoadSetAside(Box<[set_aside::Part; 2]>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,6 +50,10 @@ pub(crate) enum Question {
     Has(Address),
     /// `Site`
     Site,
+    /// `Result<SetAsideContents, String>`. From format 5 on, like the next.
+    SetAsideContents(SetAsideSource),
+    /// `Result<Page, String>`: its first rows from `start` on.
+    SetAsideRows { source: SetAsideSource, index: rookery_kv::IndexId, start: Vec<u8> },
 }
 
 /// A task outlives a caller that fails, so the caller's successor has to wait for it.
@@ -121,6 +129,9 @@ impl Backups {
                 _ if caller.link.is_broken() => Vec::new(),
                 Task::Take(order) => format::encode(&self.take(leader, &order).await),
                 Task::Load(source, part) => format::encode(&self.load(leader, &source, part).await),
+                Task::LoadSetAside(parts) => {
+                    format::encode(&self.load_set_aside(leader, &parts).await)
+                }
                 Task::Unite(layout) => format::encode(
                     &self.coordinator.unite(leader, layout).await.map_err(Error::from),
                 ),
@@ -163,6 +174,13 @@ impl Service for Services {
             Ok(Question::Has(folder)) => {
                 format::encode(&self.0.backup_store.list(&folder).await.map(|it| !it.is_empty()))
                     .into()
+            }
+            Ok(Question::SetAsideContents(source)) => {
+                let replica = self.0.cluster.open_set_aside(&source).await;
+                format::encode(&replica.map(|it| it.contents.clone())).into()
+            }
+            Ok(Question::SetAsideRows { source, index, start }) => {
+                format::encode(&self.0.set_aside_rows(&source, index, start).await).into()
             }
             Ok(Question::Site) => format::encode(&self.0.site).into(),
             Err(_) => Bytes::new(),

@@ -88,6 +88,10 @@ pub enum Request {
     Prospect { name: String, disk: Option<NodeId>, age: Duration },
     /// `Vec<String>`: what this node has found that may have cost data. Since format 5.
     Alerts,
+    /// `Vec<SetAsideFile>`. From format 5 on, like the next.
+    SetAside,
+    /// `()`, once it has no such file.
+    RemoveSetAside(String),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -173,6 +177,12 @@ impl Service for Agent {
             Ok(Request::Clock(cell_time)) => reply(Ok(self.exchange_time(cell_time))),
             Ok(Request::Readings(briefing)) => reply(Ok(self.readings(briefing).await)),
             Ok(Request::Sizes) => reply(Ok(self.sizes().await)),
+            Ok(Request::SetAside) => {
+                reply(self.cluster.set_aside_files().await.map_err(Error::Refused))
+            }
+            Ok(Request::RemoveSetAside(file)) => {
+                reply(self.cluster.remove_set_aside(file).await.map_err(Error::Refused))
+            }
             Ok(Request::Probe) => reply(Ok(())),
             Ok(Request::Condition { age }) => reply(Ok(self.condition(age).await)),
             Ok(Request::Prospect { name, disk, age }) => {
@@ -344,6 +354,12 @@ impl Agent {
                 "Node {name} started on an old disk, and its partitions went on before a peer could \
                  say so. If another of their disks was old too, commits are lost: check the databases \
                  that have a replica there. Restarting the node clears this alert"
+            ));
+        }
+        if let Ok(count @ 1..) = self.cluster.list_set_aside().await.map(|files| files.len()) {
+            alerts.push(format!(
+                "Node {name} has set {count} replicas aside, which may hold the last copy of some \
+                 commits. See `rookery fleet set-aside list`"
             ));
         }
         alerts

@@ -1,6 +1,7 @@
 //! What customers and operators send and get back. The field names are those of the JSON.
 
 mod access;
+mod set_aside;
 mod watching;
 
 use std::fmt;
@@ -11,6 +12,7 @@ pub use rookery_packer::{Bounds, Capacity, Load};
 pub use rookery_partitioner::{Crossing, Figures, Rival, Sketch, TableNote};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+pub use set_aside::*;
 pub use watching::*;
 
 /// The header that makes a repeated `POST /v1/databases` return the database that it first made.

@@ -23,6 +23,7 @@ mod connections;
 mod credentials;
 mod damage;
 mod directory;
+mod disposal;
 mod error;
 pub mod http;
 mod isolation;

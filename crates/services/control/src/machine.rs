@@ -48,11 +48,6 @@ pub trait Machine: Send + Sync + 'static {
         Ok(())
     }
 
-    /// How many it has kept in files, since they may hold commits that were given up. It may block.
-    fn replicas_set_aside(&self) -> usize {
-        0
-    }
-
     /// What is wrong with its store, if it is known to be damaged.
     fn damage(&self) -> Option<String> {
         None

@@ -324,6 +324,10 @@ impl Mirror {
         self.suspensions.notified().await;
     }
 
+    pub fn cursor(&self) -> Version {
+        self.read().cursor
+    }
+
     /// Grows whenever anything in the mirror has changed.
     pub fn generation(&self) -> u64 {
         self.generation.load(Ordering::Acquire)

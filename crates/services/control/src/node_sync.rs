@@ -5,15 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use rookery_cluster::Members;
 use rookery_layout::PartitionId;
 
 use crate::Result;
-use crate::agent::{self, Agent};
-use crate::cells::directory_of;
+use crate::agent::Agent;
 use crate::directory::{self, Request};
 use crate::record::TenantRecord;
-use crate::strays::Lists;
 
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
 /// A creation that failed changes nothing in the directory, so only this finds what it left.
@@ -24,9 +21,11 @@ pub const PARTITIONS_PER_REQUEST_MAX: usize = 256;
 
 /// How a node's replicas differ from what its mirror says.
 pub struct Audit {
-    /// Held, and not this node's by the mirror. They may be dropped, moved away, or brand new.
-    strangers: Vec<PartitionId>,
-    /// How many it should hold and does not. Replication brings those by itself.
+    /// Held or recalled, and not this node's by the mirror. They may be dropped, moved away, or brand new.
+    pub strangers: Vec<PartitionId>,
+    /// This node's by the mirror, and not held.
+    pub absent: Vec<PartitionId>,
+    /// How many of those are counted on. Replication brings those by itself.
     pub missing: usize,
 }
 
@@ -45,15 +44,15 @@ pub async fn run(agent: Arc<Agent>) {
         {
             agent.may_hold_alone.store(true, Ordering::Relaxed);
         }
-        let (generation, now) = (agent.mirror.generation(), env.now());
+        let generation = (agent.mirror.generation(), agent.cluster.tombstones_heard().await);
+        let now = env.now();
         let is_recent = |(then, at)| then == generation && now - at < AUDIT_PAUSE_MAX;
         if agent.mirror.has_caught_up() && !last_clean.is_some_and(is_recent) {
             // `forget` passed over the tenants that the mirror lacked then, as it may after a restart.
             if let Err(error) = agent.salvage().await {
                 tracing::warn!(%error, "partitions with one replica left cannot go on yet");
             }
-            let strangers = agent.audit().await.strangers;
-            last_clean = agent.tidy(&strangers).await.ok().map(|()| (generation, now));
+            last_clean = agent.tidy().await.ok().map(|()| (generation, now));
         }
     }
 }
@@ -63,65 +62,27 @@ impl Agent {
         // The mirror is read first: a tenant in it had its partition before the list was made.
         let me = self.cluster.network().me();
         let is_needed = |(&id, tenant): (_, &Arc<TenantRecord>)| (id, tenant.relies_on(id, me));
-        let own = Vec::from_iter(self.mirror.read().own.iter().map(is_needed));
-        let mut hosted: BTreeSet<PartitionId> = self.cluster.hosted().await.into_iter().collect();
-        self.cell().inspect(|&cell| _ = hosted.remove(&directory_of(cell)));
-        let missing = own.iter().filter(|(id, is_needed)| !hosted.remove(id) && *is_needed).count();
-        Audit { strangers: hosted.into_iter().collect(), missing }
+        let mut own = BTreeMap::from_iter(self.mirror.read().own.iter().map(is_needed));
+        let hosted = BTreeSet::from_iter(self.cluster.hosted().await);
+        let mut strangers = &hosted | &BTreeSet::from_iter(self.cluster.recalling().await);
+        // No record lists a directory, be it this cell's or another's.
+        strangers.retain(|id| !id.is_directory() && !own.contains_key(id));
+        own.retain(|id, _| !hosted.contains(id));
+        let missing = own.values().filter(|is_needed| **is_needed).count();
+        Audit { strangers: Vec::from_iter(strangers), absent: own.into_keys().collect(), missing }
     }
 
     pub async fn sweep(&self) -> Result<()> {
         self.mirror.catch_up(PATIENCE).await?;
-        self.destroy_orphans(&self.audit().await.strangers).await
+        self.dispose_of_strangers().await.map(drop)
     }
 
-    async fn tidy(&self, strangers: &[PartitionId]) -> Result<()> {
+    async fn tidy(&self) -> Result<()> {
         let me = self.me();
         if !self.roster().contains(&me) {
             directory::ask::<()>(&self.cluster, &Request::Register(me), PATIENCE).await?;
         }
-        self.destroy_orphans(strangers).await?;
-        self.salvage_unlisted().await
-    }
-
-    /// A replica that the others went on without is set aside first. A directory does not know of that,
-    /// but the nodes that held the partition last do (ASIDE-4). One that has to wait for them is looked at again later.
-    pub async fn destroy(&self, partitions: Vec<PartitionId>) {
-        if partitions.is_empty() {
-            return;
-        }
-        let doubtful = self.cluster.maybe_given_up(partitions.clone()).await;
-        let (mut lists, mut silent) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        if !doubtful.is_empty() {
-            let (me, request) = (self.me(), agent::Request::LastMembers(doubtful.clone()));
-            silent = self.unforgotten();
-            for (node, answer) in self.ask_all::<Lists>(&request, PATIENCE).await {
-                let Ok(answer) = answer else { continue };
-                silent.retain(|member| member.name != node.name);
-                for (partition, list) in answer.into_iter().filter(|_| node.id != me.id) {
-                    lists.entry(partition).or_default().push((node.id, list));
-                }
-            }
-        }
-        for partition in partitions {
-            let others = lists.remove(&partition).unwrap_or_default();
-            let last = match doubtful.contains(&partition) {
-                true => self.cluster.judge_drop(partition, others, !silent.is_empty()).await,
-                false => Some(Members::default()),
-            };
-            if let Some(last) = last {
-                self.cluster.destroy(partition, last);
-            }
-        }
-    }
-
-    pub async fn destroy_orphans(&self, strangers: &[PartitionId]) -> Result<()> {
-        for strangers in strangers.chunks(PARTITIONS_PER_REQUEST_MAX) {
-            let request = Request::Orphans(strangers.to_vec());
-            let orphans: Vec<PartitionId> =
-                directory::ask(&self.cluster, &request, PATIENCE).await?;
-            self.destroy(orphans).await;
-        }
-        Ok(())
+        let in_use = self.dispose_of_strangers().await?;
+        self.salvage_unlisted(&in_use).await
     }
 }

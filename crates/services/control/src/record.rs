@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_auth::{TokenHash, TokenId};
-use rookery_backup::{Address, Branches, Hold, Retention, Source};
+use rookery_backup::{Address, Branches, Hold, Retention, SetAsidePart, Source};
 use rookery_cluster::Members;
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
 use rookery_partitioner::Explanation;
@@ -85,6 +85,8 @@ pub enum BackupJob {
         partitions: usize,
         hold: Hold,
     },
+    /// From format 5 on.
+    RestoreSetAside(Vec<SetAsidePart>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -222,7 +224,8 @@ impl TenantRecord {
             BackupJob::FailedBackup(reason) | BackupJob::FailedRestore(reason) => Some(reason),
             BackupJob::Backup { .. }
             | BackupJob::UnheldRestore { .. }
-            | BackupJob::Restore { .. } => None,
+            | BackupJob::Restore { .. }
+            | BackupJob::RestoreSetAside(_) => None,
         }
     }
 

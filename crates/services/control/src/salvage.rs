@@ -35,26 +35,13 @@ impl Agent {
         self.go_on_alone(candidates).await
     }
 
-    /// For the replicas that the directory neither lists nor disowns, since it may have lost their records
-    /// (P3 in `directory/provision.rs`). They are kept, and would wait for the forgotten nodes for ever.
-    pub async fn salvage_unlisted(&self) -> Result<()> {
-        let mut candidates = self.cluster.salvageable().await;
-        if candidates.is_empty() {
+    /// For partitions that are in use, though the directory has lost their records.
+    pub async fn salvage_unlisted(&self, in_use: &[PartitionId]) -> Result<()> {
+        if in_use.is_empty() {
             return Ok(());
         }
-        let listed = self.listed_partitions();
-        candidates.retain(|it| !it.partition.is_directory() && !listed.contains(&it.partition));
-        candidates.truncate(PARTITIONS_PER_REQUEST_MAX);
-        // Its tenant may live in another cell, whose holders of it are all silent just now.
-        for cell in self.other_cells() {
-            if candidates.is_empty() {
-                break;
-            }
-            let request =
-                directory::Request::Orphans(candidates.iter().map(|it| it.partition).collect());
-            let disowned: Vec<PartitionId> = self.ask_directory(cell, &request, PATIENCE).await?;
-            candidates.retain(|it| disowned.contains(&it.partition));
-        }
+        let mut candidates = self.cluster.salvageable().await;
+        candidates.retain(|it| in_use.contains(&it.partition));
         self.go_on_alone(candidates).await
     }
 
@@ -72,6 +59,7 @@ impl Agent {
             partitions.len()
         );
         self.note_in_audit_log("SALVAGE", &self.me().name, details).await;
+        let has_directory = partitions.iter().any(|it| it.is_directory());
         while !partitions.is_empty() {
             self.cluster.salvage(partitions.iter().copied().collect());
             self.cluster.env().sleep(POLL_PAUSE).await;
@@ -79,6 +67,10 @@ impl Agent {
             partitions = &partitions & &left.collect();
         }
         self.may_hold_alone.store(true, Ordering::Relaxed);
+        // It recovers at its first request. Until then it would take over what forgotten nodes do from now on.
+        if has_directory {
+            _ = self.mirror.catch_up(PATIENCE).await;
+        }
         Ok(())
     }
 

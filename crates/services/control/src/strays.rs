@@ -6,7 +6,7 @@
 //! node looks for *strays*: partitions that it holds or is recalling though its mirror does not give
 //! them to it, and those whose members are not the ones on record. It asks every cell about them.
 //!
-//! STRAY-1. A partition that has been dropped is erased here, and is no longer waited for.
+//! STRAY-1. One that no database has is ended here (`disposal.rs`), and is no longer waited for.
 //! STRAY-2. Its recorded holders say who the members are. That list is judged like any that a peer
 //!     sends, so a mirror that is behind can cost no replica that is needed.
 //! STRAY-3. If the record cannot account for the latest list, the directory notes who holds the
@@ -19,7 +19,7 @@ use std::iter::repeat;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use rookery_cluster::Members;
 use rookery_layout::PartitionId;
 use rookery_runtime::CellId;
@@ -42,6 +42,7 @@ pub type Lists = Vec<(PartitionId, Members)>;
 /// What one cell knows of some partitions.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Fates {
+    /// Always empty. Only a directory's own answer ends a replica.
     dropped: Vec<PartitionId>,
     members: Lists,
 }
@@ -64,6 +65,9 @@ pub async fn watch(agent: Arc<Agent>) {
         seen_before = seen;
         for strays in strays.chunks(PARTITIONS_PER_REQUEST_MAX) {
             agent.trace(strays).await;
+        }
+        if !strays.is_empty() {
+            _ = agent.dispose_of_strangers().await;
         }
     }
 }
@@ -96,14 +100,11 @@ impl Agent {
     }
 
     async fn trace(&self, strays: &[(PartitionId, Members)]) {
-        for Fates { dropped, members } in self.ask_fates(self.cells(), strays.to_vec()).await {
-            self.destroy(dropped).await;
+        for Fates { members, .. } in self.ask_fates(self.cells(), strays.to_vec()).await {
             for (partition, members) in members {
                 self.cluster.hear_members(partition, members);
             }
         }
-        // The others know only of what they adopted. This cell also knows of what never left it.
-        _ = self.destroy_orphans(&Vec::from_iter(strays.iter().map(|&(id, _)| id))).await;
     }
 
     /// Whoever does not answer is left out, since the question will be asked again.
@@ -114,21 +115,18 @@ impl Agent {
         let recorded = tenants.iter().filter_map(|(&id, tenant)| tenant.partition(id));
         let holders = BTreeSet::from_iter(recorded.flat_map(|partition| partition.holders()));
         mates.retain(|node| holders.contains(&node.id));
-        let (ask_members, ask_dropped) =
-            (agent::Request::Members(partitions.clone()), directory::Request::Dropped(partitions));
+        let ask_members = agent::Request::Members(partitions);
         let lists = mates
             .iter()
             .map(|node| agent::ask::<Lists>(&self.cluster, node, &ask_members, PATIENCE));
-        let (lists, dropped) =
-            join(join_all(lists), directory::ask(&self.cluster, &ask_dropped, PATIENCE)).await;
-        let lists = lists.into_iter().flatten().flatten().chain(strays);
+        let lists = join_all(lists).await.into_iter().flatten().flatten().chain(strays);
         let members = latest(lists.filter(|(_, members)| members.since > 0));
         let reports = members.iter().filter_map(|(partition, members)| {
             let tenant = tenants.get(partition).filter(|it| it.disagrees(*partition, members))?;
             Some(self.report_disagreement(tenant, *partition, members))
         });
         join_all(reports).await;
-        Fates { dropped: dropped.unwrap_or_default(), members }
+        Fates { dropped: Vec::new(), members }
     }
 
     fn tenants_of(&self, partitions: &[PartitionId]) -> BTreeMap<PartitionId, Arc<TenantRecord>> {

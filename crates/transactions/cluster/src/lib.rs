@@ -13,19 +13,20 @@ mod pace;
 mod reshape;
 mod room;
 mod router;
+mod set_aside;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use rookery_layout::PartitionId;
+use rookery_layout::{PartitionId, TenantNonce};
 use rookery_multiraft::{Event, Host, Purpose};
 use rookery_runtime::format::Format;
 use rookery_runtime::panic::{Mutex, RwLock};
 use rookery_runtime::{Moment, NodeId, ServiceId, SharedEnv, SharedNetwork};
 use rookery_storage::{self as storage, Log, Room, Store};
-use rookery_transaction::{Disks, LatencyCounter, Leader};
+use rookery_transaction::{Disks, LatencyCounter, Leader, tenant_at_rest};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
@@ -33,10 +34,11 @@ pub use dispatch::LeaderService;
 pub use pace::CopyThrottle;
 pub use reshape::{ReshapeError, Shape};
 pub use rookery_multiraft::{
-    Candidate, Claim, DiskOrigin, Goal, Lag, Members, Position, Quarantine, RecordSummary, Refusal,
-    Stamp, Status, Zones, is_partition,
+    Candidate, Claim, DiskOrigin, Disposal, Goal, Lag, Members, Position, Quarantine,
+    RecordSummary, Refusal, Stamp, Status, Zones, is_partition,
 };
 pub use router::RouteError;
+pub use set_aside::SetAsideFile;
 
 /// How long a node that is stopping waits for its transactions to end before it hands over, and
 /// then again for the readers that have outlived their leaders.
@@ -76,6 +78,7 @@ pub struct Cluster {
     delays: Arc<Delays>,
     disk: driver::Disk,
     disks: Arc<Disks>,
+    set_aside: set_aside::Files,
     format: AtomicU8,
     failure: OnceLock<storage::Error>,
     failing: Notify,
@@ -110,6 +113,7 @@ impl Cluster {
             delays: Arc::default(),
             disk: disk.clone(),
             disks: Arc::default(),
+            set_aside: Default::default(),
             format: Format::BASE.0.into(),
             failure: OnceLock::new(),
             failing: Notify::new(),
@@ -167,9 +171,41 @@ impl Cluster {
         }
     }
 
-    /// Erases this node's replica for good, because its partition was dropped, last with these `members`.
-    pub fn destroy(&self, partition: PartitionId, members: Members) {
-        self.tell(Event::Destroy { partition, members: Box::new(members) });
+    /// Ends this node's replica, on the directory's word that no database has its partition.
+    pub fn dispose(&self, partition: PartitionId, disposal: Disposal) {
+        self.tell(Event::Dispose { partition, disposal });
+    }
+
+    /// Lets a partition that was dropped here have a replica again, on the directory's word that a database has it.
+    pub fn clear_tombstone(&self, partition: PartitionId) {
+        self.tell(Event::ClearTombstone { partition });
+    }
+
+    /// Those of these partitions that were dropped here.
+    pub async fn dropped(&self, mut partitions: Vec<PartitionId>) -> Vec<PartitionId> {
+        self.ask(|host| {
+            partitions.retain(|&it| host.is_dropped(it));
+            partitions
+        })
+        .await
+    }
+
+    /// Grows whenever a peer says that a partition which this node holds or recalls was dropped.
+    pub async fn tombstones_heard(&self) -> u64 {
+        self.ask(|host| host.tombstones_heard()).await
+    }
+
+    pub async fn recalling(&self) -> Vec<PartitionId> {
+        self.ask(|host| host.recalling().collect()).await
+    }
+
+    /// The tenant that this node's replica is bound to. It wakes nothing.
+    pub async fn tenant_at_rest(
+        &self,
+        partition: PartitionId,
+    ) -> rookery_kv::Result<Option<TenantNonce>> {
+        let driver::Disk { log, store } = self.disk.clone();
+        self.env.offload(move || tenant_at_rest(partition, &*log, &*store)).await
     }
 
     /// Those of these replicas that the others may have gone on without.
@@ -181,7 +217,7 @@ impl Cluster {
         .await
     }
 
-    /// The list to drop one of those with, given those that `other` nodes know. `None` if it must wait.
+    /// The list to retire one of those with, given those that `other` nodes know. `None` if it must wait.
     pub async fn judge_drop(
         &self,
         partition: PartitionId,
@@ -220,6 +256,10 @@ impl Cluster {
     /// Bars a disk because another answers to its node's name.
     pub fn note_replaced(&self, node: NodeId) {
         self.tell(Event::Replaced { node });
+    }
+
+    pub async fn was_ever_forgotten(&self, node: NodeId) -> bool {
+        self.ask(move |host| host.was_ever_forgotten(node)).await
     }
 
     pub async fn is_barred(&self, node: NodeId) -> bool {

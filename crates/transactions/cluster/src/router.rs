@@ -101,6 +101,13 @@ impl Cluster {
                     }
                     return Ok((node, reply));
                 }
+                // It may have obeyed a purge while it was cut off, and have yet to hear that none was made.
+                Verdict::Gone
+                    if node != self.network.me()
+                        && Box::pin(self.was_ever_forgotten(node)).await =>
+                {
+                    asked.push(node);
+                }
                 Verdict::Gone => return Err(RouteError::Gone),
                 // Asked at once, the next replica would be elected in place of the intended heir.
                 Verdict::Elsewhere(Some(leader))

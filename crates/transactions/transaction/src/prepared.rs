@@ -30,7 +30,7 @@ use crate::outcome::decode;
 use crate::read::Reader;
 use crate::{CommitRecord, GlobalTxnId, Leader, LocalTransaction};
 
-const PREPARED: IndexId = IndexId(7);
+pub(crate) const PREPARED: IndexId = IndexId(7);
 
 /// A prepared transaction lingers only while one of its partitions is down. Those that wait for it
 /// give up after this long, with an error that they can retry.
@@ -81,6 +81,18 @@ fn layout_written(commit: &Commit<'_>) -> kv::Result<Option<Arc<Layout>>> {
     match commit.writes.iter().find(|write| write.index == LAYOUT) {
         Some(Write { change: Change::Put(row), .. }) => decode(row).map(Some),
         _ => Ok(None),
+    }
+}
+
+type WritersAndCommand = (Vec<PartitionId>, Option<Vec<u8>>);
+
+/// The writers in a row of [`PREPARED`], and the command that commits it, unless it has committed.
+/// One that changes the layout counts as never prepared.
+pub(crate) fn read_prepared(row: &[u8]) -> kv::Result<Option<WritersAndCommand>> {
+    let Record { writers, intent } = decode(row)?;
+    match intent.as_ref().map(Intent::commit).transpose()? {
+        Some(commit) if layout_written(&commit)?.is_some() => Ok(None),
+        commit => Ok(Some((writers, commit.map(|it| format::encode(&Command::Commit(it)))))),
     }
 }
 

@@ -21,9 +21,9 @@ use crate::overflow::assembled_bytes;
 use crate::read::{BATCH_ROWS_MAX, Reader};
 use crate::{Leader, LocalTransaction};
 
-const RESTORED: IndexId = IndexId(8);
+pub(crate) const RESTORED: IndexId = IndexId(8);
 const PAGES: &[u8] = b"pages";
-const TERMS: &[u8] = b"terms";
+pub(crate) const TERMS: &[u8] = b"terms";
 const DONE: &[u8] = b"done";
 
 impl LocalTransaction {

@@ -6,7 +6,9 @@
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, IndexId};
-use rookery_layout::{Account, TenantNonce};
+use rookery_layout::{Account, PartitionId, TenantNonce};
+use rookery_multiraft::index_at_rest;
+use rookery_storage::{Log, Store};
 
 use crate::Leader;
 use crate::outcome::decode;
@@ -14,6 +16,17 @@ use crate::read::Reader;
 
 /// The row with the empty key is the [`TenantNonce`].
 pub(crate) const TENANT: IndexId = IndexId(13);
+
+/// Whose a replica is, read from the disk without waking it.
+pub fn tenant_at_rest(
+    partition: PartitionId,
+    log: &dyn Log,
+    store: &dyn Store,
+) -> kv::Result<Option<TenantNonce>> {
+    let rows = index_at_rest(partition, TENANT, log, store);
+    let rows = rows.map_err(|error| kv::Error::Disk(error.to_string()))?;
+    rows.first().map(|row| decode(row)).transpose()
+}
 
 impl Leader {
     /// Fails if the partition is another tenant's, or has ever held anybody's rows.

@@ -5,11 +5,13 @@
 //!
 //! ASIDE-1. Such a replica is copied to a file before any of it is erased or overwritten.
 //! ASIDE-2. It takes no part while it is being copied, or waits for room to be, and nothing erases it meanwhile.
-//! ASIDE-3. Only a person deletes the file.
-//! ASIDE-4. That holds too if the partition has since been dropped, as by a merge. So the news of a drop
-//!     comes with the last list of members, which shows a leap (P14).
+//! ASIDE-3. The file stays until a person removes it, or its database is purged.
+//! ASIDE-4. That holds too if the partition has since been merged away. So such a replica is ended with
+//!     the last list of members, which shows a leap (P14).
 //! ASIDE-5. A list that shows none proves nothing if it comes from a node that was given up as well. So a
 //!     replica that may have been waits while any node is silent, and assumes a leap if no witness is left.
+//! ASIDE-6. A peer's tombstone ends no replica, and is no report to one that recalls: that peer may have obeyed
+//!     forgotten nodes. The layer above asks the directory, and ends this replica or clears that tombstone.
 
 use std::time::Duration;
 
@@ -17,7 +19,7 @@ use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId};
 
 use super::Host;
-use super::slots::Input;
+use super::slots::{Input, Slot};
 use crate::job::Work;
 use crate::quarantines::Quarantine;
 use crate::record::Standing;
@@ -26,6 +28,17 @@ use crate::replica::Replica;
 use crate::{Members, Position};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
+
+/// How a replica ends whose partition no database has.
+#[derive(Clone, Debug)]
+pub enum Disposal {
+    /// Its database was purged.
+    Erase,
+    /// It was merged away, last with these members, or with ones that are not known (ASIDE-4).
+    Retire(Box<Members>),
+    /// Nothing accounts for it.
+    SetAside,
+}
 
 pub(super) enum Aside {
     Copying {
@@ -79,15 +92,51 @@ impl Host {
     }
 
     /// ASIDE-4. The tombstone keeps the later list, for the next replica that returns.
-    pub(super) fn drop_replica(&mut self, partition: PartitionId, last: Members) {
+    pub(super) fn drop_replica(&mut self, partition: PartitionId, disposal: Disposal) {
         let own = self.slots.get(&partition).map(|slot| slot.record().members.made_at());
-        let known = self.last_members(partition).filter(|it| it.made_at() > last.made_at());
-        let later = known.unwrap_or(last);
-        let later = (Some(later.made_at()) > own).then_some(later);
+        let mut lists = Vec::from_iter(self.last_members(partition));
+        if let Disposal::Retire(last) = &disposal {
+            lists.push(Members::clone(last));
+        }
+        let later = lists.into_iter().max_by_key(Members::made_at);
+        let later = later.filter(|it| Some(it.made_at()) > own);
         let made_at = later.as_ref().map(Members::made_at).unwrap_or_default();
-        let next = Input::Drop(later.clone().unwrap_or_default());
-        if !self.must_be_set_aside(partition, made_at) || self.set_aside(partition, Some(next)) {
+        let is_kept = match disposal {
+            // It waits only for a copy that is being written.
+            Disposal::Erase => {
+                matches!(self.asides.get(&partition), Some(Aside::Copying { retry_at: None, .. }))
+            }
+            Disposal::Retire(_) => self.must_be_set_aside(partition, made_at),
+            Disposal::SetAside => self.members(partition).is_some(),
+        };
+        if !is_kept || self.set_aside(partition, Some(Input::Drop(disposal))) {
+            self.asides.remove(&partition);
             self.close(partition, Standing::Dropped, later);
+        }
+    }
+
+    pub fn is_dropped(&self, partition: PartitionId) -> bool {
+        self.slots.get(&partition).is_some_and(|it| it.record().standing == Standing::Dropped)
+    }
+
+    /// Grows whenever a peer shows a tombstone of a partition that this node holds or recalls (ASIDE-6).
+    pub fn tombstones_heard(&self) -> u64 {
+        self.tombstones_heard
+    }
+
+    pub(super) fn hear_of_drop(&mut self, partition: PartitionId) {
+        let is_news = self.members(partition).is_some() || self.rejoin.is_open(partition);
+        self.tombstones_heard += u64::from(is_news);
+    }
+
+    /// ASIDE-6. The node is then like one whose replica was rebuilt (P12), and gets another only by recalling.
+    pub(super) fn clear_tombstone(&mut self, partition: PartitionId) {
+        if self.is_dropped(partition) && matches!(self.slots[&partition], Slot::Dormant(_)) {
+            tracing::warn!(%partition, "a partition that was dropped here is in use after all");
+            self.close(partition, Standing::Removed, Some(Members::default()));
+            self.cleared.insert(partition);
+            self.rejoin.inventories.extend(self.out.peers.alive());
+            self.due.rejoin = self.out.now;
         }
     }
 
@@ -113,12 +162,12 @@ impl Host {
     }
 
     /// A bar that has been lifted no longer says what it was for.
-    fn was_ever_forgotten(&self, node: NodeId) -> bool {
+    pub fn was_ever_forgotten(&self, node: NodeId) -> bool {
         self.out.quarantines.has_ever_been_on(node)
             && self.out.quarantines.on(node) != Some(Quarantine::Replaced)
     }
 
-    /// ASIDE-5. The list to drop a partition with, given those that `other` nodes know. `None` if it must wait.
+    /// ASIDE-5. The list to retire a partition with, given those that `other` nodes know. `None` if it must wait.
     pub fn judge_drop(
         &self,
         partition: PartitionId,
@@ -128,7 +177,7 @@ impl Host {
         let own = self.last_members(partition).unwrap_or_default();
         let lists = others.iter().map(|(_, list)| list).chain([&own]);
         let last = lists.max_by_key(|it| it.made_at()).unwrap_or(&own).clone();
-        if self.must_be_set_aside(partition, last.made_at()) {
+        if self.members(partition).is_none() || self.must_be_set_aside(partition, last.made_at()) {
             return Some(last);
         }
         // No voter goes on from a list without the others, unless they were barred.
@@ -140,42 +189,14 @@ impl Host {
         }
         let has_answered = |node| node == self.out.me || others.iter().any(|it| it.0 == node);
         let is_known = has_witness || last.voters.iter().copied().all(has_answered);
-        if is_known || self.members(partition).is_none() || !self.was_ever_forgotten(self.out.me) {
+        if is_known || !self.was_ever_forgotten(self.out.me) {
             return Some(last);
         }
         let term = self.slots[&partition].record().term.max(last.since_term);
         Some(Members { since_term: term + TERM_JUMP, ..last })
     }
 
-    /// A node that was forgotten may have dropped the partition while it was cut off, and have the same list. A replica
-    /// that takes part can wait for the layer above. One that is recalling would wait for that node's report for ever.
-    pub(super) fn hear_of_drop_from(
-        &mut self,
-        from: NodeId,
-        partition: PartitionId,
-        last: Members,
-    ) {
-        let takes_part = self.members(partition).is_some() && !self.rejoin.is_open(partition);
-        if !(takes_part && self.was_ever_forgotten(from)) {
-            self.hear_of_drop(partition, last);
-        }
-    }
-
-    /// ASIDE-5. A node whose list is the earlier cannot tell how the partition ended. The layer above finds out.
-    /// After a leap or a repair the list here no longer names those that were forgotten, and they may have dropped it by themselves.
-    fn hear_of_drop(&mut self, partition: PartitionId, last: Members) {
-        let own = self.members(partition).map(Members::made_at);
-        let is_behind = own.is_some_and(|own| last.made_at() < own);
-        let has_leapt = own.is_some_and(|own| own.term >= last.since_term + TERM_JUMP / 2);
-        let names_forgotten = last.all().any(|member| self.was_ever_forgotten(member));
-        let is_in_doubt = names_forgotten || self.may_have_been_forgotten(partition);
-        if !(has_leapt || is_behind && is_in_doubt) {
-            self.deliver(partition, Input::Drop(last));
-        }
-    }
-
     pub(super) fn was_set_aside(&mut self, partition: PartitionId, term: u64) {
-        tracing::warn!(%partition, "a replica may hold commits that the others lack, and is set aside");
         let before = self.asides.insert(partition, Aside::Copied { term });
         if let Some(Aside::Copying { then: Some(input), .. }) = before {
             self.deliver(partition, *input);
@@ -257,10 +278,11 @@ mod tests {
         }
 
         fn destroy(&mut self, last: Members) {
-            self.tell(
-                Duration::ZERO,
-                Event::Destroy { partition: PARTITION, members: last.into() },
-            );
+            self.dispose(Disposal::Retire(last.into()));
+        }
+
+        fn dispose(&mut self, disposal: Disposal) {
+            self.tell(Duration::ZERO, Event::Dispose { partition: PARTITION, disposal });
         }
 
         /// The files that were set aside, and whether the replica is still there.
@@ -329,50 +351,23 @@ mod tests {
     }
 
     #[test]
-    fn a_replica_that_went_on_alone_is_not_erased_on_the_word_of_those_that_it_left() {
-        let alone = Members { voters: VOTERS[..1].into(), ..list(2 + TERM_JUMP, 20) };
-        let records = vec![(PARTITION, Record::at(alone.made_at(), alone.clone()))];
-        let survey = StartupScan { records, ..StartupScan::default() };
-        let host = Host::new(VOTERS[0], DiskOrigin::LastUsed, survey, 0, Moment::default());
-        let mut survivor = Returner { host, ..Returner::new() };
-        for (last, is_kept) in [(list(1, 1), true), (list(5, 30), true), (alone, false)] {
-            survivor.host.hear_of_drop(PARTITION, last);
-            assert_eq!(survivor.state(), (0, is_kept));
+    fn a_replica_is_erased_by_a_purge_and_set_aside_if_nothing_accounts_for_it() {
+        for (disposal, files) in [(Disposal::Erase, 0), (Disposal::SetAside, 1)] {
+            let mut returner = Returner::among_forgotten(&VOTERS[..1]);
+            returner.dispose(disposal);
+            assert_eq!(returner.state(), (files, false));
+            assert!(returner.host.status().caught_up);
         }
     }
 
     #[test]
-    fn a_replica_is_not_erased_on_the_word_of_a_forgotten_member_that_has_been_replaced() {
-        let [me, other, forgotten] = VOTERS;
-        let repaired = Members { voters: vec![me, other, NodeId(4)], ..list(2, 8) };
-        let records = vec![(PARTITION, Record::at(repaired.made_at(), repaired.clone()))];
-        let quarantines = Quarantines::default().against(forgotten, Quarantine::Forgotten);
-        let survey = StartupScan { records, quarantines, ..StartupScan::default() };
-        let host = Host::new(me, DiskOrigin::LastUsed, survey, 0, Moment::default());
-        let mut member = Returner { host, ..Returner::new() };
-        for (last, is_kept) in [(list(1, 1), true), (repaired, false)] {
-            member.host.hear_of_drop(PARTITION, last);
-            assert_eq!(member.state(), (0, is_kept));
-        }
-    }
-
-    #[test]
-    fn a_replica_is_not_erased_on_the_word_of_a_forgotten_member_that_has_the_same_list() {
-        let [_, other, forgotten] = VOTERS;
-        let mut member = Returner::among_forgotten(&[forgotten]);
-        member.host.rejoin.cancel(PARTITION);
-        for (from, is_kept) in [(forgotten, true), (other, false)] {
-            member.host.hear_of_drop_from(from, PARTITION, list(1, 1));
-            assert_eq!(member.state(), (0, is_kept));
-        }
-    }
-
-    #[test]
-    fn a_forgotten_replica_is_not_erased_on_the_word_of_a_node_that_knows_less() {
-        let mut returner = Returner::among_forgotten(&VOTERS[..1]);
-        for (last, is_kept) in [(Members::default(), true), (list(1, 1), false)] {
-            returner.host.hear_of_drop(PARTITION, last);
-            assert_eq!(returner.state(), (0, is_kept));
-        }
+    fn a_purge_does_not_wait_for_room_to_set_a_replica_aside() {
+        let mut returner = Returner::new();
+        returner.store.set_room(Room { spare_bytes: 0, reserve_bytes: 1, is_exhausted: false });
+        returner.dispose(Disposal::SetAside);
+        assert_eq!(returner.state(), (0, true));
+        returner.dispose(Disposal::Erase);
+        assert_eq!(returner.state(), (0, false));
+        assert!(returner.host.status().caught_up);
     }
 }

@@ -150,9 +150,7 @@ impl Host {
             Message::Members { partition, members } => {
                 self.deliver(partition, Input::Members(members))
             }
-            Message::Dropped { partition, members } => {
-                self.hear_of_drop_from(from, partition, members)
-            }
+            Message::Dropped { partition, .. } => self.hear_of_drop(partition),
             Message::Replica(partition, _) if !self.is_readmitted(from, partition) => {}
             Message::Replica(partition, message) => {
                 self.deliver(partition, Input::Message(from, message))
@@ -293,7 +291,7 @@ impl Host {
             return false;
         }
         if promise.dropped {
-            self.hear_of_drop_from(from, partition, promise.members);
+            self.hear_of_drop(partition);
             return false;
         }
         let held = record.is_some_and(|record| record.standing == Standing::Member);
@@ -305,7 +303,8 @@ impl Host {
         let known_since = record.map(|record| record.members.made_at()).unwrap_or_default();
         let (since, listed) = (promise.members.made_at(), promise.members.contains(self.out.me));
         let behind = record.is_none_or(|record| record.last() < promise.last);
-        if !held && listed && since >= known_since && !self.newborn {
+        let remembers_all = self.newborn && !self.cleared.contains(&partition);
+        if !held && listed && since >= known_since && !remembers_all {
             self.rejoin.begin(partition, promise.members.clone());
         }
         // There is nothing to recall for a node that holds nothing and is not in the latest list.
@@ -317,7 +316,7 @@ impl Host {
         // A replica that was replaced takes no part, so it need not wait to hear from its successor.
         let replaced = held && behind && !listed && since > known_since;
         if self.rejoin.is_open(partition) && !replaced {
-            let vouches = promise.vouches || self.newborn;
+            let vouches = promise.vouches || remembers_all;
             self.rejoin.hear(partition, from, ReplicaReport { vouches, ..promise });
             return !held || since > known_since;
         }
@@ -391,6 +390,33 @@ mod tests {
             host.receive_message(from, recalled(promises));
         }
         assert!(host.status().caught_up);
+    }
+
+    #[test]
+    fn no_replica_is_erased_on_a_peers_tombstone() {
+        let list = |since| Members { voters: VOTERS.into(), since, ..Members::default() };
+        for (is_recalling, since) in
+            [true, false].into_iter().flat_map(|it| [1, 5, 9].map(|at| (it, at)))
+        {
+            let mut host = newborn();
+            host.create(PARTITION, list(5));
+            if is_recalling {
+                host.rejoin.begin(PARTITION, list(5));
+            }
+            let report =
+                ReplicaReport { dropped: true, members: list(since), ..Default::default() };
+            for peer in [VOTERS[1], VOTERS[2]] {
+                let members = list(since);
+                host.receive_message(peer, Message::Dropped { partition: PARTITION, members });
+                host.receive_message(peer, recalled(vec![(PARTITION, report.clone())]));
+            }
+            settle(&mut host);
+            assert_eq!(host.members(PARTITION), Some(&list(5)));
+            assert_eq!(
+                (host.rejoin.is_open(PARTITION), host.tombstones_heard()),
+                (is_recalling, 4)
+            );
+        }
     }
 
     #[test]
@@ -634,7 +660,7 @@ mod tests {
         let members = Box::new(Members { voters: VOTERS.into(), since: 6, ..Members::default() });
         let partition = PARTITION;
         for end in [
-            Event::Destroy { partition, members: Box::default() },
+            Event::Dispose { partition, disposal: crate::Disposal::Erase },
             Event::Members { partition, members },
         ] {
             let (mut host, stale) = recalling(VOTERS.into());

@@ -31,6 +31,7 @@ use crate::rejoin::{DiskOrigin, PeerReports, Rejoin, Trust};
 use crate::replica::{DOZE, Replica};
 use crate::{Done, Envelope, Goal, Job, Members, Position, StartupScan, State, View};
 use aside::Aside;
+pub use aside::Disposal;
 use inbox::Question;
 pub use salvage::{Candidate, Claim};
 use slots::{Bootstrap, Input, Slot};
@@ -97,10 +98,14 @@ pub enum Event {
     StepDown {
         partition: PartitionId,
     },
-    Destroy {
+    /// The directory says that no database has the partition.
+    Dispose {
         partition: PartitionId,
-        /// The last list that any node is known to have had, or an empty one (ASIDE-4).
-        members: Box<Members>,
+        disposal: Disposal,
+    },
+    /// The directory says that a database has it, though it was dropped here.
+    ClearTombstone {
+        partition: PartitionId,
     },
     /// The list that some replica of the partition has, however old.
     Members {
@@ -233,6 +238,9 @@ pub struct Host {
     /// Voters here that were found to be behind, though they have lost nothing, and behind whom.
     lags: BTreeMap<PartitionId, (NodeId, Position)>,
     asides: BTreeMap<PartitionId, Aside>,
+    tombstones_heard: u64,
+    /// The partitions whose tombstones this run has cleared. Not even a newborn node remembers what it promised in those.
+    cleared: BTreeSet<PartitionId>,
     /// For replicas here that are behind, the latest list that has them. No log may be left to take it from.
     later_lists: BTreeMap<PartitionId, Members>,
     /// The replicas that a job is making the only members of their partitions.
@@ -290,6 +298,8 @@ impl Host {
             questions: BTreeMap::new(),
             lags: BTreeMap::new(),
             asides: BTreeMap::new(),
+            tombstones_heard: 0,
+            cleared: BTreeSet::new(),
             later_lists: BTreeMap::new(),
             salvaging: BTreeSet::new(),
             returns: Returns::default(),
@@ -349,7 +359,10 @@ impl Host {
             Event::Members { partition, members } => {
                 self.deliver(partition, Input::Members(*members))
             }
-            Event::Destroy { partition, members } => self.deliver(partition, Input::Drop(*members)),
+            Event::Dispose { partition, disposal } => {
+                self.deliver(partition, Input::Drop(disposal))
+            }
+            Event::ClearTombstone { partition } => self.clear_tombstone(partition),
             Event::Forget { node } => self.forget(node),
             Event::ForgottenEarlier { node } => self.recollect_forget(node),
             Event::Accept { node } => {
@@ -518,6 +531,11 @@ impl Host {
     pub fn hosted(&self) -> impl Iterator<Item = PartitionId> {
         let members = self.slots.iter().filter(|(_, it)| it.record().standing == Standing::Member);
         members.map(|(&partition, _)| partition)
+    }
+
+    /// The partitions that it is recalling, with or without a replica.
+    pub fn recalling(&self) -> impl Iterator<Item = PartitionId> {
+        self.rejoin.open()
     }
 
     /// The partitions that it holds, and that would have no majority without `nodes`.

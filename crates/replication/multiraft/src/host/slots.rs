@@ -13,7 +13,7 @@ use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId};
 use rookery_storage::Entry;
 
-use super::Host;
+use super::{Disposal, Host};
 use crate::job::Work;
 use crate::message::{Message, ReplicaMessage};
 use crate::outside::ReplicaContext;
@@ -40,8 +40,7 @@ pub(super) enum Input {
     Want,
     Recalled(PeerReports),
     Members(Members),
-    /// With the last list that the sender knows of, or an empty one.
-    Drop(Members),
+    Drop(Disposal),
 }
 
 /// A partition that this node has just created.
@@ -145,7 +144,7 @@ impl Host {
         let standing = self.slots.get(&partition).map(|slot| slot.record().standing);
         match (input, standing) {
             (input, Some(Standing::Dropped)) => self.turn_away(partition, input),
-            (Input::Drop(last), _) => self.drop_replica(partition, last),
+            (Input::Drop(disposal), _) => self.drop_replica(partition, disposal),
             (Input::Members(members), Some(Standing::Member)) => {
                 self.hear_members(partition, members)
             }

@@ -1,7 +1,8 @@
-//! Files that are kept for a person to look at, beside the log and the store.
+//! The files of replicas that were set aside, beside the log and the store.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::path::Path;
 
 use super::reserve::Volume;
@@ -9,17 +10,16 @@ use super::sync_directory;
 use crate::{Error, Fill, Result};
 
 /// The directory that holds them, within the node's.
-pub const SET_ASIDE_REPLICAS: &str = "replicas-set-aside";
+const SET_ASIDE_REPLICAS: &str = "replicas-set-aside";
 
+const DRAFT_SUFFIX: &str = ".new";
 /// The free space is looked at once for this much.
 const BUFFER_BYTES: usize = 256 << 10;
 
 /// A file has its name only once it is whole, and otherwise leaves nothing behind.
 pub fn keep(store: &Path, name: &str, fill: &mut Fill<'_>) -> Result<()> {
-    // A person may remove the directory at any moment, and that is no damage.
-    let failed = |error| Error::Io(format!("cannot set a replica aside: {error}"));
     let directory = store.with_file_name(SET_ASIDE_REPLICAS);
-    let draft = directory.join(format!("{name}.new"));
+    let draft = directory.join(format!("{name}{DRAFT_SUFFIX}"));
     let file = fs::create_dir_all(&directory).and_then(|()| File::create(&draft));
     let file = Sparing { file: file.map_err(failed)?, store };
     let mut file = BufWriter::with_capacity(BUFFER_BYTES, file);
@@ -32,6 +32,41 @@ pub fn keep(store: &Path, name: &str, fill: &mut Fill<'_>) -> Result<()> {
     };
     let kept = filled.and_then(|()| finish().map_err(failed));
     kept.inspect_err(|_| _ = fs::remove_file(&draft))
+}
+
+/// A person may change the directory at any moment, so no failure here is damage.
+fn failed(error: io::Error) -> Error {
+    Error::Io(format!("{SET_ASIDE_REPLICAS}: {error}"))
+}
+
+fn files(store: &Path) -> Result<BTreeMap<String, u64>> {
+    let entries = match store.with_file_name(SET_ASIDE_REPLICAS).read_dir() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(BTreeMap::new()),
+        entries => entries.map_err(failed)?,
+    };
+    let file =
+        |it: fs::DirEntry| Some((it.file_name().into_string().ok()?, it.metadata().ok()?.len()));
+    Ok(entries.flatten().filter_map(file).collect())
+}
+
+pub fn list(store: &Path) -> Result<BTreeMap<String, u64>> {
+    Ok(files(store)?.into_iter().filter(|(name, _)| !name.ends_with(DRAFT_SUFFIX)).collect())
+}
+
+pub fn read(store: &Path, name: &str) -> Result<Box<dyn Read>> {
+    let file = File::open(store.with_file_name(SET_ASIDE_REPLICAS).join(name)).map_err(failed)?;
+    Ok(Box::new(BufReader::with_capacity(BUFFER_BYTES, file)))
+}
+
+pub fn remove(store: &Path, name: &str) -> Result<()> {
+    let directory = store.with_file_name(SET_ASIDE_REPLICAS);
+    fs::remove_file(directory.join(name)).and_then(|()| sync_directory(&directory)).map_err(failed)
+}
+
+/// Those that a crash has left. Their replicas are still in the store.
+pub fn remove_drafts(store: &Path) -> Result<()> {
+    let mut drafts = files(store)?.into_keys().filter(|name| name.ends_with(DRAFT_SUFFIX));
+    drafts.try_for_each(|name| remove(store, &name))
 }
 
 /// A file that stays out of the disk's reserve, without which the log could not be written.

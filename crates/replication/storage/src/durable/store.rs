@@ -418,6 +418,18 @@ impl Store for DurableStore {
         self.temporary_files.create()
     }
 
+    fn list_set_aside(&self) -> Result<std::collections::BTreeMap<String, u64>> {
+        super::aside::list(self.shared.db.path())
+    }
+
+    fn read_set_aside(&self, name: &str) -> Result<Box<dyn std::io::Read>> {
+        super::aside::read(self.shared.db.path(), name)
+    }
+
+    fn remove_set_aside(&self, name: &str) -> Result<()> {
+        super::aside::remove(self.shared.db.path(), name)
+    }
+
     fn set_aside(&self, name: &str, fill: &mut crate::Fill<'_>) -> Result<()> {
         super::aside::keep(self.shared.db.path(), name, fill)
     }

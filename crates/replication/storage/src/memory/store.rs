@@ -26,7 +26,7 @@ struct State {
     cold: bool,
     room: Option<Room>,
     written_bytes: u64,
-    set_aside: Vec<Vec<u8>>,
+    set_aside: std::collections::BTreeMap<String, Vec<u8>>,
     temporary_files_made: usize,
 }
 
@@ -37,7 +37,7 @@ impl MemoryStore {
 
     /// The contents of the files that were set aside.
     pub fn files_set_aside(&self) -> Vec<Vec<u8>> {
-        self.state.lock().set_aside.clone()
+        self.state.lock().set_aside.values().cloned().collect()
     }
 
     pub fn temporary_files_made(&self) -> usize {
@@ -137,10 +137,32 @@ impl Store for MemoryStore {
         Ok(Box::<MemoryFile>::default())
     }
 
-    fn set_aside(&self, _: &str, fill: &mut crate::Fill<'_>) -> Result<()> {
+    fn list_set_aside(&self) -> Result<std::collections::BTreeMap<String, u64>> {
+        Ok(self
+            .state
+            .lock()
+            .set_aside
+            .iter()
+            .map(|(name, it)| (name.clone(), it.len() as u64))
+            .collect())
+    }
+
+    fn read_set_aside(&self, name: &str) -> Result<Box<dyn std::io::Read>> {
+        let file = self.state.lock().set_aside.get(name).cloned();
+        Ok(Box::new(std::io::Cursor::new(
+            file.ok_or_else(|| crate::Error::Io("no such file".into()))?,
+        )))
+    }
+
+    fn remove_set_aside(&self, name: &str) -> Result<()> {
+        self.state.lock().set_aside.remove(name);
+        Ok(())
+    }
+
+    fn set_aside(&self, name: &str, fill: &mut crate::Fill<'_>) -> Result<()> {
         let mut file = Vec::new();
         fill(&mut file)?;
-        self.state.lock().set_aside.push(file);
+        self.state.lock().set_aside.insert(name.to_owned(), file);
         Ok(())
     }
 }

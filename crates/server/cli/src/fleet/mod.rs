@@ -2,6 +2,7 @@
 
 mod audit;
 mod packing;
+mod set_aside;
 
 use anyhow::{Result, ensure};
 use clap::{Subcommand, ValueEnum};
@@ -36,6 +37,9 @@ pub enum Command {
     /// node still had are lost. A partition that is left with one replica goes on from that alone.
     /// Where partitions wait because the node runs on an old disk, they go on with that one.
     Forget { node: String },
+    /// List, restore or remove the replicas that nodes keep in files, since they may be last copies
+    #[command(subcommand)]
+    SetAside(set_aside::Command),
     /// Switch splitting and packing by measured load on or off, or show its latest decisions
     Autopilot { switch: Option<Switch> },
     /// Show or change where and how often databases are backed up
@@ -82,6 +86,7 @@ impl Command {
                 let now: Autopilot = client.call(Method::PUT, &["fleet", "autopilot"], &order)?;
                 Ok(describe_autopilot(&Autopilot { decisions: Vec::new(), ..now }))
             }
+            Command::SetAside(command) => command.run(client),
             Command::Audit(options) => options.run(client),
             Command::Format => Ok(describe_format(&client.get(&["fleet", "format"])?)),
             Command::Upgrade => {

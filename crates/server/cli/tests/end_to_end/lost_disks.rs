@@ -204,6 +204,30 @@ fn an_empty_disk_beside_a_snapshot_waits_and_the_disk_that_was_given_up_is_set_a
     assert_eq!(rows(&url), "1 3");
     let (_, metrics) = cluster.get(1, "/metrics", Some(&cluster.token));
     assert!(metrics.contains("\nrookery_replicas_set_aside 2"), "{metrics}");
+    assert!(cluster.run("fleet status").contains("has set 2 replicas aside"));
+
+    let files = || cluster.json("fleet set-aside list")["replicas"].as_array().unwrap().clone();
+    let files = eventually("read the files", || {
+        Some(files()).filter(|it| it.iter().all(|it| it["flaw"].is_null()))
+    });
+    let id = |name: &str| {
+        files.iter().find(|it| it["database"] == name).unwrap()["id"].as_str().unwrap()
+    };
+    let again = cluster.run(&format!("fleet set-aside restore again --from {}", id("shop")));
+    assert_eq!(rows(again.trim()), "1 2");
+    cluster
+        .refuses(&format!("fleet set-aside restore shop --from {}", id("shop")), "already exists");
+    cluster.refuses("fleet set-aside restore other --from 1/none", "no replica");
+
+    let folder = disk.join("replicas-set-aside");
+    let whole = fs::read(folder.join(&id("shop")[2..])).unwrap();
+    cluster.run(&format!("fleet set-aside remove {}", id("shop")));
+    fs::write(folder.join(format!("{}-cut", &id("shop")[2..])), &whole[..whole.len() - 1]).unwrap();
+    cluster.refuses(
+        &format!("fleet set-aside restore other --from {}-cut", id("shop")),
+        "cannot read",
+    );
+    assert_eq!(folder.read_dir().unwrap().count(), 2);
 }
 
 #[test]

@@ -64,7 +64,8 @@ impl Control {
         let labels = [("node", me.name), ("zone", zone), ("version", env!("CARGO_PKG_VERSION").into())];
         let machine = self.agent.machine.clone();
         let cpu_seconds = ConstCounter::new(machine.cpu_time().as_secs_f64());
-        let (room_bytes, set_aside) = self.cluster.env().offload(move || (machine.room_bytes(), machine.replicas_set_aside())).await;
+        let room_bytes = self.cluster.env().offload(move || machine.room_bytes()).await;
+        let set_aside = self.cluster.list_set_aside().await.map_or(0, |files| files.len());
         let blockers = report.blocked_by.iter().map(|name| ([("peer", escaped(name))], 1.0));
         let blockers = blockers.chain(report.blocked_by.is_empty().then(|| ([("peer", String::new())], 0.0)));
         let latencies = Histogram(self.cluster.latencies().read());
@@ -74,7 +75,7 @@ impl Control {
         page.0.register("blocked_by", "A node that must return or be forgotten before a partition here serves", Gauges(blockers.collect()));
         page.flag("ready", "Whether clients should be sent here", self.check_readiness().await.is_ok());
         page.count("replicas", "The replicas that it holds", report.replicas);
-        page.count("replicas_set_aside", "Replicas that it keeps in files, since they may hold commits that were given up", set_aside);
+        page.count("replicas_set_aside", "Replicas that it keeps in files, since they may hold the last copy of some commits", set_aside);
         page.flag("served_from_old_disk", "Whether its partitions went on before a peer could say that its disk was old", self.cluster.status().await.served_from_old_disk);
         page.count("leaders", "The partitions that it leads and has in memory", report.leaders);
         page.count("links", "The other nodes that it is connected to", self.agent.linked().len() - 1);

@@ -18,6 +18,7 @@ mod nodes;
 mod passwords;
 mod quotas;
 mod sessions;
+mod set_aside;
 mod suspension;
 mod upgrade;
 mod watching;

@@ -76,6 +76,8 @@ pub enum CellRequest {
     Call(ForwardedHttp, Option<Call>),
     /// `Vec<String>`: those of the nodes that answer. Since format 5.
     Alerts,
+    /// `SetAsideFiles`: what the cell's nodes have set aside. From format 5 on.
+    SetAside,
 }
 
 pub struct Runner(Arc<Control>);
@@ -106,6 +108,7 @@ impl Service for Runner {
             Ok(CellRequest::Status) => reply(Ok(control.status_here().await)),
             Ok(CellRequest::Alerts) => reply(Ok(control.alerts_here().await)),
             Ok(CellRequest::Require(format)) => reply(agent.require_here(format).await),
+            Ok(CellRequest::SetAside) => reply(Ok(control.set_aside_here().await)),
             Ok(CellRequest::Disks) => reply(Ok(control.disks_here().await)),
             Ok(CellRequest::Forget(disks)) => reply(Ok(control.forget_here(disks).await)),
             Ok(CellRequest::Trace(strays)) => reply(Ok(agent.trace_here(strays).await)),

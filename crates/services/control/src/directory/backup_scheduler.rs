@@ -16,9 +16,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rookery_backend::discard_leftovers;
-use rookery_backup::{
-    self as backup, Hold, Need, Order, Outcome, Placed, Series, Site, Source, Writer,
-};
+use rookery_backup::{self as backup, Hold, Need, Order, Outcome, Placed, Series, Site, Writer};
 use rookery_layout::TenantId;
 use rookery_runtime::Moment;
 use serde::{Deserialize, Serialize};
@@ -139,7 +137,19 @@ impl DirectoryLeader {
             Some(
                 BackupJob::Restore { source, partitions, .. }
                 | BackupJob::UnheldRestore { source, partitions },
-            ) => self.restore(&seen, source, *partitions).await,
+            ) => {
+                let backups = &self.directory.backups;
+                let fill =
+                    |placed: Vec<Placed>| async move { backups.restore(source, &placed).await };
+                self.restore(&seen, *partitions, fill).await
+            }
+            Some(BackupJob::RestoreSetAside(parts)) => {
+                let backups = &self.directory.backups;
+                let fill = |placed: Vec<Placed>| async move {
+                    backups.restore_set_aside(parts, &placed).await
+                };
+                self.restore(&seen, parts.len(), fill).await
+            }
             _ => Ok(()),
         }
     }
@@ -179,14 +189,19 @@ impl DirectoryLeader {
         self.agent().mirror.catch_up(crate::node_sync::PATIENCE).await
     }
 
-    async fn restore(&self, seen: &TenantRecord, source: &Source, partitions: usize) -> Result<()> {
+    async fn restore<F: Future<Output = backup::Result<()>>>(
+        &self,
+        seen: &TenantRecord,
+        partitions: usize,
+        fill: impl FnOnce(Vec<Placed>) -> F,
+    ) -> Result<()> {
         let Some(record) = self.provide(seen, partitions).await? else { return Ok(()) };
-        let failure = match self.directory.backups.restore(source, &placed(&record)).await {
+        let failure = match fill(placed(&record)).await {
             Ok(()) => self.discard_leftovers(&record).await.map(|()| None)?,
             Err(backup::Error::Refused(reason)) => Some(BackupJob::FailedRestore(reason)),
             Err(error) => return Err(error.into()),
         };
-        if let Some(BackupJob::Restore { hold, .. }) = seen.backup_job.as_deref() {
+        if let Some(BackupJob::Restore { source, hold, .. }) = seen.backup_job.as_deref() {
             self.directory.backups.release_order(source, *hold).await; // V3
         }
         if failure.is_some() {

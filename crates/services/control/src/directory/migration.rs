@@ -10,8 +10,7 @@
 //!     offer that is repeated or was held up never brings back a tenant that has since gone.
 //! C3. The old cell hands on the name's deed. Only after that may the tenant move again, or the
 //!     next cell would give away a deed that it does not have yet.
-//! C4. The old directory never disowns the partitions, unless it hears that the tenant was dropped.
-//!     A node destroys what is disowned, and its peers then do the same.
+//! C4. The old directory never records the end of the partitions. Its nodes ask the new one about them.
 //! C5. The new directory remembers for good that it took them. So it can tell a node of an earlier
 //!     cell, which missed its replica's removal, that it has since dropped them.
 
@@ -212,7 +211,7 @@ impl DirectoryLeader {
         }
         rows.take_ledger(left.id).await?;
         if was_dropped {
-            return self.erase(rows, left.clone()).await;
+            return self.delete_rows(rows, left.clone()).await;
         }
         for partition in &left.partitions {
             rows.remove_profile(partition.id).await?;

@@ -11,6 +11,7 @@ mod backup_scheduler;
 mod branches;
 mod cancellation;
 mod dropped;
+mod fates;
 mod feed;
 mod fleet_settings;
 mod ids;
@@ -48,6 +49,7 @@ use serde::{Deserialize, Serialize};
 
 pub use backup_scheduler::{Archive, ArchiveRequest};
 pub use dropped::{DropRequest, DroppedTenant};
+pub use fates::{Fate, Stranger, Verdicts};
 pub use feed::{NEWS_WAIT, Page};
 pub use migration::Destination;
 pub use precedence::Terms;
@@ -94,7 +96,7 @@ pub enum Request {
     Drop { name: String, id: TenantId },
     /// `TenantRecord`, once the move is recorded.
     Move { name: String, partition: PartitionId, leader: NodeId, to: String },
-    /// `Vec<PartitionId>`: those of these that belong to no tenant, and never will.
+    /// `Vec<PartitionId>`: those of these that belong to no tenant. It is asked only in format 4.
     Orphans(Vec<PartitionId>),
     /// `Vec<PartitionId>`: those of these that came from another cell, and were dropped in this one.
     Dropped(Vec<PartitionId>),
@@ -180,6 +182,8 @@ pub enum Request {
     Order { order: Box<Order>, request: Vec<u8> },
     /// As the request says. Since format 5.
     Drops(DropRequest),
+    /// [`Verdicts`]. From format 5 on.
+    Fates(Vec<Stranger>),
 }
 
 impl Request {
@@ -217,6 +221,7 @@ impl Request {
             | Request::Orphans(_)
             | Request::Dropped(_)
             | Request::Drops(DropRequest::List(..) | DropRequest::ReleaseName(_))
+            | Request::Fates(_)
             | Request::MoveBack { .. }
             | Request::Members
             | Request::Register(_)
@@ -495,6 +500,7 @@ impl Service {
                 reply(office.move_back(&name, moves_done, partition, &members).await)
             }
             Members => reply(Ok(&office.leader.state().members)),
+            Fates(strangers) => reply(office.fates(strangers).await),
             Dropped(partitions) => reply(office.dropped(partitions).await),
             Register(info) => reply(office.register(info).await),
             Drain { node, draining } => reply(office.drain(&node, draining).await),

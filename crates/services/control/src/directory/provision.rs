@@ -2,10 +2,10 @@
 //!
 //! P1. A partition is created inside the transaction that records its tenant, which holds the
 //!     lock on its id meanwhile. So a tenant that is recorded has a working partition.
-//! P2. A node destroys a replica only once it has taken that lock and found no row. The id is never
-//!     drawn again, so by then the tenant was dropped, or its creation failed for good.
-//! P3. A salvage or an old disk may have lost the row, so a partition from before is destroyed only on a
-//!     record of its removal. So is one whose id the directory does not remember drawing (`ids`).
+//! P2. A replica is erased only on a record of its partition's end (`fates`). What a failed creation
+//!     leaves is found under that same lock, and holds nothing.
+//! P3. Format 4 has no such records. There a row that is missing counts, unless the directory knows that
+//!     it may have lost it, or does not remember drawing the id (`ids`).
 //! P4. A partition is bound to its tenant's nonce as it is created, and then refuses any other's. So
 //!     even an id that was drawn twice opens no other tenant's rows.
 //!
@@ -189,6 +189,12 @@ impl DirectoryLeader {
 
     /// `rows` must have the tenant locked.
     pub(super) async fn erase(&self, mut rows: Rows, record: TenantRecord) -> Result<()> {
+        self.record_purge(&mut rows, &record).await?;
+        self.delete_rows(rows, record).await
+    }
+
+    /// The same, but no replica is erased for it.
+    pub(super) async fn delete_rows(&self, mut rows: Rows, record: TenantRecord) -> Result<()> {
         let (id, release) = (record.id, self.release(&mut rows, &record.name).await?);
         for partition in &record.partitions {
             rows.remove_partition(partition.id).await?;

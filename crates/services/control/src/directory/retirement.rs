@@ -11,8 +11,8 @@ use rookery_kv::IndexId;
 use rookery_layout::{Layout, PartitionId};
 use tokio::sync::OnceCell;
 
-use super::DirectoryLeader;
 use super::rows::{Rows, SHARED, SUBJECTS};
+use super::{DirectoryLeader, Fate};
 use crate::Result;
 use crate::node_sync::PATIENCE;
 use crate::record::{Change, TenantRecord};
@@ -46,6 +46,7 @@ impl DirectoryLeader {
             } else {
                 record.partitions.retain(|partition| partition.id != id);
                 rows.remove_partition(id).await?;
+                self.record_end(&mut rows, id, Fate::Retired).await?;
             }
         }
         if record.partitions.len() == count {
@@ -55,7 +56,7 @@ impl DirectoryLeader {
     }
 
     /// Whether the home still says so. It may have been salvaged since, and have its former layout back.
-    async fn has_left(
+    pub(super) async fn has_left(
         &self,
         record: &TenantRecord,
         partition: PartitionId,
@@ -68,7 +69,7 @@ impl DirectoryLeader {
         let Some(layout) = layout.get_or_init(ask).await else { return false };
         let is_in_use = layout.may_have_rows_in(partition);
         if is_in_use {
-            tracing::warn!(%partition, "a retired partition is in use, and stays until the next split or merge");
+            tracing::warn!(%partition, "a partition that is retired or unlisted is in use, and stays until the next split or merge");
         }
         !is_in_use
     }

@@ -80,6 +80,9 @@ fn fleet() -> Routes {
         .api_route("/v1/fleet/plan", get_with(fleet_plan, does("Show what the autopilot would do next")))
         .api_route("/v1/fleet/autopilot", get_with(autopilot, does("Show the autopilot's latest decisions")))
         .api_route("/v1/fleet/autopilot", put_with(switch_autopilot, does("Switch the autopilot on or off")))
+        .api_route("/v1/fleet/set-aside", get_with(list_set_aside, does("List the replicas that nodes keep in files")))
+        .api_route("/v1/fleet/set-aside/restores", post_with(restore_set_aside, does("Make a new database from one, once for each Idempotency-Key")))
+        .api_route("/v1/fleet/{node}/set-aside/{file}", delete_with(remove_set_aside, does("Remove a replica that was set aside, for good")))
         .api_route("/v1/fleet/{node}/drain", post_with(drain, does("Start to empty a node")))
         .api_route("/v1/fleet/{node}/drain", delete_with(undrain, does("Let a node hold replicas again")))
         .api_route("/v1/fleet/{node}/forget", post_with(forget, does("Stop waiting for a node that is gone")))
@@ -349,6 +352,26 @@ async fn undrain(State(control): Shared, Path(node): Name) -> Answer<()> {
 
 async fn forget(State(control): Shared, Path(node): Name) -> Answer<Forgotten> {
     control.forget(&node).await.map(Json)
+}
+
+async fn list_set_aside(State(control): Shared) -> Answer<SetAside> {
+    control.list_set_aside().await.map(Json)
+}
+
+async fn restore_set_aside(
+    State(control): Shared,
+    headers: HeaderMap,
+    Body(order): Body<RestoreSetAside>,
+) -> Answer<CreatedDatabase> {
+    let request_key = headers.get(REQUEST_KEY_HEADER).map(|key| key.as_bytes());
+    control.restore_set_aside(order, request_key).await.map(Json)
+}
+
+async fn remove_set_aside(
+    State(control): Shared,
+    Path((node, file)): Path<(String, String)>,
+) -> Answer<SetAsideReplica> {
+    control.remove_set_aside(&format!("{node}/{file}")).await.map(Json)
 }
 
 async fn health(State(control): Shared) -> Result<&'static str> {

@@ -11,6 +11,7 @@
 //! MODEL-3. While no disk is lost and no node is recovering, it also serves without any one zone.
 //! MODEL-4. No host panics.
 //! MODEL-5. A disk of another cluster keeps its replica. While it runs, MODEL-2 is not asked for.
+//! MODEL-6. A purge at one machine ends no replica on another. MODEL-2 is asked for once its tombstone is cleared.
 //!
 //! One machine at a time may lose data (R2): by an old disk, an empty one, its former one, or by
 //! being forgotten. Another may once all have met and caught up. Where a scenario allows several at
@@ -71,6 +72,10 @@ enum Step {
         gone: MachineId,
         told: Machines,
     },
+    /// A machine that was forgotten obeys a purge, which nodes that were cut off with it have made.
+    PurgeAtForgotten(MachineId),
+    /// Its mirror has followed the others' directory, which lists the partition.
+    ClearTombstone(MachineId),
     /// From now on, whoever leads is asked to move the partition to these machines.
     Order(Machines),
     /// The last step of a history: the zone is lost for good, and clients ask all other machines.
@@ -113,6 +118,7 @@ struct Budget {
     twins: u8,
     thaws: u8,
     orders: u8,
+    purges: u8,
 }
 
 #[derive(Clone, Debug)]
@@ -188,7 +194,7 @@ impl Model for Bounds {
     }
 
     fn properties(&self) -> Vec<Property<Bounds>> {
-        vec![Property::always("MODEL-1 to 5", |_, history: &History| history.violation.is_none())]
+        vec![Property::always("MODEL-1 to 6", |_, history: &History| history.violation.is_none())]
     }
 }
 
@@ -241,6 +247,7 @@ const NONE: Budget = Budget {
     twins: 0,
     thaws: 0,
     orders: 0,
+    purges: 0,
 };
 
 /// Hazard H1 lies here.
@@ -259,6 +266,18 @@ fn model_of_an_old_disk_that_remembers_a_forget() {
     ];
     let large = Bounds { budget: Budget { forgets: 1, old_disks: 1, ..NONE }, ..THREE };
     check(Bounds { opening: OPENING, ..large }, large);
+}
+
+#[test]
+fn model_of_a_purge_at_a_forgotten_node() {
+    const OPENING: &[Step] = &[
+        run("02", 0),
+        Step::Forget { gone: MachineId(2), told: Machines::parse("01") },
+        Step::PurgeAtForgotten(MachineId(2)),
+    ];
+    let budget = Budget { forgets: 1, purges: 1, restarts: 1, ..NONE };
+    let large = Bounds { budget: Budget { restarts: 2, ..budget }, depth: Some(8), ..THREE };
+    check_with_power_cuts_too(Bounds { opening: OPENING, budget, ..THREE }, large);
 }
 
 #[test]

@@ -12,7 +12,8 @@ use rookery_storage::Reach;
 use super::machine::{Disk, Machine, Output, PARTITION};
 use super::{Bounds, Budget, MachineId, Step};
 use crate::{
-    Change, Command, Commit, DiskOrigin, Envelope, Event, Goal, Position, Space, View, Write, Zones,
+    Change, Command, Commit, DiskOrigin, Disposal, Envelope, Event, Goal, Position, Space, View,
+    Write, Zones,
 };
 
 /// Longer than a real tick, to save work, and short enough that no peer seems silent.
@@ -31,6 +32,7 @@ const DISKS_PER_CLUSTER: u64 = 100;
 pub enum Violation {
     LostWrite,
     ErasedForeignReplica,
+    ObeyedTombstone,
     UnavailableWithAllMachines,
     UnavailableWithoutZone,
     Livelock,
@@ -91,6 +93,8 @@ pub struct World {
     roster: Vec<NodeId>,
     /// The machines that have lost data, until the loss is repaired.
     faulty: Machines,
+    /// The machine that has obeyed a purge.
+    purged: Option<MachineId>,
     zone_is_lost: bool,
     /// A bit for each write that a leader has applied, and so may have acknowledged.
     committed: u8,
@@ -127,6 +131,7 @@ impl World {
             goal: None,
             roster: Vec::new(),
             faulty: Machines(0),
+            purged: None,
             zone_is_lost: false,
             committed: 0,
             now: Moment::default(),
@@ -197,7 +202,7 @@ impl World {
         for (_, copy) in &self.copies {
             self.machines.iter().for_each(|it| it.knows_more_than(copy).hash(&mut hasher));
         }
-        (&self.copies, &self.former_disk, self.goal, self.faulty).hash(&mut hasher);
+        (&self.copies, &self.former_disk, self.goal, self.faulty, self.purged).hash(&mut hasher);
         (self.committed, self.budget).hash(&mut hasher);
         hasher.finish()
     }
@@ -233,9 +238,13 @@ impl World {
         let may_be_foreign = may_lose && self.budget.foreign_disks > 0;
         let is_own =
             |disk: &Option<(MachineId, Disk)>| disk.as_ref().is_some_and(|it| it.0 == machine);
+        let is_barred =
+            self.machines.iter().any(|it| it.host.is_barred(self.machine(machine).node()));
         let faults = [
             (restarts > 0, Step::Restart(machine)),
             (self.budget.power_cuts > 0, Step::CutPower(machine)),
+            (self.budget.purges > 0 && is_barred, Step::PurgeAtForgotten(machine)),
+            (self.has_tombstone(machine), Step::ClearTombstone(machine)),
             (old_disks > 0 && !has_copy, Step::CopyDisk(machine)),
             (may_lose && has_copy, Step::RestartOnCopy(machine)),
             (may_lose && twins > 0, Step::StartBesideFrozen(machine)),
@@ -320,15 +329,40 @@ impl World {
                 self.former_disk = Some((machine, self.change_disk(machine, former)));
             }
             Step::Forget { gone, told } => self.forget(gone, told),
+            Step::PurgeAtForgotten(machine) => self.purge(machine),
+            Step::ClearTombstone(machine) => self.clear_tombstone(machine),
             Step::Order(goal) => {
                 self.budget.orders -= 1;
                 self.goal = Some(goal);
             }
             Step::LoseZone(zone) => self.lose_zone(zone),
         }
+        self.check_erasures();
+    }
+
+    /// MODEL-5, MODEL-6.
+    fn check_erasures(&mut self) {
         if self.strangers().any(|it| it.host.members(PARTITION).is_none()) {
             self.violation.get_or_insert(Violation::ErasedForeignReplica);
         }
+        if self.all().iter().any(|it| self.has_tombstone(it) && self.purged != Some(it)) {
+            self.violation.get_or_insert(Violation::ObeyedTombstone);
+        }
+    }
+
+    fn purge(&mut self, machine: MachineId) {
+        (self.budget.purges, self.purged) = (self.budget.purges - 1, Some(machine));
+        let purge = Event::Dispose { partition: PARTITION, disposal: Disposal::Erase };
+        self.tell(machine, purge, &mut Run::among(Machines(0), None));
+    }
+
+    fn clear_tombstone(&mut self, machine: MachineId) {
+        let clear = Event::ClearTombstone { partition: PARTITION };
+        self.tell(machine, clear, &mut Run::among(Machines(0), None));
+    }
+
+    fn has_tombstone(&self, machine: MachineId) -> bool {
+        self.machine(machine).host.is_dropped(PARTITION)
     }
 
     /// That of `machine` in another cluster, whose partition has the same id. After a move its list is the later.
@@ -403,6 +437,9 @@ impl World {
 
     fn all_have_met(&mut self, client_is_waiting: bool) {
         let all = self.all();
+        if all.iter().any(|machine| self.has_tombstone(machine)) {
+            return;
+        }
         // It asked one machine, and now tries them all, as a gateway would.
         let must_serve = self.faulty.len() <= 1 && self.strangers().next().is_none();
         if client_is_waiting && must_serve && !self.run(Run::among(all, None), all) {
@@ -410,7 +447,9 @@ impl World {
         }
         let nodes = self.nodes(all);
         let mut members = self.machines.iter().flat_map(|machine| machine.host.associates());
-        if members.all(|member| nodes.contains(&member)) && self.is_caught_up() {
+        let is_rebuilt =
+            self.purged.is_none_or(|it| self.machine(it).host.members(PARTITION).is_some());
+        if members.all(|member| nodes.contains(&member)) && self.is_caught_up() && is_rebuilt {
             self.faulty = Machines(0);
         }
     }

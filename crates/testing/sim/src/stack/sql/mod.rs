@@ -10,6 +10,8 @@ mod cells;
 #[cfg(test)]
 mod counting;
 #[cfg(test)]
+mod disposal;
+#[cfg(test)]
 mod drains;
 #[cfg(test)]
 mod dropped;

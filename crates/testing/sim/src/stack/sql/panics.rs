@@ -18,8 +18,9 @@ use crate::run;
 use crate::stack::{Cut, Stack};
 use crate::world::{Process, World};
 
-const ROWS: &str =
-    "INSERT INTO items (id, birth, twin, family) SELECT n, 0, n, 0 FROM generate_series(0, 2) n";
+/// A new tenant's schema is drawn by chance, and may forbid equal births.
+const ROWS: &str = "DROP INDEX IF EXISTS births;
+    INSERT INTO items (id, birth, twin, family) SELECT n, 0, n, 0 FROM generate_series(0, 2) n";
 const ADD: &str = "UPDATE items SET birth = birth + 1";
 const READ: &str = "SELECT birth FROM items";
 

@@ -94,6 +94,25 @@ impl Scene {
         Ok(self.call(create).await?.url.parse().unwrap())
     }
 
+    /// An empty one would leave nothing to keep.
+    async fn create_with_table(&self, name: &'static str) {
+        let (login, script) =
+            (self.create(name, b"first").await.unwrap(), "CREATE TABLE IF NOT EXISTS t ()");
+        let run = async || {
+            let machine = self.fleet.machines().find(|&it| self.fleet.node(it).is_some())?;
+            let client = self.stack.listing.log_in(&self.fleet, &login, machine).await.ok()?;
+            client.batch_execute(script).await.ok()
+        };
+        self.fleet.insist(script, run).await;
+    }
+
+    /// The partitions that are hosted, or set aside in files that can be read.
+    async fn kept(&self) -> BTreeSet<PartitionId> {
+        let files = self.call(async |it| it.list_set_aside().await).await.unwrap().replicas;
+        &self.hosted().await
+            | &files.iter().filter_map(|it| it.partition).map(PartitionId).collect()
+    }
+
     async fn list(&self) -> Vec<Database> {
         self.call(async |it| it.list_databases(&Scope::Operator).await).await.unwrap()
     }
@@ -407,7 +426,7 @@ fn a_salvaged_directory_erases_no_tenant_that_only_a_forgotten_node_holds() {
         let (fleet, root) = (&*scene.fleet, scene.root().await);
         let mut before = BTreeSet::new();
         let create = async || {
-            scene.create("missed", b"first").await.unwrap();
+            scene.create_with_table("missed").await;
             before = scene.hosted().await;
         };
         scene.salvage_after(false, create).await;
@@ -417,7 +436,7 @@ fn a_salvaged_directory_erases_no_tenant_that_only_a_forgotten_node_holds() {
             fleet.start(machine);
         }
         fleet.outside.sleep(REST * 10).await;
-        assert!(scene.hosted().await.is_superset(&before));
+        assert!(scene.kept().await.is_superset(&before));
     });
 }
 
@@ -462,7 +481,7 @@ fn a_directory_that_has_lost_commits_erases_no_database_that_an_absent_node_hold
         fleet.outside.sleep(REST).await;
         fleet.crash(witness);
         fleet.outside.sleep(Duration::from_secs(2)).await;
-        scene.create("unseen", b"first").await.unwrap();
+        scene.create_with_table("unseen").await;
         fleet.outside.sleep(REST).await;
         let before = scene.hosted().await;
         [absent, root[2]].into_iter().for_each(|machine| fleet.crash(machine));
@@ -473,7 +492,7 @@ fn a_directory_that_has_lost_commits_erases_no_database_that_an_absent_node_hold
         assert_eq!(scene.list().await.len(), 2);
         fleet.start(absent);
         fleet.outside.sleep(REST * 10).await;
-        assert!(scene.hosted().await.is_superset(&before));
+        assert!(scene.kept().await.is_superset(&before));
     });
 }
 
@@ -603,7 +622,7 @@ fn a_forgotten_node_that_returns_beside_an_old_disk_honours_no_lost_token_and_er
         let order =
             || IssueToken { customer: None, operator: true, read_only: false, label: "".into() };
         scene.call(|it| async move { it.issue_token(operator, order()).await }).await.unwrap();
-        scene.create("missed", b"first").await.unwrap();
+        scene.create_with_table("missed").await;
         fleet.outside.sleep(REST).await;
         let before = scene.hosted().await;
         fleet.crash(root[2]);
@@ -619,7 +638,7 @@ fn a_forgotten_node_that_returns_beside_an_old_disk_honours_no_lost_token_and_er
         let control = scene.control(root[2]);
         let tokens = fleet.on(root[2], |_| async move { control.list_tokens(operator).await });
         assert!(tokens.await.unwrap().unwrap().is_empty());
-        assert!(scene.hosted().await.is_superset(&before));
+        assert!(scene.kept().await.is_superset(&before));
     });
 }
 

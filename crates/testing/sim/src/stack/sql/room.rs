@@ -438,6 +438,8 @@ fn a_database_that_a_commit_takes_past_its_new_size_counts_by_what_it_holds() {
             let (is_committed, resized) = join(commit, scene.resize(ann(), SMALL)).await;
             let size_bytes = scene.settle(1).await.size_bytes;
             assert_eq!(size_bytes, if resized.is_ok() { SMALL } else { 10 * MB });
+            // A round of the census takes its pause, which is as long as `REST`, and then its readings.
+            scene.fleet.outside.sleep(REST / 4).await;
             let counted = size_bytes.max(scene.used_bytes(1).await);
             assert_eq!(scene.counted_bytes().await, counted, "at step {step}");
             scene.create_another(10 * MB - counted + 1).await.unwrap_err();

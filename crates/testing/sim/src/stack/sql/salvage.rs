@@ -19,19 +19,27 @@ use crate::world::{Process, World};
 
 const SEEDS: u64 = 4;
 /// Long enough for every mirror to be flushed.
-const REST: Duration = Duration::from_secs(6);
+pub(super) const REST: Duration = Duration::from_secs(6);
 
-struct Scene {
-    fleet: Arc<Fleet>,
-    stack: SqlStack,
+pub(super) struct Scene {
+    pub fleet: Arc<Fleet>,
+    pub stack: SqlStack,
 }
 
-fn play<F: Future<Output = ()> + Send + 'static>(
+pub(super) fn play<F: Future<Output = ()> + Send + 'static>(
     machines: usize,
     act: impl FnOnce(Scene) -> F + Copy + Send + 'static,
 ) {
+    play_in_cells(machines, machines, act);
+}
+
+pub(super) fn play_in_cells<F: Future<Output = ()> + Send + 'static>(
+    machines: usize,
+    cell_nodes: usize,
+    act: impl FnOnce(Scene) -> F + Copy + Send + 'static,
+) {
     for seed in 0..SEEDS {
-        let (world, stack) = (World::new(seed), SqlStack::new(1, machines));
+        let (world, stack) = (World::new(seed), SqlStack::new(1, cell_nodes));
         let outside = Process::new(&world, String::new());
         let fleet = Fleet::new(&outside, machines, Box::new(stack.clone()));
         let scene = Scene { fleet: fleet.clone(), stack };
@@ -45,11 +53,11 @@ fn play<F: Future<Output = ()> + Send + 'static>(
 }
 
 impl Scene {
-    async fn run(&self, script: &str) {
+    pub async fn run(&self, script: &str) {
         self.fleet.insist(script, || self.stack.run_script(&self.fleet, 0, script)).await;
     }
 
-    async fn forget(&self, machine: usize) {
+    pub async fn forget(&self, machine: usize) {
         self.fleet.redundancy.set_forgotten(self.fleet.id(machine), true);
         let forget = || async {
             let name = machine.to_string();
@@ -58,7 +66,7 @@ impl Scene {
         self.fleet.insist("forget", forget).await;
     }
 
-    async fn repair(&self) {
+    pub async fn repair(&self) {
         self.fleet.insist("repair", || self.stack.repair(&self.fleet, 0)).await;
     }
 
@@ -97,7 +105,7 @@ impl Scene {
         hosted
     }
 
-    async fn holders(&self, partition: PartitionId) -> Vec<usize> {
+    pub async fn holders(&self, partition: PartitionId) -> Vec<usize> {
         let voters = self.fleet.insist("find a leader", || voters_of(&self.fleet, partition)).await;
         voters.into_iter().map(Fleet::machine_named_in).collect()
     }
@@ -428,98 +436,6 @@ fn of_two_replicas_with_the_same_log_only_one_goes_on_however_long_that_takes() 
 }
 
 #[test]
-fn a_forgotten_replica_that_returns_once_its_partition_has_been_dropped_is_set_aside() {
-    for restarts in [false, true] {
-        play(3, move |scene: Scene| async move {
-            let (fleet, home) = (&*scene.fleet, scene.stack.partitions(0)[0]);
-            fleet.outside.sleep(REST).await;
-            fleet.crash(0);
-            scene.run("CREATE TABLE lost (a int)").await;
-            fleet.crash(2);
-            let links = [(0, 1), (1, 0)].into_iter();
-            links.clone().for_each(|(from, to)| fleet.wires.cut(from, to));
-            if restarts {
-                fleet.crash(1);
-            }
-            fleet.start(0);
-            fleet.outside.sleep(REST).await;
-            let control = scene.stack.listing.nodes.lock()[&0].control.clone();
-            for machine in [1, 2] {
-                fleet.redundancy.set_forgotten(fleet.id(machine), true);
-                let control = control.clone();
-                let forget = async move { control.forget(&machine.to_string()).await };
-                fleet.on(0, |_| forget).await.unwrap().unwrap();
-            }
-            let drop = async || {
-                let control = control.clone();
-                let drop = async move { control.purge_database(&Scope::Operator, &name(0)).await };
-                fleet.on(0, |_| drop).await?.ok()
-            };
-            fleet.insist("drop a tenant", drop).await;
-            fleet.outside.sleep(REST).await;
-
-            fleet.redundancy.set_forgotten(fleet.id(1), false);
-            links.for_each(|(from, to)| fleet.wires.mend(from, to));
-            if restarts {
-                fleet.start(1);
-            }
-            let is_erased = async || fleet.hosted(1).await.filter(|it| !it.contains(&home));
-            fleet.insist("erase the replica", is_erased).await;
-            let has_table = |file: &Vec<u8>| file.windows(4).any(|it| it == b"lost");
-            assert!(fleet.node(1).unwrap().store.files_set_aside().iter().any(has_table));
-        });
-    }
-}
-
-#[test]
-fn a_forgotten_replica_of_a_dropped_partition_outlasts_the_silence_of_its_last_holder() {
-    play(6, async |scene: Scene| {
-        let (fleet, stack) = (&*scene.fleet, &scene.stack);
-        let (home, directory) = (stack.partitions(0)[0], scene.holders(PartitionId::ROOT).await);
-        let holders = scene.holders(home).await;
-        assert!(holders.iter().all(|it| !directory.contains(it)));
-        let (last, forgotten) = (holders[0], [holders[1], holders[2]]);
-        fleet.outside.sleep(REST).await;
-        fleet.crash(last);
-        scene.run("CREATE TABLE lost (a int)").await;
-        forgotten.into_iter().for_each(|machine| fleet.crash(machine));
-        fleet.start(last);
-        fleet.outside.sleep(REST).await;
-        for machine in forgotten {
-            scene.forget(machine).await;
-        }
-        // So that most of the directory's nodes never hear of the leap, and can stay.
-        let leader = fleet.leader_of(PartitionId::ROOT).unwrap().0;
-        let links = directory.iter().filter(|&&it| it != leader);
-        let links = Vec::from_iter(links.flat_map(|&it| [(it, last), (last, it)]));
-        links.iter().for_each(|&(from, to)| fleet.wires.cut(from, to));
-        let control = stack.listing.nodes.lock()[&leader].control.clone();
-        let drop = async || {
-            let control = control.clone();
-            let drop = async move { control.purge_database(&Scope::Operator, &name(0)).await };
-            fleet.on(leader, |_| drop).await?.ok()
-        };
-        fleet.insist("drop a tenant", drop).await;
-        fleet.outside.sleep(REST).await;
-
-        [last, leader].into_iter().for_each(|machine| fleet.crash(machine));
-        links.iter().for_each(|&(from, to)| fleet.wires.mend(from, to));
-        for machine in forgotten {
-            fleet.redundancy.set_forgotten(fleet.id(machine), false);
-            fleet.start(machine);
-        }
-        fleet.outside.sleep(REST * 10).await;
-        [last, leader].into_iter().for_each(|machine| fleet.start(machine));
-        for machine in forgotten {
-            let is_erased = async || fleet.hosted(machine).await.filter(|it| !it.contains(&home));
-            fleet.insist("erase the replica", is_erased).await;
-            let has_table = |file: &Vec<u8>| file.windows(4).any(|it| it == b"lost");
-            assert!(fleet.node(machine).unwrap().store.files_set_aside().iter().any(has_table));
-        }
-    });
-}
-
-#[test]
 fn the_last_replica_goes_on_though_it_missed_the_whole_of_a_move() {
     for (restarts, pause) in [(true, REST), (false, REST), (true, Duration::from_secs(2))] {
         play(6, move |scene: Scene| async move {
@@ -558,49 +474,6 @@ fn the_last_replica_goes_on_though_it_missed_the_whole_of_a_move() {
             assert!(fleet.outside.now() - forgotten_at < Duration::from_secs(10));
         });
     }
-}
-
-/// A directory that has been salvaged cannot tell an earlier drop from a record that it has lost.
-#[test]
-fn a_replica_that_no_record_lists_does_not_keep_the_last_node_from_being_up() {
-    play(3, async |scene: Scene| {
-        let (fleet, stack) = (&*scene.fleet, &scene.stack);
-        let dropped = stack.partitions(0)[0];
-        scene.run("CREATE TABLE t (a int)").await;
-        // A replica that shares its partition with a node that was once forgotten outlasts a drop
-        // for as long as any node is silent (ASIDE-5).
-        fleet.crash(0);
-        scene.forget(0).await;
-        fleet.redundancy.set_forgotten(fleet.id(0), false);
-        fleet.start(0);
-        scene.repair().await;
-        fleet.outside.sleep(REST).await;
-        fleet.crash(2);
-        fleet.outside.sleep(REST).await;
-        fleet.insist("drop a tenant", || stack.drop_tenant(fleet, 0)).await;
-        fleet.outside.sleep(REST).await;
-        fleet.crash(0);
-        assert!(fleet.hosted(1).await.unwrap().contains(&dropped));
-        fleet.outside.sleep(REST).await;
-        for machine in [2, 0] {
-            scene.forget(machine).await;
-        }
-        for machine in [2, 0] {
-            fleet.wipe(machine);
-            fleet.start(machine);
-        }
-        fleet.outside.sleep(REST * 5).await;
-
-        let is_up = async || {
-            let control = stack.listing.nodes.lock()[&1].control.clone();
-            let status = fleet.on(1, |_| async move { control.node_status().await });
-            status.await?.up.then_some(())
-        };
-        fleet.insist("be up", is_up).await;
-        fleet.crash(1);
-        fleet.start(1);
-        fleet.insist("be up again", is_up).await;
-    });
 }
 
 #[test]

@@ -80,6 +80,18 @@ impl Store for Thrifty<Arc<dyn Store>> {
         self.own.written_bytes()
     }
 
+    fn list_set_aside(&self) -> Result<std::collections::BTreeMap<String, u64>> {
+        self.own.list_set_aside()
+    }
+
+    fn read_set_aside(&self, name: &str) -> Result<Box<dyn std::io::Read>> {
+        self.own.read_set_aside(name)
+    }
+
+    fn remove_set_aside(&self, name: &str) -> Result<()> {
+        self.own.remove_set_aside(name)
+    }
+
     fn set_aside(&self, name: &str, fill: &mut rookery_storage::Fill<'_>) -> Result<()> {
         self.own.set_aside(name, fill)
     }

@@ -1,0 +1,124 @@
+//! What has become of a partition, for a node that holds a replica which its mirror does not give it.
+//!
+//! A directory can lose commits, so a row that is missing proves nothing. It records each purge and
+//! each retirement for good instead. `disposal.rs` has the rules by which nodes act on that.
+
+use std::collections::BTreeSet;
+
+use rookery_kv::IndexId;
+use rookery_layout::{PartitionId, TenantNonce};
+use rookery_runtime::format::Format;
+use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
+
+use super::DirectoryLeader;
+use super::rows::{Rows, SHARED, SUBJECTS};
+use crate::Result;
+use crate::node_sync::PATIENCE;
+use crate::record::{TenantRecord, Version};
+
+/// From a partition to its [`Fate`], if it was purged or retired here.
+const ENDED: IndexId = IndexId(SUBJECTS.0 + 80);
+/// The nonces of the tenants that were purged here. They also tell of partitions that those had left before.
+const PURGED: IndexId = IndexId(SUBJECTS.0 + 81);
+
+/// Where cells differ, the greatest counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fate {
+    Unknown,
+    /// Its tenant has left it, and goes on.
+    Retired,
+    Purged,
+    /// No record lists it, but its tenant's layout may have rows in it, as when a split's record was lost.
+    InUse,
+    Listed,
+}
+
+/// A partition, and the tenant that a replica of it is bound to.
+pub type Stranger = (PartitionId, Option<TenantNonce>);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Verdicts {
+    /// In the order of the question.
+    pub fates: Vec<Fate>,
+    /// Later than every change that this directory knows.
+    pub as_of: Version,
+}
+
+impl DirectoryLeader {
+    pub(super) async fn fates(&self, strangers: Vec<Stranger>) -> Result<Verdicts> {
+        // P1. Once it has had these locks, each creation has been recorded or has failed for good.
+        let mut rows = Rows::locking(&self.leader).await?;
+        for &(partition, _) in &strangers {
+            rows.has_partition(partition).await?;
+        }
+        let as_of = Version(rows.draw()?);
+        rows.conclude(Ok(())).await?;
+        let mirror = &self.agent().mirror;
+        mirror.catch_up(PATIENCE).await?;
+        // The mirror is read first, so a removal that it shows is in the rows.
+        let tenants = [mirror.tenants(), mirror.departures()].concat();
+        let (mut rows, mut fates) = (Rows::snapshot(&self.leader)?, Vec::new());
+        let listed = tenants.iter().flat_map(|it| &it.partitions).map(|it| it.id);
+        let listed = BTreeSet::from_iter(listed);
+        for (partition, nonce) in strangers {
+            let tenant = || tenants.iter().find(|it| Some(it.verifier.nonce()) == nonce);
+            fates.push(if listed.contains(&partition) {
+                Fate::Listed
+            } else {
+                self.fate_of_unlisted(&mut rows, (partition, nonce), tenant().map(|it| &**it))
+                    .await?
+            });
+        }
+        rows.conclude(Ok(Verdicts { fates, as_of })).await
+    }
+
+    async fn fate_of_unlisted(
+        &self,
+        rows: &mut Rows,
+        (partition, nonce): Stranger,
+        tenant: Option<&TenantRecord>,
+    ) -> Result<Fate> {
+        if let (Some(nonce), None) = (nonce, tenant)
+            && rows.get::<()>(PURGED, &nonce.0, SHARED).await?.is_some()
+        {
+            return Ok(Fate::Purged);
+        }
+        Ok(match (rows.get(ENDED, &partition.0.to_be_bytes(), SHARED).await?, tenant) {
+            (Some(fate), _) => fate,
+            (None, Some(tenant)) if !self.has_left(tenant, partition, &OnceCell::new()).await => {
+                Fate::InUse
+            }
+            (None, _) => Fate::Unknown,
+        })
+    }
+
+    pub(super) async fn record_purge(&self, rows: &mut Rows, record: &TenantRecord) -> Result<()> {
+        if self.agent().records_fates() {
+            rows.set(PURGED, &record.verifier.nonce().0, Some(&())).await?;
+        }
+        for partition in &record.partitions {
+            self.record_end(rows, partition.id, Fate::Purged).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn record_end(
+        &self,
+        rows: &mut Rows,
+        partition: PartitionId,
+        fate: Fate,
+    ) -> Result<()> {
+        if self.agent().records_fates() {
+            rows.set(ENDED, &partition.0.to_be_bytes(), Some(&fate)).await?;
+        }
+        Ok(())
+    }
+}
+
+impl crate::agent::Agent {
+    /// The mirror knows the format a moment before the cluster takes it up.
+    pub fn records_fates(&self) -> bool {
+        self.cluster.format().max(self.mirror.read().fleet_settings.format) >= Format::FIVE
+    }
+}

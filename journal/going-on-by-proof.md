@@ -51,7 +51,7 @@ A, B and C hold a partition, and D holds none of it. C is down. In the first run
 go on to commit, and restart on the copies, while D, which heard their later stamps, does not answer. A, B and C cannot tell the runs apart for as long as D is silent. The first has lost one node for good and crashed the rest,
 which [the README](../README.md) promises to outlast without a person. So they serve after some bounded time, and the second run keeps D silent for longer than that. A longer wait for D would only move that limit.
 
-When D does speak, the commit is on no disk, and clients may have read and written without it. D could then cause an alert. That would save no commit, and is not built.
+When D does speak, the commit is on no disk, and clients may have read and written without it. That saves no commit, but it [raises an alert](a-cell-that-is-given-up-stays-out.md#the-bystanders-alert).
 
 ### A cluster that returns to the disks that it left
 In the first run all nodes are killed, stay down for a day, and start again. In the second their disks are copied during that day, the copies commit on other machines and are stopped, and then the same nodes start again.

@@ -7,7 +7,7 @@
 **Fix.** Before a cell that was given up is listed again, it has the root revoke each token whose removal is in its own feed (LOSS-7 in `control/src/directory/root/losses.rs`).
 The feed kept a removal for only an hour. It now keeps a token's for as long as a root has silent cells, or a cell is not listed.
 
-**What is open.** The heir's cells obey the token until they meet the former root ([a script](../../tests/known-issues/control/heir_obeys_a_token_that_a_former_root_has_revoked.py) shows it), and between the copy and the repeat it works in that cell too.
+**What is open.** The heir's cells obey the token until they meet the former root (a script shows it), and between the copy and the repeat it works in that cell too.
 The former root cannot tell that it was succeeded from the others being down. To refuse a revocation whenever no other cell answers would stop a fleet of two cells from revoking a token while one is down.
 Other fleet-wide changes [are now refused](former-root-obeyed-a-revoked-token.md) there. A database that was created there stays, under another name if its own was taken.
 

@@ -9,7 +9,7 @@ A token that was issued there was gone once the cells had met, and so would a qu
 It asks at every call, so no clock and no restart has to be noticed. One answer is enough, and if that cell's directory is down, any of its nodes gives it from its mirror. Cells that were given up are not asked.
 A revocation and `fleet forget` do not wait for it, nor does anything else that is done with the token of `rookery init` and changes no fleet-wide record.
 
-**What is open.** The cell that answers may know of no heir either: it was forgotten too ([a script](../../tests/known-issues/control/two_forgotten_cells_let_a_revoked_token_read.py) shows that), or it missed the succession ([another](../../tests/known-issues/control/node_that_missed_a_succession_vouches_for_the_former_root.py)).
+**What is open.** The cell that answers may know of no heir either: it was forgotten too (a script shows that), or it missed the succession (another).
 Only every cell's word would rule that out, and then no issued token would work while any one cell is down. A change with such a token [now needs it](revoked-token-dropped-a-database.md), and a read does not. A former root still acknowledges [a revocation](former-root-lost-a-revocation.md), and lists tokens and quotas as it last knew them to the token of `rookery init`.
 
 **Test.** `a_former_root_that_reaches_no_other_cell_obeys_no_issued_token_and_acknowledges_no_change`, for a root that was down, paused or cut off, and

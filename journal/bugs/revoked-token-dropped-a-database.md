@@ -27,7 +27,7 @@ The arguments below hold, but only against what must be answered while a cell is
 
 ## What is left
 In the same two cases the revoked token can still read through the API: names, figures, the audit log, and sessions with their queries
-([one script](../../tests/known-issues/control/two_forgotten_cells_let_a_revoked_token_read.py), [another](../../tests/known-issues/control/node_that_missed_a_succession_vouches_for_the_former_root.py)).
+(one script, another).
 And a token, quota or suspension that is set there with the token of `rookery init` is acknowledged, and undone when the cells meet.
 
 Take three cells, and two runs in which the first two restart and hear nothing from the third. In one the third is down. In the other it has forgotten them, become the root and revoked a token,

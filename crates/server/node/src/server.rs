@@ -20,14 +20,14 @@ use rookery_runtime::{Network, NodeId, NodeInfo, ServiceId, SharedEnv};
 use rookery_storage::{Error, Log, Reserve, Scrubber, Storage, StorageOptions, Store};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use crate::api::Api;
 use crate::backup_store::ObjectVault;
 use crate::cluster_identity::ClusterIdentity;
 use crate::credentials::Credentials;
-use crate::data_dir::{DataDir, Opened};
+use crate::data_dir::{DataDir, Fate, Opened};
 use crate::dns::{self, NameServer, Readers};
 use crate::env::ServerEnv;
 use crate::latency::Latency;
@@ -160,7 +160,8 @@ impl Server {
         let node = &reception.node;
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
-        tokio::spawn(remember_peers(network.clone(), directory.clone()));
+        let remembering = tokio::spawn(remember_peers(network.clone(), directory.clone()));
+        let expulsion = await_expulsion(node, network.clone(), &directory, remembering);
         tokio::spawn(sweep_caches(node.cluster.env().clone()));
         let (damage, store_failure) = watch_store(scrubber.clone());
         let failure = async {
@@ -195,6 +196,7 @@ impl Server {
                 process::exit_at_once(1)
             }
             Err(error) = relief => return Err(error),
+            Err(error) = expulsion => return Err(error),
             () = leaving => {}
             Err(error) = own.serve(reception.clone()) => return Err(error),
             Err(error) = serve_shared => return Err(error),
@@ -384,6 +386,23 @@ async fn await_relief(
     let prospect = node.control.await_relief().await;
     damage::start_over(directory, &damage, prospect, disk_bytes)
         .context("cannot mark the data directory as damaged")
+}
+
+/// Starts over as a new node, if this one's cell was given up. Its seeds may all be of that cell.
+async fn await_expulsion(
+    node: &Node,
+    network: Arc<TcpNetwork>,
+    directory: &DataDir,
+    remembering: JoinHandle<()>,
+) -> Result<Infallible> {
+    let contacts = node.control.await_expulsion().await;
+    remembering.abort();
+    _ = remembering.await;
+    let own = network.linked().into_iter().filter(|it| it.id == network.me());
+    let addresses = Addresses::of_peers(own.chain(contacts).map(|it| it.address).collect());
+    directory.remember_peers(&addresses).context("cannot remember the addresses of the fleet")?;
+    directory.condemn("its cell was given up", Fate::Kept).context("cannot give its files up")?;
+    process::start_over()
 }
 
 /// The first resolves if the store turns out to be damaged, and the second if it fails otherwise.

@@ -368,7 +368,11 @@ impl Agent {
     /// What the directory counts on this node for, and its replicas cannot know of.
     async fn unmet_duty(&self) -> Option<String> {
         let (me, roster) = (self.me(), self.roster());
-        if me.cell.is_none() && self.joining.is_queued() {
+        if self.is_expelled() {
+            return Some(
+                "a new start, since its cell was given up. That needs format 5 in the fleet".into(),
+            );
+        } else if me.cell.is_none() && self.joining.is_queued() {
             return Some("more nodes, in other zones, to form a new cell with".into());
         } else if !self.mirror.has_caught_up() || !roster.contains(&me) {
             return Some("the directory".into());

@@ -98,9 +98,13 @@ impl Error {
         Error::Unavailable(format!("cell {cell} does not answer; see `rookery fleet status`"))
     }
 
+    pub(crate) fn given_up(cell: CellId) -> Error {
+        Error::Refused(format!("cell {cell} has been given up, and stays out of the fleet"))
+    }
+
     pub(crate) fn former_root() -> Error {
         Error::Moved(
-            "another cell has become the root, and this one is about to follow it; try again"
+            "another cell has become the root; try again, at a node of another cell if this lasts"
                 .into(),
         )
     }

@@ -25,6 +25,8 @@ pub enum Keyspace {
     CellAssignment = 9,
     /// The contacts of other cells that have answered since they were forgotten.
     Returners = 12,
+    /// The contacts of the root that has said that this node's cell is given up.
+    Expulsion = 16,
 }
 
 impl Keyspace {

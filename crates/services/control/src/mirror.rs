@@ -49,6 +49,7 @@ pub struct Mirror {
     state: NestedLock<State>,
     generation: AtomicU64,
     has_caught_up: AtomicBool,
+    is_following: AtomicBool,
     /// Whether it may still be just what this run found on the disk.
     is_unchecked: AtomicBool,
     waiters: mpsc::Sender<oneshot::Sender<Result<()>>>,
@@ -234,6 +235,7 @@ impl Mirror {
             state: NestedLock::new(state),
             generation: AtomicU64::new(0),
             has_caught_up: AtomicBool::new(false),
+            is_following: AtomicBool::new(false),
             is_unchecked: AtomicBool::new(cursor != Version::default()),
             waiters,
             unflushed: Notify::new(),
@@ -338,6 +340,11 @@ impl Mirror {
         self.has_caught_up.load(Ordering::Acquire)
     }
 
+    /// Whether the directory answered when it was last asked for changes.
+    pub fn is_following(&self) -> bool {
+        self.is_following.load(Ordering::Acquire)
+    }
+
     /// Returns once the mirror is as recent as the directory, or as those of the peers that answer.
     pub async fn await_checked(&self, patience: Duration) -> Result<()> {
         let (env, is_unchecked) =
@@ -394,6 +401,7 @@ impl Mirror {
         let mut waiters = Vec::new();
         while queue.recv_many(&mut waiters, WAITERS_MAX).await > 0 {
             let outcome = self.fetch().await;
+            self.is_following.store(outcome.is_ok(), Ordering::Release);
             match outcome {
                 Ok(()) => {
                     self.has_caught_up.store(true, Ordering::Release);

@@ -39,6 +39,9 @@ pub async fn run(agent: Arc<Agent>) {
             tracing::warn!(%error, "could not record that a forgotten node is back");
         }
         agent.follow_format().await;
+        if agent.is_expelled() {
+            return;
+        }
         if agent.may_hold_alone.swap(false, Ordering::Relaxed)
             && agent.report_salvaged().await.is_err()
         {

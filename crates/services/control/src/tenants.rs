@@ -66,7 +66,7 @@ pub struct Tenants {
 struct RemoteTenants {
     sightings: BTreeMap<String, (Moment, Arc<Sighting>)>,
     renewing: BTreeSet<TenantId>,
-    /// Each with the name under which it was missed. One whose cell was given up may be back, and renamed.
+    /// Each with the name under which it was missed. It may be found again, or under another.
     dropped: BTreeMap<TenantId, String>,
 }
 
@@ -86,6 +86,7 @@ impl Tenants {
     async fn find(self: &Arc<Self>, name: &str, user: &str) -> Result<Option<Tenant>> {
         self.agent.mirror.await_checked(DIRECTORY_PATIENCE).await?;
         self.agent.await_missed_news().await;
+        self.agent.refuse_if_expelled()?;
         let is_theirs = |tenant: &Tenant| tenant.user == user;
         let mirrored = || self.mirrored(name).filter(is_theirs);
         if let Some(tenant) = mirrored() {

@@ -239,6 +239,46 @@ fn databases_are_created_and_listed_once_the_first_cell_is_lost_and_forgotten() 
 }
 
 #[test]
+fn the_machines_of_a_forgotten_cell_return_as_new_nodes_and_its_database_is_restored_from_them() {
+    let cluster = Cluster::start_with("--nodes 3 --cell-nodes 3");
+    sql(&cluster.create("shop"), "CREATE TABLE t AS SELECT generate_series(1, 1000) AS n");
+    let id = text(&cluster.json("db show shop")["id"]);
+    cluster.run("local add --nodes 3");
+    let (first, heir) = ([0, 1, 2], 3);
+    let ask = |words: &str| {
+        let output = through(&cluster, heir, &format!("{words} --json")).output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).ok()
+    };
+    first.iter().for_each(|&node| cluster.kill(node));
+    eventually("an heir", || {
+        forget_all(&cluster, heir, &first);
+        ask("token list")
+    });
+
+    first.iter().for_each(|&node| cluster.restart(node));
+    eventually("a new cell", || {
+        let nodes = ask("fleet status")?["nodes"].as_array()?.clone();
+        let is_new = |node: &&Value| node["cell"].as_u64() > Some(1) && node["up"] == true;
+        (nodes.iter().filter(is_new).count() == 3).then_some(())
+    });
+    assert_eq!(eventually("the list", || ask("db list")), Value::Array(Vec::new()));
+    assert!(first.iter().all(|&node| cluster.data_dir(node).join("set-aside-1/store").exists()));
+    eventually("its name", || {
+        ask("fleet audit shop")?
+            .to_string()
+            .contains(&format!("{id} was database shop"))
+            .then_some(())
+    });
+    let file = eventually("its files", || {
+        let files = ask("fleet set-aside list")?["replicas"].as_array()?.clone();
+        files.into_iter().find(|file| file["database_id"] == *id)
+    });
+    let restore = format!("fleet set-aside restore shop --from {}", text(&file["id"]));
+    let url = success(&mut through(&cluster, heir, &restore));
+    assert_eq!(sql(&cluster.url_at(&url, first[0]), "SELECT count(*) FROM t"), "1000");
+}
+
+#[test]
 fn a_first_cell_that_was_forgotten_and_is_back_alone_obeys_no_revoked_token_and_issues_none() {
     let cluster = Cluster::start_with("--nodes 3 --cell-nodes 3");
     cluster.create("shop");

@@ -196,7 +196,7 @@ impl Control {
                 Error::NotFound("no token has that id; `rookery token list` shows them".into())
             })?;
         let about = summary(&record);
-        // A former root passes it on to its heir (LOSS-7).
+        // It must not wait for another cell. A former root names those that follow its heir as not told.
         Ok(self.change_unconfirmed::<()>(&Request::RevokeToken(record)).await?.with(about))
     }
 

@@ -75,6 +75,7 @@ impl Control {
     /// replica of its own, only to know the tenants and to reach their nodes.
     pub async fn check_readiness(&self) -> Result<()> {
         self.check_health().await?;
+        self.agent.refuse_if_expelled()?;
         let (linked, mirror) = (self.agent.linked(), self.mirror.read());
         let all: usize = mirror.load.values().sum();
         let reached: usize = linked.iter().filter_map(|node| mirror.load.get(node)).sum();

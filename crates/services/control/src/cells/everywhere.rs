@@ -26,6 +26,7 @@ impl Control {
 
     /// Until then it would take the fleet for one cell, and itself for a node of that (R6).
     pub(crate) async fn await_roster(&self) -> Result<()> {
+        self.agent.refuse_if_expelled()?;
         let env = self.cluster.env();
         let has_roster = || self.cell().is_some() && !self.mirror.read().members.is_empty();
         if has_roster() {

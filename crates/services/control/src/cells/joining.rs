@@ -14,6 +14,7 @@ use rookery_runtime::{CellId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
 use super::CellRequest;
+use super::expulsion::Expulsion;
 use crate::agent::Agent;
 use crate::directory::RootRequest;
 use crate::local_state::{Keyspace, LocalState};
@@ -47,6 +48,7 @@ pub struct Joining {
     settling: tokio::sync::Mutex<()>,
     /// The root has said that it must wait.
     is_queued: AtomicBool,
+    pub(super) expulsion: Expulsion,
 }
 
 impl Joining {
@@ -62,7 +64,8 @@ impl Joining {
             cluster.network().settle(cell.id, if is_new { &cell.contacts } else { &[] });
         }
         let (settling, is_queued) = Default::default();
-        Ok(Joining { cell_nodes, berth: Mutex::new(berth), settling, is_queued })
+        let expulsion = Expulsion::new(local_state)?;
+        Ok(Joining { cell_nodes, berth: Mutex::new(berth), settling, is_queued, expulsion })
     }
 
     /// A new node takes the root for the first cell's until its mirror has a `succession`.
@@ -109,6 +112,9 @@ impl Agent {
     }
 
     pub(super) async fn sponsor(&self, node: NodeInfo) -> Result<Option<CellAssignment>> {
+        // The node may be one that has just left this cell, since that was given up.
+        self.ask_if_expelled().await?;
+        self.refuse_if_expelled()?;
         let Some(id) = self.cell().filter(|_| self.recognizes(&node.name)) else {
             return self.ask_root(RootRequest::Admit(node), PATIENCE).await;
         };

@@ -3,7 +3,8 @@
 //! A cell is a cluster of about a hundred nodes, with a directory of its own. The first cell's
 //! directory is also the *root*, which knows the cell of each machine and of each tenant's name, and
 //! a few *contacts* in every cell. A node mirrors its own cell and those contacts, and nothing else.
-//! If the root's cell is lost for good, another's directory succeeds it.
+//! If the root's cell is lost for good, another's directory succeeds it. The nodes of a cell that was
+//! given up can only leave it (`expulsion`).
 //!
 //! A new node asks for a cell (`joining`). Whatever one cell wants of another is an `cell_rpc`, which
 //! any of the other's contacts runs. That is how a tenant is found (`search`), and how the calls of
@@ -14,6 +15,7 @@
 
 mod cell_rpc;
 mod everywhere;
+mod expulsion;
 mod joining;
 mod search;
 mod visitors;
@@ -84,7 +86,7 @@ impl Agent {
         !contacts.is_empty()
     }
 
-    /// Or a cell that has come back would be given up again, and passed over, as soon as it was silent.
+    /// For a cell that is back before all its contacts were forgotten. It must not be given up for the rest alone.
     async fn look_for_returners(self: &Arc<Self>) {
         for contact in self.other_cells().into_iter().flat_map(|cell| self.contacts(cell)) {
             if self.is_contact_forgotten(contact.id).await {

@@ -49,6 +49,7 @@ impl Agent {
     /// that has been dropped is found too.
     pub(super) async fn find(&self, name: &str, id: Option<TenantId>) -> Result<Option<Sighting>> {
         self.await_missed_news().await;
+        self.refuse_if_expelled()?;
         // A client is told that a tenant which is being restored does not exist, and it may be done.
         let is_expected = |it: &Sighting| Some(it.record.id) == id && !it.record.is_restoring();
         if let Some(sighting) = self.sight(name).filter(is_expected) {
@@ -83,6 +84,8 @@ impl Agent {
     ) -> Result<Option<Sighting>> {
         let (env, mut search) = (self.cluster.env(), Search { agent: self, name, id, trace: None });
         let deadline = env.now() + patience;
+        // LOSS-2. The nodes of a cell that was given up may still answer.
+        let last_seen = last_seen.filter(|seen| self.cells().contains(&seen.cell));
         if let Some(found) = search.guess(last_seen).await {
             return Ok(Some(found));
         }

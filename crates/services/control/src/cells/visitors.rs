@@ -36,6 +36,7 @@ impl Agent {
         let (mut kept, mut rounds_left) = (Nodes::new(), 0_u32);
         loop {
             self.cluster.env().sleep(ROUND_PAUSE).await;
+            self.look_for_expulsion();
             if self.is_alone() || self.cell().is_none() || self.mirror.read().members.is_empty() {
                 continue;
             }

@@ -11,7 +11,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::future::join_all;
 use rookery_kv::{IndexId, KeyRange};
 use rookery_layout::TenantId;
-use rookery_runtime::NodeId;
 use rookery_transaction::Leader;
 
 use super::DirectoryLeader;
@@ -60,11 +59,6 @@ impl Deref for Authority {
 }
 
 impl PendingOrder {
-    /// The one at which its call is open.
-    pub fn node(&self) -> NodeId {
-        self.order.call.node.id
-    }
-
     /// ORDER-2, ORDER-3. Says whether `rows`, which have `subject` locked, are to commit. They are not
     /// if another copy of the order has.
     pub async fn admit(&self, rows: &mut Rows, subject: &[u8]) -> Result<bool> {

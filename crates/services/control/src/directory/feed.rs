@@ -16,7 +16,7 @@ use super::DirectoryLeader;
 use super::precedence::Instant;
 use super::rows::Rows;
 use crate::Result;
-use crate::record::{Change, Subject, Version};
+use crate::record::{Change, Version};
 
 /// How long a mirror's request for news is kept waiting when there is none.
 pub const NEWS_WAIT: Duration = Duration::from_secs(10);
@@ -133,12 +133,8 @@ impl DirectoryLeader {
     /// Forgets old removals, the last trace of a dropped tenant.
     pub(super) async fn trim_feed(&self) -> Result<()> {
         let expiry = self.cluster().env().wall_clock() - REMOVAL_LIFETIME;
-        let keeps_revocations = self.may_have_to_rejoin();
-        let is_expired = |change: &Change| match change {
-            Change::Removed { subject: Subject::Token { .. }, .. } if keeps_revocations => false,
-            Change::Removed { at, .. } => *at < expiry,
-            _ => false,
-        };
+        let is_expired =
+            |change: &Change| matches!(change, Change::Removed { at, .. } if *at < expiry);
         let mut after = Version::default();
         loop {
             let entries =

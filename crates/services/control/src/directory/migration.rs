@@ -25,7 +25,7 @@ use rookery_runtime::{CellId, NodeId, NodeInfo, UnixMicros};
 use serde::{Deserialize, Serialize};
 
 use super::root::OwnershipChange;
-use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS, Single};
+use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
 use super::watching::Ledger;
 use super::{DirectoryLeader, NameOwnership, Request, RootRequest};
 use crate::node_sync::PATIENCE;
@@ -161,12 +161,11 @@ impl DirectoryLeader {
             return Ok(());
         };
         let (agent, name) = (self.agent(), record.name.to_string());
-        let no_turn = self.directory.rejoining.read().await;
-        if self.outlives(to.cell).await? {
+        if agent.is_given_up(to.cell).await? {
             return self.call_off_passage(&record).await;
         }
-        drop(no_turn);
-        self.make_offer(&record, to.cell).await?;
+        let adopt = Request::Adopt(Box::new(self.pack_luggage(&record).await?));
+        agent.ask_directory::<()>(to.cell, &adopt, PATIENCE).await?;
         let (mut is_deeded, mut pause) = (false, PAUSE_MIN);
         loop {
             let enquiry = Enquiry { name: name.clone(), id: record.id, offer: *offer, is_deeded };
@@ -188,26 +187,11 @@ impl DirectoryLeader {
         }
     }
 
-    pub(super) async fn make_offer(&self, record: &TenantRecord, to: CellId) -> Result<()> {
-        let adopt = Request::Adopt(Box::new(self.pack_luggage(record).await?));
-        self.agent().ask_directory(to, &adopt, PATIENCE).await
-    }
-
-    pub(super) async fn is_offered(&self, name: &str, asked: NameOwnership) -> Result<bool> {
-        let mut rows = Rows::locking(&self.leader).await?;
-        let migration = rows.record(name).await?.and_then(|record| record.migration).map(|it| *it);
-        let is_offered =
-            matches!(migration, Some(CellMigration::Leaving { offer, .. }) if offer == asked);
-        rows.conclude(Ok(is_offered)).await
-    }
-
     pub(super) async fn close_file(&self, left: &TenantRecord, was_dropped: bool) -> Result<()> {
         let mut rows = Rows::locking(&self.leader).await?;
         let is_same = |now: &TenantRecord| now.id == left.id && now.migration == left.migration;
-        let Some(now) = rows.record(&left.name).await?.filter(is_same) else { return Ok(()) };
-        // LOSS-5. It may have partitions by now that the other cell has not heard of.
-        if now.schemes_ordered != left.schemes_ordered {
-            return Err(Error::Unavailable(Error::busy(&left.name).to_string()));
+        if rows.record(&left.name).await?.filter(is_same).is_none() {
+            return Ok(());
         }
         rows.take_ledger(left.id).await?;
         if was_dropped {
@@ -280,25 +264,14 @@ impl DirectoryLeader {
         if arrivals.stamps.get(&offer.cell).is_some_and(|&stamp| stamp >= offer.stamp) {
             return rows.conclude(Ok(())).await;
         }
-        let has_seen_return = rows.single::<()>(Single::HasReturned).await?.is_some();
-        if has_seen_return {
-            self.agent().mirror.catch_up(PATIENCE).await?;
-        }
-        // LOSS-8.
+        // LOSS-2. The name or the tenant may be another cell's by now.
         if self.agent().is_given_up(offer.cell).await? {
-            return Err(Error::Refused(format!("cell {} has been given up", offer.cell)));
+            return Err(Error::given_up(offer.cell));
         } else if namesake.is_some_and(|it| it.id != record.id) {
             // That one has left and been dropped, which this directory is about to hear.
             return Err(Error::Unavailable(
                 "an earlier tenant of that name is still leaving".into(),
             ));
-        }
-        // LOSS-6.
-        if has_seen_return {
-            let check = Request::IsOffered { name: record.name.to_string(), offer };
-            if !self.agent().ask_directory::<bool>(offer.cell, &check, PATIENCE).await? {
-                return Err(Error::Refused("the passage has been called off".into()));
-            }
         }
         arrivals.stamps.insert(offer.cell, offer.stamp);
         arrivals.latest_at = self.cluster().env().wall_clock();

@@ -150,11 +150,11 @@ pub enum Request {
     News(root_sync::Edition),
     /// `Holdings`
     Holdings,
-    /// `BTreeSet<TenantId>`: those of the `tenants` of a cell that was given up which this one has.
+    /// Only format 4 sends it, for a cell that was given up. It is refused (LOSS-2).
     Reclaim { returner: CellId, tenants: BTreeSet<TenantId> },
-    /// `()`, once this directory lists all the partitions that the tenant has in a cell that was given up.
+    /// Likewise.
     Surrender(Box<TenantRecord>),
-    /// `bool`: whether the tenant of this name is leaving by that offer.
+    /// Likewise.
     IsOffered { name: String, offer: NameOwnership },
     /// As the request says.
     Root(RootRequest),
@@ -361,8 +361,6 @@ pub struct Directory {
     recovered_in: tokio::sync::Mutex<u64>,
     /// Held while fleet-wide records are copied.
     copying: tokio::sync::Mutex<()>,
-    /// Owned in the cell's turn to return, and shared while the steward ends a passage alone (LOSS-10).
-    rejoining: tokio::sync::RwLock<()>,
     /// Held for the whole of an order to drain, so that orders take effect as they arrived.
     drain_order: tokio::sync::Mutex<()>,
     /// Replicas that were just placed on each node, and that the mirror may not count yet.
@@ -402,7 +400,6 @@ impl Directory {
             root: Mutex::default(),
             recovered_in: Default::default(),
             copying: Default::default(),
-            rejoining: Default::default(),
             drain_order: Default::default(),
             reserved,
             block: Default::default(),
@@ -488,9 +485,9 @@ impl Service {
             Copy(news) => reply(office.copy_from_root(news).await),
             News(copied) => reply(office.news_since(copied).await),
             Holdings => reply(office.holdings().await),
-            Reclaim { returner, tenants } => reply(office.reclaim(returner, tenants).await),
-            Surrender(record) => reply(office.take_partitions(&record).await),
-            IsOffered { name, offer } => reply(office.is_offered(&name, offer).await),
+            Reclaim { .. } | Surrender(_) | IsOffered { .. } => {
+                reply::<()>(Err(Error::Refused("upgrade the nodes of this cell too".into())))
+            }
             Succeed(lost) => reply(office.succeed(lost).await),
             Orphans(partitions) => reply(office.orphans(partitions).await),
             Salvaged { name, partition, survivor } => {

@@ -264,6 +264,7 @@ impl DirectoryLeader {
 
     async fn move_partition(self, name: Arc<str>, id: PartitionId) -> Result<()> {
         let Some((planned, wanted)) = self.record_intent(&name, id).await? else { return Ok(()) };
+        self.confirm_arrival(&name, &planned).await?;
         let insistence = self.insistence_of(&name, &wanted).await?;
         let holders = Vec::from_iter(planned.holders());
         // The leader may lack a fact that this node has, and a new plan would then be the same.

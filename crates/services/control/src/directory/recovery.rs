@@ -98,7 +98,7 @@ impl DirectoryLeader {
     }
 
     /// The names that the other cells list, as far as they answer.
-    pub(super) async fn names_abroad(&self) -> Holders {
+    async fn names_abroad(&self) -> Holders {
         holders(self.lists_abroad().await)
     }
 
@@ -298,7 +298,7 @@ impl DirectoryLeader {
     }
 
     /// Writes the rows that go with a record.
-    pub(super) async fn relist(&self, rows: &mut Rows, record: &TenantRecord) -> Result<()> {
+    async fn relist(&self, rows: &mut Rows, record: &TenantRecord) -> Result<()> {
         for partition in &record.partitions {
             rows.adopt_partition(partition.id).await?;
         }

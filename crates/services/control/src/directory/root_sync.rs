@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use rookery_packer::Demand;
+use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, NodeInfo, format};
 use serde::{Deserialize, Serialize};
 
 use super::root::Standing;
 use super::rows::{Rows, Single};
 use super::{DirectoryLeader, Request, RootRequest};
+use crate::agent::Agent;
 use crate::cells::CellRequest;
 use crate::node_sync::PATIENCE;
 use crate::placement::{Health, Node, REPLICAS};
@@ -52,24 +54,48 @@ pub struct News {
     records: Vec<Change>,
 }
 
+impl News {
+    pub(super) fn contacts_of_latest_root(all: impl Iterator<Item = News>) -> Vec<NodeInfo> {
+        let Some(latest) = all.max_by_key(|news| news.edition) else { return Vec::new() };
+        let contacts = latest.records.into_iter().find_map(|record| match record {
+            Change::Cell(cell) if cell.id == latest.edition.succession.root => Some(cell.contacts),
+            _ => None,
+        });
+        contacts.unwrap_or_default()
+    }
+}
+
+impl Agent {
+    /// The one that is in force in the cell of these nodes, or the first if none answers.
+    pub async fn format_at(&self, nodes: &[NodeInfo]) -> Format {
+        let cell_rpc = CellRequest::Directory(format::encode(&Request::News(Edition::default())));
+        let asks = nodes.iter().map(|it| self.send_errand::<Option<News>>(it, &cell_rpc, PATIENCE));
+        let records =
+            join_all(asks).await.into_iter().flatten().flatten().flat_map(|it| it.records);
+        let formats = records.filter_map(|record| match record {
+            Change::FleetSettings(settings) => Some(settings.format),
+            _ => None,
+        });
+        formats.max().unwrap_or(Format::FIRST)
+    }
+}
+
 impl DirectoryLeader {
     /// Runs until the term ends.
     pub(super) async fn liaise(&self) {
         loop {
             if !self.agent().is_alone() {
-                let reported = match self.report_to_root().await {
-                    Err(Error::Refused(_)) => self.rejoin().await,
-                    reported => reported,
-                };
-                if let Err(error) = reported {
-                    tracing::debug!(%error, "could not report to the root");
-                    self.seek_root().await;
+                match self.report_to_root().await {
+                    Ok(()) => {}
+                    // LOSS-2. The cell's nodes then see that the root's records leave it out.
+                    Err(Error::Refused(_)) => _ = self.seek_news(vec![self.agent().root()]).await,
+                    Err(error) => {
+                        tracing::debug!(%error, "could not report to the root");
+                        self.seek_root().await;
+                    }
                 }
                 if let Err(error) = self.review_departures().await {
                     tracing::debug!(%error, "could not learn which tenants have left");
-                }
-                if let Err(error) = self.end_arrivals_after_return().await {
-                    tracing::debug!(%error, "could not end a passage");
                 }
             }
             self.cluster().env().sleep(REPORT_PAUSE).await;

@@ -68,8 +68,7 @@ pub enum Single {
     Sites = 48,
     /// `bool`: whether some cell has yet to say, since a recovery, which tenants have gone there.
     IsUnreviewed = 40,
-    /// `()`, if the cell has ever come back after it was given up, or has seen another do so.
-    HasReturned = 56,
+    // A directory of format 4 may have a row at 56, which nothing reads.
 }
 
 pub const SHARED: Access = Access::read(ColumnSet::ALL);

@@ -433,7 +433,10 @@ impl Network for Handle {
     }
 
     fn settle(&self, cell: CellId, _: &[NodeInfo]) {
-        self.0.wires.state.lock().cells.entry(cell).or_default().insert(self.0.machine);
+        let cells = &mut self.0.wires.state.lock().cells;
+        // A machine whose cell was given up is dealt another.
+        cells.retain(|_, machines| !machines.remove(&self.0.machine) || !machines.is_empty());
+        cells.entry(cell).or_default().insert(self.0.machine);
         self.0.cell.store(cell.0, Relaxed);
     }
 

@@ -52,9 +52,9 @@ pub enum RootRequest {
     /// `Option<News>`, unless the records are those of `copied`.
     /// It is refused if the cell has been given up.
     Report { cell: CellRecord, standing: Standing, copied: Edition },
-    /// `()`. A cell that was given up is back (LOSS-2), and begins or ends its turn (LOSS-9).
+    /// Only format 4 sends it, and it is refused (LOSS-2).
     Return { cell: CellId, has_renamed: bool },
-    /// `bool`: whether that cell has been, and is not listed again yet.
+    /// `bool`: whether that cell has been given up.
     IsGivenUp(CellId),
 }
 
@@ -72,7 +72,6 @@ pub struct Standing {
 pub struct Root {
     standings: BTreeMap<CellId, (Moment, Standing)>,
     queue: admission::Queue,
-    returns: losses::Returns,
 }
 
 impl Root {
@@ -103,10 +102,7 @@ impl DirectoryLeader {
             RootRequest::NameOwnership(name) => reply(self.deed(&name).await),
             RootRequest::Convey(conveyance) => reply(self.convey(&conveyance).await),
             RootRequest::Assign(name) => reply(self.assign(&name).await),
-            RootRequest::Return { cell, has_renamed: false } => {
-                reply(self.begin_return(cell).await)
-            }
-            RootRequest::Return { cell, has_renamed: true } => reply(self.end_return(cell).await),
+            RootRequest::Return { cell, .. } => reply::<()>(Err(Error::given_up(cell))),
             RootRequest::IsGivenUp(cell) => reply(self.has_given_up(cell).await),
             RootRequest::Vacancies => reply(Ok(self.vacancies())),
             RootRequest::Report { cell, standing, copied } => {
@@ -180,11 +176,8 @@ impl DirectoryLeader {
         let (id, is_root) = (cell.id, cell.id == self.cell());
         if self.agent().mirror.read().cells.get(&cell.id) != Some(&cell) {
             let mut rows = Rows::locking(&self.leader).await?;
-            if rows.loss(id).await?.is_some() {
-                self.directory.root.lock().returns.refused.insert(id, cell);
-                return rows
-                    .conclude(Err(Error::Refused(format!("cell {id} has been given up"))))
-                    .await;
+            if rows.is_given_up(id).await? {
+                return rows.conclude(Err(Error::given_up(id))).await;
             }
             let (subject, change) = (Subject::Cell(cell.id), Change::Cell(cell));
             if rows.latest(&subject, EXCLUSIVE).await?.as_ref() != Some(&change) {

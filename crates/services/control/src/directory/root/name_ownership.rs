@@ -13,7 +13,6 @@ use rookery_runtime::CellId;
 use serde::{Deserialize, Serialize};
 
 use super::RootRequest;
-use super::losses::Loss;
 use crate::directory::DirectoryLeader;
 use crate::directory::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
 use crate::node_sync::PATIENCE;
@@ -65,7 +64,7 @@ impl Rows {
         let Some(deed) = self.get::<NameOwnership>(DEEDS, name.as_bytes(), access).await? else {
             return Ok(None);
         };
-        let is_void = self.loss(deed.cell).await? == Some(Loss::GivenUp);
+        let is_void = self.is_given_up(deed.cell).await?;
         Ok((!is_void).then_some(deed))
     }
 
@@ -95,6 +94,9 @@ impl DirectoryLeader {
         conveyance: &OwnershipChange,
     ) -> Result<Option<NameOwnership>> {
         let mut rows = Rows::locking(&self.leader).await?;
+        if rows.is_given_up(conveyance.by.cell).await? {
+            return rows.conclude(Err(Error::given_up(conveyance.by.cell))).await;
+        }
         let deed = conveyance.record(&mut rows).await?;
         rows.confirm().await?;
         rows.commit().await.map(|()| deed)

@@ -3,9 +3,9 @@
 //! HEIR-1. The *heir* is the first of the cells that are not both forgotten and silent. It needs all the others to answer,
 //!     and first takes the latest fleet-wide records that any of them has.
 //! HEIR-2. It becomes the root in one commit, with the names and machines that they list. In that commit
-//!     it gives up every other cell that there may have been, so one that returns is treated as in LOSS-2.
+//!     it gives up every other cell that there may have been, and those stay out (LOSS-2).
 //! HEIR-3. Its records come after all of the former root's, and so does its word on a suspension.
-//! HEIR-4. A former root that returns asks the cells that do not report to it, and so learns of its heir.
+//! HEIR-4. A former root that returns asks the cells that do not report to it, and so learns that it was given up.
 //! HEIR-5. Until then it takes itself for the root, whether it was down, paused or cut off. So a node of the
 //!     root's cell obeys an issued token, or changes a fleet-wide record, only once another cell has said that
 //!     it knows of no heir. That cell's directory says so, or else any of its nodes.
@@ -22,7 +22,6 @@ use futures::stream::FuturesUnordered;
 use rookery_runtime::{CellId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
-use super::losses::Loss;
 use crate::agent::Agent;
 use crate::directory::root_sync::{Edition, News};
 use crate::directory::rows::{Rows, SHARED, Single};
@@ -43,6 +42,19 @@ pub struct Holdings {
     /// The names of the tenants that are leaving it.
     departures: Vec<String>,
     nodes: Vec<NodeInfo>,
+}
+
+impl Holdings {
+    /// The cell that is to have the deed of each name.
+    pub(super) fn holders(cells: &BTreeMap<CellId, Holdings>) -> BTreeMap<&String, CellId> {
+        let mut holders = BTreeMap::new();
+        for (&cell, Holdings { names, departures, .. }) in cells {
+            // The cell that a tenant is leaving may take its deed for handed on.
+            departures.iter().for_each(|name| _ = holders.entry(name).or_insert(cell));
+            holders.extend(names.iter().map(|name| (name, cell)));
+        }
+        holders
+    }
 }
 
 impl Rows {
@@ -103,6 +115,14 @@ impl Agent {
             None => Ok(()),
             Some(_) => Err(Error::Unavailable(Error::former_root().to_string())),
         }
+    }
+
+    /// HEIR-4. The contacts of the latest heir that another cell knows of, and this node does not.
+    pub async fn contacts_of_heir(&self) -> Vec<NodeInfo> {
+        let request = Request::News(Edition::last_but_one_of(self.mirror.read().succession));
+        let ask = |cell| self.ask_directory::<Option<News>>(cell, &request, PATIENCE);
+        let answers = join_all(self.other_cells().into_iter().map(ask)).await;
+        News::contacts_of_latest_root(answers.into_iter().flatten().flatten())
     }
 
     /// HEIR-5. What a node whose directory does not answer says of the heirs of that root.
@@ -168,16 +188,13 @@ impl DirectoryLeader {
         if Rows::snapshot(&self.leader)?.succession().await? != former {
             return Ok(());
         }
-        let (mut holders, mut nodes) = (BTreeMap::new(), Vec::new());
-        for (&cell, Holdings { names, departures, nodes: theirs }) in &cells {
-            // The cell that a tenant is leaving may take its deed for handed on.
-            departures.iter().for_each(|name| _ = holders.entry(name).or_insert(cell));
-            holders.extend(names.iter().map(|name| (name, cell)));
-            nodes.extend(theirs.iter().map(|node| (node.clone(), cell)));
+        let mut nodes = Vec::new();
+        for (&cell, holdings) in &cells {
+            nodes.extend(holdings.nodes.iter().map(|node| (node.clone(), cell)));
         }
         let mut rows = Rows::locking(&self.leader).await?;
         rows.replace_places(&nodes).await?;
-        for (name, cell) in holders {
+        for (name, cell) in Holdings::holders(&cells) {
             rows.ensure_deed(name, &[cell]).await?;
         }
         let succession = Succession { count: former.count.saturating_add(1), root: self.cell() };
@@ -187,7 +204,7 @@ impl DirectoryLeader {
         rows.replace_single(Single::LastCell, |drawn: Option<u16>| last.max(drawn.unwrap_or(0)))
             .await?;
         for cell in (0..=last).map(CellId) {
-            rows.set_loss(cell, (!cells.contains_key(&cell)).then_some(Loss::GivenUp)).await?;
+            rows.set_given_up(cell, !cells.contains_key(&cell)).await?;
         }
         listed.retain(|cell| !cells.contains_key(cell));
         let (feed, at) = (&self.directory.feed, self.cluster().env().wall_clock());

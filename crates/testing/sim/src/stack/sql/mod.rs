@@ -21,6 +21,8 @@ mod isolation;
 mod logins;
 mod machine;
 #[cfg(test)]
+mod old_disks;
+#[cfg(test)]
 mod orders;
 #[cfg(test)]
 mod outages;

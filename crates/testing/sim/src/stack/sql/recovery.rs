@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rookery_control::api::{
     ChangeCell, CreateDatabase, Cut, Database, IssueToken, IssuedToken, ResizeDatabase,
@@ -15,14 +16,13 @@ use rookery_control::{Control, Error, Scope, directory_of};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Scheme};
 use rookery_runtime::{Caller, CellId, Service, ServiceId};
 use rookery_transaction::{MovePriority, is_half_moved};
-use tokio::sync::watch;
 use tokio_postgres::Config;
 
 use super::{SqlSession, SqlStack, name, voters_of};
 use crate::fleet::{Fleet, Node};
 use crate::run;
 use crate::stack::Operator;
-use crate::world::{Process, Wires, World};
+use crate::world::{Process, World};
 
 /// Long enough for every mirror to be flushed.
 const REST: Duration = Duration::from_secs(6);
@@ -668,34 +668,61 @@ impl Scene {
 }
 
 #[test]
-fn the_fleet_goes_on_without_a_cell_whose_nodes_are_all_forgotten_and_takes_it_back() {
-    play((6, 3), async |scene: Scene| {
-        let (fleet, lost) = (&*scene.fleet, scene.fleet.machines_in(CellId(1)));
-        scene.send_to(CellId(1)).await;
-        let former = scene.list().await.remove(0).id;
-        fleet.outside.sleep(REST).await;
-        lost.iter().for_each(|&machine| fleet.crash(machine));
-        fleet.outside.sleep(REST).await;
-        for &machine in &lost {
-            scene.forget(machine).await;
-        }
-        assert!(scene.list().await.is_empty());
-        let create = async |it: Arc<Control>| {
-            let order =
-                CreateDatabase { name: name(0), size_bytes: 1 << 20, tps: 1, customer: None };
-            it.create_database(&Scope::Customer("acme".into()), order, Some(b"again")).await
-        };
-        let successor: Config = scene.call(create).await.unwrap().url.parse().unwrap();
+fn a_cell_that_was_given_up_stays_out_and_its_machines_return_as_new_nodes() {
+    for (cell, is_down) in [(0, true), (1, true), (0, false), (1, false)] {
+        play((6, 3), async move |scene: Scene| {
+            let (fleet, listing) = (&*scene.fleet, &scene.stack.listing);
+            let lost = fleet.machines_in(CellId(cell));
+            let asked = fleet.machines_in(CellId(1 - cell))[0];
+            scene.send_to(CellId(cell)).await;
+            fleet.outside.sleep(REST).await;
+            let session = listing.log_in(fleet, &listing.credentials(0), lost[0]).await.unwrap();
+            scene.set_apart(&lost, true);
+            lost.iter().filter(|_| is_down).for_each(|&machine| fleet.crash(machine));
+            fleet.outside.sleep(REST).await;
+            for machine in lost.clone() {
+                fleet.redundancy.set_forgotten(fleet.id(machine), true);
+                scene
+                    .at(asked, async move |it| it.forget(&machine.to_string()).await)
+                    .await
+                    .unwrap();
+            }
+            scene.create_at(asked, &name(0)).await;
+            let list = || scene.at(asked, async |it| it.list_databases(&Scope::Operator).await);
+            let successor = list().await.unwrap().remove(0).id;
 
-        lost.iter().for_each(|&machine| fleet.start(machine));
-        fleet.outside.sleep(REST * 5).await;
-        let renamed = format!("{}-{former}", name(0));
-        assert_eq!(scene.names().await, [name(0), renamed.clone()]);
-        scene.check_login(&successor).await;
-        let mut credentials = scene.stack.listing.credentials(0);
-        let client = scene.stack.listing.log_in(fleet, credentials.dbname(&renamed), 0).await;
-        assert_eq!(client.unwrap().execute("SELECT * FROM kept", &[]).await.unwrap(), ROWS);
-    });
+            scene.set_apart(&lost, false);
+            scene.await_expulsion(&lost).await;
+            let read = fleet.outside.timeout(REST * 5, session.batch_execute("TABLE kept")).await;
+            assert!(!matches!(read, Ok(Ok(()))), "a session is still served");
+            for machine in fleet.machines() {
+                assert!(listing.log_in(fleet, &listing.credentials(0), machine).await.is_err());
+            }
+            for &machine in &lost {
+                assert!(!fleet.node(machine).unwrap().store.files_set_aside().is_empty());
+            }
+            assert!(scene.start_over(&lost).await > CellId(1));
+            assert_eq!(
+                Vec::from_iter(list().await.unwrap().into_iter().map(|it| it.id)),
+                [successor]
+            );
+        });
+    }
+}
+
+/// It has no directory to tell it, and remembers what it has heard when the others are gone too.
+#[test]
+fn one_node_of_a_cell_that_was_given_up_hears_of_that_by_itself_and_for_good() {
+    for cell in [0, 1].map(CellId) {
+        play((6, 3), async move |scene: Scene| {
+            scene.send_to(cell).await;
+            scene.fleet.outside.sleep(REST).await;
+            let alone = scene.lose(cell).await[0];
+            scene.await_expulsion(&[alone]).await;
+            scene.fleet.machines().for_each(|machine| scene.fleet.crash(machine));
+            scene.await_expulsion(&[alone]).await;
+        });
+    }
 }
 
 /// They are back before anybody has forgotten their former disks.
@@ -801,6 +828,33 @@ impl Scene {
         lost
     }
 
+    /// Starts these machines, and waits until each has heard that its cell was given up, and holds no rows.
+    async fn await_expulsion(&self, machines: &[usize]) {
+        machines.iter().for_each(|&machine| self.fleet.start(machine));
+        let leave = |&machine| self.at(machine, async |it| it.await_expulsion().await);
+        // Here a node that is done runs on, and so may be given a replica by one that has yet to hear.
+        for _ in 0..2 {
+            let all = join_all(machines.iter().map(leave));
+            let left = self.fleet.outside.timeout(REST * 5, all).await;
+            assert!(left.is_ok(), "a node of a cell that was given up does not leave it");
+        }
+    }
+
+    /// As their processes then do. Returns the cell that the first of them is dealt.
+    async fn start_over(&self, machines: &[usize]) -> CellId {
+        let fleet = &*self.fleet;
+        for &machine in machines {
+            fleet.redundancy.set_forgotten(fleet.wipe(machine), true);
+            fleet.start(machine);
+            fleet.outside.sleep(Duration::from_secs(1)).await;
+        }
+        let are_dealt =
+            async || machines.iter().map(|&it| self.control(it).cell()).collect::<Option<Vec<_>>>();
+        let cells = fleet.insist("be dealt a cell", are_dealt).await;
+        fleet.outside.sleep(REST).await;
+        cells[0]
+    }
+
     async fn set_suspended(&self, is_suspended: bool) {
         let order = move |it: Arc<Control>, name: String| async move {
             it.set_suspended(&name, is_suspended).await
@@ -853,7 +907,7 @@ impl Scene {
 }
 
 #[test]
-fn another_cell_becomes_the_root_once_the_first_is_forgotten_and_takes_that_back_if_it_returns() {
+fn another_cell_becomes_the_root_once_the_first_is_forgotten_and_a_third_after_that() {
     play((9, 3), async |scene: Scene| {
         let fleet = &*scene.fleet;
         let (kept, revoked) = (scene.issue_token().await, scene.issue_token().await);
@@ -883,14 +937,13 @@ fn another_cell_becomes_the_root_once_the_first_is_forgotten_and_takes_that_back
         scene.revoke_token(&revoked).await;
         scene.check_tokens(std::slice::from_ref(&kept)).await;
 
-        lost.iter().for_each(|&machine| fleet.start(machine));
-        fleet.outside.sleep(REST * 5).await;
-        assert_eq!(scene.names().await.len(), before.len() + 1);
+        scene.await_expulsion(&lost).await;
+        let latest = scene.start_over(&lost).await;
+        assert_eq!(scene.names().await.len(), left.len() + 1);
         scene.check_login(&successor).await;
         scene.check_tokens(std::slice::from_ref(&kept)).await;
 
-        // The first becomes the root again.
-        scene.send_to(CellId::FIRST).await;
+        scene.send_to(latest).await;
         scene.set_suspended(true).await;
         scene.lose(CellId(1)).await;
         scene.set_suspended(false).await;
@@ -969,23 +1022,52 @@ fn a_passage_ends_in_the_cell_that_is_left_when_the_other_is_given_up() {
 }
 
 #[test]
-fn a_database_has_one_cell_and_all_its_rows_if_a_cell_that_was_given_up_in_its_passage_returns() {
+fn a_database_keeps_its_cell_and_its_rows_or_is_set_aside_if_the_lost_cell_of_its_passage_returns()
+{
     let [first, other] = [CellId::FIRST, CellId(1)];
     for cells in [[first, other, other], [other, first, other], [other, first, first]] {
         for millis in PASSAGE_STEPS {
             play((6, 3), async move |scene: Scene| {
                 let fleet = &*scene.fleet;
-                lose_a_cell_in_a_passage(&scene, cells, millis).await;
-                for machine in fleet.machines() {
-                    fleet.start(machine);
+                let lost = fleet.machines_in(cells[2]);
+                let is_left = lose_a_cell_in_a_passage(&scene, cells, millis).await;
+                let before = scene.names().await;
+                scene.await_expulsion(&lost).await;
+                let files = |&it: &usize| fleet.node(it).unwrap().store.files_set_aside().len();
+                assert!(is_left || lost.iter().map(files).sum::<usize>() > 0);
+                scene.start_over(&lost).await;
+                assert_eq!(scene.names().await, before);
+                if is_left {
+                    fleet.insist("have one cell", || scene.stack.is_at_home(fleet, 0)).await;
+                    scene.check_rows().await;
                 }
-                fleet.outside.sleep(REST * 5).await;
-                assert_eq!(scene.names().await, [name(0)]);
-                fleet.insist("have one cell", || scene.stack.is_at_home(fleet, 0)).await;
-                scene.check_rows().await;
             });
         }
     }
+}
+
+#[test]
+fn a_database_that_a_silent_cell_takes_back_is_renamed_if_its_name_was_taken() {
+    play((9, 3), async |scene: Scene| {
+        let (fleet, [from, to]) = (&*scene.fleet, [1, 2].map(CellId));
+        let [root, old, new] = [CellId::FIRST, from, to].map(|cell| fleet.machines_in(cell));
+        scene.send_to(from).await;
+        let id = scene.list().await.remove(0).id;
+        fleet.outside.sleep(REST).await;
+        // The name is handed on, but the passage cannot end.
+        scene.begin_passage(to).await;
+        fleet.crash(new[0]);
+        fleet.crash(old[0]);
+        fleet.wires.cut(old[1], new[1]);
+        fleet.wires.cut(old[2], new[1]);
+        fleet.outside.sleep(REST).await;
+        old.iter().for_each(|&machine| fleet.crash(machine));
+        scene.lose(to).await;
+        scene.create_at(root[0], &name(0)).await;
+        old.iter().for_each(|&machine| fleet.start(machine));
+        fleet.outside.sleep(REST * 5).await;
+        assert_eq!(scene.names().await, [name(0), format!("{}-{id}", name(0))]);
+    });
 }
 
 #[test]
@@ -1008,12 +1090,17 @@ fn forgetting_the_last_node_of_a_silent_cell_is_quick_and_asks_for_nothing_more(
 }
 
 #[test]
-fn a_cell_that_has_returned_is_not_given_up_again_until_all_its_nodes_are_forgotten_again() {
+fn a_cell_that_was_back_before_it_was_given_up_stays_until_all_its_nodes_are_forgotten_again() {
     for [kept, lost] in [[CellId::FIRST, CellId(1)], [CellId(1), CellId::FIRST]] {
         play((6, 3), async move |scene: Scene| {
             let (fleet, asked) = (&*scene.fleet, scene.fleet.machines_in(kept)[0]);
             scene.send_to(kept).await;
-            let lost = scene.lose(lost).await;
+            let lost = fleet.machines_in(lost);
+            lost.iter().for_each(|&machine| fleet.crash(machine));
+            fleet.outside.sleep(REST).await;
+            for &machine in &lost[1..] {
+                scene.forget(machine).await;
+            }
             lost.iter().for_each(|&machine| fleet.start(machine));
             fleet.outside.sleep(REST * 5).await;
             lost.iter().for_each(|&machine| fleet.crash(machine));
@@ -1051,70 +1138,43 @@ impl Service for HeldOffers {
 }
 
 #[test]
-fn an_offer_that_was_held_up_until_its_cell_had_returned_gives_no_database_two_cells() {
-    for [from, to] in [[CellId::FIRST, CellId(1)], [CellId(1), CellId::FIRST]] {
-        play((6, 3), async move |scene: Scene| {
-            let (fleet, seen) = (&*scene.fleet, Arc::new(Mutex::new(Vec::new())));
+fn an_offer_that_was_held_up_until_its_cell_was_given_up_is_refused() {
+    for cells in [[1, 2], [0, 1], [1, 0]] {
+        play((9, 3), async move |scene: Scene| {
+            let (fleet, [from, to]) = (&*scene.fleet, cells.map(CellId));
             scene.send_to(from).await;
             fleet.outside.sleep(REST).await;
-            for machine in fleet.machines_in(to) {
-                let hold = |service| Arc::new(HeldOffers { service, seen: seen.clone() }) as _;
-                fleet.wires.wrap_service(machine, ServiceId::Cell, hold);
-            }
-            scene.begin_passage(to).await;
-            fleet.outside.sleep(REST).await;
-            let lost = scene.lose(to).await;
-            fleet.outside.sleep(REST).await;
-            lost.iter().for_each(|&machine| fleet.start(machine));
-            fleet.outside.sleep(REST * 5).await;
-
-            let (offer, id) = (seen.lock()[1].clone(), fleet.id(lost[0]));
+            let (lost, offer) = scene.lose_before_the_offer(from, to).await;
+            let machine = fleet.machines_in(to)[0];
+            let id = fleet.id(machine);
             let deliver = async move |node: Node| {
                 node.cluster.network().call(id, ServiceId::Cell, offer).await
             };
-            fleet.on(lost[0], deliver).await.unwrap().unwrap();
-            fleet.outside.sleep(REST * 5).await;
+            fleet.on(machine, deliver).await.unwrap().unwrap();
+            assert!(scene.list().await.is_empty());
+            let successor = scene.create(name(0).leak(), b"again").await.unwrap();
+            scene.await_expulsion(&lost).await;
+            scene.start_over(&lost).await;
             assert_eq!(scene.names().await, [name(0)]);
-            fleet.insist("have one cell", || scene.stack.is_at_home(fleet, 0)).await;
-            scene.send_to(to).await;
-            scene.check_rows().await;
+            scene.check_login(&successor).await;
         });
     }
 }
 
 #[test]
-fn a_token_that_a_former_root_has_revoked_alone_stays_revoked_when_it_meets_its_heir() {
-    play((6, 3), async |scene: Scene| {
-        let (fleet, heirs) = (&*scene.fleet, scene.fleet.machines_in(CellId(1)));
-        let (kept, revoked) = (scene.issue_token().await, scene.issue_token().await);
-        let lost = scene.lose(CellId::FIRST).await;
-        heirs.iter().for_each(|&machine| fleet.crash(machine));
-        lost.iter().for_each(|&machine| fleet.start(machine));
-        scene.revoke_token(&revoked).await;
-        heirs.iter().for_each(|&machine| fleet.start(machine));
-        fleet.outside.sleep(REST * 5).await;
-        scene.check_tokens(&[kept]).await;
-    });
-}
-
-/// The clocks are put forward, past the time for which the feed keeps other removals.
-#[test]
-fn a_former_root_keeps_a_revocation_for_its_heir_however_long_they_are_apart() {
-    const TWO_HOURS_MICROS: i64 = 2 * 3600 * 1_000_000;
-    const PAST_A_TRIM: Duration = Duration::from_secs(660);
-    play((6, 3), async |scene: Scene| {
-        let (fleet, heirs) = (&*scene.fleet, scene.fleet.machines_in(CellId(1)));
-        let revoked = scene.issue_token().await;
-        let lost = scene.lose(CellId::FIRST).await;
-        heirs.iter().for_each(|&machine| fleet.crash(machine));
-        lost.iter().for_each(|&machine| fleet.start(machine));
-        scene.revoke_token(&revoked).await;
-        fleet.machines().for_each(|machine| fleet.set_clock_error(machine, TWO_HOURS_MICROS));
-        fleet.outside.sleep(PAST_A_TRIM).await;
-        heirs.iter().for_each(|&machine| fleet.start(machine));
-        fleet.outside.sleep(REST * 5).await;
-        scene.check_tokens(&[]).await;
-    });
+fn a_former_root_that_revokes_a_token_names_the_cell_of_its_heir_as_not_told() {
+    for is_heir_in_reach in [false, true] {
+        play((6, 3), async move |scene: Scene| {
+            let (fleet, id) = (&*scene.fleet, scene.issue_token().await);
+            let lost = scene.lose(CellId::FIRST).await;
+            scene.set_apart(&lost, true);
+            lost.iter().for_each(|&machine| fleet.start(machine));
+            fleet.outside.sleep(REST).await;
+            scene.set_apart(&lost, !is_heir_in_reach);
+            let revoke = async move |it: Arc<Control>| it.revoke_token(&Scope::Operator, &id).await;
+            assert_eq!(scene.at(lost[0], revoke).await.unwrap().cells_not_told, [1]);
+        });
+    }
 }
 
 impl Scene {
@@ -1189,10 +1249,18 @@ impl Scene {
         fleet.outside.sleep(REST).await;
         for &machine in absent {
             assert_ne!(self.lets_change(machine, &revoked).await, Ok(true), "at {machine}");
+            // It may still read, which is a stated limit, but only in the cells that were forgotten.
+            if !lost.contains(&machine) {
+                assert_ne!(self.obeys(machine, &revoked).await, Ok(true), "at {machine}");
+            }
         }
 
         self.set_apart(absent, false);
-        fleet.outside.sleep(REST * 10).await;
+        self.await_expulsion(lost).await;
+        for &machine in lost {
+            assert_ne!(self.obeys(machine, &revoked).await, Ok(true), "at {machine}");
+        }
+        self.start_over(lost).await;
         for machine in fleet.machines() {
             assert_eq!(self.lets_change(machine, &kept).await, Ok(true));
             assert_eq!(self.lets_change(machine, &revoked).await, Ok(false));
@@ -1303,13 +1371,16 @@ fn a_former_root_that_reaches_no_other_cell_obeys_no_issued_token_and_acknowledg
                 assert!(scene.at(machine, suspend).await.is_err(), "it was {absence}");
             }
 
-            run::start(fleet).await;
-            fleet.outside.sleep(REST * 5).await;
+            heirs.iter().for_each(|&machine| fleet.start(machine));
+            scene.await_expulsion(&former).await;
+            for &machine in &former {
+                assert!(!fleet.node(machine).unwrap().store.files_set_aside().is_empty());
+            }
+            scene.start_over(&former).await;
             for machine in fleet.machines() {
                 assert_eq!(scene.obeys(machine, &kept).await, Ok(true));
                 assert_eq!(scene.obeys(machine, &revoked).await, Ok(false));
             }
-            scene.check_rows().await;
         });
     }
 }
@@ -1338,23 +1409,8 @@ fn a_root_obeys_issued_tokens_while_any_node_of_another_cell_answers_and_once_al
 }
 
 impl Scene {
-    async fn await_last_replica_gone(&self, cell: CellId) {
-        let (fleet, machines) = (&*self.fleet, self.fleet.machines_in(cell));
-        let has_left = async || {
-            let partitions = fleet.stack.partitions(0);
-            for &machine in &machines {
-                let hosted = fleet.hosted(machine).await?;
-                hosted.iter().all(|it| !partitions.contains(it)).then_some(())?;
-            }
-            Some(())
-        };
-        while has_left().await.is_none() {
-            fleet.outside.sleep(Duration::from_millis(1)).await;
-        }
-    }
-
-    /// Loses `from` once it has given the database up, and before `to` has read the offer.
-    async fn lose_before_the_offer(&self, from: CellId, to: CellId) -> Vec<usize> {
+    /// Loses `from` once it has given the database up, and before `to` has read the offer, which is returned.
+    async fn lose_before_the_offer(&self, from: CellId, to: CellId) -> (Vec<usize>, Bytes) {
         let (fleet, seen) = (&*self.fleet, Arc::new(Mutex::new(Vec::new())));
         let (machines, lost) = (fleet.machines_in(to), fleet.machines_in(from));
         for &machine in &machines {
@@ -1363,134 +1419,14 @@ impl Scene {
         }
         self.begin_passage(to).await;
         fleet.outside.sleep(REST).await;
-        assert!(seen.lock().len() > 1, "an offer was held");
+        let offer = seen.lock().get(1).expect("an offer was held").clone();
         lost.iter().chain(&machines).for_each(|&machine| fleet.crash(machine));
         machines.iter().for_each(|&machine| fleet.start(machine));
         fleet.outside.sleep(REST).await;
         for &machine in &lost {
             self.forget(machine).await;
         }
-        lost
-    }
-}
-
-#[test]
-fn a_database_that_a_lost_cell_had_yet_to_offer_is_renamed_if_its_name_has_been_taken() {
-    for cells in [[1, 2, 0], [1, 2, 2], [0, 1, 2], [1, 0, 0]] {
-        play((9, 3), async move |scene: Scene| {
-            let (fleet, [from, to, CellId(cell)]) = (&*scene.fleet, cells.map(CellId));
-            scene.send_to(from).await;
-            let former = scene.list().await.remove(0).id;
-            fleet.outside.sleep(REST).await;
-            let lost = scene.lose_before_the_offer(from, to).await;
-            let successor = scene.create(name(0).leak(), b"again").await.unwrap();
-            let send = move |it: Arc<Control>, name: String| async move {
-                it.change_cell(&name, ChangeCell { cell }).await
-            };
-            fleet
-                .insist("leave", async || scene.stack.about(fleet, name(0), send).await?.ok())
-                .await;
-            fleet.outside.sleep(REST * 5).await;
-
-            lost.iter().for_each(|&machine| fleet.start(machine));
-            fleet.outside.sleep(REST * 5).await;
-            let renamed = format!("{}-{former}", name(0));
-            assert_eq!(scene.names().await, [name(0), renamed.clone()]);
-            scene.check_login(&successor).await;
-            let mut credentials = scene.stack.listing.credentials(0);
-            let client = scene.stack.listing.log_in(fleet, credentials.dbname(&renamed), 0).await;
-            assert_eq!(client.unwrap().execute("SELECT * FROM kept", &[]).await.unwrap(), ROWS);
-        });
-    }
-}
-
-#[test]
-fn a_database_that_a_lost_cell_had_yet_to_offer_keeps_its_name_and_can_be_sent_again() {
-    for cells in [[0, 1], [1, 0]] {
-        play((6, 3), async move |scene: Scene| {
-            let (fleet, [from, to]) = (&*scene.fleet, cells.map(CellId));
-            scene.send_to(from).await;
-            fleet.outside.sleep(REST).await;
-            let lost = scene.lose_before_the_offer(from, to).await;
-            lost.iter().for_each(|&machine| fleet.start(machine));
-            fleet.outside.sleep(REST * 5).await;
-            assert_eq!(scene.names().await, [name(0)]);
-            assert!(matches!(scene.create(name(0).leak(), b"again").await, Err(Error::Refused(_))));
-            scene.send_to(to).await;
-            scene.check_rows().await;
-        });
-    }
-}
-
-#[test]
-fn a_database_that_a_lost_cell_had_yet_to_offer_stays_with_an_earlier_cell_that_has_taken_it_back()
-{
-    play((9, 3), async |scene: Scene| {
-        let (fleet, [earlier, from, to]) = (&*scene.fleet, [1, 2, 0].map(CellId));
-        scene.send_to(earlier).await;
-        fleet.outside.sleep(REST).await;
-        scene.begin_passage(from).await;
-        scene.await_last_replica_gone(earlier).await;
-        let old = scene.lose(earlier).await;
-        fleet.insist("arrive", || scene.stack.settled(fleet, 0)).await;
-        let lost = scene.lose_before_the_offer(from, to).await;
-        old.iter().for_each(|&machine| fleet.start(machine));
-        fleet.outside.sleep(REST * 10).await;
-        assert_eq!(scene.names().await, [name(0)]);
-        // It is silent when the lost cell returns, which still has it for forgotten.
-        old.iter().for_each(|&machine| fleet.crash(machine));
-        for machines in [lost, old] {
-            machines.iter().for_each(|&machine| fleet.start(machine));
-            fleet.outside.sleep(REST * 10).await;
-        }
-        assert_eq!(scene.names().await, [name(0)]);
-        fleet.insist("have one cell", || scene.stack.is_at_home(fleet, 0)).await;
-        scene.check_rows().await;
-    });
-}
-
-/// The old cell fails as the passage ends, and is back only when the new one has been lost.
-#[test]
-fn a_database_that_is_taken_back_keeps_the_partitions_that_it_was_given_in_the_lost_cell() {
-    for (before, after) in [(1, 3), (3, 2), (2, 1)] {
-        play((9, 3), async move |scene: Scene| {
-            let (fleet, [from, to]) = (&*scene.fleet, [CellId(1), CellId(2)]);
-            let ids = async || {
-                let settled = fleet.insist("settle", || scene.stack.settled(fleet, 0)).await;
-                BTreeSet::from_iter(settled.iter().map(|it| it.id))
-            };
-            let split = async |partitions| {
-                let order = move |it: Arc<Control>, name: String| async move {
-                    it.split_database(&name, SplitDatabase { partitions, by: Cut::Hash }).await
-                };
-                let attempt = async || scene.stack.about(fleet, name(0), order).await?.ok();
-                fleet.insist("split", attempt).await;
-                ids().await
-            };
-            scene.send_to(from).await;
-            if before > 1 {
-                split(before).await;
-            }
-            fleet.outside.sleep(REST).await;
-            scene.begin_passage(to).await;
-            let old = fleet.machines_in(from);
-            scene.await_last_replica_gone(from).await;
-            scene.lose(from).await;
-            fleet.insist("arrive", || scene.stack.settled(fleet, 0)).await;
-            let partitions = split(after).await;
-            assert_eq!(partitions.len(), after);
-            fleet.outside.sleep(RETIREMENT).await;
-
-            let lost = scene.lose(to).await;
-            for machines in [old, lost] {
-                machines.iter().for_each(|&machine| fleet.start(machine));
-                fleet.outside.sleep(REST * 10).await;
-            }
-            fleet.insist("have one cell", || scene.stack.is_at_home(fleet, 0)).await;
-            fleet.outside.sleep(RETIREMENT).await;
-            scene.check_rows().await;
-            assert_eq!(ids().await, partitions);
-        });
+        (lost, offer)
     }
 }
 
@@ -1520,325 +1456,20 @@ async fn lose_both_cells(scene: &Scene, cells: [u16; 2], millis: Option<u64>) ->
     lost
 }
 
-async fn bring_back(fleet: &Fleet, cells: [Vec<usize>; 2], gap: Duration) {
-    for machines in cells {
-        machines.iter().for_each(|&machine| fleet.start(machine));
-        fleet.outside.sleep(gap).await;
-    }
-    fleet.outside.sleep(REST * 10).await;
-}
-
-/// How both cells of a passage are lost, and come back.
-#[derive(Clone, Copy, Debug)]
-struct DoubleLoss {
-    cells: [u16; 2],
-    millis: Option<u64>,
-    is_name_taken: bool,
-    is_new_cell_first: bool,
-}
-
-impl DoubleLoss {
-    fn all() -> Vec<DoubleLoss> {
-        let mut all = Vec::new();
-        for cells in [[1, 2], [1, 0], [0, 1]] {
-            for millis in [None, Some(20), Some(200), Some(500)] {
-                for is_name_taken in [false, true] {
-                    let loss = |is_new_cell_first| DoubleLoss {
-                        cells,
-                        millis,
-                        is_name_taken,
-                        is_new_cell_first,
-                    };
-                    all.extend([false, true].map(loss));
-                }
-            }
-        }
-        all
-    }
-
-    /// `come_back` is given the machines of both cells, in the order of their return.
-    fn play<F: Future<Output = ()> + Send>(
-        self,
-        seed: u64,
-        machines: usize,
-        come_back: impl FnOnce(Arc<Scene>, [Vec<usize>; 2]) -> F + Send + 'static,
-    ) {
-        println!("seed {seed}: {self:?}");
-        play_seed(seed, (machines, 3), async move |scene: Scene| {
-            let id = scene.list().await.remove(0).id;
-            let mut lost = lose_both_cells(&scene, self.cells, self.millis).await;
-            lost.rotate_left(usize::from(self.is_new_cell_first));
-            let mut names = vec![name(0)];
-            if self.is_name_taken {
-                scene.create(name(0).leak(), b"again").await.unwrap();
-                names.push(format!("{}-{id}", name(0)));
-            }
-            let scene = Arc::new(scene);
-            come_back(scene.clone(), lost).await;
-            scene.check_returned(&names).await;
-        });
-    }
-
-    fn play_with_gap(self, seed: u64, gap: Duration) {
-        self.play(seed, 9, async move |scene: Arc<Scene>, lost| {
-            bring_back(&scene.fleet, lost, gap).await
-        });
-    }
-
-    /// No turn can end while a fourth cell is silent. The first to return may be lost again meanwhile.
-    fn play_with_long_turns(self, seed: u64, is_lost_again: bool) {
-        self.play(seed, 12, async move |scene: Arc<Scene>, [first, second]: [Vec<usize>; 2]| {
-            let fleet = &*scene.fleet;
-            let silent = fleet.machines_in(CellId(3));
-            silent.iter().for_each(|&machine| fleet.crash(machine));
-            first.iter().for_each(|&machine| fleet.start(machine));
-            fleet.outside.sleep(REST * 2).await;
-            if is_lost_again {
-                first.iter().for_each(|&machine| fleet.crash(machine));
-                let asked = silent[0];
-                bring_back(fleet, [silent, second], Duration::ZERO).await;
-                let status = scene.at(asked, async |it| it.fleet_status().await).await;
-                let listed = BTreeSet::from_iter(status.nodes.iter().filter_map(|it| it.cell));
-                assert_eq!(listed.len(), 3, "the second is back: {listed:?}");
-                run::start(fleet).await;
-                fleet.outside.sleep(REST * 10).await;
-            } else {
-                bring_back(fleet, [second, silent], REST * 7).await;
-            }
-        });
-    }
-}
-
-impl Scene {
-    /// A machine of the one cell that answers for that name, which has the database that is listed, at rest.
-    async fn sole_keeper(&self, name: &str) -> usize {
-        let listed = self.list().await.into_iter().find(|it| it.name == name).unwrap();
-        let mut keepers = Vec::new();
-        for machine in self.fleet.machines() {
-            let name = name.to_owned();
-            let show =
-                async move |it: Arc<Control>| it.show_database(&Scope::Operator, &name).await;
-            if let Ok(shown) = self.at(machine, show).await {
-                assert_eq!(shown.database.id, listed.id, "two databases have one name");
-                assert_eq!(shown.database.moves_running, 0, "its passage has not ended");
-                keepers.push(machine);
-            }
-        }
-        assert_eq!(keepers.len(), 3, "one cell must have it: {keepers:?}");
-        keepers[0]
-    }
-
-    /// The last of `names` is that of the database with the rows, which must be free to change cells.
-    async fn check_returned(&self, names: &[String]) {
-        assert_eq!(self.names().await, names);
-        self.sole_keeper(&names[0]).await;
-        let (name, mut credentials) = (names.last().unwrap(), self.stack.listing.credentials(0));
-        credentials.dbname(name);
-        for cell in [0, 1] {
-            let (keeper, name) = (self.sole_keeper(name).await, name.clone());
-            let client = self.stack.listing.log_in(&self.fleet, &credentials, keeper).await;
-            assert_eq!(client.unwrap().execute("SELECT * FROM kept", &[]).await.unwrap(), ROWS);
-            let send =
-                async move |it: Arc<Control>| it.change_cell(&name, ChangeCell { cell }).await;
-            self.at(keeper, send).await.unwrap();
-            self.fleet.outside.sleep(REST * 2).await;
-        }
-        self.sole_keeper(name).await;
-    }
-}
-
-/// The cells start together or that many seconds apart.
-fn play_double_losses(is_name_taken: bool, gaps: &[u64]) {
-    let losses = DoubleLoss::all().into_iter().filter(|it| it.is_name_taken == is_name_taken);
-    for (seed, (loss, &gap)) in
-        (0..).zip(losses.flat_map(|it| gaps.iter().map(move |gap| (it, gap))))
-    {
-        loss.play_with_gap(seed, Duration::from_secs(gap));
-    }
-}
-
 #[test]
-fn two_lost_cells_that_return_at_once_give_no_two_databases_one_name() {
-    play_double_losses(true, &[0, 1, 3]);
-}
-
-#[test]
-fn two_lost_cells_that_return_at_once_give_no_database_two_names() {
-    play_double_losses(false, &[0, 1, 3]);
-}
-
-#[test]
-fn the_passage_of_a_database_that_is_renamed_ends_though_both_its_cells_were_lost() {
-    play_double_losses(true, &[20]);
-}
-
-#[test]
-fn a_cell_that_is_slow_to_return_or_is_lost_again_meanwhile_keeps_no_other_out() {
-    for (seed, loss) in (0..).zip(DoubleLoss::all().into_iter().filter(|it| it.millis == Some(200)))
-    {
-        loss.play_with_long_turns(seed, false);
-        loss.play_with_long_turns(seed, true);
-    }
-}
-
-/// Counts the claims to the database's name that the root has answered.
-struct CountedClaims {
-    service: Arc<dyn Service>,
-    count: watch::Sender<usize>,
-}
-
-#[async_trait]
-impl Service for CountedClaims {
-    async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
-        /// The place of `Convey` among the root's requests.
-        const CONVEY: u8 = 3;
-        let claim = [&[CONVEY, name(0).len() as u8], name(0).as_bytes()].concat();
-        let is_claim = request.windows(claim.len()).any(|it| it == claim);
-        let reply = self.service.answer(caller, request).await;
-        self.count.send_modify(|count| *count += usize::from(is_claim));
-        reply
-    }
-}
-
-/// The leader of the `first` cell stands still after the last of its `claims`, just before it ends its
-/// turn. It goes on once the `second` has had a turn, and its own successor is in another.
-async fn end_a_turn_late(fleet: &Fleet, claims: usize, [first, second]: [Vec<usize>; 2]) {
-    let (root, (count, mut counted)) = (fleet.machines_in(CellId::FIRST), watch::channel(0));
-    for &machine in &root {
-        let wrap = |service| Arc::new(CountedClaims { service, count: count.clone() }) as _;
-        fleet.wires.wrap_service(machine, ServiceId::Cell, wrap);
-    }
-    first.iter().for_each(|&machine| fleet.start(machine));
-    let claimed = async { counted.wait_for(|&it| it == claims).await.is_ok() };
-    assert!(fleet.outside.timeout(REST * 10, claimed).await.is_ok(), "the name is claimed");
-    let cell = fleet.node(first[0]).unwrap().cluster.network().cell().unwrap();
-    let leader = fleet.leader_of(directory_of(cell)).unwrap().0;
-    let mates = Vec::from_iter(first.into_iter().filter(|&machine| machine != leader));
-    let rewire = |others: &[usize], change: fn(&Wires, usize, usize)| {
-        for (&mate, &other) in mates.iter().flat_map(|it| others.iter().map(move |to| (it, to))) {
-            change(&fleet.wires, mate, other);
-            change(&fleet.wires, other, mate);
-        }
-    };
-    let meanwhile = async {
-        rewire(&[leader], Wires::cut);
-        rewire(&root, Wires::cut);
-        second.iter().for_each(|&machine| fleet.start(machine));
-        fleet.outside.sleep(REST * 5).await;
-        // The successor's turn cannot end while a listed cell is silent.
-        second.iter().for_each(|&machine| fleet.crash(machine));
-        rewire(&root, Wires::mend);
-    };
-    let node = fleet.node(leader).unwrap();
-    tokio::join!(biased; node.process.freeze(REST * 10), meanwhile);
-    // The root's nodes have long closed their connections, and say so.
-    fleet.outside.sleep(Duration::from_millis(1)).await;
-    root.iter().for_each(|&machine| node.cluster.network().sever(fleet.id(machine)));
-    fleet.outside.sleep(REST * 2).await;
-    rewire(&[leader], Wires::mend);
-    run::start(fleet).await;
-    fleet.outside.sleep(REST * 10).await;
-}
-
-#[test]
-fn a_leader_that_stood_still_does_not_end_its_successors_turn_to_return() {
-    for (seed, is_new_cell_first) in (0..8).zip([false, true].into_iter().cycle()) {
-        let (cells, millis) = ([1, 2], Some(200));
-        let loss = DoubleLoss { cells, millis, is_name_taken: false, is_new_cell_first };
-        // The old cell also claims the name as it takes the database back.
-        let claims = if is_new_cell_first { 1 } else { 2 };
-        loss.play(seed, 9, async move |scene: Arc<Scene>, lost| {
-            end_a_turn_late(&scene.fleet, claims, lost).await
-        });
-    }
-}
-
-#[test]
-fn a_node_whose_session_missed_a_database_serves_it_again_once_its_cell_is_back() {
-    for is_name_taken in [false, true] {
-        play((6, 3), async move |scene: Scene| {
-            let (fleet, listing) = (&*scene.fleet, &scene.stack.listing);
-            let (machine, mut credentials) =
-                (fleet.machines_in(CellId::FIRST)[0], listing.credentials(0));
-            scene.send_to(CellId(1)).await;
-            let id = scene.list().await.remove(0).id;
-            fleet.outside.sleep(REST).await;
-            let early = listing.log_in(fleet, &credentials, machine).await.unwrap();
-            let late = listing.log_in(fleet, &credentials, machine).await.unwrap();
-            let lost = scene.lose(CellId(1)).await;
-            if is_name_taken {
-                scene.create(name(0).leak(), b"again").await.unwrap();
-                credentials.dbname(format!("{}-{id}", name(0)));
-            }
-            let read = "SELECT * FROM kept";
-            _ = fleet.outside.timeout(REST, early.execute(read, &[])).await;
-            lost.iter().for_each(|&machine| fleet.start(machine));
-            fleet.outside.sleep(REST * 5).await;
-
-            let client = listing.log_in(fleet, &credentials, machine).await.unwrap();
-            assert_eq!(client.execute(read, &[]).await.unwrap(), ROWS);
-            // A session that misses it under its former name ends no other.
-            _ = late.execute(read, &[]).await;
-            fleet.outside.sleep(REST).await;
-            assert_eq!(client.execute(read, &[]).await.unwrap(), ROWS);
-        });
-    }
-}
-
-/// An open bug: see the README's known issues.
-#[test]
-#[should_panic(expected = "it has only been renamed")]
-fn a_session_is_not_told_that_a_database_which_is_back_under_another_name_was_dropped() {
-    play((6, 3), async |scene: Scene| {
-        let (fleet, listing) = (&*scene.fleet, &scene.stack.listing);
-        let machine = fleet.machines_in(CellId::FIRST)[0];
-        scene.send_to(CellId(1)).await;
-        fleet.outside.sleep(REST).await;
-        let client = listing.log_in(fleet, &listing.credentials(0), machine).await.unwrap();
-        let lost = scene.lose(CellId(1)).await;
-        scene.create(name(0).leak(), b"again").await.unwrap();
-        lost.iter().for_each(|&machine| fleet.start(machine));
-        fleet.outside.sleep(REST * 5).await;
-        for _ in 0..2 {
-            let answer = format!("{:?}", client.execute("SELECT * FROM kept", &[]).await);
-            assert!(!answer.contains("has been dropped"), "it has only been renamed: {answer}");
-            fleet.outside.sleep(REST).await;
-        }
-    });
-}
-
-/// The two tests that first showed the bugs of cells that return at once, with their seeds and gaps.
-const FIRST_SEEDS: u64 = 16;
-
-#[test]
-fn an_offer_between_two_cells_that_return_at_once_hides_no_newer_database() {
-    for seed in 0..FIRST_SEEDS {
-        play_seed(seed, (9, 3), async |scene: Scene| {
-            let lost = lose_both_cells(&scene, [1, 2], None).await;
-            scene.create(name(0).leak(), b"again").await.unwrap();
-            bring_back(&scene.fleet, lost, Duration::ZERO).await;
-            let mut ids = BTreeSet::new();
-            for machine in scene.fleet.machines() {
-                let show =
-                    async |it: Arc<Control>| it.show_database(&Scope::Operator, &name(0)).await;
-                ids.extend(scene.at(machine, show).await.map(|it| it.database.id));
-            }
-            assert!(ids.len() <= 1, "two databases have one name: {ids:?}");
-        });
-    }
-}
-
-#[test]
-fn a_former_root_that_returns_just_after_another_cell_lists_no_database_twice() {
-    for seed in 0..FIRST_SEEDS {
-        for gap in [3, 2, 4, 1, 5].map(Duration::from_secs) {
+fn two_lost_cells_of_one_passage_that_return_at_once_both_stay_out() {
+    for (seed, cells) in (0..).zip([[1, 2], [1, 0], [0, 1]]) {
+        for millis in [None, Some(20), Some(200), Some(500)] {
             play_seed(seed, (9, 3), async move |scene: Scene| {
-                // The former root is the second to return.
-                let lost = lose_both_cells(&scene, [1, 0], Some(200)).await;
-                bring_back(&scene.fleet, lost, gap).await;
-                let listed = scene.list().await;
-                let ids = BTreeSet::from_iter(listed.iter().map(|it| &it.id));
-                assert_eq!(ids.len(), listed.len(), "one database has two names: {listed:?}");
+                let lost = lose_both_cells(&scene, cells, millis).await.concat();
+                let successor = scene.create(name(0).leak(), b"again").await.unwrap();
+                scene.await_expulsion(&lost).await;
+                let files =
+                    |&it: &usize| scene.fleet.node(it).unwrap().store.files_set_aside().len();
+                assert!(lost.iter().map(files).sum::<usize>() >= 2);
+                scene.start_over(&lost).await;
+                assert_eq!(scene.names().await, [name(0)]);
+                scene.check_login(&successor).await;
             });
         }
     }

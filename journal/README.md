@@ -25,6 +25,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Locking names](locking-names.md)
 - [Lending a hot row before its flush](lending-hot-rows.md)
 - [Avoiding the aborts that an application never retries](avoiding-aborts.md)
+- [Serial locks by key, and a queue that was its own evidence](serial-locks-by-key.md)
 - [Transactions larger than memory](large-transactions.md)
 - [What a client is told when its leader dies mid-commit](commit-outcomes.md)
 - [The errors of a failover or a move that are not 40001, and why](errors-that-are-not-40001.md)

@@ -99,6 +99,17 @@ pub struct Explained {
     /// A small part of it, without keys.
     pub graph: Sketch,
     pub aborts: Vec<Aborts>,
+    #[serde(default)]
+    pub waits: Vec<Waits>,
+}
+
+/// Waits for one kind of lock, at each partition since its present leader began.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct Waits {
+    /// `lock`, `update_lock`, `serial_unknown`, `serial_tables`, `serial_key` or `serial_slot`.
+    pub kind: String,
+    pub count: u64,
+    pub micros: u64,
 }
 
 /// Transactions that failed with 40001 or 40P01, for one reason and at one statement. They are
@@ -266,6 +277,9 @@ pub struct DatabaseDetail {
     pub lookups_fanned_out: u64,
     pub lock_waits: u64,
     pub lock_wait_micros: u64,
+    /// The latest of those, by kind. Unlike the other counts, these start again with a new leader.
+    #[serde(default)]
+    pub waits: Vec<Waits>,
     /// How far a split has come, in rows looked at.
     pub split_rows_done: u64,
     pub split_rows: u64,

@@ -131,8 +131,8 @@ impl Cluster {
             Effect::Leading { partition, term, state } => {
                 let (env, store, host) =
                     (self.env.clone(), disk.store.clone(), self.events.clone());
-                let leader =
-                    Leader::new(partition, term, state, env, store, self.disks.clone(), host);
+                let node = (self.disks.clone(), self.waits.clone());
+                let leader = Leader::new(partition, term, state, env, store, node, host);
                 self.leaders.write().insert(partition, leader.clone());
                 self.answer_waiters(partition, &Found::Here(leader));
             }

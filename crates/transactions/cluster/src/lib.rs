@@ -26,7 +26,7 @@ use rookery_runtime::format::Format;
 use rookery_runtime::panic::{Mutex, RwLock};
 use rookery_runtime::{Moment, NodeId, ServiceId, SharedEnv, SharedNetwork};
 use rookery_storage::{self as storage, Log, Room, Store};
-use rookery_transaction::{Disks, LatencyCounter, Leader, tenant_at_rest};
+use rookery_transaction::{Disks, LatencyCounter, Leader, WaitCounter, tenant_at_rest};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
@@ -75,6 +75,7 @@ pub struct Cluster {
     call_lost: Notify,
     pace: Arc<CopyThrottle>,
     latencies: Arc<LatencyCounter>,
+    waits: Arc<WaitCounter>,
     delays: Arc<Delays>,
     disk: driver::Disk,
     disks: Arc<Disks>,
@@ -110,6 +111,7 @@ impl Cluster {
             call_lost: Notify::new(),
             pace: Arc::default(),
             latencies: Arc::default(),
+            waits: Arc::default(),
             delays: Arc::default(),
             disk: disk.clone(),
             disks: Arc::default(),
@@ -135,6 +137,11 @@ impl Cluster {
     /// Of every transaction that has committed at this node since it started.
     pub fn latencies(&self) -> &Arc<LatencyCounter> {
         &self.latencies
+    }
+
+    /// Of every tenant's transaction that has waited at this node since it started.
+    pub fn waits(&self) -> &WaitCounter {
+        &self.waits
     }
 
     pub fn delays(&self) -> &Arc<Delays> {

@@ -1,4 +1,4 @@
-//! What a tenant's home keeps so that its transactions do not abort each other: the serial lock, and
+//! What a tenant's home keeps so that its transactions do not abort each other: the serial locks, and
 //! what was learned of them.
 //!
 //! No answer depends on either, so they are no part of a transaction's party, and whoever cannot
@@ -12,7 +12,8 @@ use bytes::Bytes;
 use rookery_kv::{self as kv, IndexId};
 use rookery_layout::PartitionId;
 use rookery_runtime::Moment;
-use rookery_transaction::{GlobalTxnId, Leader, SoftLockRequest, SoftWait};
+use rookery_runtime::format::Format;
+use rookery_transaction::{GlobalTxnId, Leader, SerialScope, SoftLockRequest, SoftWait, WaitCount};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -35,14 +36,22 @@ pub(crate) enum Ask {
         former: Option<ByteBuf>,
         bytes: ByteBuf,
     },
+    /// Since format 5, as is the next.
+    TakeScopedSerialLock(SoftLockRequest, SerialScope, Vec<IndexId>),
+    /// Of any partition.
+    Waits,
 }
 
 impl Ask {
     pub async fn answer(self, leader: &Arc<Leader>) -> Bytes {
         match self {
             Ask::TakeSerialLock(applicant, indexes) => {
-                reply(leader.take_serial_lock(applicant, &indexes).await)
+                reply(leader.take_serial_lock(applicant, SerialScope::EVERYTHING, &indexes).await)
             }
+            Ask::TakeScopedSerialLock(applicant, scope, indexes) => {
+                reply(leader.take_serial_lock(applicant, scope, &indexes).await)
+            }
+            Ask::Waits => reply(Ok(leader.meter().waits.read().to_vec())),
             Ask::RenewSerialLock(owner, indexes) => {
                 leader.renew_serial_lock(owner, indexes.into_iter());
                 reply(Ok(()))
@@ -62,7 +71,7 @@ impl Ask {
     }
 }
 
-/// Dropping it frees the lock.
+/// Dropping it frees the lock, or ends the wait for it.
 pub struct SerialLock {
     owner: GlobalTxnId,
     home: Home,
@@ -82,17 +91,10 @@ enum Home {
 }
 
 impl Coordinator {
-    /// For a transaction that is anchored at `leader`, and is about to use `indexes`. One that is
-    /// [`SoftWait::Unrelated`] has nothing to free, and a late word to do so could end its next wait.
-    pub async fn take_serial_lock(
-        self: &Arc<Self>,
-        leader: &Arc<Leader>,
-        applicant: SoftLockRequest,
-        indexes: Vec<IndexId>,
-    ) -> (Option<SerialLock>, kv::Result<SoftWait>) {
-        let (partition, owner) = (leader.layout().home(), applicant.owner);
-        let is_here = partition == leader.partition();
-        let home = match is_here {
+    /// For a transaction that is anchored at `leader`, and is about to [take](SerialLock::take) it.
+    pub fn serial_lock(self: &Arc<Self>, leader: &Arc<Leader>, owner: GlobalTxnId) -> SerialLock {
+        let partition = leader.layout().home();
+        let home = match partition == leader.partition() {
             true => Home::Here(leader.clone()),
             false => Home::Elsewhere {
                 coordinator: self.clone(),
@@ -102,14 +104,15 @@ impl Coordinator {
                 indexes: BTreeSet::new(),
             },
         };
-        // Made first, so that if this future is dropped the wait is ended.
-        let mut lock = SerialLock { owner, home, may_hold: true };
-        let wait = match is_here {
-            true => leader.take_serial_lock(applicant, &indexes).await,
-            false => self.ask_briefly(partition, Ask::TakeSerialLock(applicant, indexes)).await,
-        };
-        lock.may_hold = wait != Ok(SoftWait::Unrelated);
-        (lock.may_hold.then_some(lock), wait)
+        SerialLock { owner, home, may_hold: true }
+    }
+
+    /// Since the partition's leader began. There are none if it does not say.
+    pub async fn waits_at(&self, partition: PartitionId) -> Vec<WaitCount> {
+        if self.format() < Format::FIVE {
+            return Vec::new();
+        }
+        self.ask_briefly(partition, Ask::Waits).await.unwrap_or_default()
     }
 
     pub async fn predictions(&self, leader: &Leader) -> kv::Result<Option<ByteBuf>> {
@@ -149,6 +152,36 @@ impl Coordinator {
 }
 
 impl SerialLock {
+    /// For one that is about to use `indexes`. It replaces an earlier wait. One that is
+    /// [`SoftWait::Unrelated`] has nothing to free, and a late word to do so could end its next wait.
+    pub async fn take(
+        &mut self,
+        applicant: SoftLockRequest,
+        scope: SerialScope,
+        indexes: Vec<IndexId>,
+    ) -> kv::Result<SoftWait> {
+        let wait = match &self.home {
+            Home::Here(leader) => leader.take_serial_lock(applicant, scope, &indexes).await,
+            Home::Elsewhere { coordinator, partition, .. } => {
+                let ask = match self.has_scopes() {
+                    true => Ask::TakeScopedSerialLock(applicant, scope, indexes),
+                    false => Ask::TakeSerialLock(applicant, indexes),
+                };
+                coordinator.ask_briefly(*partition, ask).await
+            }
+        };
+        self.may_hold = wait != Ok(SoftWait::Unrelated);
+        wait
+    }
+
+    /// Whether it can be taken for less than everything.
+    pub fn has_scopes(&self) -> bool {
+        match &self.home {
+            Home::Here(_) => true,
+            Home::Elsewhere { coordinator, .. } => coordinator.format() >= Format::FIVE,
+        }
+    }
+
     /// Says that its holder is not idle, and uses these indexes too.
     pub fn renew(&mut self, used: impl Iterator<Item = IndexId>) {
         match &mut self.home {

@@ -26,7 +26,7 @@ use crate::old_views::OldViews;
 use crate::prepared::Prepared;
 use crate::sequence::Sequences;
 use crate::soft_locks::SoftLocks;
-use crate::{AnchorGuard, Disks, GlobalTxnId, LocalTransaction, Meter, Wait};
+use crate::{AnchorGuard, Disks, GlobalTxnId, LocalTransaction, Meter, Wait, WaitCounter};
 
 const TRANSACTIONS_MAX: usize = 4096;
 const SPINS_MAX: usize = 400;
@@ -68,6 +68,7 @@ pub struct Leader {
     deposing: Notify,
     pub(crate) sequences: Sequences,
     meter: Meter,
+    pub(crate) node_waits: Arc<WaitCounter>,
     old_views: Arc<OldViews>,
     pub(crate) spill_space: Arc<SpillSpace>,
     /// Set once a tenant has worked here. Rookery's own work is bounded in other ways.
@@ -152,7 +153,7 @@ impl Leader {
         state: Arc<State>,
         env: SharedEnv,
         store: Arc<dyn Store>,
-        disks: Arc<Disks>,
+        (disks, node_waits): (Arc<Disks>, Arc<WaitCounter>),
         host: mpsc::UnboundedSender<Event>,
     ) -> Arc<Leader> {
         let shared = Mutex::new(Shared {
@@ -215,6 +216,7 @@ impl Leader {
             deposing,
             sequences,
             meter,
+            node_waits,
             allowance: OnceLock::new(),
         })
     }

@@ -58,6 +58,7 @@ mod staging;
 mod tenancy;
 mod throttle;
 mod transaction;
+mod waits;
 mod working_set;
 
 pub use anchor_guard::AnchorGuard;
@@ -78,6 +79,7 @@ pub use sequence::{Drawn, Streak};
 pub use set_aside::{SetAsideContents, SetAsideReplica, SetAsideSource, SetAsideSummary};
 pub use shadow::{Changes, IndexKey};
 pub use shadow_copy::{CopyBatch, CopyStream};
-pub use soft_locks::{SoftLockRequest, SoftWait};
+pub use soft_locks::{SerialKey, SerialScope, SoftLockRequest, SoftWait};
 pub use tenancy::tenant_at_rest;
 pub use transaction::LocalTransaction;
+pub use waits::{WaitCount, WaitCounter, WaitKind};

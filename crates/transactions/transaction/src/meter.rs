@@ -14,6 +14,7 @@ use rookery_layout::Account;
 use rookery_runtime::Env;
 use serde::{Deserialize, Serialize};
 
+use crate::WaitCounter;
 use crate::latency::LatencyCounter;
 use crate::working_set::WorkingSet;
 
@@ -30,6 +31,7 @@ pub struct Meter {
     entered_here: AtomicU64,
     entered_elsewhere: AtomicU64,
     latencies: LatencyCounter,
+    pub waits: WaitCounter,
     pub(crate) working_set: WorkingSet,
     last_reading: Mutex<Option<Usage>>,
 }

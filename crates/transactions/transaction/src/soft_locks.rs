@@ -2,8 +2,8 @@
 //!
 //! Two transactions that have both shown a row to their clients cannot both write it. So one that is
 //! expected to write what it reads takes an *update lock* first, which excludes only other update
-//! locks. And one that is expected to take several, in no fixed order, takes its tenant's one *serial
-//! lock* until it has them all. What is expected is the caller's business.
+//! locks. And one that is expected to take several, in no fixed order, takes a *serial lock*
+//! until it has them all. That keeps out those whose [`SerialScope`] overlaps its own. What is expected is the caller's business.
 //!
 //! SOFT-1. No answer depends on them. Every row is also locked in the lock table, as without them.
 //! SOFT-2. A wait for one never fails. If it is part of a deadlock, the waiter goes on without.
@@ -16,14 +16,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rookery_kv::{self as kv, Access, Advice, ColumnId, ColumnSet, IndexId};
+use rookery_kv::{self as kv, Access, Advice, ColumnId, ColumnSet, IndexId, KeyRange};
 use rookery_runtime::Moment;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::leader::Shared;
 use crate::locks::{LockRequest, LockTable, Role, Span, Verdict};
-use crate::{GlobalTxnId, Leader, Reason, Wait};
+use crate::{GlobalTxnId, Leader, Reason, Wait, WaitKind};
 
 /// SOFT-3. A lone waiter may be the holder's second connection. A crowd is an application under load,
 /// whose transactions pause for longer.
@@ -47,7 +47,7 @@ const WAITERS_PER_CHECK_INTERVAL: usize = 32;
 const CYCLE_LENGTH_MAX: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Kind {
+enum Kind {
     Update,
     Serial,
 }
@@ -74,6 +74,36 @@ pub struct SoftLockRequest {
     pub waited: Duration,
     /// SOFT-4. Its session's, if that has one.
     pub lock_timeout: Option<Duration>,
+}
+
+/// What a serial lock covers. Two exclude each other if one writes a table that the other uses, unless
+/// they have different keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SerialScope {
+    /// Each of its columns stands for some of the tenant's indexes.
+    pub tables: Access,
+    pub key: Option<SerialKey>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SerialKey {
+    /// A hash of what names a family of rows.
+    Family(u64),
+    /// One of a number, which is then the most that run at once.
+    Slot(u16),
+}
+
+impl SerialScope {
+    pub const EVERYTHING: SerialScope = SerialScope { tables: Access::EXCLUSIVE, key: None };
+
+    fn claim(self) -> LockRequest {
+        let key = |key: &[u8]| LockRequest::key(IndexId::CONTENTION, key, self.tables);
+        match self.key {
+            Some(SerialKey::Family(hash)) => key(&hash.to_be_bytes()),
+            Some(SerialKey::Slot(slot)) => key(&slot.to_be_bytes()),
+            None => LockRequest::range(IndexId::CONTENTION, KeyRange::ALL, self.tables),
+        }
+    }
 }
 
 /// How a request for one went.
@@ -368,12 +398,27 @@ impl Shared {
     }
 }
 
-/// Ends a wait whose future is dropped.
-struct Waiting<'a>(&'a Leader, Kind, GlobalTxnId);
+/// Counts a wait, and ends it if its future is dropped.
+struct Waiting<'a> {
+    leader: &'a Leader,
+    kind: Kind,
+    counted_as: WaitKind,
+    owner: GlobalTxnId,
+    since: Moment,
+    grant: oneshot::Receiver<()>,
+}
 
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
-        self.0.shared().soft(self.1).cancel_wait(self.2, self.0.env.now());
+        let now = self.leader.env.now();
+        self.leader.count_wait(self.counted_as, now - self.since);
+        self.grant.close();
+        let mut shared = self.leader.shared();
+        let locks = shared.soft(self.kind);
+        // Its owner may have asked again, for less, and that wait goes on.
+        if locks.waiters.get(&self.owner).is_some_and(|it| it.granted.is_closed()) {
+            locks.cancel_wait(self.owner, now);
+        }
     }
 }
 
@@ -382,10 +427,16 @@ impl Leader {
     pub async fn take_serial_lock(
         &self,
         applicant: SoftLockRequest,
+        scope: SerialScope,
         indexes: &[IndexId],
     ) -> kv::Result<SoftWait> {
-        let claim = LockRequest::key(IndexId::CONTENTION, &[], Access::EXCLUSIVE);
-        self.take_soft_lock(Kind::Serial, applicant, claim, indexes).await
+        let kind = match scope.key {
+            Some(SerialKey::Family(_)) => WaitKind::SerialKey,
+            Some(SerialKey::Slot(_)) => WaitKind::SerialSlot,
+            None if applicant.is_guess => WaitKind::SerialUnknown,
+            None => WaitKind::SerialTables,
+        };
+        self.take_soft_lock(kind, applicant, scope.claim(), indexes).await
     }
 
     /// Says that its holder is not idle, and uses `indexes` too.
@@ -401,14 +452,15 @@ impl Leader {
 
     pub(crate) async fn take_soft_lock(
         &self,
-        kind: Kind,
+        counted_as: WaitKind,
         SoftLockRequest { owner, patience, is_guess, was_guess, waited, lock_timeout }: SoftLockRequest,
         claim: LockRequest,
         indexes: &[IndexId],
     ) -> kv::Result<SoftWait> {
-        let (granted, mut grant) = oneshot::channel();
+        let kind = if counted_as == WaitKind::UpdateLock { Kind::Update } else { Kind::Serial };
+        let ((granted, grant), since) = (oneshot::channel(), self.env.now());
         let crowd = {
-            let (mut shared, since) = (self.lock()?, self.env.now());
+            let mut shared = self.lock()?;
             let locks = shared.soft(kind);
             locks.cancel_wait(owner, since);
             let Err(claim) = locks.try_acquire(owner, claim, patience, since) else {
@@ -434,9 +486,10 @@ impl Leader {
             locks.waiters.len()
         };
         let interval = CHECK_INTERVAL * (1 + crowd / WAITERS_PER_CHECK_INTERVAL) as u32;
-        let (_waiting, mut has_outlasted) = (Waiting(self, kind, owner), false);
+        let mut waiting = Waiting { leader: self, kind, counted_as, owner, since, grant };
+        let mut has_outlasted = false;
         loop {
-            match self.env.timeout(interval, &mut grant).await {
+            match self.env.timeout(interval, &mut waiting.grant).await {
                 Ok(Ok(())) if has_outlasted => return Ok(SoftWait::Outlasted),
                 Ok(Ok(())) => return Ok(SoftWait::Queued(self.lock()?.soft(kind).waiters.len())),
                 Ok(Err(_)) => return Ok(SoftWait::Skipped),
@@ -495,7 +548,7 @@ mod tests {
     fn only_a_holder_that_has_been_heard_from_moves_the_queue_when_it_leaves() {
         let [holder, next, last] = [1, 2, 3].map(|id| GlobalTxnId { id, anchor: PartitionId(1) });
         let (since, patience) = (Moment(Duration::ZERO), Duration::ZERO);
-        let claim = || LockRequest::key(IndexId::CONTENTION, &[], Access::EXCLUSIVE);
+        let claim = || SerialScope::EVERYTHING.claim();
         for is_heard_from in [false, true] {
             let mut locks = SoftLocks::default();
             assert!(locks.try_acquire(holder, claim(), patience, since).is_ok());

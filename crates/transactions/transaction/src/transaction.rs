@@ -38,8 +38,9 @@ use crate::locks::{GlobalTxnId, LockRequest, Role, Standing};
 use crate::overflow::{INLINE_ROW_BYTES_MAX, may_overflow};
 use crate::prepared::STUCK_AFTER;
 use crate::read::{BATCH_ROWS_MAX, Reader, UnlockedRead};
-use crate::soft_locks::{self, Kind, SoftLockRequest};
+use crate::soft_locks::{self, SoftLockRequest};
 use crate::staging::Staging;
+use crate::waits::WaitKind;
 use crate::{AnchorGuard, CommitRecord, Leader, SoftWait, YieldRequest, sequence};
 
 /// A writer waits this long for a transaction that has only read, which then gives way.
@@ -319,7 +320,7 @@ impl LocalTransaction {
             ..SoftLockRequest::for_update_lock(self.owner, &self.advice)
         };
         let began = self.leader.env.now();
-        let wait = self.leader.take_soft_lock(Kind::Update, applicant, claim, &[]).await;
+        let wait = self.leader.take_soft_lock(WaitKind::UpdateLock, applicant, claim, &[]).await;
         self.waited_for_update_locks += self.leader.env.now() - began;
         // SOFT-4. Or it could wait as long again for each row.
         match wait {
@@ -555,8 +556,7 @@ impl LocalTransaction {
             self.has_waited = true;
             let (began, waited) = (leader.env.now(), self.wait_for(verdict).await);
             if self.account.is_some() {
-                let lock_wait_micros = (leader.env.now() - began).as_micros() as u64;
-                leader.count(Tally { lock_waits: 1, lock_wait_micros, ..Tally::default() });
+                leader.count_wait(WaitKind::Lock, leader.env.now() - began);
             }
             waited?;
         }

@@ -1,7 +1,7 @@
 //! What `rookery db explain` prints for people.
 
 use anyhow::Result;
-use rookery_control::api::{Aborts, Crossing, Explained, Rival, TableNote};
+use rookery_control::api::{Aborts, Crossing, DatabaseDetail, Explained, Rival, TableNote, Waits};
 use serde_json::json;
 use ureq::http::StatusCode;
 
@@ -9,15 +9,36 @@ use super::sessions::one_line;
 use crate::client::Client;
 use crate::output::{Output, or_dash, table};
 
-/// Where rows lie is the operator's business, so a customer is shown only its aborts.
+/// Where rows lie is the operator's business, so a customer is shown only its aborts and waits.
 pub fn show(client: &Client, name: &str) -> Result<Output> {
     match client.get(&["databases", name, "explanation"]) {
         Err(error) if error.has_status(StatusCode::FORBIDDEN) => {
             let aborts: Vec<Aborts> = client.get(&["databases", name, "aborts"])?;
-            Ok(Output::new(&json!({ "name": name, "aborts": aborts }), describe_aborts(&aborts)))
+            // Aborts are also wanted while a partition is down.
+            let detail = client.get::<DatabaseDetail>(&["databases", name]);
+            let waits = detail.map(|it| it.waits).unwrap_or_default();
+            let parts = Vec::from_iter(
+                tabulate_waits(&waits).into_iter().chain([describe_aborts(&aborts)]),
+            );
+            Ok(Output::new(
+                &json!({ "name": name, "aborts": aborts, "waits": waits }),
+                parts.join("\n\n"),
+            ))
         }
         explained => Ok(describe(&explained?)),
     }
+}
+
+pub fn tabulate_waits(waits: &[Waits]) -> Option<String> {
+    let row = |it: &Waits| {
+        [
+            it.count.to_string(),
+            it.kind.replace('_', " "),
+            format!("{:.1} s", it.micros as f64 / 1e6),
+        ]
+    };
+    let rows = Vec::from_iter(waits.iter().filter(|it| it.count > 0).map(row));
+    (!rows.is_empty()).then(|| table(["WAITS", "FOR", "IN ALL"], rows))
 }
 
 fn describe_aborts(aborts: &[Aborts]) -> String {
@@ -70,6 +91,7 @@ fn describe(explained: &Explained) -> Output {
         };
         parts.push(table(["TRIED", "WOULD CROSS", "BUSIEST PARTITION"], rivals.iter().map(rival)));
     }
+    parts.extend(tabulate_waits(&explained.waits));
     parts.push(describe_aborts(&explained.aborts));
     Output::new(explained, parts.join("\n\n"))
 }

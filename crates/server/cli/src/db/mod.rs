@@ -248,7 +248,8 @@ fn describe(detail: &DatabaseDetail) -> Output {
         format!("moves      {moves_running} running, {moves_done} done\n"),
         table(["PARTITION", "LEADER", "REPLICAS", "SIZE"], partitions),
     ];
-    Output::new(detail, text.join("\n"))
+    let waits = explanation::tabulate_waits(&detail.waits).map(|it| format!("\n\n{it}"));
+    Output::new(detail, text.join("\n") + &waits.unwrap_or_default())
 }
 
 fn change_passwords(client: &Client, name: &str, retire: bool) -> Result<Output> {

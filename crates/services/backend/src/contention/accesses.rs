@@ -4,8 +4,10 @@ use std::hash::BuildHasher;
 
 use rookery_kv::{Access, IndexId, KeyRange, Upgrade};
 use rookery_runtime::Moment;
+use rookery_value::Value;
 use rustc_hash::FxBuildHasher;
 
+use super::collisions::Arguments;
 use super::model::{Context, Observation, UpgradedRead};
 
 /// A transaction that does more is a batch, and only its beginning is learned from.
@@ -17,6 +19,7 @@ pub(crate) struct Accesses {
     began: Moment,
     /// Each with whether it writes or locks rows.
     statements: Vec<(Context, bool)>,
+    arguments: Vec<Arguments>,
     locks: Vec<Lock>,
     calls: usize,
 }
@@ -42,16 +45,23 @@ impl Lock {
 
 impl Accesses {
     pub(super) fn new(began: Moment) -> Accesses {
-        Accesses { began, statements: Vec::new(), locks: Vec::new(), calls: 0 }
+        Accesses {
+            began,
+            statements: Vec::new(),
+            arguments: Vec::new(),
+            locks: Vec::new(),
+            calls: 0,
+        }
     }
 
     pub fn is_full(&self) -> bool {
         self.calls >= CALLS_MAX || self.statements.len() >= STATEMENTS_MAX
     }
 
-    pub(super) fn begin_statement(&mut self, context: Context, writes: bool) {
+    pub(super) fn begin_statement(&mut self, context: Context, writes: bool, arguments: &[Value]) {
         if !self.is_full() {
             self.statements.push((context, writes));
+            self.arguments.push(Arguments::new(arguments));
         }
     }
 
@@ -120,6 +130,8 @@ impl Accesses {
         }
         self.locks.sort_by_key(|lock| lock.index);
         Observation {
+            is_partial: self.is_full() || self.locks.len() >= LOCKS_MAX,
+            arguments: self.arguments,
             locks: self.locks,
             began: self.began,
             ended,

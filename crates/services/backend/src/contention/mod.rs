@@ -8,35 +8,42 @@
 //! - a read that is expected to be written takes an update lock;
 //! - a transaction that is expected to write is slow to give way;
 //! - one that would take update locks in no fixed order takes them in order, if one query finds them
-//!   all (`reconnaissance`), and otherwise holds the serial lock until it has them;
-//! - one that has often come near a deadlock in some other way holds it meanwhile (`near_miss`);
-//! - one of which nothing is known yet holds the serial lock to its end. Since it waits only briefly for
+//!   all (`reconnaissance`), and otherwise holds a serial lock on its tables until it has them;
+//! - if such rows are seldom shared, it holds one of a number of slots instead, and only in a crowd;
+//! - one that often comes near a deadlock in some other way (`near_miss`) holds one meanwhile, on a key
+//!   if that is enough (`collisions`);
+//! - one of which nothing is known yet holds one on everything to its end. Since it waits only briefly for
 //!   that, and soon loses it, it also takes an update lock on all that it reads.
 //!
 //! Those locks are soft (see `rookery_transaction`), so nothing here can change an answer. A lone
 //! statement and a read-only transaction are left alone: the gateway retries the one, and the other
-//! cannot fail. See `journal/avoiding-aborts.md`.
+//! cannot fail. See `journal/avoiding-aborts.md` and `journal/serial-locks-by-key.md`.
 
 mod accesses;
+mod collisions;
 mod model;
 mod near_miss;
 mod predictor;
 mod reconnaissance;
 
 use std::hash::BuildHasher;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use rookery_coordinator::SerialLock;
 use rookery_kv::{Advice, IndexId};
 use rookery_sql::Prepared;
-use rookery_transaction::{GlobalTxnId, SoftLockRequest, SoftWait};
+use rookery_transaction::{GlobalTxnId, SerialKey, SerialScope, SoftLockRequest, SoftWait};
 use rookery_value::{Result, Value};
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
 pub(crate) use accesses::Accesses;
-use model::{Context, News, Prediction};
+use collisions::Arguments;
+use model::{Context, Prediction};
 pub(crate) use predictor::{Predictor, Surroundings};
 pub(crate) use reconnaissance::Reconnaissance;
 
@@ -45,7 +52,7 @@ use crate::work::Worker;
 /// Later kinds of statement no longer change a transaction's context.
 const OUTLINES_MAX: usize = 128;
 /// One that has queued this long for the serial lock keeps its anchor, since at another it would queue again.
-const MOOR_AFTER: Duration = Duration::from_secs(1);
+const MOOR_AFTER: Duration = Duration::from_millis(500);
 
 /// One transaction's dealings with its predictor. It is learned from when this is dropped.
 pub(crate) struct Scheduling {
@@ -58,6 +65,9 @@ pub(crate) struct Scheduling {
     /// Its last statement did not end well, so it may have had more to do.
     is_cut_short: bool,
     serial_lock: Option<SerialLock>,
+    /// It is among the statements of its near misses. `span_before` is as of the last statement.
+    span: Option<Span>,
+    span_before: Option<Span>,
     is_unsure: bool,
     /// A wait for the serial lock has expired. It waits again only if it expects a conflict.
     has_given_up: bool,
@@ -69,6 +79,18 @@ pub(crate) struct Scheduling {
     /// It has made a plain query. Until then it takes its locks as it would in PostgreSQL.
     has_queried: bool,
     has_update_locks: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Span {
+    key: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Statement<'a> {
+    context: Context,
+    prepared: &'a Prepared,
+    arguments: &'a [Value],
 }
 
 impl Worker<'_, '_, '_> {
@@ -88,7 +110,7 @@ impl Worker<'_, '_, '_> {
             let new =
                 || Box::new(Scheduling::new(predictor.clone(), self.session.surroundings(), owner));
             let scheduling = self.open.kv.scheduling.get_or_insert_with(new);
-            to_sort = scheduling.begin_statement(prepared, &mut advice).await;
+            to_sort = scheduling.begin_statement(prepared, arguments, &mut advice).await;
             if scheduling.has_queued_long {
                 self.open.kv.pin_anchor();
             }
@@ -108,6 +130,7 @@ impl Scheduling {
         owner: GlobalTxnId,
     ) -> Scheduling {
         let now = surroundings.env.now();
+        predictor.open.fetch_add(1, Relaxed);
         Scheduling {
             accesses: predictor.wants_sample(now).then(|| Accesses::new(now)),
             predictor,
@@ -117,6 +140,8 @@ impl Scheduling {
             patience: Duration::ZERO,
             is_cut_short: false,
             serial_lock: None,
+            span: None,
+            span_before: None,
             is_unsure: false,
             has_given_up: false,
             has_outwaited_conflict: false,
@@ -129,7 +154,12 @@ impl Scheduling {
 
     /// Waits for the serial lock if the statement needs it, and adds what is predicted to `advice`.
     /// Returns the indexes in which its locks are to be taken in order.
-    async fn begin_statement(&mut self, prepared: &Prepared, advice: &mut Advice) -> Vec<IndexId> {
+    async fn begin_statement(
+        &mut self,
+        prepared: &Prepared,
+        arguments: &[Value],
+        advice: &mut Advice,
+    ) -> Vec<IndexId> {
         self.is_cut_short = true;
         self.serial_lock.iter_mut().for_each(|it| it.renew(prepared.indexes()));
         advice.patience = self.patience;
@@ -137,24 +167,24 @@ impl Scheduling {
         if !self.predictor.is_loaded() {
             Box::pin(self.predictor.load(&self.surroundings)).await;
         }
-        let context = self.enter(outline, !prepared.is_pure_read());
+        let context = self.enter(outline, !prepared.is_pure_read(), arguments);
+        let statement = Statement { context, prepared, arguments };
         self.has_queried |= prepared.is_pure_read();
         self.consult_other_partitions(context).await;
-        let mut prediction = self.predict(context, prepared);
+        let mut prediction = self.predict(statement);
         if prepared.declines_to_wait() {
             advice.patience = self.patience;
             return Vec::new();
         }
         if self.serial_lock.is_none() && self.needs_serial_lock(&prediction, prepared) {
-            let is_guess = !self.expects_conflict(&prediction, prepared);
-            let taking = self.take_serial_lock(is_guess, prepared, advice.lock_timeout);
+            let taking = self.take_serial_lock(statement, prediction, advice.lock_timeout);
             advice.queued = Box::pin(taking).await;
             // Those who were ahead in the queue have been learned from.
             self.is_unsure = false;
             self.consult_other_partitions(context).await;
-            prediction = self.predict(context, prepared);
+            prediction = self.predict(statement);
         }
-        if !(self.needs_serial_lock(&prediction, prepared) || prediction.has_hazard_ahead) {
+        if !self.keeps_serial_lock(&prediction, prepared) {
             self.serial_lock = None;
         }
         (advice.upgrades, advice.patience) = (prediction.upgrades, self.patience);
@@ -185,9 +215,42 @@ impl Scheduling {
         may_conflict && !self.has_given_up || self.expects_conflict(prediction, prepared)
     }
 
+    fn keeps_serial_lock(&self, prediction: &Prediction, prepared: &Prepared) -> bool {
+        self.needs_serial_lock(prediction, prepared)
+            || prediction.has_hazard_ahead
+            || self.is_crowded(prediction.slots_ahead)
+    }
+
+    /// The tenant's other partitions are taken to have as many transactions as this one.
+    fn is_crowded(&self, slots: Option<u16>) -> bool {
+        slots.is_some_and(|slots| {
+            let partitions = self.surroundings.leader.layout().partitions().len();
+            self.predictor.open.load(Relaxed) as usize * partitions > slots.into()
+        })
+    }
+
+    /// It is never widened, which could deadlock, so it covers all that is expected to follow.
+    fn scope(&self, prediction: &Prediction, prepared: &Prepared) -> SerialScope {
+        let is_known = prediction.is_familiar && !self.is_unsure;
+        let Some(tables) = prediction.collisions.tables.filter(|_| is_known) else {
+            return SerialScope::EVERYTHING;
+        };
+        let has_hazard =
+            prediction.has_hazard_ahead || self.has_unordered_hazard(prediction, prepared);
+        let slot =
+            |slots| SerialKey::Slot((FxBuildHasher.hash_one(self.owner) % u64::from(slots)) as u16);
+        let key = match self.span {
+            _ if has_hazard => None,
+            Some(span) => span.key.map(SerialKey::Family),
+            None => prediction.slots.into_iter().chain(prediction.slots_ahead).min().map(slot),
+        };
+        SerialScope { tables, key }
+    }
+
     /// By what was seen in its own context.
     fn expects_conflict(&self, prediction: &Prediction, prepared: &Prepared) -> bool {
-        prediction.collides
+        self.span.is_some()
+            || self.has_queried && self.is_crowded(prediction.slots)
             || prediction.has_own_hazard && self.has_unordered_hazard(prediction, prepared)
     }
 
@@ -212,22 +275,26 @@ impl Scheduling {
         !self.has_update_locks
     }
 
-    fn enter(&mut self, outline: u64, writes: bool) -> Context {
+    fn enter(&mut self, outline: u64, writes: bool, arguments: &[Value]) -> Context {
+        self.span_before = self.span;
         let history = self.outlines.iter().fold(0, |sum: u64, it| sum.wrapping_add(*it));
         let context = Context(FxBuildHasher.hash_one((history, outline)));
         if self.outlines.len() < OUTLINES_MAX && !self.outlines.contains(&outline) {
             self.outlines.push(outline);
         }
-        self.accesses.iter_mut().for_each(|it| it.begin_statement(context, writes));
+        self.accesses.iter_mut().for_each(|it| it.begin_statement(context, writes, arguments));
         context
     }
 
-    fn predict(&mut self, context: Context, prepared: &Prepared) -> Prediction {
+    fn predict(&mut self, Statement { context, prepared, arguments }: Statement) -> Prediction {
         let suspects = prepared.indexes().filter(|_| self.has_queried);
         let prediction = self.predictor.model.read().predict(context, suspects);
-        if prediction.is_new {
-            self.predictor.meet_new_context();
+        if prediction.is_new || prediction.collisions.is_on_trial {
+            self.predictor.watch_closely();
         }
+        let begin = |chosen| Span { key: Arguments::new(arguments).key(chosen) };
+        let continued = self.span_before.filter(|_| prediction.collisions.keeps);
+        self.span = continued.or_else(|| prediction.collisions.takes.map(begin));
         if prediction.is_familiar || prediction.patience > self.patience {
             self.patience = prediction.patience;
         }
@@ -236,39 +303,64 @@ impl Scheduling {
         prediction
     }
 
-    /// Returns how long that took.
+    /// Returns how long that took. It leaves the queue, or asks for less, as soon as what is learned
+    /// meanwhile allows, so that no queue outlasts its reason.
     async fn take_serial_lock(
         &mut self,
-        is_guess: bool,
-        prepared: &Prepared,
+        statement: Statement<'_>,
+        mut prediction: Prediction,
         lock_timeout: Option<Duration>,
     ) -> Duration {
-        let Surroundings { coordinator, leader, env, .. } = &self.surroundings;
-        let began = env.now();
-        let applicant = SoftLockRequest {
-            owner: self.owner,
-            patience: self.patience,
-            is_guess,
-            was_guess: false,
-            waited: self.waited_unrelated,
-            lock_timeout,
+        let Surroundings { coordinator, leader, env } = self.surroundings.clone();
+        let (predictor, prepared, began) = (self.predictor.clone(), statement.prepared, env.now());
+        let mut lock = coordinator.serial_lock(&leader, self.owner);
+        let (has_scopes, mut is_guess) = (lock.has_scopes(), true);
+        let wait = 'asking: loop {
+            is_guess &= !self.expects_conflict(&prediction, prepared);
+            let applicant = SoftLockRequest {
+                owner: self.owner,
+                patience: self.patience,
+                is_guess,
+                was_guess: false,
+                waited: self.waited_unrelated + (env.now() - began),
+                lock_timeout,
+            };
+            let asked = self.scope(&prediction, prepared);
+            let mut taking = pin!(lock.take(applicant, asked, prepared.indexes().collect()));
+            loop {
+                let news = pin!(predictor.new_verdict.notified());
+                if let Either::Left((wait, _)) = select(taking.as_mut(), news).await {
+                    break 'asking Some(wait);
+                }
+                self.is_unsure = false;
+                prediction = self.predict(statement);
+                if !self.keeps_serial_lock(&prediction, prepared) {
+                    break 'asking None;
+                }
+                if has_scopes
+                    && asked.key.is_none()
+                    && self.scope(&prediction, prepared).key.is_some()
+                {
+                    continue 'asking;
+                }
+            }
         };
-        let indexes = prepared.indexes().collect();
-        let (lock, wait) = coordinator.take_serial_lock(leader, applicant, indexes).await;
         let queued = env.now() - began;
         self.has_queued_long |= queued >= MOOR_AFTER;
-        let Some(lock) = lock else {
+        if wait == Some(Ok(SoftWait::Unrelated)) {
             self.waited_unrelated += queued;
             return queued;
-        };
-        let has_expired = matches!(wait, Ok(SoftWait::Expired(_)));
+        }
+        let has_expired = matches!(wait, Some(Ok(SoftWait::Expired(_))));
         self.has_given_up |= has_expired;
         self.has_outwaited_conflict |= has_expired && !is_guess;
         // One that expected a conflict goes on as if it had the lock, so as not to wait twice for that.
-        self.serial_lock = (!(has_expired && is_guess)).then_some(lock);
-        if wait != Ok(SoftWait::None) && self.predictor.model.read().is_warming_up() {
-            self.predictor.model.write().count_wait(wait.unwrap_or(SoftWait::Skipped));
-            self.predictor.hear(News::Change, &self.surroundings);
+        self.serial_lock = (wait.is_some() && !(has_expired && is_guess)).then_some(lock);
+        // One that left counts for as little as one in the longest of queues.
+        let wait = wait.unwrap_or(Ok(SoftWait::Queued(u16::MAX.into())));
+        if wait != Ok(SoftWait::None) && predictor.model.read().is_warming_up() {
+            let news = predictor.model.write().count_wait(wait.unwrap_or(SoftWait::Skipped));
+            predictor.hear(news, &self.surroundings);
         }
         queued
     }
@@ -276,6 +368,11 @@ impl Scheduling {
 
 impl Drop for Scheduling {
     fn drop(&mut self) {
+        self.predictor.open.fetch_sub(1, Relaxed);
+        // It may have been a deadlock's victim, of a kind that the samples have missed.
+        if self.is_cut_short && self.has_queried && !self.patience.is_zero() {
+            self.predictor.watch_closely();
+        }
         let Some(accesses) = self.accesses.take() else { return };
         let observation = accesses.into_observation(self.surroundings.env.now());
         if observation.writes() || !self.is_cut_short {

@@ -17,7 +17,7 @@ use rookery_transaction::SoftWait;
 use serde::{Deserialize, Serialize};
 
 use super::accesses::Lock;
-use super::near_miss;
+use super::collisions::{Arguments, Collisions, Verdict};
 
 const CONTEXTS_MAX: usize = 4096;
 const UPGRADES_MAX: usize = 1024;
@@ -29,7 +29,7 @@ const EXPECTED_RUNS_MAX: u16 = 4096;
 /// Patience grows with the evidence, so that a person at a prompt is hardly waited for.
 const PATIENCE_PER_WRITE: Duration = Duration::from_millis(100);
 const WRITES_COUNTED_MAX: u8 = 20;
-const FAMILIAR_RUNS_MIN: u8 = WRITES_COUNTED_MAX;
+pub(super) const FAMILIAR_RUNS_MIN: u8 = WRITES_COUNTED_MAX;
 
 /// Clients that start together reach each new kind of transaction together, and it may begin just as
 /// a harmless one did. So at first all run one at a time, until each has had about eight turns.
@@ -40,16 +40,23 @@ const WARM_UP_CLIENTS_MAX: u16 = 32;
 /// If fewer pairs of concurrent transactions than one in this many share a row, then fewer than about
 /// one in ten thousand share two, in opposite orders.
 const PAIRS_PER_SHARED_MIN: u16 = 50;
-const PAIRS_MAX: u16 = 512;
+/// The counts are halved at these.
+const PAIRS_MAX: u16 = 2048;
+const PAIRS_SHARING_MAX: u16 = 512;
+/// Short of that, a crowd of them would still wait in ever longer chains. So no more gather their rows
+/// at once than gives one in this many a row to share, unless that is more than `SLOTS_MAX`.
+const RUNS_PER_SHARED_MIN: u16 = 3;
+const SLOTS_MAX: u16 = 300;
 /// This many transactions in a row, each in ascending order, are taken to have sorted their rows.
 const SORTED_RUNS_MIN: u8 = 16;
 /// Small baskets are checked out first, so an upgrade of one row at a time is not believed at once.
 const SINGLE_RUNS_MIN: u8 = 64;
-const RECENT_MAX: usize = 32;
+/// A transaction is compared with this many. More are kept while they are concurrent with the latest.
+const COMPARED_MAX: usize = 32;
+const RECENT_MAX: usize = 512;
 const RECENT_LOCKS_MAX: usize = 2048;
-/// A context takes the serial lock while it has a near miss more often than once in this many runs.
-const RUNS_PER_NEAR_MISS: u16 = 200;
-const NEAR_MISSES_COUNTED_MAX: u16 = 10;
+/// See [`Pattern::near_misses`].
+const NEAR_MISSES_MIN: u16 = 200;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Context(pub u64);
@@ -60,6 +67,10 @@ pub(super) struct Observation {
     pub ended: Moment,
     /// Each with whether it wrote or locked rows.
     pub statements: Vec<(Context, bool)>,
+    /// Of each statement.
+    pub arguments: Vec<Arguments>,
+    /// It did more than was recorded.
+    pub is_partial: bool,
     /// In the order in which they were read.
     pub upgrades: Vec<UpgradedRead>,
     /// By index.
@@ -93,8 +104,10 @@ pub(super) struct Prediction {
     /// Some transactions take their locks in one of those in more than one statement.
     pub is_spread: bool,
     pub has_hazard_ahead: bool,
-    /// It has had near misses.
-    pub collides: bool,
+    /// How many may run at once, for its own upgrades and for those ahead.
+    pub slots: Option<u16>,
+    pub slots_ahead: Option<u16>,
+    pub collisions: Verdict,
 }
 
 /// What is stored.
@@ -109,7 +122,9 @@ pub(super) struct Knowledge {
 #[derive(Default)]
 pub(super) struct Model {
     pub knowledge: Knowledge,
-    /// Only those that wrote, the latest first.
+    /// From format 5 it is stored too.
+    pub collisions: Collisions,
+    /// Only those that wrote, in the order in which they began.
     recent: VecDeque<Observation>,
     /// Contexts have been forgotten for want of room, so a new one is no surprise.
     has_overflowed: bool,
@@ -125,7 +140,7 @@ struct Pattern {
     upgrades: Expected,
     /// Those of later statements.
     upgrades_ahead: Expected,
-    /// It grows with each near miss, and falls by one with each run.
+    /// Above `NEAR_MISSES_MIN` if a serial lock is kept for them. Format 4 has no more of [`Collisions`].
     near_misses: u16,
 }
 
@@ -149,7 +164,11 @@ struct Conflicts {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum News {
     None,
+    /// Transactions run at once, and too few of them have been compared.
+    Concurrency,
     Change,
+    /// Those who wait for a serial lock may now need less of it.
+    Verdict,
     Context,
 }
 
@@ -227,12 +246,18 @@ impl Conflicts {
             && (self.pairs_sharing + 1) * PAIRS_PER_SHARED_MIN > self.pairs
     }
 
+    fn slots(&self) -> Option<u16> {
+        let slots = self.pairs / (self.pairs_sharing + 1) / RUNS_PER_SHARED_MIN;
+        let is_unordered = self.sorted_runs.is_some_and(|it| it < SORTED_RUNS_MIN);
+        (is_unordered && !self.is_hazard() && slots <= SLOTS_MAX).then_some(slots)
+    }
+
     fn is_spread(&self) -> bool {
         self.sorted_runs.is_none() || self.expects_spread > 0
     }
 
     fn count_pair(&mut self, shares: bool) {
-        if self.pairs >= PAIRS_MAX {
+        if self.pairs >= PAIRS_MAX || self.pairs_sharing >= PAIRS_SHARING_MAX {
             (self.pairs, self.pairs_sharing) = (self.pairs / 2, self.pairs_sharing / 2);
         }
         (self.pairs, self.pairs_sharing) = (self.pairs + 1, self.pairs_sharing + u16::from(shares));
@@ -242,6 +267,16 @@ impl Conflicts {
 impl Observation {
     pub fn writes(&self) -> bool {
         self.statements.iter().any(|it| it.1)
+    }
+
+    /// Of those that began nearest to it. Those that ended nearest would be the ones that it waited for.
+    fn concurrent<'r>(
+        &self,
+        recent: &'r VecDeque<Observation>,
+    ) -> impl Iterator<Item = &'r Observation> {
+        let place = recent.partition_point(|it| it.began <= self.began);
+        let end = recent.len().min(COMPARED_MAX.max(place + COMPARED_MAX / 2));
+        recent.range(end.saturating_sub(COMPARED_MAX)..end).filter(|it| it.ended > self.began)
     }
 
     fn reads_for(&self, upgrade: Upgrade) -> impl Iterator<Item = &UpgradedRead> + Clone {
@@ -256,7 +291,7 @@ impl Knowledge {
     }
 
     /// Takes up what another leader has learned, where this one has seen too little itself.
-    pub fn absorb(&mut self, other: Knowledge) {
+    fn absorb(&mut self, other: Knowledge) {
         fn fill<K: Ord, V>(
             own: &mut BTreeMap<K, V>,
             other: BTreeMap<K, V>,
@@ -278,11 +313,28 @@ impl Knowledge {
 }
 
 impl Model {
+    /// Takes up what was stored.
+    pub fn absorb(&mut self, knowledge: Knowledge, collisions: Option<Collisions>) {
+        match collisions {
+            Some(collisions) => self.collisions.absorb(collisions),
+            None => {
+                let colliding =
+                    knowledge.patterns.iter().filter(|it| it.1.near_misses > NEAR_MISSES_MIN);
+                colliding.for_each(|(&context, _)| self.collisions.assume_near_miss(context));
+            }
+        }
+        self.knowledge.absorb(knowledge);
+        self.collisions.retain(|it| self.knowledge.patterns.contains_key(it));
+    }
+
     /// A context that is not yet familiar may not have shown all that it leads to. So it is expected to
     /// upgrade in those of its `indexes` in which any other has, and to have hazards ahead.
     pub fn predict(&self, context: Context, indexes: impl Iterator<Item = IndexId>) -> Prediction {
         let Knowledge { patterns, conflicts, .. } = &self.knowledge;
         let is_hazard = |upgrade| conflicts.get(&upgrade).is_some_and(Conflicts::is_hazard);
+        let slots = |expected: &Expected| {
+            expected.iter().filter_map(|it| conflicts.get(&it)?.slots()).min()
+        };
         let (pattern, blank) = (patterns.get(&context), Pattern::default());
         let (is_new, pattern) = (pattern.is_none(), pattern.unwrap_or(&blank));
         let is_familiar = pattern.is_familiar();
@@ -296,7 +348,9 @@ impl Model {
             has_own_upgrade: pattern.upgrades.iter().next().is_some(),
             has_own_hazard: pattern.upgrades.iter().any(is_hazard),
             has_hazard_ahead: !is_familiar || pattern.upgrades_ahead.iter().any(is_hazard),
-            collides: pattern.near_misses > RUNS_PER_NEAR_MISS,
+            slots: slots(&pattern.upgrades),
+            slots_ahead: slots(&pattern.upgrades_ahead),
+            collisions: self.collisions.verdict(context),
             ..Prediction::default()
         };
         let both = |index| [false, true].map(|inserts| Upgrade { index, inserts });
@@ -325,9 +379,9 @@ impl Model {
     }
 
     /// A holder that had to be outlasted was no application at work, and is not worth waiting for again.
-    pub fn count_wait(&mut self, wait: SoftWait) {
+    pub fn count_wait(&mut self, wait: SoftWait) -> News {
         let clients = match wait {
-            SoftWait::None | SoftWait::Unrelated => return,
+            SoftWait::None | SoftWait::Unrelated => return News::None,
             SoftWait::Queued(behind) | SoftWait::Expired(behind) => {
                 (behind + 2).min(WARM_UP_CLIENTS_MAX.into()) as u16
             }
@@ -335,6 +389,7 @@ impl Model {
         };
         self.knowledge.warmed_up =
             self.knowledge.warmed_up.saturating_add(WARM_UP_CLIENTS_MAX / clients);
+        if self.is_warming_up() { News::Change } else { News::Verdict }
     }
 
     pub fn learn(&mut self, observation: Observation) -> News {
@@ -343,37 +398,36 @@ impl Model {
         if news == News::Context && self.is_warming_up() && !self.has_overflowed {
             self.knowledge.warmed_up = self.knowledge.warmed_up.min(WARM_UP_WAITS / 2);
         }
+        news = news.max(self.learn_near_misses(&observation));
         if observation.writes() {
-            news = news.max(self.learn_near_misses(&observation));
-            self.recent.truncate(RECENT_MAX - 1);
-            self.recent.push_front(observation);
-            while self.recent.iter().map(|it| it.locks.len()).sum::<usize>() > RECENT_LOCKS_MAX {
-                self.recent.pop_back();
+            let began = observation.began;
+            self.recent.insert(self.recent.partition_point(|it| it.began <= began), observation);
+            let mut locks = self.recent.iter().map(|it| it.locks.len()).sum::<usize>();
+            while let Some(first) = self.recent.front()
+                && (locks > RECENT_LOCKS_MAX
+                    || self.recent.len()
+                        > if first.ended > began { RECENT_MAX } else { COMPARED_MAX })
+            {
+                locks -= first.locks.len();
+                self.recent.pop_front();
             }
         }
         news
     }
 
-    /// In a context that has seldom run, one is enough, since nothing yet shows that it was rare.
     fn learn_near_misses(&mut self, ours: &Observation) -> News {
-        let mut contexts = BTreeSet::new();
-        for theirs in self.recent.iter().filter(|theirs| theirs.ended > ours.began) {
-            if let Some([our_span, their_span]) = near_miss::find(&ours.locks, &theirs.locks) {
-                let statements =
-                    ours.statements[our_span].iter().chain(&theirs.statements[their_span]);
-                contexts.extend(statements.map(|it| it.0));
+        let concurrent = Vec::from_iter(ours.concurrent(&self.recent));
+        let has_query = ours.statements.iter().any(|it| !it.1);
+        let may_collide = has_query && ours.writes() && !concurrent.is_empty();
+        let mut news = self.collisions.learn(ours, &concurrent);
+        for &(context, _) in &ours.statements {
+            let verdict = self.collisions.verdict(context);
+            if !verdict.is_proven && may_collide {
+                news = news.max(News::Concurrency);
             }
-        }
-        let mut news = News::None;
-        for context in contexts {
-            let Some(pattern) = self.knowledge.patterns.get_mut(&context) else { continue };
-            let (before, weight) =
-                (pattern.near_misses, if pattern.runs < u8::MAX { 2 } else { 1 });
-            pattern.near_misses = (before + weight * RUNS_PER_NEAR_MISS)
-                .min(NEAR_MISSES_COUNTED_MAX * RUNS_PER_NEAR_MISS);
-            if before <= RUNS_PER_NEAR_MISS && pattern.near_misses > RUNS_PER_NEAR_MISS {
-                news = News::Change;
-            }
+            let near_misses =
+                2 * NEAR_MISSES_MIN * u16::from(self.collisions.has_near_misses(context));
+            self.knowledge.patterns.entry(context).and_modify(|it| it.near_misses = near_misses);
         }
         news
     }
@@ -394,6 +448,7 @@ impl Model {
                 pattern.runs /= 2;
                 pattern.runs > 0
             });
+            self.collisions.retain(|it| patterns.contains_key(it));
         }
         for (context, (writes, own, ahead)) in seen {
             let pattern = patterns.entry(context).or_insert_with(|| {
@@ -402,13 +457,17 @@ impl Model {
             });
             let is_more_patient = writes && pattern.writes < WRITES_COUNTED_MAX;
             pattern.runs = pattern.runs.saturating_add(1);
-            pattern.near_misses = pattern.near_misses.saturating_sub(1);
             pattern.writes += u8::from(is_more_patient);
             pattern.expects_write = expected_runs(pattern.expects_write, writes);
             if pattern.upgrades.observe(&own) | pattern.upgrades_ahead.observe(&ahead)
                 || is_more_patient
             {
                 news = news.max(News::Change);
+            }
+            if pattern.runs == FAMILIAR_RUNS_MIN
+                || is_more_patient && pattern.writes == WRITES_COUNTED_MAX
+            {
+                news = news.max(News::Verdict);
             }
         }
         news
@@ -430,7 +489,7 @@ impl Model {
             if keys.len() > 1 {
                 let statements = BTreeSet::from_iter(own.clone().map(|it| it.statement));
                 if statements.len() > 1 && conflicts.expects_spread == 0 {
-                    news = News::Change;
+                    news = news.max(News::Change);
                 }
                 conflicts.expects_spread = if statements.len() > 1 {
                     u8::MAX
@@ -440,14 +499,14 @@ impl Model {
                 let runs = conflicts.sorted_runs.unwrap_or(0).saturating_add(1);
                 conflicts.sorted_runs = Some(if own.all(|it| it.ascends) { runs } else { 0 });
             }
-            for other in self.recent.iter().filter(|other| other.ended > observation.began) {
+            for other in observation.concurrent(&self.recent) {
                 let mut theirs = other.reads_for(upgrade).peekable();
                 if theirs.peek().is_some() {
                     conflicts.count_pair(theirs.any(|it| keys.contains(&it.keys)));
                 }
             }
             if conflicts.is_hazard() != was_hazard {
-                news = News::Change;
+                news = News::Verdict;
             }
         }
         news
@@ -469,6 +528,8 @@ mod tests {
             began: Moment::default(),
             ended: Moment::default() + Duration::from_secs(1),
             statements: vec![(READ, false), (Context(2), !rows.is_empty())],
+            arguments: vec![Arguments::default(); 2],
+            is_partial: false,
             upgrades: rows.iter().map(read).collect(),
             locks: Vec::new(),
         });
@@ -495,7 +556,7 @@ mod tests {
         run(&mut novice, &[1]);
         (1..100).for_each(|number| run(&mut expert, &[number, 0]));
         let known = predict(&expert);
-        novice.knowledge.absorb(expert.knowledge);
+        novice.absorb(expert.knowledge, Some(expert.collisions));
         assert_eq!(predict(&novice), known);
     }
 

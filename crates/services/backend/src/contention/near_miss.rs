@@ -7,26 +7,40 @@
 
 use std::ops::RangeInclusive;
 
+use rookery_kv::KeyRange;
+
 use super::accesses::Lock;
 
 /// More are not looked at, since every other transaction of the tenant is waiting for the model.
 const CONFLICTS_MAX: usize = 64;
 
+/// Which of two transactions' keys in one index are taken to be the same.
+#[derive(Clone, Copy)]
+pub(super) enum Sharing {
+    Actual,
+    /// All of them, as if both had worked on one family.
+    Supposed,
+}
+
 /// The statements that each must run while the other is outside its own. Each list is sorted by index.
-pub(super) fn find(ours: &[Lock], theirs: &[Lock]) -> Option<[RangeInclusive<usize>; 2]> {
+pub(super) fn find(
+    ours: &[Lock],
+    theirs: &[Lock],
+    sharing: Sharing,
+) -> Option<[RangeInclusive<usize>; 2]> {
     let conflicts = ours.iter().flat_map(|our| {
         let first = theirs.partition_point(|their| their.index < our.index);
         let near = theirs[first..].iter().take_while(|their| their.index == our.index);
-        near.filter(|their| our.waits_for(their) || their.waits_for(our))
-            .map(move |their| (our, their))
+        near.filter(move |their| {
+            matches!(sharing, Sharing::Supposed) || our.keys.overlaps(&their.keys)
+        })
+        .filter(|their| our.waits_for(their) || their.waits_for(our) || our.excludes(their))
+        .map(move |their| (our, their))
     });
     let conflicts = Vec::from_iter(conflicts.take(CONFLICTS_MAX));
     let are_kept_apart = |our_wait: &Lock, their_wait: &Lock| {
         conflicts.iter().any(|(our, their)| {
-            our.place < our_wait.place
-                && their.place < their_wait.place
-                && our.waits_for(their)
-                && their.waits_for(our)
+            our.place < our_wait.place && their.place < their_wait.place && our.excludes(their)
         })
     };
     for &(our_wait, their_held) in conflicts.iter().filter(|(our, their)| our.waits_for(their)) {
@@ -49,12 +63,22 @@ pub(super) fn find(ours: &[Lock], theirs: &[Lock]) -> Option<[RangeInclusive<usi
     None
 }
 
+/// These are for locks whose keys overlap.
 impl Lock {
+    /// Whether the later of the two would wait for the other, whichever that is.
+    fn excludes(&self, other: &Lock) -> bool {
+        self.waits_for(other) && other.waits_for(self) || self.guards_gaps() && other.guards_gaps()
+    }
+
+    /// Whether its update lock keeps out those who will add a row. That of a range always does.
+    fn guards_gaps(&self) -> bool {
+        self.is_added_to || self.is_changed && self.keys != KeyRange::only(&self.keys.start)
+    }
+
     /// Whether it would wait for `held`, with no way around.
     fn waits_for(&self, held: &Lock) -> bool {
         let both_update =
             self.is_changed && held.is_changed || self.is_added_to && held.is_added_to;
-        (both_update || !self.is_plain_read && self.access.conflicts_with(held.access))
-            && self.keys.overlaps(&held.keys)
+        both_update || !self.is_plain_read && self.access.conflicts_with(held.access)
     }
 }

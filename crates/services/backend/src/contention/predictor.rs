@@ -13,13 +13,15 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use rookery_coordinator::Coordinator;
 use rookery_layout::Scheme;
+use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, SharedEnv, format};
 use rookery_transaction::Leader;
-use tokio::sync::OnceCell;
+use tokio::sync::{Notify, OnceCell};
 
+use super::collisions::Collisions;
 use super::model::{Knowledge, Model, News};
 
-/// Every transaction is recorded until this many in a row have shown no new context. Then only one in
+/// Every transaction is recorded until this many in a row have shown nothing new. Then only one in
 /// each interval is, so a busy tenant hardly pays for it.
 const QUIET_RUNS_MIN: u32 = 256;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
@@ -33,6 +35,10 @@ const REFRESH_MAX: Duration = Duration::from_millis(100);
 
 pub(crate) struct Predictor {
     pub(super) model: RwLock<Model>,
+    /// See [`News::Verdict`].
+    pub(super) new_verdict: Notify,
+    /// The transactions that are being scheduled.
+    pub(super) open: AtomicU32,
     loaded: OnceCell<()>,
     /// Held during a refresh, so that those who come meanwhile learn from it too.
     refresh_at: tokio::sync::Mutex<Moment>,
@@ -52,9 +58,19 @@ pub(crate) struct Surroundings {
 
 impl Default for Predictor {
     fn default() -> Predictor {
-        let (model, loaded, refresh_at, quiet_runs, sample_at_micros) = Default::default();
+        let (model, new_verdict, open, loaded, refresh_at, quiet_runs, sample_at_micros) =
+            Default::default();
         let store_delay = Mutex::new(Some(STORE_DELAY.start));
-        Predictor { model, loaded, refresh_at, quiet_runs, sample_at_micros, store_delay }
+        Predictor {
+            model,
+            new_verdict,
+            open,
+            loaded,
+            refresh_at,
+            quiet_runs,
+            sample_at_micros,
+            store_delay,
+        }
     }
 }
 
@@ -84,8 +100,20 @@ impl Predictor {
 
     /// What cannot be read is learned again.
     fn absorb(&self, bytes: &[u8]) {
-        if let Ok(stored) = format::decode::<Knowledge>(bytes) {
-            self.model.write().knowledge.absorb(stored);
+        let stored = format::decode::<(Knowledge, Collisions)>(bytes)
+            .map(|(knowledge, collisions)| (knowledge, Some(collisions)))
+            .or_else(|_| format::decode::<Knowledge>(bytes).map(|it| (it, None)));
+        if let Ok((knowledge, collisions)) = stored {
+            self.model.write().absorb(knowledge, collisions);
+            self.new_verdict.notify_waiters();
+        }
+    }
+
+    fn encode(&self, format: Format) -> Vec<u8> {
+        let model = self.model.read();
+        match format >= Format::FIVE {
+            true => format::encode(&(&model.knowledge, &model.collisions)),
+            false => format::encode(&model.knowledge),
         }
     }
 
@@ -97,16 +125,20 @@ impl Predictor {
         now >= due || self.quiet_runs.load(Relaxed) < QUIET_RUNS_MIN
     }
 
-    pub(super) fn meet_new_context(&self) {
+    pub(super) fn watch_closely(&self) {
         self.quiet_runs.store(0, Relaxed);
     }
 
     pub(super) fn hear(self: &Arc<Self>, news: News, surroundings: &Surroundings) {
         match news {
-            News::Context => self.meet_new_context(),
-            _ => _ = self.quiet_runs.fetch_add(1, Relaxed),
+            News::Context | News::Concurrency => self.watch_closely(),
+            News::Change | News::Verdict => {}
+            News::None => _ = self.quiet_runs.fetch_add(1, Relaxed),
         }
-        if news != News::None
+        if news >= News::Verdict {
+            self.new_verdict.notify_waiters();
+        }
+        if news >= News::Change
             && self.model.read().knowledge.is_worth_storing()
             && let Some(delay) = self.store_delay.lock().take()
         {
@@ -125,7 +157,7 @@ impl Predictor {
         for _ in 0..STORE_ATTEMPTS_MAX {
             let Ok(former) = coordinator.predictions(leader).await else { return };
             former.iter().for_each(|bytes| self.absorb(bytes));
-            let bytes = format::encode(&self.model.read().knowledge);
+            let bytes = self.encode(coordinator.format());
             if coordinator.store_predictions(leader, former, bytes).await != Ok(false) {
                 return;
             }

@@ -1,9 +1,12 @@
-//! Why a database's clients were told to retry.
+//! Why a database's clients were told to retry, and what they waited for.
 
+use futures::future::join_all;
 use rookery_backend::survey::{AbortCount, Survey, Surveyor};
 use rookery_layout::TenantId;
+use rookery_transaction::WaitKind;
 
-use crate::api::Aborts;
+use crate::api::{Aborts, Waits};
+use crate::record::TenantRecord;
 use crate::{Control, Error, Result, Scope};
 
 impl Control {
@@ -14,6 +17,17 @@ impl Control {
             None => self.current_in(scope, name).await?.id,
         };
         self.aborts_of(tenant).await
+    }
+
+    pub(super) async fn waits_of(&self, record: &TenantRecord) -> Vec<Waits> {
+        let heard = join_all(record.serving().map(|it| self.coordinator.waits_at(it.id))).await;
+        let sum = |kind: WaitKind| {
+            let counts = heard.iter().flatten().filter(|it| it.kind == kind);
+            let sums = counts.map(|it| (it.count, it.micros));
+            let (count, micros) = sums.reduce(|sum, it| (sum.0 + it.0, sum.1 + it.1))?;
+            Some(Waits { kind: kind.name().to_owned(), count, micros })
+        };
+        WaitKind::ALL.into_iter().filter_map(sum).collect()
     }
 
     pub(super) async fn aborts_of(&self, tenant: TenantId) -> Result<Vec<Aborts>> {

@@ -159,6 +159,7 @@ impl Control {
         partitions.sort_by_key(|shown| {
             record.partitions.iter().position(|it| it.id.0 == shown.id).unwrap_or(usize::MAX)
         });
+        let waits = self.waits_of(&record).await;
         let suspended = self.mirror.read().suspended.contains(&record.id);
         Ok(DatabaseDetail {
             database: Database { moves_done, ..summary(&record) },
@@ -173,6 +174,7 @@ impl Control {
             lookups_fanned_out: tally.lookups_fanned_out,
             lock_waits: tally.lock_waits,
             lock_wait_micros: tally.lock_wait_micros,
+            waits,
             split_rows_done: progress.rows_seen,
             split_rows: progress.rows,
         })

@@ -94,6 +94,7 @@ impl Control {
             measured_transactions: committed,
             crossings,
             aborts: self.aborts_of(record.id).await?,
+            waits: self.waits_of(&record).await,
             graph: review.sketch.unwrap_or_default(),
         })
     }

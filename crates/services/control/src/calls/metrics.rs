@@ -14,7 +14,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use rookery_runtime::NodeId;
-use rookery_transaction::Latencies;
+use rookery_transaction::{Latencies, WaitCount};
 
 use crate::Control;
 use crate::api::{Fullness, NodePacking, Overview};
@@ -85,6 +85,9 @@ impl Control {
         page.0.register("sessions_retired", "Connections ended so that their pools would connect to the leader", ConstCounter::new(report.connections.retired));
         page.0.register("entered_at_leader", "Commits of whole databases by its clients, which it led", ConstCounter::new(report.connections.entered_at_leader));
         page.0.register("entered_elsewhere", "Commits of whole databases by its clients, which it forwarded", ConstCounter::new(report.connections.entered_elsewhere));
+        let waits = self.cluster.waits().read();
+        page.0.register("lock_waits", "Waits of transactions for a lock here", WaitSums(waits.to_vec(), |it| it.count as f64));
+        page.0.register("lock_wait_seconds", "How long those took", WaitSums(waits.to_vec(), |it| it.micros as f64 / 1e6));
         page.0.register("transaction_seconds", "Transactions committed here, from first statement to commit", latencies);
     }
 
@@ -196,6 +199,22 @@ impl EncodeMetric for StrikeCounts {
         self.0.iter().try_for_each(|(database, limit, count)| {
             let labels = [("database", escaped(database)), ("limit", escaped(limit))];
             encoder.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(count, None)
+        })
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Counter
+    }
+}
+
+#[derive(Debug)]
+struct WaitSums(Vec<WaitCount>, fn(&WaitCount) -> f64);
+
+impl EncodeMetric for WaitSums {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        self.0.iter().try_for_each(|it| {
+            let labels = [("kind", it.kind.name())];
+            encoder.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(&self.1(it), None)
         })
     }
 

@@ -13,6 +13,8 @@ use crate::run;
 use crate::stack::{Cut, Stack};
 use crate::world::{Process, World};
 
+mod crowds;
+
 const PRODUCTS: usize = 5;
 const SHOPPERS: usize = 6;
 const SCHEMA: &str = "

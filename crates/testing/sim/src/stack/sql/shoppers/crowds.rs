@@ -1,0 +1,164 @@
+//! Many clients that start at once, and want different rows: how many of them wait, and for what.
+
+use futures::future::join_all;
+use rookery_transaction::WaitKind;
+
+use super::{Shop, Shopper, in_a_shop, whole_and_split};
+use crate::stack::Stack;
+
+const CLIENTS: usize = 48;
+const FAMILIES: usize = 200;
+const TABLES: &str = "
+    CREATE TABLE item (basket int, product int, n int, PRIMARY KEY (basket, product));
+    INSERT INTO item SELECT generate_series(0, 199), 0, 0;
+    CREATE TABLE a (id int PRIMARY KEY, n int); INSERT INTO a SELECT generate_series(0, 199), 0;
+    CREATE TABLE b (id int PRIMARY KEY, n int); INSERT INTO b SELECT generate_series(0, 199), 0";
+
+/// Kinds of transaction. `$x` and `$y` are families, and `$new` is unique.
+type Mix = [&'static [&'static str]; 2];
+
+const BASKETS: Mix = [
+    &["SELECT * FROM item WHERE basket = $x", "INSERT INTO item VALUES ($x, $new, 1)"],
+    &[
+        "SELECT * FROM item WHERE basket = $x",
+        "UPDATE item SET n = 1 WHERE basket = $x AND product = 0",
+    ],
+];
+/// Each writes what the other reads, in one family.
+const SKEW: Mix = [
+    &["SELECT n FROM a WHERE id = $x", "UPDATE b SET n = n + 1 WHERE id = $x"],
+    &["SELECT n FROM b WHERE id = $x", "UPDATE a SET n = n + 1 WHERE id = $x"],
+];
+/// The same, but nothing says beforehand which row it will write.
+const CROSSED: Mix = [
+    &["SELECT n FROM a WHERE id = $x", "UPDATE b SET n = n + 1 WHERE id = $y"],
+    &["SELECT n FROM b WHERE id = $x", "UPDATE a SET n = n + 1 WHERE id = $y"],
+];
+
+/// Of the transactions of one wave.
+#[derive(Debug)]
+struct Counts {
+    failed: usize,
+    /// Waits for a serial lock that has no key.
+    unkeyed: u64,
+    keyed: u64,
+}
+
+impl Shop {
+    fn waits(&self, kinds: &[WaitKind]) -> u64 {
+        let leaders =
+            self.stack.partitions(0).into_iter().filter_map(|it| self.fleet.leader_of(it));
+        let counts = leaders.flat_map(|(_, leader)| leader.meter().waits.read());
+        counts.filter(|it| kinds.contains(&it.kind)).map(|it| it.count).sum()
+    }
+
+    async fn crowd(&self) -> Vec<Shopper<'_>> {
+        self.shopper().await.run(TABLES).await;
+        self.shoppers(CLIENTS).await
+    }
+
+    async fn wave(&self, crowd: &[Shopper<'_>], mix: Mix, families: usize, each: usize) -> Counts {
+        let kinds =
+            [&[WaitKind::SerialUnknown, WaitKind::SerialTables][..], &[WaitKind::SerialKey]];
+        let before = kinds.map(|it| self.waits(it));
+        let work = crowd.iter().map(async |it| {
+            let mut failed = 0;
+            for _ in 0..each {
+                let [kind, x, y, new] =
+                    [2, families, families, 1 << 30].map(|count| self.fleet.dice().below(count));
+                let fill = |sql: &&str| {
+                    let sql = sql.replace("$x", &x.to_string()).replace("$y", &y.to_string());
+                    sql.replace("$new", &(new + 1).to_string())
+                };
+                let script = Vec::from_iter(mix[kind].iter().map(fill));
+                let ended = it.try_all(&Vec::from_iter(script.iter().map(String::as_str))).await;
+                failed += usize::from(ended.is_err());
+            }
+            failed
+        });
+        let failed = join_all(work).await.into_iter().sum();
+        let [unkeyed, keyed] = [0, 1].map(|at| self.waits(kinds[at]) - before[at]);
+        Counts { failed, unkeyed, keyed }
+    }
+}
+
+#[test]
+fn a_crowd_that_starts_at_once_in_its_own_baskets_soon_takes_no_serial_lock() {
+    whole_and_split(1, |shop| async move {
+        let crowd = shop.crowd().await;
+        assert_eq!(shop.wave(&crowd, BASKETS, FAMILIES, 15).await.failed, 0);
+        let counts = shop.wave(&crowd, BASKETS, FAMILIES, 10).await;
+        assert_eq!((counts.failed, counts.unkeyed, counts.keyed), (0, 0, 0));
+    });
+}
+
+#[test]
+fn those_that_collide_within_a_family_wait_only_for_that_family_also_after_a_split() {
+    in_a_shop(0..2, |shop| async move {
+        let crowd = shop.crowd().await;
+        assert_eq!(shop.wave(&crowd, SKEW, 40, 10).await.failed, 0);
+        for _ in 0..2 {
+            let counts = shop.wave(&crowd, SKEW, 40, 10).await;
+            assert!(counts.failed == 0 && counts.unkeyed == 0 && counts.keyed > 0, "{counts:?}");
+            shop.after(4000).await;
+            shop.split().await;
+        }
+    });
+}
+
+/// Among so many families the first near miss comes later than the end of a new database's queue.
+#[test]
+fn none_fails_before_the_first_near_miss_has_been_seen() {
+    in_a_shop(0..4, |shop| async move {
+        let crowd = shop.crowd().await;
+        assert_eq!(shop.wave(&crowd, SKEW, FAMILIES, 10).await.failed, 0);
+    });
+}
+
+/// Each of them holds one row while it waits for another, and nearly every row is held.
+#[test]
+fn a_crowd_that_takes_two_of_many_rows_is_let_in_a_few_at_a_time() {
+    const TRANSFER: &[&str] = &[
+        "SELECT n FROM a WHERE id = $x",
+        "SELECT n FROM a WHERE id = $y",
+        "UPDATE a SET n = n - 1 WHERE id = $x",
+        "UPDATE a SET n = n + 1 WHERE id = $y",
+    ];
+    in_a_shop(0..1, |shop| async move {
+        let mut crowd = shop.crowd().await;
+        crowd.extend(shop.shoppers(250).await);
+        crowd[0].run("INSERT INTO a SELECT generate_series(200, 499), 0").await;
+        shop.wave(&crowd, [TRANSFER; 2], 500, 2).await;
+        let counts = shop.wave(&crowd, [TRANSFER; 2], 500, 3).await;
+        assert!(counts.failed < 5 && counts.unkeyed == 0, "{counts:?}");
+        assert!(shop.waits(&[WaitKind::SerialSlot]) > 300);
+    });
+}
+
+/// They queue all the while, and so every one of them is concurrent with every other.
+#[test]
+fn a_lock_on_tables_is_taken_where_no_key_helps_and_ends_with_its_cause() {
+    in_a_shop(0..1, |shop| async move {
+        let crowd = shop.crowd().await;
+        assert_eq!(shop.wave(&crowd, CROSSED, 4, 5).await.failed, 0);
+        let counts = shop.wave(&crowd, CROSSED, 4, 5).await;
+        assert!(counts.failed == 0 && counts.unkeyed > 0, "{counts:?}");
+        let apart: Mix = [CROSSED[0], CROSSED[0]];
+        assert_eq!(shop.wave(&crowd, apart, FAMILIES, 25).await.failed, 0);
+        let counts = shop.wave(&crowd, apart, FAMILIES, 5).await;
+        assert_eq!((counts.failed, counts.unkeyed, counts.keyed), (0, 0, 0));
+    });
+}
+
+#[test]
+fn a_lock_on_some_tables_does_not_hold_up_those_who_take_one_on_others() {
+    in_a_shop(0..1, |shop| async move {
+        let crowd = shop.crowd().await;
+        shop.rush(20).await;
+        shop.wave(&crowd, CROSSED, 4, 5).await;
+        crowd[0].run("BEGIN; SELECT n FROM a WHERE id = 0").await;
+        let before = shop.waits(&WaitKind::ALL);
+        crowd[1].check_out(&[0, 1], async {}).await;
+        assert_eq!(shop.waits(&WaitKind::ALL), before);
+    });
+}

@@ -211,8 +211,8 @@ impl SoftLocks {
     pub fn release(&mut self, owner: GlobalTxnId, now: Moment) {
         // One that lets go unheard from has got nothing done. It may only be bound for another anchor.
         let has_worked = self.holders.get(&owner).is_some_and(|it| it.heard_at > it.since);
-        for (&other, waiter) in self.waiters.iter_mut().filter(|it| !it.1.stalled.is_zero()) {
-            if has_worked && self.table.holders(other, &waiter.claim).any(|it| it.0 == owner) {
+        for waiter in self.waiters.values_mut().filter(|it| !it.stalled.is_zero()) {
+            if has_worked && self.table.holds_against(owner, &waiter.claim).is_some() {
                 waiter.stalled = Duration::ZERO;
             }
         }

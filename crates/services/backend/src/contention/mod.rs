@@ -356,8 +356,8 @@ impl Scheduling {
         self.has_outwaited_conflict |= has_expired && !is_guess;
         // One that expected a conflict goes on as if it had the lock, so as not to wait twice for that.
         self.serial_lock = (wait.is_some() && !(has_expired && is_guess)).then_some(lock);
-        // One that left counts for as little as one in the longest of queues.
-        let wait = wait.unwrap_or(Ok(SoftWait::Queued(u16::MAX.into())));
+        // One that left counts for as little as any wait does.
+        let wait = wait.unwrap_or(Ok(SoftWait::Queued(model::WARM_UP_CLIENTS_MAX.into())));
         if wait != Ok(SoftWait::None) && predictor.model.read().is_warming_up() {
             let news = predictor.model.write().count_wait(wait.unwrap_or(SoftWait::Skipped));
             predictor.hear(news, &self.surroundings);

@@ -35,7 +35,9 @@ pub(super) const FAMILIAR_RUNS_MIN: u8 = WRITES_COUNTED_MAX;
 /// a harmless one did. So at first all run one at a time, until each has had about eight turns.
 /// Only those that have often been seen to write are excused, since their kind is known.
 const WARM_UP_WAITS: u16 = 256;
-const WARM_UP_CLIENTS_MAX: u16 = 32;
+pub(super) const WARM_UP_CLIENTS_MAX: u16 = 32;
+/// In a larger crowd, each turn holds up so many that it counts for more, up to this.
+const WARM_UP_WEIGHT_MAX: usize = 4;
 
 /// If fewer pairs of concurrent transactions than one in this many share a row, then fewer than about
 /// one in ten thousand share two, in opposite orders.
@@ -380,15 +382,15 @@ impl Model {
 
     /// A holder that had to be outlasted was no application at work, and is not worth waiting for again.
     pub fn count_wait(&mut self, wait: SoftWait) -> News {
-        let clients = match wait {
+        let most = usize::from(WARM_UP_CLIENTS_MAX);
+        let weight = match wait {
             SoftWait::None | SoftWait::Unrelated => return News::None,
             SoftWait::Queued(behind) | SoftWait::Expired(behind) => {
-                (behind + 2).min(WARM_UP_CLIENTS_MAX.into()) as u16
+                (most / (behind + 2)).max((behind / most).clamp(1, WARM_UP_WEIGHT_MAX))
             }
-            SoftWait::Outlasted | SoftWait::Skipped => 1,
+            SoftWait::Outlasted | SoftWait::Skipped => most,
         };
-        self.knowledge.warmed_up =
-            self.knowledge.warmed_up.saturating_add(WARM_UP_CLIENTS_MAX / clients);
+        self.knowledge.warmed_up = self.knowledge.warmed_up.saturating_add(weight as u16);
         if self.is_warming_up() { News::Change } else { News::Verdict }
     }
 

@@ -636,8 +636,8 @@ impl LockTable {
     }
 
     /// One of `owner`'s locks that conflicts with `claim`. The whole node may be waiting for the
-    /// answer, which only explains an error, so the search is cut short.
-    fn holds_against(&self, owner: GlobalTxnId, claim: &LockRequest) -> Option<&LockRequest> {
+    /// answer, which decides no answer to a client, so the search is cut short.
+    pub fn holds_against(&self, owner: GlobalTxnId, claim: &LockRequest) -> Option<&LockRequest> {
         let claims = self.holdings.get(&owner)?.claims.iter();
         claims.take(CLAIMS_SEARCHED_MAX).find(|held| held.conflicts_with(claim))
     }

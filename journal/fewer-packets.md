@@ -56,7 +56,7 @@ About a fifth of those are bare acknowledgements. Linux sends one when a second 
 
 ## A leader with a slow disk
 Two followers are a majority, but `raft` 0.7 hands an entry over only once it is durable on this node. So a leader whose disk was slow made all its commits slow.
-It now applies committed entries itself, up to the next change of members (D2 in `multiraft/src/replica/mod.rs`), while its log is less than 8 MiB behind.
+It now applies committed entries itself, up to the next change of members (REPLICA-2 in `multiraft/src/replica/mod.rs`), while its log is less than 8 MiB behind.
 If the power fails its store may be ahead of its log. That could already happen with a copied disk, and the same code mends it.
 
 Answering the client at the commit and applying later would have been less of a change, but a reader that takes no locks would miss that commit.

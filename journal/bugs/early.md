@@ -23,7 +23,7 @@ such a stall. Story `removed_while_away`.
 
 **A removal was forgotten in a power cut** (e21c400). Raft may forget that an entry is committed, but
 the removed voter had gone and was needed for a majority of the old members. A change of members is now
-logged at once, and rows are erased only after their tombstone is durable (D6). Story
+logged at once, and rows are erased only after their tombstone is durable (REPLICA-6). Story
 `fourth_voter_is_removed_before_a_power_cut`, since a swap no longer has that moment.
 
 **A new leader waited for a follower that waited for it** (b96c25a). It offered snapshots only once it
@@ -51,7 +51,7 @@ told when all have prepared, before any has applied. The answer now waits for a 
 checker's `WrongStatus` covers it, and `the_status_of_a_prepared_transaction_waits_for_its_decision`.
 
 **Reads without locks missed an acknowledged commit** (0ab8137), for the same reason: the catalog, SKIP
-LOCKED and NOWAIT did not wait for what was prepared (C4 in `transaction/src/prepared.rs`).
+LOCKED and NOWAIT did not wait for what was prepared (COMMIT-4 in `transaction/src/prepared.rs`).
 `what_was_acknowledged_is_seen_without_locks_too`.
 
 **A reader that gave way to a change of schema could still write** (9a94ea9). It had locked only the

@@ -1,13 +1,13 @@
 //! Turning committed entries into writes to the store.
 //!
-//! A1. Rows and the [`State`] that counts them go in one batch, so a crash leaves the store at an
-//!     entry's edge, and the log replays from there.
-//! A2. Publishing staged runs is the exception: it takes many batches, and the state comes last.
-//!     Replaying it is harmless, since the runs are dropped only together with that last write,
-//!     and nobody sees it half done, since views are taken only between jobs.
-//! A3. A run is not copied into an index that is empty. The index adopts it where it lies, so a
-//!     bulk load, a new index or a rewritten table is written once and published at no cost.
-//! A4. Applying an ordinary commit reads no row, so a follower's cache holds nothing for it.
+//! APPLY-1. Rows and the [`State`] that counts them go in one batch, so a crash leaves the store at an
+//!          entry's edge, and the log replays from there.
+//! APPLY-2. Publishing staged runs is the exception: it takes many batches, and the state comes last.
+//!          Replaying it is harmless, since the runs are dropped only together with that last write,
+//!          and nobody sees it half done, since views are taken only between jobs.
+//! APPLY-3. A run is not copied into an index that is empty. The index adopts it where it lies, so a
+//!          bulk load, a new index or a rewritten table is written once and published at no cost.
+//! APPLY-4. Applying an ordinary commit reads no row, so a follower's cache holds nothing for it.
 
 use std::hash::BuildHasher;
 use std::ops::ControlFlow;

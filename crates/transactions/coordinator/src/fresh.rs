@@ -4,18 +4,19 @@
 //! is free, unless it was used before that streak or by someone who did not draw it (hazard H8).
 //! Each anchor keeps a *ceiling* over all such keys, and a drawn value above it is *fresh*.
 //!
-//! F1. Whoever puts a key in a partition has first locked it either at every partition, or as fresh
-//!     at its anchor. The first kind raises every ceiling as it goes by.
-//! F2. A fresh key is locked before it is compared with the ceiling, so it meets the first kind
-//!     either at the lock or at the ceiling.
-//! F3. A ceiling is in memory, and for one streak and one layout. It starts from a *survey* of the
-//!     last key that each partition has or has locked, which ends their ceilings for other streaks.
-//! F4. A survey goes round twice. A key may have been on its way from its anchor to a partition
-//!     that the first round had passed, but then the second finds it there.
-//! F5. A partition answers a survey under the asker's layout. Until it has applied a handover, the
-//!     rows that it is about to own are in a shadow, and under no lock.
-//! F6. The partition that is to have the row still looks for its key, so that no mistake in all this
-//!     can replace a row.
+//! FRESH-1. Whoever puts a key in a partition has first locked it either at every partition, or as
+//!          fresh at its anchor. The first kind raises every ceiling as it goes by.
+//! FRESH-2. A fresh key is locked before it is compared with the ceiling, so it meets the first kind
+//!          either at the lock or at the ceiling.
+//! FRESH-3. A ceiling is in memory, and for one streak and one layout. It starts from a *survey* of the
+//!          last key that each partition has or has locked, which ends their ceilings for other
+//!          streaks.
+//! FRESH-4. A survey goes round twice. A key may have been on its way from its anchor to a partition
+//!          that the first round had passed, but then the second finds it there.
+//! FRESH-5. A partition answers a survey under the asker's layout. Until it has applied a handover, the
+//!          rows that it is about to own are in a shadow, and under no lock.
+//! FRESH-6. The partition that is to have the row still looks for its key, so that no mistake in all
+//!          this can replace a row.
 //!
 //! Sequences are still drawn from at the home, so ids come in order and without gaps.
 //!
@@ -112,7 +113,7 @@ pub(crate) fn key_of(value: i64) -> Vec<u8> {
 }
 
 impl Ceilings {
-    /// F1, for a lookup that has locked its key here and found nothing.
+    /// FRESH-1, for a lookup that has locked its key here and found nothing.
     pub fn raise(&self, Lookup { index, key, access, .. }: &Lookup) {
         if *access == Access::EXCLUSIVE
             && let Some(ceiling) = self.0.lock().get_mut(index).filter(|it| it.key[..] < key[..])
@@ -175,7 +176,7 @@ impl Ceilings {
     }
 }
 
-/// F6. Its error ends the transaction, and with it the anchor's ceilings.
+/// FRESH-6. Its error ends the transaction, and with it the anchor's ceilings.
 pub(crate) async fn check_absent(
     at: &mut LocalTransaction,
     index: IndexId,
@@ -190,12 +191,12 @@ pub(crate) async fn check_absent(
 }
 
 impl CoordinatorState {
-    /// F3, at one partition.
+    /// FRESH-3, at one partition.
     pub async fn answer_survey(&self, survey: Survey) -> kv::Result<Vec<u8>> {
         let is_rival =
             |index: &IndexId, it: &Ceiling| *index == survey.index && it.streak != survey.streak;
         self.ceilings.0.lock().retain(|index, it| !is_rival(index, it));
-        let mut transaction = self.leader.begin_under(survey.version).await?; // F5
+        let mut transaction = self.leader.begin_under(survey.version).await?; // FRESH-5
         let mut last = Vec::new();
         let integers =
             KeyRange { start: Vec::new(), end: KeyRange::prefixed(&key_of(i64::MAX)).end };

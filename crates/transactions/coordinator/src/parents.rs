@@ -4,12 +4,13 @@
 //! an entry could appear. If the entries under a parent are all in the parent's partition, that is
 //! one. This holds with or without a foreign key:
 //!
-//! U1. Whoever adds an entry, or relies on where they are, has locked the parent's existence.
-//! U2. An entry whose parent is missing is an *orphan*, and may be anywhere. Whoever adds one locks
-//!     the parent's key at every partition, as if to insert it, so that key is no longer fresh.
-//! U3. A new parent gathers its orphans. One with a fresh key has none.
-//! U4. An update leaves a parent where it is, and its children with it. A move keeps the promise in its
-//!     own way: see `catch_up`.
+//! PARENT-1. Whoever adds an entry, or relies on where they are, has locked the parent's existence.
+//! PARENT-2. An entry whose parent is missing is an *orphan*, and may be anywhere. Whoever adds one
+//!           locks the parent's key at every partition, as if to insert it, so that key is no longer
+//!           fresh.
+//! PARENT-3. A new parent gathers its orphans. One with a fresh key has none.
+//! PARENT-4. An update leaves a parent where it is, and its children with it. A move keeps the promise
+//!           in its own way: see `catch_up`.
 
 use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, Scan, Sees};
 use rookery_layout::{Owners, PartitionId};
@@ -85,7 +86,7 @@ impl Router {
         parent.is_some_and(is_here)
     }
 
-    /// U1.
+    /// PARENT-1.
     async fn find_parent(
         &mut self,
         branches: &mut Branches,
@@ -100,7 +101,7 @@ impl Router {
         Ok(found.inspect(|&partition| self.parents.note(parent, partition)))
     }
 
-    /// Where a new entry under `parent` goes (U2).
+    /// Where a new entry under `parent` goes (PARENT-2).
     pub async fn place_under(
         &mut self,
         branches: &mut Branches,
@@ -115,7 +116,7 @@ impl Router {
         Ok(only(found.unwrap_or(self.anchor)))
     }
 
-    /// U3, for a parent that was just put `at` a partition.
+    /// PARENT-3, for a parent that was just put `at` a partition.
     pub async fn gather(
         &mut self,
         branches: &mut Branches,

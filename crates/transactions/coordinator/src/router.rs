@@ -386,7 +386,7 @@ impl Router {
         if self.destination(branches, index, key, &row).await?[..] == [holder] {
             return Ok(false);
         }
-        // Rule F1 of `fresh`.
+        // FRESH-1.
         branches.lock_each(&self.layout.partitions(), claim.access, Op::Get(claim)).await?;
         self.delete(branches, index, key, &old).await?;
         self.insert(branches, index, key, row).await.map(|()| true)

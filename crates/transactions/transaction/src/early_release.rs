@@ -3,14 +3,14 @@
 //! A commit that has its place in the log keeps its locks until it is applied, as ever. But a writer
 //! that asks for one row may pass them, and *borrows* what the commit changed there.
 //!
-//! L1. Only a commit lends, never a prepare. The borrower's own entry comes later in the same log
-//!     and term, so it commits only if the lender does.
-//! L2. Nothing reaches a client while a loan is open, except along with the borrower's own commit,
-//!     or if SQL *vouches* that every version of the row would have given the same answer.
-//! L3. Any later read of what was borrowed, or made from it, waits for the lender.
-//! L4. Rows are never lent into or out of existence.
-//! L5. In a split tenant a transaction borrows only at its anchor, which always has a part in its
-//!     commit. That part, a commit or a prepare, is the entry of L1.
+//! LEND-1. Only a commit lends, never a prepare. The borrower's own entry comes later in the same log
+//!         and term, so it commits only if the lender does.
+//! LEND-2. Nothing reaches a client while a loan is open, except along with the borrower's own commit,
+//!         or if SQL *vouches* that every version of the row would have given the same answer.
+//! LEND-3. Any later read of what was borrowed, or made from it, waits for the lender.
+//! LEND-4. Rows are never lent into or out of existence.
+//! LEND-5. In a split tenant a transaction borrows only at its anchor, which always has a part in its
+//!         commit. That part, a commit or a prepare, is the entry of LEND-1.
 
 use bytes::Bytes;
 use rookery_kv::{self as kv, Access, ColumnSet, IndexId, Sees, cells};
@@ -96,7 +96,7 @@ impl LocalTransaction {
         Ok(Some(row))
     }
 
-    /// L3.
+    /// LEND-3.
     pub(crate) async fn repay_before(&mut self, read: &LockRequest) -> kv::Result<()> {
         if self.dependencies.asking {
             let last = self.leader.lock()?.lenders.back().map(|(lender, _)| *lender);
@@ -113,7 +113,7 @@ impl LocalTransaction {
             .await
     }
 
-    /// L2.
+    /// LEND-2.
     pub async fn repay_unvouched(&mut self) -> kv::Result<()> {
         if self.dependencies.open.iter().all(|early_release| early_release.rivals.is_empty()) {
             return Ok(());
@@ -135,7 +135,7 @@ fn patch_in<'a>(entry: &'a [u8], index: IndexId, key: &[u8]) -> Option<&'a [u8]>
         unreachable!("this leader encoded the entry from a commit");
     };
     let write = commit.writes.iter().find(|write| write.index == index && write.key == key)?;
-    let Change::Patch(patch) = write.change else { unreachable!("L4") };
+    let Change::Patch(patch) = write.change else { unreachable!("LEND-4") };
     Some(patch)
 }
 

@@ -5,12 +5,12 @@
 //! of those partitions has prepared, so there is no decision to log first, and no coordinator to
 //! lose: any of them can ask the rest and finish it.
 //!
-//! C1. A new leader takes the write locks of every prepared row before it serves anyone.
-//! C2. A leader that says a transaction is absent has first made sure that it can never prepare.
-//! C3. A committed row is kept until all the partitions have committed, so that "absent" never
-//!     reaches one that is still in doubt about a commit.
-//! C4. A client hears of a commit before it is applied. Whoever reads under a lock waits for that
-//!     anyway, and whoever reads without one must wait for it too.
+//! COMMIT-1. A new leader takes the write locks of every prepared row before it serves anyone.
+//! COMMIT-2. A leader that says a transaction is absent has first made sure that it can never prepare.
+//! COMMIT-3. A committed row is kept until all the partitions have committed, so that "absent" never
+//!           reaches one that is still in doubt about a commit.
+//! COMMIT-4. A client hears of a commit before it is applied. Whoever reads under a lock waits for that
+//!           anyway, and whoever reads without one must wait for it too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -149,7 +149,7 @@ impl LocalTransaction {
 }
 
 impl Leader {
-    /// Takes over from earlier leaders (C1). It must have succeeded before any other call.
+    /// Takes over from earlier leaders (COMMIT-1). It must have succeeded before any other call.
     pub async fn open(&self) -> kv::Result<()> {
         self.opened.get_or_try_init(|| self.inherit()).await.copied()
     }
@@ -192,7 +192,7 @@ impl Leader {
         old.map(|(&owner, it)| (owner, it.record.writers.clone())).collect()
     }
 
-    /// Waits until the view has every commit that a client may have been told of (C4).
+    /// Waits until the view has every commit that a client may have been told of (COMMIT-4).
     pub async fn await_rows(&self) -> kv::Result<()> {
         self.await_decided(|_| true).await
     }
@@ -277,7 +277,7 @@ impl Leader {
         self.propose(&Command::Commit(commit), sequel)?.await.map_err(|_| kv::Error::LeaderLost)
     }
 
-    /// Call it only when every writer has committed `owner` (C3). Its row goes with a later entry.
+    /// Call it only when every writer has committed `owner` (COMMIT-3). Its row goes with a later entry.
     pub fn forget(&self, owner: GlobalTxnId) {
         let Ok(mut shared) = self.lock() else { return };
         if shared.prepared.get(&owner).is_some_and(|it| it.record.intent.is_none()) {

@@ -50,7 +50,7 @@ impl LocalTransaction {
         self.put_record(Shadowing::RECORDS, PROGRESS, progress);
     }
 
-    /// The record is written even for no step, since a new leader takes only write locks again (C1).
+    /// The record is written even for no step, since a new leader takes only write locks again (COMMIT-1).
     pub async fn enter_move(&mut self) -> kv::Result<Option<Shadowing>> {
         let view =
             self.acquire(LockRequest::key(Shadowing::RECORDS, STEP, Access::EXCLUSIVE)).await?;

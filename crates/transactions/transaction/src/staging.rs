@@ -1,13 +1,14 @@
 //! Writes that are too many for memory, on their way through the log into the store.
 //!
-//! G1. Staged entries are not waited for, so a statement makes its next rows while the last are
-//!     logged and applied. Its commit or its rollback comes after them in the same log.
-//! G2. A read of an index waits until the view has all that was staged for that index.
-//! G3. Once a statement has begun to stage, rows that lie beyond all that it staged go to the log
-//!     without being buffered. No layer has a write for any of their keys, so they overtake none.
-//! G4. While the store is behind with its compactions, staging waits, so that commits need not.
-//! G5. Staged writes stay on every replica's disk until their transaction ends, even those that it has
-//!     overwritten since. So a partition's open transactions may stage only so much between them.
+//! STAGE-1. Staged entries are not waited for, so a statement makes its next rows while the last are
+//!          logged and applied. Its commit or its rollback comes after them in the same log.
+//! STAGE-2. A read of an index waits until the view has all that was staged for that index.
+//! STAGE-3. Once a statement has begun to stage, rows that lie beyond all that it staged go to the log
+//!          without being buffered. No layer has a write for any of their keys, so they overtake none.
+//! STAGE-4. While the store is behind with its compactions, staging waits, so that commits need not.
+//! STAGE-5. Staged writes stay on every replica's disk until their transaction ends, even those that it
+//!          has overwritten since. So a partition's open transactions may stage only so much between
+//!          them.
 
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, VecDeque};
@@ -33,7 +34,7 @@ const MEMORY_BYTES_MAX: usize = 8 << 20;
 /// Less among other tenants, whose commits would wait behind so large a write to the log.
 const CROWDED_MEMORY_BYTES_MAX: usize = 512 << 10;
 const STAGE_ENTRY_BYTES: usize = 256 << 10;
-/// G5. So many times the tenant's size, which lets a migration rewrite all of it several times.
+/// STAGE-5. So many times the tenant's size, which lets a migration rewrite all of it several times.
 const STAGED_SIZES_MAX: u64 = 4;
 const STAGED_BYTES_MAX_MIN: u64 = 64 << 20;
 const STORE_PAUSE: Duration = Duration::from_millis(5);
@@ -136,7 +137,7 @@ impl Staging {
         Ok(true)
     }
 
-    /// G2.
+    /// STAGE-2.
     pub async fn await_index(&mut self, index: IndexId) -> kv::Result<()> {
         if self.indexes.iter().any(|staged| staged.overflow() == index.overflow()) {
             while self.await_oldest().await? {}
@@ -147,7 +148,7 @@ impl Staging {
 }
 
 impl Leader {
-    /// G4.
+    /// STAGE-4.
     pub(crate) async fn await_store(&self) {
         for _ in (0..STORE_PAUSES_MAX).take_while(|_| self.store.is_behind()) {
             self.env.sleep(STORE_PAUSE).await;
@@ -185,7 +186,7 @@ impl LocalTransaction {
         let layer = self.buffer.statement();
         layer.grow(index, rows.size());
         if let Some(run) = layer.runs.last_mut().filter(|_| near.is_empty()) {
-            run.cover(index, range); // G3
+            run.cover(index, range); // STAGE-3
             let put = |(key, row)| Write { index, key, change: Change::Put(row) };
             let writes = sorted.into_iter().map(put).collect();
             self.staging.send(&self.leader, self.account, run.id, writes)?;

@@ -307,7 +307,7 @@ impl Host {
         }
     }
 
-    /// Puts the slot's tombstone in place of its log, and has its rows cleared after that (D6).
+    /// Puts the slot's tombstone in place of its log, and has its rows cleared after that (REPLICA-6).
     pub(super) fn erase(&mut self, partition: PartitionId) {
         let tombstone = self.slots[&partition].record().clone();
         tracing::debug!(%partition, standing = ?tombstone.standing, "a replica is erased");

@@ -197,7 +197,7 @@ impl Replica {
 
     /// Repeats a campaign's requests. A new campaign would cost a term, and a longer pause after it.
     fn canvass_again(&self, out: &mut ReplicaContext) {
-        // Its own vote must be durable first (D1).
+        // Its own vote must be durable first (REPLICA-1).
         let durable = self.unwritten.is_empty() && !self.raft.has_ready();
         if self.raft.raft.state != raft::StateRole::Candidate || !durable {
             return;

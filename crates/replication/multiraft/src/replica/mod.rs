@@ -1,16 +1,16 @@
 //! One replica that is in memory: a Raft node, and its way to the log and the store.
 //!
-//! D1. A vote or an acknowledgement leaves only after the log write that holds it is durable.
-//!     A leader sends entries while it writes them, and counts itself only once it has. Likewise a
-//!     candidate asks for votes while it writes its own, and counts them only once it has.
-//! D2. An entry is applied only when it is committed and durable here. But a leader does not wait for
-//!     its own disk once its followers make a majority. If the power fails, its store may then be
-//!     ahead of its log, which the `survey` mends.
-//! D3. The log is truncated only up to what the store has flushed.
-//! D4. A snapshot is acknowledged, and replaces the log, only after the store has flushed it.
-//! D5. At most one job writes a replica's rows at a time.
-//! D6. A replica's rows are erased only after its tombstone is durable. One with neither could not
-//!     vote, and could not say that it was removed.
+//! REPLICA-1. A vote or an acknowledgement leaves only after the log write that holds it is durable. A
+//!            leader sends entries while it writes them, and counts itself only once it has. Likewise a
+//!            candidate asks for votes while it writes its own, and counts them only once it has.
+//! REPLICA-2. An entry is applied only when it is committed and durable here. But a leader does not
+//!            wait for its own disk once its followers make a majority. If the power fails, its store
+//!            may then be ahead of its log, which the `survey` mends.
+//! REPLICA-3. The log is truncated only up to what the store has flushed.
+//! REPLICA-4. A snapshot is acknowledged, and replaces the log, only after the store has flushed it.
+//! REPLICA-5. At most one job writes a replica's rows at a time.
+//! REPLICA-6. A replica's rows are erased only after its tombstone is durable. One with neither could
+//!            not vote, and could not say that it was removed.
 
 mod backlog;
 mod confirming;
@@ -61,7 +61,7 @@ pub(crate) struct Replica {
     state: Arc<State>,
     /// Raft's batches that the log has yet to make durable, oldest first.
     unwritten: VecDeque<Unwritten>,
-    /// Answers to a campaign that came before its own vote was durable (D1).
+    /// Answers to a campaign that came before its own vote was durable (REPLICA-1).
     early_votes: Vec<eraftpb::Message>,
     backlog: backlog::Backlog,
     store_busy: bool,
@@ -89,7 +89,7 @@ pub(crate) struct Replica {
 struct Unwritten {
     ready: u64,
     log_write: u64,
-    /// Held back by D1, each for the run of its receiver that it was meant for.
+    /// Held back by REPLICA-1, each for the run of its receiver that it was meant for.
     messages: Vec<(Incarnation, eraftpb::Message)>,
 }
 
@@ -394,7 +394,7 @@ impl Replica {
         }
     }
 
-    /// D2. Raft hands over only what is durable here, and a change of members must wait for that.
+    /// REPLICA-2. Raft hands over only what is durable here, and a change of members must wait for that.
     fn last_to_apply(&self, out: &ReplicaContext) -> u64 {
         let (applied, digested) = (self.state.applied.index, self.record().digested);
         if applied < digested || !self.is_serving() || out.log.is_backlogged() {

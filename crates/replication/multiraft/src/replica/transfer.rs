@@ -247,7 +247,7 @@ impl Replica {
         self.incoming.as_ref().is_some_and(|incoming| matches!(incoming.step, Step::Switching))
     }
 
-    /// Lets Raft see the snapshot, if the flush that has just finished covered it (D4).
+    /// Lets Raft see the snapshot, if the flush that has just finished covered it (REPLICA-4).
     pub(super) fn finish_switch(&mut self) {
         if let Some(incoming) = self.incoming.take_if(|it| it.index() == self.flushing) {
             tracing::debug!(partition = %self.partition, index = self.flushing, "a snapshot is installed");

@@ -72,7 +72,7 @@ impl Saved {
     }
 }
 
-/// F5. Every id that the sequence gives is in use, in rows that leave the home.
+/// FRESH-5. Every id that the sequence gives is in use, in rows that leave the home.
 #[test]
 fn an_id_in_use_is_not_taken_for_fresh_at_a_handover() {
     const LOAD: &str = "INSERT INTO witnesses (id, family) SELECT generate_series(1, 50), 1
@@ -102,7 +102,7 @@ fn an_id_in_use_is_not_taken_for_fresh_at_a_handover() {
     }
 }
 
-/// F6. The row is hidden from the survey.
+/// FRESH-6. The row is hidden from the survey.
 #[test]
 fn an_insert_that_was_taken_for_fresh_replaces_no_row() {
     // The first statement anchors it at the home.

@@ -35,7 +35,9 @@ impl Applier<'_> {
     pub fn apply(&mut self, entries: &[Entry]) -> storage::Result<usize> {
         let mut commands = 0;
         for entry in entries {
-            assert_eq!(entry.index, self.state.applied.index + 1, "a gap in {}", self.partition);
+            let (Position { term, index }, partition) = (self.state.applied, self.partition);
+            assert_eq!(entry.index, index + 1, "APPLY-1: a gap in {partition}");
+            assert!(entry.term >= term, "APPLY-1: the terms of {partition} go back");
             if entry.term > self.state.applied.term {
                 let orphans = self.state.staged.iter().filter(|(_, pinned)| !**pinned);
                 self.unstage(&orphans.map(|(&run, _)| run).collect::<Vec<_>>());

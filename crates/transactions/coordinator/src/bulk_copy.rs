@@ -363,7 +363,8 @@ impl Unplaced {
             }
         }
         let is_dealt = |rows: &PackedRows| rows.iter().next().is_some();
-        assert!(shares.common.is_none() || !shares.rows.iter().any(is_dealt));
+        let is_mixed = shares.common.is_some() && shares.rows.iter().any(is_dealt);
+        assert!(!is_mixed, "BULK-1: some rows of an index go everywhere, and others do not");
         shares
     }
 }

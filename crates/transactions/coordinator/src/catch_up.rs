@@ -553,6 +553,9 @@ impl Ask {
                 Reply::Entered(at.enter_move().await?, at.leader().state().applied.salvages())
             }
             Ask::Step(step) => {
+                let goes_on = matches!(step, ShadowStep::NextRound | ShadowStep::Promote(_));
+                let has_begun = at.leader().state().shadowing.is_some();
+                assert!(has_begun || !goes_on, "SHADOW-3: a step is for a move that is not here");
                 at.set_shadow_step(&step);
                 Reply::Done
             }

@@ -584,6 +584,7 @@ impl Mover {
             let pause = FENCE_RETRY.max(self.coordinator.env.now() - now);
             (self.bytes_before, then) = (usize::MAX, Then::Pause(pause));
         }
+        assert!(!backlog.has_keys(), "MOVE-1: a round ends with keys that were not caught up with");
         tracing::info!(home = %branches.anchor(), round, bytes, "a move ends a round");
         branches.take_step(&all, ShadowStep::NextRound).await?;
         (record.shadowing, record.backlog) = (Some(shadowing.next()), None);
@@ -678,6 +679,7 @@ impl Mover {
                 return Ok(false);
             }
         }
+        assert!(!round.backlog.has_keys(), "MOVE-3: a move hands over before it has caught up");
         tracing::info!(home = %branches.anchor(), after = ?env.now() - began, "a move hands over");
         branches.discard_shadows(&all, &round).await?;
         branches.promote(transition, &round.indexes, self.order).await.map(|()| true)
@@ -712,6 +714,8 @@ impl Branches {
         order: u64,
     ) -> kv::Result<()> {
         let (all, coordinator) = (transition.partitions(), self.terms.coordinator.clone());
+        assert!(order > self.layout.order, "MOVE-5: an order that was overtaken is handed over");
+        assert!(transition.from == self.layout.scheme, "MOVE-2: the layout changed under a move");
         let retiring = all.iter().filter(|it| !transition.to.partitions.contains(it));
         let reports = retiring.map(|&it| coordinator.ask::<PartitionReport>(it, &Request::Report));
         try_join_all(reports).await?.into_iter().for_each(|report| self.tally += report.tally);

@@ -74,6 +74,15 @@ impl Barriers {
         self.anchored.is_empty() && !self.is_watched()
     }
 
+    pub fn is_inside(&self, owner: GlobalTxnId) -> bool {
+        self.anchored.get(&owner) == Some(&true)
+    }
+
+    /// Whether `owner` has the fence up, and nothing else is anchored here.
+    pub fn is_drained_by(&self, owner: GlobalTxnId) -> bool {
+        self.fence == Some(owner) && self.anchored.keys().all(|&it| it == owner)
+    }
+
     pub fn is_watched(&self) -> bool {
         self.fence.is_some() || !self.closures.is_empty()
     }

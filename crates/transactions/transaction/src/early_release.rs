@@ -71,6 +71,7 @@ impl LocalTransaction {
         access: Access,
         sees: Sees,
     ) -> kv::Result<Option<Vec<u8>>> {
+        assert!(self.owner().anchor == self.leader.partition(), "LEND-5: a guest borrows");
         // For all its columns, so that a row has one loan at most.
         self.repay_before(&LockRequest::key(index, key, Access::EXCLUSIVE)).await?;
         self.dependencies.asking = true;
@@ -90,6 +91,8 @@ impl LocalTransaction {
             }
         }
         if let Some(last_lender) = last_lender {
+            let is_second = self.dependencies.open.iter().any(|it| it.tainted.is_key(index, key));
+            assert!(!is_second, "LEND-3: a row is read again before its lender has committed");
             let tainted = LockRequest::key(index, key, Access::new(ColumnSet::NONE, tainted));
             self.dependencies.open.push(CommitDependency { tainted, last_lender, rivals });
         }
@@ -135,7 +138,7 @@ fn patch_in<'a>(entry: &'a [u8], index: IndexId, key: &[u8]) -> Option<&'a [u8]>
         unreachable!("this leader encoded the entry from a commit");
     };
     let write = commit.writes.iter().find(|write| write.index == index && write.key == key)?;
-    let Change::Patch(patch) = write.change else { unreachable!("LEND-4") };
+    let Change::Patch(patch) = write.change else { unreachable!("LEND-4: a whole row is lent") };
     Some(patch)
 }
 

@@ -147,6 +147,21 @@ pub(crate) enum OnApply {
     Decided { owner: GlobalTxnId, commits: bool, layout: Option<Arc<Layout>> },
 }
 
+/// Asserts a rule before anything has been changed. The mutex is let go first, so that a breach ends
+/// one transaction and not the node.
+#[track_caller]
+pub(crate) fn uphold<'a>(
+    shared: MutexGuard<'a, Shared>,
+    is_kept: bool,
+    breach: &'static str,
+) -> MutexGuard<'a, Shared> {
+    if !is_kept {
+        drop(shared);
+        std::panic::panic_any(breach);
+    }
+    shared
+}
+
 impl Leader {
     pub fn new(
         partition: PartitionId,
@@ -477,7 +492,8 @@ impl Leader {
     }
 
     pub(crate) fn view(&self, shared: &mut Shared) -> Arc<View> {
-        let Shared { view, state, .. } = shared;
+        let Shared { view, state, in_flight, .. } = shared;
+        assert!(view.is_some() || in_flight.is_empty(), "APPLY-2: a view is taken during a job");
         let partition = self.partition;
         let take = || Arc::new(View::new(partition, state.clone(), self.store.snapshot()));
         view.get_or_insert_with(take).clone()
@@ -592,6 +608,7 @@ impl Leader {
     }
 
     pub(crate) fn let_go(&self, shared: &mut Shared, Hold { owner, id }: Hold) {
+        assert!(!shared.is_in_doubt(owner), "COMMIT-4: locks are freed before the decision");
         shared.open.remove(&owner);
         shared.wounded.remove(&owner);
         shared.waiting.remove(&owner);
@@ -621,6 +638,11 @@ impl Leader {
     pub fn on_applied(&self, view: View, commands: usize) {
         let (view, mut applied) = (Arc::new(view), Vec::with_capacity(commands));
         let mut shared = self.shared();
+        let (before, now) = (shared.state.applied, view.state.applied);
+        let is_own = now.term == self.term && now.index >= before.index + commands as u64;
+        assert!(is_own, "APPLY-1: a view lacks the commands that it is said to hold");
+        let lenders = shared.lenders.len();
+        assert!(lenders <= shared.in_flight.len(), "LEND-1: a lender has no entry in the log");
         let stale =
             (std::mem::replace(&mut shared.state, view.state.clone()), shared.view.replace(view));
         for _ in 0..commands {

@@ -17,14 +17,14 @@ use std::time::Duration;
 
 use rookery_kv::{self as kv, Access, ColumnSet, IndexId, KeyRange, TransactionId, cells};
 use rookery_layout::{Layout, PartitionId};
-use rookery_multiraft::{Change, Command, Commit, Part, Tally, Write, index_at_rest};
+use rookery_multiraft::{Change, Command, Commit, Part, Shadowing, Tally, Write, index_at_rest};
 use rookery_runtime::{Moment, format};
 use rookery_storage::{Log, Store};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::anchor_guard::LAYOUT;
-use crate::leader::{Hold, OnApply, Shared};
+use crate::leader::{Hold, OnApply, Shared, uphold};
 use crate::locks::LockRequest;
 use crate::outcome::decode;
 use crate::read::Reader;
@@ -111,13 +111,21 @@ impl LocalTransaction {
     ) -> kv::Result<()> {
         let (leader, owner, id) =
             (self.leader.clone(), self.owner(), kv::Transaction::id_if_assigned(&self));
+        assert!(writers.contains(&leader.partition()), "COMMIT-3: a writer is not listed");
         let mut lane = self.record_outcome(receipt).await?;
         self.check_disks()?;
         let all = self.buffer.flatten();
+        let is_of_a_move = all.writes_to(Shadowing::RECORDS);
+        let changes_layout = all.writes_to(LAYOUT);
         let staged = all.runs.iter().flat_map(|run| run.bounds.clone());
         let ranges =
             staged.chain(all.discards.iter().map(|&index| (index, KeyRange::ALL))).collect();
         let commit = all.to_commit(tally);
+        if is_of_a_move {
+            let staged = all.runs.iter().flat_map(|run| run.bounds.keys());
+            let mut written = all.memory.keys().chain(staged).chain(&all.discards);
+            assert!(!written.any(|it| it.is_content()), "MOVE-4: a move writes the tenant's rows");
+        }
         leader.meter().count_rows(commit.writes.len());
         let changes_schema = commit.changes_schema;
         let intent = Intent { id, ranges, commit: format::encode(&commit).into() };
@@ -136,6 +144,12 @@ impl LocalTransaction {
             let mut shared = leader.lock()?;
             shared.check_unwounded(owner)?;
             shared.check_certified(owner)?;
+            let is_first =
+                shared.open.contains_key(&owner) && !shared.prepared.contains_key(&owner);
+            let is_fenced = !changes_layout || shared.barriers.is_drained_by(owner);
+            let shared = uphold(shared, is_first, "COMMIT-2: what has ended or prepared, prepares");
+            let mut shared =
+                uphold(shared, is_fenced, "MOVE-3: the layout changes without a fence");
             let holds = [self.hold.take(), lane.as_mut().and_then(|lane| lane.hold.take())];
             let since = Some(leader.env.now());
             shared
@@ -227,6 +241,7 @@ impl Leader {
     }
 
     pub async fn inquire(&self, owner: GlobalTxnId) -> kv::Result<Standing> {
+        assert!(self.opened.initialized(), "COMMIT-1: a leader answers before it has inherited");
         let standing = |shared: &mut Shared| match shared.prepared.get(&owner) {
             Some(Prepared { busy: true, .. }) => None,
             Some(Prepared { record, .. }) if record.intent.is_some() => Some(Standing::Prepared),
@@ -305,6 +320,7 @@ impl Leader {
 
     pub(crate) fn on_decided(&self, shared: &mut Shared, owner: GlobalTxnId, commits: bool) {
         let prepared = shared.prepared.get_mut(&owner).expect("a busy record stays");
+        assert!(prepared.record.intent.is_some(), "COMMIT-3: a transaction is decided twice");
         prepared.record =
             Arc::new(Record { writers: prepared.record.writers.clone(), intent: None });
         (prepared.busy, prepared.changes_schema) = (false, false);
@@ -318,6 +334,7 @@ impl Leader {
     }
 
     fn remove_prepared(&self, shared: &mut Shared, owner: GlobalTxnId) {
+        assert!(!shared.is_in_doubt(owner), "COMMIT-3: a transaction is forgotten undecided");
         if shared.prepared.remove(&owner).is_some_and(|it| it.since.is_none()) {
             shared.barriers.leave(owner);
             self.changed();
@@ -332,6 +349,11 @@ impl Shared {
             .values()
             .filter_map(|it| it.record.intent.as_ref())
             .any(|it| it.id == Some(id))
+    }
+
+    /// Whether `owner` has prepared here, and no decision has been applied.
+    pub fn is_in_doubt(&self, owner: GlobalTxnId) -> bool {
+        self.prepared.get(&owner).is_some_and(|it| it.record.intent.is_some())
     }
 
     fn is_held_up_by(&self, owner: GlobalTxnId) -> bool {

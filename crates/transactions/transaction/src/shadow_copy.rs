@@ -20,7 +20,7 @@ use rookery_storage::{self as storage, Reach};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::leader::OnApply;
+use crate::leader::{OnApply, uphold};
 use crate::locks::LockRequest;
 use crate::overflow::{
     INLINE_ROW_BYTES_MAX, PIECES_AT_ONCE, has_pointers, piece_keys, whole_bytes,
@@ -174,6 +174,8 @@ impl Leader {
         }
         let shadow = stream.index.shadow();
         let mut rows = Vec::from_iter(packed.iter().filter(|(key, _)| **key >= *cursor)); // COPY-1
+        let is_covered = rows.last().is_none_or(|(key, _)| range.contains(key));
+        assert!(is_covered, "COPY-1: a row lies beyond the cursor that goes with it");
         if may_repeat_keys {
             let keys = Vec::from_iter(rows.iter().map(|&(key, _)| (shadow, key.to_vec().into())));
             let mut has = transaction.has_rows(&keys).await?.into_iter();
@@ -239,8 +241,10 @@ impl LocalTransaction {
             }
         };
         let applied = {
-            let mut shared = leader.lock()?;
+            let shared = leader.lock()?;
             shared.check_unwounded(self.owner())?;
+            let is_current = shared.state.shadowing == Some(stream.shadowing);
+            let mut shared = uphold(shared, is_current, "COPY-2: a batch outlasts its round");
             for entry in entries {
                 drop(leader.propose_locked(&mut shared, entry, OnApply::Nothing));
             }

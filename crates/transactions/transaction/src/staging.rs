@@ -62,7 +62,8 @@ struct Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.total.fetch_sub(self.bytes, Relaxed);
+        let total = self.total.fetch_sub(self.bytes, Relaxed);
+        assert!(total >= self.bytes, "STAGE-5: more is given back than was staged");
     }
 }
 
@@ -141,6 +142,7 @@ impl Staging {
     pub async fn await_index(&mut self, index: IndexId) -> kv::Result<()> {
         if self.indexes.iter().any(|staged| staged.overflow() == index.overflow()) {
             while self.await_oldest().await? {}
+            assert_eq!(self.in_flight_bytes, 0, "STAGE-2: staged writes are not yet in view");
             self.indexes.clear();
         }
         Ok(())

@@ -33,7 +33,7 @@ use crate::conditional::Conditional;
 use crate::early_release::{CommitDependencies, LENDER_BYTES_MAX};
 use crate::handover::PresentLeaders;
 use crate::idle::{IDLE_NOTICE_INTERVAL, REFUSE_AFTER};
-use crate::leader::{Hold, OnApply, RetainedSnapshot, Shared};
+use crate::leader::{Hold, OnApply, RetainedSnapshot, Shared, uphold};
 use crate::locks::{GlobalTxnId, LockRequest, Role, Standing};
 use crate::overflow::{INLINE_ROW_BYTES_MAX, may_overflow};
 use crate::prepared::STUCK_AFTER;
@@ -426,6 +426,8 @@ impl LocalTransaction {
             let mut shared = self.leader.lock()?;
             shared.check_unwounded(self.owner)?;
             shared.check_certified(self.owner)?;
+            let has_passed = anchor_guard.is_none() || shared.barriers.is_inside(self.owner);
+            let mut shared = uphold(shared, has_passed, "H4: a commit has not passed the gate");
             if plain && entry.len() <= LENDER_BYTES_MAX && anchor_guard.is_some() {
                 shared.lenders.push_back((self.owner, entry.clone()));
                 shared.locks.lend(self.owner);

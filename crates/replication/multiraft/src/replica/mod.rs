@@ -61,6 +61,8 @@ pub(crate) struct Replica {
     state: Arc<State>,
     /// Raft's batches that the log has yet to make durable, oldest first.
     unwritten: VecDeque<Unwritten>,
+    /// What the log holds without those.
+    durable: Logged,
     /// Answers to a campaign that came before its own vote was durable (REPLICA-1).
     early_votes: Vec<eraftpb::Message>,
     backlog: backlog::Backlog,
@@ -89,8 +91,30 @@ pub(crate) struct Replica {
 struct Unwritten {
     ready: u64,
     log_write: u64,
+    logged: Logged,
     /// Held back by REPLICA-1, each for the run of its receiver that it was meant for.
     messages: Vec<(Incarnation, eraftpb::Message)>,
+}
+
+/// A replica's term, its vote and the end of its log.
+#[derive(Clone, Copy)]
+struct Logged {
+    term: u64,
+    vote: u64,
+    last_index: u64,
+}
+
+impl Logged {
+    /// Whether it holds all that `message` promises. A later term ends the promises of earlier ones.
+    fn covers(self, message: &eraftpb::Message) -> bool {
+        let is_kept = match message.msg_type {
+            _ if message.reject => return true,
+            MessageType::MsgRequestVoteResponse => self.vote == message.to,
+            MessageType::MsgAppendResponse if message.index > 0 => self.last_index >= message.index,
+            _ => return true,
+        };
+        self.term > message.term || self.term == message.term && is_kept
+    }
 }
 
 impl Replica {
@@ -104,6 +128,7 @@ impl Replica {
         if tail.record.vote == 0 && tail.record.term > 0 {
             tail.record.vote = out.me.0;
         }
+        let Record { term, vote, last_index, .. } = tail.record;
         let config = raft::Config {
             id: out.me.0,
             applied: tail.record.digested,
@@ -119,6 +144,7 @@ impl Replica {
             raft: RawNode::new(&config, tail, &out.logger).expect("the configuration is valid"),
             state: Arc::new(state),
             unwritten: VecDeque::new(),
+            durable: Logged { term, vote, last_index },
             early_votes: Vec::new(),
             backlog: backlog::Backlog::default(),
             store_busy: false,
@@ -286,7 +312,10 @@ impl Replica {
             }
         }
         let log_write = log_write.or(self.unwritten.back().map(|it| it.log_write)).unwrap_or(0);
-        self.unwritten.push_back(Unwritten { ready: ready.number(), log_write, messages });
+        let raft = &self.raft.raft;
+        let logged =
+            Logged { term: raft.term, vote: raft.vote, last_index: raft.raft_log.last_index() };
+        self.unwritten.push_back(Unwritten { ready: ready.number(), log_write, logged, messages });
         self.raft.advance_append_async(ready);
         self.log_written(out);
     }
@@ -297,7 +326,8 @@ impl Replica {
         let tail = self.raft.mut_store();
         if !ready.snapshot().is_empty() {
             let record = tail.record.restarted_at(self.state.applied, self.state.members.clone());
-            assert_eq!(record.last_index, ready.snapshot().get_metadata().index);
+            let index = ready.snapshot().get_metadata().index;
+            assert_eq!(record.last_index, index, "REPLICA-4: the store lacks the snapshot");
             *tail = Tail::new(record, Vec::new(), &out.cache_bytes);
             out.log.push(partition, [LogWrite::Erase { group }]);
             (self.log_bytes, self.flushing) = (0, 0);
@@ -344,6 +374,7 @@ impl Replica {
     }
 
     fn send_raft(&self, message: eraftpb::Message, out: &mut ReplicaContext) {
+        assert!(self.durable.covers(&message), "REPLICA-1: a promise leaves before it is durable");
         let to = NodeId(message.to);
         let bytes = bytes_of(&message.entries);
         let message = ReplicaMessage::Raft(RaftMessage::new(message));
@@ -354,6 +385,7 @@ impl Replica {
         while let Some(written) = self.unwritten.pop_front_if(|it| it.log_write <= out.log.durable)
         {
             self.raft.on_persist_ready(written.ready);
+            self.durable = written.logged;
             for (incarnation, message) in written.messages {
                 if incarnation == out.peers.incarnation(NodeId(message.to)) {
                     self.send_raft(message, out);
@@ -387,6 +419,8 @@ impl Replica {
         }
         let (applied, through) = (self.state.applied.index, self.last_to_apply(out));
         if !self.store_busy && !self.is_switching() && (applied < through || view_wanted) {
+            let committed = self.raft.raft.raft_log.committed.max(applied);
+            assert!(through <= committed, "REPLICA-2: an entry is applied before it is committed");
             self.store_busy = true;
             let entries = self.raft.store().cached(applied + 1..through + 1, READ_BYTES_MAX as u64);
             let (partition, state) = (self.partition, self.state.clone());
@@ -404,6 +438,7 @@ impl Replica {
     }
 
     pub fn applied(&mut self, view: View, commands: usize, out: &mut ReplicaContext) {
+        assert!(self.store_busy, "REPLICA-5: two jobs have written a replica's rows");
         self.store_busy = false;
         self.state = view.state.clone();
         let unneeded = self.followers().filter(|&(node, _)| out.is_alive(node));
@@ -453,6 +488,10 @@ impl Replica {
         let needed = self.retained_from(spare_bytes, out).unwrap_or(u64::MAX);
         let index = needed.min(self.flushing).min(self.record().digested);
         if index > start {
+            assert!(
+                index <= self.state.applied.index,
+                "REPLICA-3: the log is cut beyond the store"
+            );
             tracing::debug!(partition = %self.partition, index, "the log is truncated");
             self.log_bytes -= self.log_bytes / (end - start) * (index - start);
             let tail = self.raft.mut_store();

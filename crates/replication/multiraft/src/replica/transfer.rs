@@ -232,6 +232,7 @@ impl Replica {
     }
 
     pub fn installed(&mut self, state: Option<Box<State>>, out: &mut ReplicaContext) {
+        assert!(self.store_busy, "REPLICA-5: two jobs have written a replica's rows");
         self.store_busy = false;
         let Some(incoming) = self.incoming.as_deref_mut() else { return };
         if let Some(state) = state {
@@ -256,7 +257,7 @@ impl Replica {
             let is_outdated = offer.term < self.term();
             offer.term = offer.term.max(self.term());
             self.raft.step(offer).expect("the offer is from a leader");
-            assert!(self.raft.snap().is_some(), "nothing changes while a replica is switching");
+            assert!(self.raft.snap().is_some(), "REPLICA-4: a replica changed while switching");
             if is_outdated {
                 self.forget_leader();
             }

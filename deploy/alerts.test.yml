@@ -51,6 +51,21 @@ tests:
         eval_time: 2m
         exp_samples: [{ labels: '{alertname="RookeryServedFromOldDisk"}', value: 1 }]
 
+  - name: a difference that three replicas report is one alert, at once
+    interval: 1m
+    input_series:
+      - { series: 'rookery_replicas_differing{job="rookery", instance="a"}', values: "0 1 0" }
+      - { series: 'rookery_replicas_differing{job="rookery", instance="b"}', values: "0 1 0" }
+      - { series: 'rookery_replicas_differing{job="rookery", instance="c"}', values: "0 1 0" }
+      - { series: 'rookery_moves_differing{job="rookery", instance="a"}', values: "0 0 1" }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: [{ labels: '{alertname="RookeryReplicasDiffer"}', value: 1 }]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{ labels: '{alertname="RookeryMoveDiffered"}', value: 1 }]
+
   - name: an election is no outage of the directory
     interval: 1m
     input_series:

@@ -87,6 +87,20 @@ groups:
           summary: "{{ $value }} databases have used nine tenths of their sizes."
           action: Their writes will soon be refused, unless they are resized.
 
+      - alert: RookeryReplicasDiffer
+        expr: max by (job) (rookery_replicas_differing) > 0
+        labels: { severity: page }
+        annotations:
+          summary: The replicas of a partition do not hold the same rows.
+          action: "`rookery fleet status` names the database and the node. See When copies differ, in docs/operating.md."
+
+      - alert: RookeryMoveDiffered
+        expr: max by (job) (rookery_moves_differing) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: A split or merge was called off, since what it had copied differed from its source.
+          action: "Nothing is lost. `rookery fleet status` names the database. See When copies differ, in docs/operating.md."
+
       - alert: RookeryWaitingForNode
         expr: max by (job, peer) (rookery_blocked_by) > 0
         for: 2m

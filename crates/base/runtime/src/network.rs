@@ -118,6 +118,10 @@ pub enum ServiceId {
     Room,
     /// A gateway's consent to a commit.
     Consent,
+    /// From format 5: an order to compare a partition's replicas, at its leader.
+    Consistency,
+    /// From format 5: the checksum of a slice of any replica.
+    Checksum,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -61,6 +61,7 @@ impl Applier<'_> {
     fn command(&mut self, command: Command<'_>) -> storage::Result<()> {
         match command {
             Command::Commit(commit) => self.commit(&commit)?,
+            Command::Checksum(_) => {}
             Command::Stage { run, writes } => {
                 self.state.staged.insert(run, false);
                 let mut buffer = Vec::new();

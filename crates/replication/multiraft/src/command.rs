@@ -4,8 +4,10 @@
 //! that changed. A transaction too large for that first *stages* its writes in runs that only it
 //! can see, and its commit entry names the runs to publish.
 
+use raft::eraftpb::EntryType;
 use rookery_kv::{ColumnId, IndexId, IndexSize, cells};
 use rookery_runtime::format;
+use rookery_storage::Entry;
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -16,12 +18,16 @@ pub enum Command<'a> {
         run: RunId,
         writes: Vec<Write<'a>>,
     },
+    /// From format 5. It changes nothing. Each replica keeps its view at this entry under this id,
+    /// so that their checksums can be compared.
+    Checksum(u64),
 }
 
 impl Command<'_> {
     pub fn writes(&self) -> &[Write<'_>] {
         match self {
             Command::Commit(Commit { writes, .. }) | Command::Stage { writes, .. } => writes,
+            Command::Checksum(_) => &[],
         }
     }
 
@@ -32,6 +38,13 @@ impl Command<'_> {
 
     pub(crate) fn part(bytes: &[u8]) -> Part {
         Command::head(bytes).map_or(Part::Whole, |(_, part)| part)
+    }
+
+    /// The id in a [`Command::Checksum`], without decoding any other command.
+    pub(crate) fn checksum_id(entry: &Entry) -> Option<u64> {
+        let is_normal = entry.entry_type == EntryType::EntryNormal;
+        format::decode::<u32>(&entry.data).ok().filter(|&variant| is_normal && variant == 2)?;
+        format::decode::<(u32, _)>(&entry.data).ok().map(|(_, id)| id)
     }
 
     /// A commit's encoding starts with its variant, its runs and its part.

@@ -17,7 +17,7 @@ use crate::apply::Applier;
 use crate::message::Chunk;
 use crate::record::Record;
 use crate::state::{Generation, Prefix};
-use crate::{Members, Position, State, View};
+use crate::{Command, Members, Position, State, View};
 
 /// The most that one job reads from the log.
 pub(crate) const READ_BYTES_MAX: usize = 1 << 20;
@@ -54,8 +54,12 @@ pub(crate) enum Outcome {
         /// On the disk, or the most there is if that is not known.
         spare_bytes: u64,
     },
-    /// For each partition, its new view and how many commands that includes.
-    Applied(Vec<(View, usize)>),
+    Applied {
+        /// For each partition, its new view and how many commands that includes.
+        views: Vec<(View, usize)>,
+        /// The view at each [`Command::Checksum`], with its id.
+        to_checksum: Vec<(u64, View)>,
+    },
     Loaded(PartitionId, Box<(State, Vec<Entry>)>),
     Erased(PartitionId),
     Salvaged(Vec<(PartitionId, Members)>),
@@ -123,7 +127,7 @@ impl Job {
                 log.reclaim()?;
                 Outcome::StoreFlushed { spare_bytes: spare_bytes(store) }
             }
-            Work::Apply(applications) => Outcome::Applied(apply(applications, log, store)?),
+            Work::Apply(applications) => apply(applications, log, store)?,
             Work::Load(partition, record) => {
                 Outcome::Loaded(partition, Box::new(load(partition, &record, log, store)?))
             }
@@ -159,22 +163,32 @@ fn apply(
     applications: Vec<Application>,
     log: &dyn Log,
     store: &dyn Store,
-) -> storage::Result<Vec<(View, usize)>> {
-    let mut batch = StoreBatch::default();
+) -> storage::Result<Outcome> {
+    let (mut batch, mut to_checksum) = (StoreBatch::default(), Vec::new());
     let mut applied = Vec::with_capacity(applications.len());
     for Application { partition, state, through, entries } in applications {
         let indexes = state.applied.index + 1..through + 1;
         let entries = entries.map_or_else(|| read_held(log, partition, indexes), Ok)?;
         let state = Arc::unwrap_or_clone(state);
         let mut applier = Applier { partition, state, store, batch: &mut batch };
-        let commands = applier.apply(&entries)?;
+        let (mut commands, mut rest) = (0, &entries[..]);
+        while let Some((count, id)) =
+            (1..).zip(rest).find_map(|(count, entry)| Some((count, Command::checksum_id(entry)?)))
+        {
+            commands += applier.apply(&rest[..count])?;
+            store.write(std::mem::take(applier.batch))?;
+            to_checksum
+                .push((id, View::new(partition, applier.state.clone().into(), store.snapshot())));
+            rest = &rest[count..];
+        }
+        commands += applier.apply(rest)?;
         applied.push((partition, Arc::new(applier.state), commands));
     }
     store.write(batch)?;
     let snapshot = store.snapshot();
     let view =
         |(partition, state, commands)| (View::new(partition, state, snapshot.clone()), commands);
-    Ok(applied.into_iter().map(view).collect())
+    Ok(Outcome::Applied { views: applied.into_iter().map(view).collect(), to_checksum })
 }
 
 /// The first of some entries that the replica's record says the log holds.

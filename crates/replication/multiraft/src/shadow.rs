@@ -131,6 +131,10 @@ impl Applier<'_> {
     fn promote(&mut self, indexes: &[IndexId]) {
         let Some(Shadowing { run, .. }) = self.state.shadowing else { return };
         for index in indexes.iter().flat_map(|&index| [index, index.overflow()]) {
+            // `discard` believes a count of zero, and would leave rows that have moved away.
+            if self.state.sizes.get(&index).is_some_and(|size| size.rows == 0) {
+                self.state.prefix(self.partition, index).erase(self.batch);
+            }
             self.discard(index);
             let size = self.state.sizes.remove(&index.shadow());
             if index == IndexId::CATALOG {

@@ -62,6 +62,12 @@ impl State {
         !self.staged.is_empty()
     }
 
+    /// What all replicas have alike at one entry, encoded. Where rows lie may differ after a replay
+    /// (APPLY-2), and an earlier build gave other revisions.
+    pub fn replicated_part(&self) -> Vec<u8> {
+        format::encode(&(self.schema, self.tally, &self.sizes, &self.staged, self.shadowing))
+    }
+
     /// Where an index's rows are.
     pub(crate) fn prefix(&self, partition: PartitionId, index: IndexId) -> Prefix {
         let rows = Prefix::rows(partition, self.generation);

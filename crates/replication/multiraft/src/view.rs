@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use rookery_kv::{Direction, IndexId, KeyRange, Pair};
 use rookery_layout::PartitionId;
-use rookery_storage::{self as storage, Order, Reach, Snapshot};
+use rookery_storage::{self as storage, Order, Reach, Snapshot, Store};
 
 use crate::state::Prefix;
 use crate::{Change, RunId, State};
@@ -39,6 +39,13 @@ impl Clone for View {
 impl View {
     pub fn new(partition: PartitionId, state: Arc<State>, snapshot: Arc<dyn Snapshot>) -> View {
         View { partition, state, snapshot: RwLock::new(snapshot) }
+    }
+
+    /// Of whatever the store has of a replica, which is not woken. It blocks.
+    pub fn at_rest(partition: PartitionId, store: &dyn Store) -> storage::Result<Option<View>> {
+        let snapshot = store.snapshot();
+        let state = State::read(partition, &*snapshot)?;
+        Ok(state.map(|state| View::new(partition, state.into(), snapshot)))
     }
 
     pub fn snapshot(&self) -> Arc<dyn Snapshot> {
@@ -75,6 +82,26 @@ impl View {
         rows_max: usize,
         reach: Reach,
     ) -> storage::Result<(Vec<Pair>, bool)> {
+        let (mut rows, mut bytes, mut complete) = (Vec::new(), 0, true);
+        let prefix_bytes = self.prefix(space).bytes().len();
+        self.visit(space, range, direction, reach, |key, value| {
+            rows.push((key.to_vec(), value.to_vec()));
+            bytes += prefix_bytes + key.len() + value.len();
+            complete = rows.len() < rows_max && bytes < SCAN_BYTES_MAX;
+            if complete { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        Ok((rows, complete))
+    }
+
+    /// Shows `visit` each key and row of `range`, until it breaks.
+    pub fn visit(
+        &self,
+        space: Space,
+        range: &KeyRange,
+        direction: Direction,
+        reach: Reach,
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> storage::Result<()> {
         let (prefix, adopted) = (self.prefix(space), self.is_adopted(space));
         let start = prefix.clone().then(&range.start);
         let end =
@@ -83,18 +110,41 @@ impl View {
             Direction::Forward => Order::Ascending,
             Direction::Backward => Order::Descending,
         };
-        let (mut rows, mut bytes, mut complete) = (Vec::new(), 0, true);
         let snapshot = self.snapshot.read_recursive();
-        snapshot.scan(start.bytes()..&end, order, reach, &mut |key, value| {
-            let Some(value) = (if adopted { unmark(value) } else { Some(value) }) else {
-                return ControlFlow::Continue(());
-            };
-            rows.push((key[prefix.bytes().len()..].to_vec(), value.to_vec()));
-            bytes += key.len() + value.len();
-            complete = rows.len() < rows_max && bytes < SCAN_BYTES_MAX;
-            if complete { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        snapshot.scan(start.bytes()..&end, order, reach, &mut |key, value| match if adopted {
+            unmark(value)
+        } else {
+            Some(value)
+        } {
+            Some(value) => visit(&key[prefix.bytes().len()..], value),
+            None => ControlFlow::Continue(()),
+        })
+    }
+
+    /// The first index from `from` on that may have rows. It asks the store and believes no count, so it blocks.
+    pub fn next_index(&self, from: IndexId) -> storage::Result<Option<IndexId>> {
+        let stored =
+            self.first_stored(Prefix::rows(self.partition, self.state.generation), from)?;
+        Ok(self.state.adopted.range(from..).map(|it| *it.0).take(1).chain(stored).min())
+    }
+
+    /// The same, of the indexes whose shadows may have rows.
+    pub fn next_shadowed(&self, from: IndexId) -> storage::Result<Option<IndexId>> {
+        let Some(shadowing) = self.state.shadowing else { return Ok(None) };
+        self.first_stored(
+            Prefix::rows(self.partition, self.state.generation).run(shadowing.run),
+            from,
+        )
+    }
+
+    fn first_stored(&self, indexes: Prefix, from: IndexId) -> storage::Result<Option<IndexId>> {
+        let (start, end) = (indexes.clone().index(from), indexes.clone().index(IndexId(u32::MAX)));
+        let (keys, mut first) = (start.bytes()..end.bytes(), None);
+        self.snapshot().scan(keys, Order::Ascending, Reach::DiskInPassing, &mut |key, _| {
+            first = key[indexes.bytes().len()..].first_chunk().copied();
+            ControlFlow::Break(())
         })?;
-        Ok((rows, complete))
+        Ok(first.map(|id| IndexId(u32::from_be_bytes(id))))
     }
 
     fn is_adopted(&self, space: Space) -> bool {

@@ -127,6 +127,19 @@ impl Client {
         self.repeat(self.pin(self.request(method, path, body), path)?)
     }
 
+    /// The same, for a call that a node of this cell must answer.
+    pub fn post_in_cell<T: DeserializeOwned>(
+        &self,
+        cell: u16,
+        path: &[&str],
+        body: &impl Serialize,
+    ) -> Result<T, Error> {
+        let mut request = self.request(Method::POST, path, body);
+        *request.uri_mut() =
+            format!("{}?cell={cell}", request.uri()).parse().expect("it is a number");
+        self.repeat(request)
+    }
+
     fn repeat<T: DeserializeOwned>(&self, request: Request<Vec<u8>>) -> Result<T, Error> {
         for _ in 1..SENDS_MAX {
             match send(&self.connect()?, &request, REPLY_TIMEOUT) {

@@ -346,6 +346,7 @@ impl Agent {
                  that have a replica there. Restarting the node clears this alert"
             ));
         }
+        alerts.extend(self.difference_alerts().await);
         alerts
     }
 

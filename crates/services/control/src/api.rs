@@ -304,6 +304,27 @@ pub struct FleetStatus {
     pub tenants_over_limit: usize,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Verify {
+    /// As in the last answer, to go on from there. Any other partition is compared from its first row.
+    #[serde(default)]
+    pub begun: Vec<u64>,
+}
+
+/// A call compares replicas for a few seconds. Repeat it with `begun` until it is `done`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct Verification {
+    pub done: bool,
+    pub begun: Vec<u64>,
+    /// About how much of one replica this call has compared.
+    pub bytes: u64,
+    /// What has held it up.
+    pub waiting_for: Option<String>,
+    /// Until it is done, these include what earlier checks found.
+    pub differences: Vec<String>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct NodeStatus {
     pub id: NodeName,

@@ -140,6 +140,7 @@ impl Control {
         cluster.env().spawn(strays::watch(agent.clone()));
         cluster.env().spawn(lost_disks::watch(agent.clone()));
         cluster.env().spawn(isolation::watch(agent.clone()));
+        cluster.env().spawn(cluster.clone().verify_routinely(calls::CHECK_INTERVAL));
         cells::start(&agent);
         let control = Arc::new(Control {
             tenants: Arc::new(Tenants::new(agent.clone(), coordinator.clone())),

@@ -2,17 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rookery_cluster::{Cluster, DiskOrigin, Shape, Stamp};
+use rookery_cluster::{Cluster, DiskOrigin, RouteError, Shape, Stamp};
 use rookery_kv::IndexId;
 use rookery_layout::PartitionId;
 use rookery_multiraft::View;
 use rookery_runtime::{CellId, NodeId, NodeInfo, SharedEnv};
 use rookery_storage::{MemoryLog, MemoryStore, Order, Reach, Store};
-use rookery_transaction::{Leader, MovePriority};
+use rookery_transaction::{Difference, Leader, MovePriority};
 use tracing::info;
 
 use crate::redundancy::Redundancy;
@@ -32,6 +32,8 @@ pub struct Fleet {
     pub wires: Arc<Wires>,
     pub stack: Box<dyn Stack>,
     pub redundancy: Arc<Redundancy>,
+    /// Has the nodes that start from now on compare their replicas this often, and not only daily.
+    pub check_interval: OnceLock<Duration>,
     machines: Vec<Mutex<Machine>>,
 }
 
@@ -102,6 +104,7 @@ impl Fleet {
             world,
             stack,
             redundancy: Arc::default(),
+            check_interval: OnceLock::new(),
             machines,
         })
     }
@@ -187,6 +190,33 @@ impl Fleet {
         self.on(machine, order).await;
     }
 
+    /// Compares the partition's replicas as an operator would. One that is gone has no differences.
+    pub async fn verify(&self, partition: PartitionId) -> Vec<Difference> {
+        let pass = async move |Node { cluster, .. }| {
+            let mut begins = true;
+            loop {
+                let begins = std::mem::take(&mut begins);
+                match cluster.verify(partition, &[], begins, RETRY_PAUSE).await {
+                    Ok(pass) if pass.is_done => return Some(pass.differences),
+                    Ok(pass) if pass.silent.is_empty() => {}
+                    Err(RouteError::Gone) => return Some(Vec::new()),
+                    _ => return None,
+                }
+            }
+        };
+        let attempt = || async {
+            let mut holders = Vec::new();
+            for machine in self.machines() {
+                holders.extend(self.hosted(machine).await?.contains(&partition).then_some(machine));
+            }
+            match holders.is_empty() {
+                true => Some(Vec::new()),
+                false => self.on(self.dice().pick(&holders), pass).await?,
+            }
+        };
+        self.insist(&format!("compare the replicas of {partition}"), attempt).await
+    }
+
     pub async fn hosted(&self, machine: usize) -> Option<Vec<PartitionId>> {
         self.on(machine, |node| async move { node.cluster.hosted().await }).await
     }
@@ -247,6 +277,9 @@ impl Fleet {
         let hardware =
             Hardware { env: process.clone(), network, log, store: store.clone(), origin };
         let cluster = self.stack.assemble(index, hardware);
+        if let Some(&interval) = self.check_interval.get() {
+            process.run(cluster.clone().verify_routinely(interval));
+        }
         let watched = cluster.clone();
         process
             .run(async move { panic!("a node gave up on its disk: {}", watched.failed().await) });

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use rookery_checker::{Answer, Row, Status, Step};
+use rookery_control::directory_of;
 use rookery_layout::PartitionId;
 use tracing::info;
 
@@ -23,6 +24,10 @@ const SETTLING: Duration = Duration::from_secs(2);
 const IDS_AUDITED: usize = 30;
 /// Twice what the longest rounds can take, and less than outcomes are kept for.
 const LIFE_MAX: Duration = Duration::from_secs(3400);
+
+/// What a node logs as it raises an alert that no fault may cause.
+const DIFFERENCES: [&str; 2] =
+    ["the replicas of a partition differ", "what a move has copied differs from its source"];
 
 pub struct Report {
     /// What went wrong: an anomaly, a lack of progress, or a panic.
@@ -66,6 +71,11 @@ pub fn run(workload: Workload, seed: u64, traced: bool) -> Report {
         .counts
         .into_values()
         .for_each(|(message, count)| *counts.entry(message).or_default() += count);
+    let difference = DIFFERENCES.into_iter().find(|&it| counts.contains_key(it));
+    let failure = match (difference, failure) {
+        (Some(difference), Some(failure)) => Some(format!("{difference}, and then: {failure}")),
+        (difference, failure) => failure.or(difference.map(String::from)),
+    };
     Report { failure, fingerprint, simulated, counts, trace: trace.lines.unwrap_or_default() }
 }
 
@@ -88,6 +98,10 @@ pub(crate) fn end(fleet: &Fleet) {
 
 async fn live(crowd: Arc<Crowd>) {
     let (fleet, nemesis) = (&crowd.fleet, Nemesis::new(&crowd));
+    // Checks keep a tenant awake for longer, so some runs have none before the end.
+    if let Some(seconds) = fleet.dice().pick(&[None, Some(3), Some(20)]) {
+        fleet.check_interval.get_or_init(|| Duration::from_secs(seconds));
+    }
     start(fleet).await;
     // From before there were tenants, so that a node can return without a replica that it had.
     nemesis.back_up(fleet.any_machine());
@@ -145,6 +159,10 @@ pub(crate) async fn audit(crowd: &Arc<Crowd>) {
                 .insist(&format!("erase what {partition} left behind"), || tidy(fleet, partition))
                 .await;
         }
+    }
+    let tenants = (0..crowd.scenario.tenants).flat_map(|tenant| fleet.stack.partitions(tenant));
+    for partition in Vec::from_iter(tenants.chain(fleet.cells().into_iter().map(directory_of))) {
+        assert_eq!(fleet.verify(partition).await, [], "the differences of {partition}");
     }
 }
 

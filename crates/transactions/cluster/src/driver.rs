@@ -95,6 +95,7 @@ async fn tick(cluster: Arc<Cluster>) {
         if ticks.is_multiple_of(TICKS_PER_TENDING) {
             let now = cluster.env.now();
             cluster.leaders.read().values().for_each(|leader| leader.tend(now));
+            cluster.consistency.expire(now);
             cluster.former_leaders.lock().retain(|_, leaders| {
                 leaders.retain(|leader| leader.strong_count() > 0);
                 !leaders.is_empty()
@@ -139,6 +140,7 @@ impl Cluster {
             Effect::Applied { view, commands } => {
                 self.leading(view.partition).on_applied(view, commands)
             }
+            Effect::Checksum { id, view } => self.consistency.keep(id, view, self.env.now()),
             Effect::Confirmed { partition, round } => self.leading(partition).on_confirmed(round),
             Effect::Partners { partition, nodes } => self.leading(partition).on_partners(nodes),
             Effect::Witness { partition, word } => match word {

@@ -3,10 +3,11 @@
 //! The `driver` is the thin shell around the `partition` crate's state machine: one task that feeds
 //! it events and carries out its effects. The `router` finds a partition's leader, wherever it is,
 //! and the `dispatch` on that node lets the request in once the leader is awake. Copies keep to the
-//! node's `pace`.
+//! node's `pace`. Replicas are compared with each other for `consistency`.
 //!
 //! It knows nothing of what requests mean, and reaches the world only through `Env` and `Network`.
 
+mod consistency;
 mod dispatch;
 mod driver;
 mod pace;
@@ -29,6 +30,7 @@ use rookery_transaction::{Disks, LatencyCounter, Leader};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
+pub use consistency::Verification;
 pub use dispatch::LeaderService;
 pub use pace::CopyThrottle;
 pub use reshape::{ReshapeError, Shape};
@@ -70,6 +72,7 @@ pub struct Cluster {
     routes: router::Routes,
     call_lost: Notify,
     pace: Arc<CopyThrottle>,
+    consistency: consistency::Consistency,
     latencies: Arc<LatencyCounter>,
     delays: Arc<Delays>,
     disk: driver::Disk,
@@ -103,6 +106,7 @@ impl Cluster {
             routes: router::Routes::default(),
             call_lost: Notify::new(),
             pace: Arc::default(),
+            consistency: Default::default(),
             latencies: Arc::default(),
             delays: Arc::default(),
             disk: disk.clone(),
@@ -114,6 +118,9 @@ impl Cluster {
         cluster.env.spawn(driver::run(cluster.clone(), disk, origin, event_queue, question_queue));
         cluster.network.serve(ServiceId::Room, Arc::new(room::Listener(cluster.disks.clone())));
         cluster.serve(ServiceId::Membership, Arc::new(reshape::Membership(cluster.clone())));
+        let checks = Arc::new(consistency::Services(cluster.clone()));
+        cluster.serve(ServiceId::Consistency, checks.clone());
+        cluster.network.serve(ServiceId::Checksum, checks);
         cluster
     }
 

@@ -163,7 +163,7 @@ impl Cluster {
         }
     }
 
-    fn is_linked(&self, node: NodeId) -> bool {
+    pub(crate) fn is_linked(&self, node: NodeId) -> bool {
         self.network.linked().iter().any(|linked| linked.id == node)
     }
 

@@ -26,7 +26,7 @@ use futures::{FutureExt, TryFutureExt};
 use rookery_kv::{self as kv, IndexId, KeyRange, PackedRows, Pair};
 use rookery_layout::{Destination, PartitionId, Transition};
 use rookery_runtime::panic::Mutex;
-use rookery_runtime::{MESSAGE_BYTES_MAX, ServiceId, format};
+use rookery_runtime::{MESSAGE_BYTES_MAX, NodeId, ServiceId, format};
 use rookery_transaction::{CopyBatch, CopyStream, IndexKey, Shadowing, whole_bytes};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -269,7 +269,7 @@ impl Coordinator {
         &self,
         site: &CoordinatorState,
         batch: CopyBatch,
-        is_from_here: bool,
+        sender: NodeId,
     ) -> kv::Result<()> {
         let costs = batch.rows.iter().map(|(key, row)| CopyBatch::cost_bytes(key, row));
         let (began, cost_bytes) = (self.env.now(), costs.sum());
@@ -277,7 +277,7 @@ impl Coordinator {
         let fetch_pieces =
             |keys| async move { self.ask(source, &Request::CopyPieces(shadowing, keys)).await };
         site.leader.accept_copy(batch, fetch_pieces).await?;
-        if !is_from_here {
+        if sender != self.me() {
             self.cluster.rest_after_copying(began, cost_bytes).await;
         }
         Ok(())

@@ -13,7 +13,7 @@
 //! Rows that are keyed by surrogate ids float, and would need every partition for an insert or for a
 //! look at their children. They are spared that by `fresh` and `parents`.
 //!
-//! A new layout is built beside the old one and then handed over to (`relayout`, `bulk_copy`, `catch_up`).
+//! A new layout is built beside the old one and then handed over to (`relayout`, `bulk_copy`, `catch_up`, `comparison`).
 //!
 //! Left out: a transaction keeps the anchor of its first row that is no copy, so a later statement
 //! whose rows lie elsewhere pays a round trip for each read. And only the anchor borrows hot rows.
@@ -22,6 +22,7 @@ mod branches;
 mod bulk_copy;
 mod catch_up;
 mod commit;
+mod comparison;
 mod contention;
 mod deadlock;
 mod export;

@@ -22,7 +22,7 @@ use serde_bytes::ByteBuf;
 use crate::fresh::Survey;
 use crate::op::{Answer, Op};
 use crate::site::CoordinatorState;
-use crate::{Coordinator, contention, glance};
+use crate::{Coordinator, comparison, contention, glance};
 
 /// Each is answered with a `kv::Result`.
 #[derive(Serialize, Deserialize)]
@@ -72,6 +72,8 @@ pub(crate) enum Request {
     Neighbours(IndexId, ByteBuf),
     /// From a mover, with the delay for the writers that are anchored here.
     Throttle(Duration),
+    /// From format 5: from the home to the sources and targets of a move.
+    Compare(comparison::Ask),
 }
 
 impl Request {
@@ -226,7 +228,9 @@ impl Services {
             }
             Request::Abandon(order) => reply(coordinator.abandon(&site, order).await),
             // A leader that is handing over needs a lull.
-            Request::AcceptCopy(_) | Request::ShadowsHave(..) if leader.is_draining() => {
+            Request::AcceptCopy(_) | Request::ShadowsHave(..) | Request::Compare(_)
+                if leader.is_draining() =>
+            {
                 reply(Err::<(), _>(kv::Error::LeaderLost))
             }
             Request::CopyEnd(stream) => reply(leader.copy_end(stream).await.map(ByteBuf::from)),
@@ -234,11 +238,11 @@ impl Services {
             Request::Copy(stream, transition, end) => {
                 reply(Box::pin(coordinator.copy(&site, stream, transition, end.into_vec())).await)
             }
+            Request::Compare(ask) => Box::pin(ask.answer(coordinator, &leader)).await,
             Request::CopyCursor(stream) => reply(leader.copy_cursor(stream).await),
             Request::ShadowsHave(at, keys) => reply(leader.shadows_have(at, &keys).await),
             Request::AcceptCopy(batch) => {
-                let is_from_here = caller.node == coordinator.me();
-                reply(Box::pin(coordinator.accept_copy(&site, batch, is_from_here)).await)
+                reply(Box::pin(coordinator.accept_copy(&site, batch, caller.node)).await)
             }
         }
     }

@@ -28,6 +28,9 @@
 //!         So is a bulk copy, which rows that are inserted just ahead of it could keep from ending.
 //! MOVE-9. The home has decided an abandonment before it answers. The partitions that it leaves unused
 //!         may then be destroyed, and a commit that was only prepared there would be rolled back.
+//! MOVE-10. Once a round is short, the shadows are compared with their sources (`comparison`), and so is
+//!          any that is filled again. No fence is up for that. A move in which they differ never hands
+//!          over: it is called off, and the home records the difference for an alert (CHECK-2).
 //!
 //! Left out: an index is rebuilt whole, even if few of its rows change partitions. And there must be
 //! room for it twice.
@@ -43,12 +46,14 @@ use futures::future::{join_all, try_join_all};
 use rookery_cluster::RouteError;
 use rookery_kv::{self as kv, IndexId, Savepoint};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Scheme, Transition};
+use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
-use rookery_transaction::{Leader, MovePriority, ShadowStep, Shadowing};
+use rookery_transaction::{Difference, Leader, MovePriority, ShadowStep, Shadowing};
 use serde::{Deserialize, Serialize};
 
 use crate::branches::Branches;
 use crate::catch_up::{Ask, BATCH_BYTES, Backlog, Batch, Effort};
+use crate::comparison::Comparison;
 use crate::op::{Answer, Mark, Op};
 use crate::participant::Request;
 use crate::site::CoordinatorState;
@@ -87,6 +92,10 @@ const SAMPLE_INTERVAL_COUNTS: u32 = 8;
 const THROTTLE_RENEWAL: Duration = Duration::from_millis(500);
 const OUTRUN: &str = "it is written faster than the new layout can catch up, however it is slowed";
 const NEVER_DRAINED: &str = "its transactions neither end nor give way in time for a handover";
+const DIFFERS: &str = "what was copied differs from its source, which is untouched";
+/// After comparing more than about this many rows, the open round is too long to hand over in.
+const BRIEF_COMPARISON_ROWS: usize = 8192;
+const COMPARISON_RETRY: Duration = Duration::from_millis(50);
 /// See [`Coordinator::limit_move_batches`].
 const BATCHES_PER_DOUBLING: u32 = 64;
 
@@ -153,6 +162,18 @@ struct Mover {
     stalls_at_delay_max: u32,
     obstacle: Option<String>,
     failed_handovers: u32,
+    /// What the next transaction is to record.
+    compared: Option<Compared>,
+    /// In this round.
+    rows_compared: usize,
+    has_compared_long: bool,
+}
+
+/// How one turn of a comparison left it.
+struct Compared {
+    shadowing: Shadowing,
+    comparison: Comparison,
+    has_ended: bool,
 }
 
 /// How a round stood when it was last looked at.
@@ -198,6 +219,8 @@ enum Then {
     /// For this many bytes.
     KeepPace(usize),
     Copy(Arc<Transition>, Shadowing, BTreeMap<IndexId, u64>),
+    Compare(Arc<Transition>, Shadowing, Comparison),
+    CallOff(Difference),
 }
 
 impl Coordinator {
@@ -383,6 +406,9 @@ impl Mover {
             stalls_at_delay_max: 0,
             obstacle: None,
             failed_handovers: 0,
+            compared: None,
+            rows_compared: 0,
+            has_compared_long: false,
         }
     }
 
@@ -405,7 +431,9 @@ impl Mover {
                 self.round_began = self.round_began + FENCE_RETRY;
                 continue;
             }
-            let (began, delay) = (coordinator.env.now(), self.delay);
+            // A comparison ends however fast the tenant writes.
+            let is_comparing = self.compared.as_ref().is_some_and(|it| !it.has_ended);
+            let (began, delay) = (coordinator.env.now(), self.delay * u32::from(!is_comparing));
             match coordinator.while_throttling(&site, delay, Box::pin(self.take_turn())).await? {
                 Then::Stop => break,
                 Then::GoOn => {}
@@ -416,6 +444,22 @@ impl Mover {
                 Then::KeepPace(bytes) => coordinator.cluster.rest_after_copying(began, bytes).await,
                 Then::Copy(transition, shadowing, rows) => {
                     self.copy(&transition, shadowing, &rows).await?;
+                }
+                Then::Compare(transition, shadowing, mut comparison) => {
+                    let work = &mut self.rows_compared;
+                    let turn =
+                        coordinator.compare(&transition, shadowing, &mut comparison, work).await;
+                    if turn.is_err() {
+                        coordinator.env.sleep(COMPARISON_RETRY).await;
+                    }
+                    self.compared =
+                        Some(Compared { shadowing, comparison, has_ended: turn == Ok(true) });
+                }
+                Then::CallOff(difference) => {
+                    let home = site.leader.partition();
+                    tracing::error!(%home, ?difference, "what a move has copied differs from its source");
+                    site.leader.change_checks(|checks| checks.note(difference)).await?;
+                    self.obstacle = Some(DIFFERS.into());
                 }
             }
         }
@@ -531,6 +575,7 @@ impl Mover {
         record: &mut Record,
     ) -> kv::Result<Then> {
         let (all, round) = (transition.partitions(), shadowing.closed_round());
+        let compared = self.compared.take().filter(|it| it.shadowing == shadowing);
         let backlog = match &mut record.backlog {
             Some(backlog) => backlog,
             unread => {
@@ -539,6 +584,7 @@ impl Mover {
                 let backlog = unread.insert(round.backlog);
                 // MOVE-7.
                 if !round.replaced.is_empty() {
+                    branches.forget_comparison(&round.replaced).await?;
                     return Ok(Then::GoOn);
                 }
                 backlog
@@ -574,6 +620,15 @@ impl Mover {
                 self.stall(longest.min(took / batches.max(1)), OUTRUN);
             }
             self.bytes_before = bytes;
+        } else if let Some(then) =
+            self.await_comparison(branches, &transition, shadowing, compared).await?
+        {
+            return Ok(then);
+        } else if std::mem::take(&mut self.rows_compared) > BRIEF_COMPARISON_ROWS {
+            if std::mem::replace(&mut self.has_compared_long, true) {
+                self.stall(Duration::ZERO, OUTRUN);
+            }
+            self.bytes_before = usize::MAX;
         } else if self.hand_over(branches, &transition, shadowing).await? {
             (record.shadowing, record.backlog) = (None, None);
             return Ok(Then::Stop);
@@ -589,6 +644,34 @@ impl Mover {
         branches.take_step(&all, ShadowStep::NextRound).await?;
         (record.shadowing, record.backlog) = (Some(shadowing.next()), None);
         Ok(then)
+    }
+
+    /// MOVE-10. Says what to do instead of handing over, unless all shadows have been found alike.
+    /// This transaction has seen that no partition was salvaged while they were `compared`.
+    async fn await_comparison(
+        &self,
+        branches: &mut Branches,
+        transition: &Transition,
+        shadowing: Shadowing,
+        compared: Option<Compared>,
+    ) -> kv::Result<Option<Then>> {
+        let home = branches.here()?;
+        let recorded: Option<Comparison> = home.move_comparison().await?;
+        let (comparison, has_ended) = match compared {
+            Some(Compared { comparison, has_ended, .. }) => {
+                home.set_move_comparison(&comparison);
+                (comparison, has_ended)
+            }
+            None if recorded.is_none() && self.coordinator.cluster.format() < Format::FIVE => {
+                return Ok(None);
+            }
+            None => (recorded.unwrap_or_default(), false),
+        };
+        Ok(match comparison.differs {
+            Some(index) => Some(Then::CallOff(Difference::Copy { index })),
+            None if has_ended => None,
+            None => Some(Then::Compare(transition.clone().into(), shadowing, comparison)),
+        })
     }
 
     /// MOVE-8. It is a stall if keys are written as fast as they are caught up with, both in the
@@ -691,6 +774,16 @@ impl Branches {
         self.here()?.set_move_progress(record);
         // The home takes part in the commit even if nothing else was written there.
         self.members.entry(self.anchor()).and_modify(|home| home.wrote = true);
+        Ok(())
+    }
+
+    /// MOVE-10.
+    async fn forget_comparison(&mut self, refilled: &BTreeSet<IndexId>) -> kv::Result<()> {
+        let home = self.here()?;
+        if let Some(mut comparison) = home.move_comparison::<Comparison>().await? {
+            comparison.forget(refilled);
+            home.set_move_comparison(&comparison);
+        }
         Ok(())
     }
 

@@ -17,7 +17,9 @@
 //!             is noted (SHADOW-1), and no row of a shadow is assembled, so the next round replaces it.
 
 use rookery_kv::{self as kv, Access, ColumnId, IndexId, IndexSize, Sees, cells};
-use rookery_multiraft::State;
+use rookery_multiraft::{Space, State, View};
+use rookery_storage::{self as storage, Reach};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::buffer::{Layer, Pending};
 use crate::locks::LockRequest;
@@ -195,6 +197,34 @@ pub(crate) fn assembled_bytes(row: &[u8]) -> Option<usize> {
         has_pointer |= pointer.is_some();
     }
     has_pointer.then_some(bytes)
+}
+
+/// The hash of a stored row as it is once assembled, so whichever of its cells are out of line. It blocks.
+pub(crate) fn hash_assembled(
+    view: &View,
+    (index, key): (IndexId, &[u8]),
+    row: &[u8],
+) -> storage::Result<u64> {
+    if !has_pointers(row) {
+        return Ok(xxh3_64(row));
+    }
+    let (mut hasher, mut header, mut cells) =
+        (Xxh3Default::new(), Vec::new(), cells::iter(row).peekable());
+    while let Some((column, inline)) = cells.next() {
+        let pointer = cells.next_if(|next| next.0 == column).and_then(|next| next.1?.first_chunk());
+        let pointed = pointer.map(|&length| u64::from_le_bytes(length) as usize);
+        header.clear();
+        cells::push_header(&mut header, column, pointed.or(inline.map(<[u8]>::len)));
+        hasher.update(&header);
+        hasher.update(inline.unwrap_or_default());
+        for number in 0..pointed.unwrap_or(0).div_ceil(PIECE_BYTES) {
+            let (space, key) = (Space::Committed(index.overflow()), piece_key(key, column, number));
+            hasher.update(cells::first(
+                &view.get(space, &key, Reach::DiskInPassing)?.unwrap_or_default(),
+            ));
+        }
+    }
+    Ok(hasher.digest())
 }
 
 fn large_cells(row: &[u8]) -> impl Iterator<Item = (ColumnId, &[u8])> {

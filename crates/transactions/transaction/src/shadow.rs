@@ -22,6 +22,8 @@ use crate::read::{BATCH_ROWS_MAX, disk_error};
 
 pub(crate) const STEP: &[u8] = b"";
 const PROGRESS: &[u8] = b"progress";
+/// No cursor has this key.
+const COMPARISON: &[u8] = b"";
 
 /// An answer with keys or rows ends once it has this much.
 const ANSWER_BYTES_MAX: usize = 1 << 20;
@@ -36,7 +38,8 @@ pub type IndexKey = (IndexId, ByteBuf);
 pub struct Changes {
     pub written: BTreeSet<IndexId>,
     pub replaced: BTreeSet<IndexId>,
-    /// The rows that each of the tenant's indexes has here now.
+    /// About how many rows each of the tenant's indexes has here now. One that was replaced has none
+    /// only if the store says so.
     pub rows: BTreeMap<IndexId, u64>,
 }
 
@@ -48,6 +51,16 @@ impl LocalTransaction {
 
     pub fn set_move_progress(&mut self, progress: &impl Serialize) {
         self.put_record(Shadowing::RECORDS, PROGRESS, progress);
+    }
+
+    /// At the home: locks and reads how far the move's shadows have been compared. That ends with the move.
+    pub async fn move_comparison<T: DeserializeOwned>(&mut self) -> kv::Result<Option<T>> {
+        self.lock_record(Shadowing::CURSORS, COMPARISON).await
+    }
+
+    /// It needs format 5.
+    pub fn set_move_comparison(&mut self, comparison: &impl Serialize) {
+        self.put_record(Shadowing::CURSORS, COMPARISON, comparison);
     }
 
     /// The record is written even for no step, since a new leader takes only write locks again (COMMIT-1).
@@ -75,6 +88,14 @@ impl LocalTransaction {
                     false => changes.written.insert(index),
                 };
                 rest.start = Shadowing::replacement_key(round, IndexId(index.0 + 1)).into();
+            }
+            for &index in &changes.replaced {
+                let (space, forward) = (Space::Committed(index), Direction::Forward);
+                if changes.rows.get(&index).is_none_or(|&rows| rows == 0)
+                    && !view.scan(space, &KeyRange::ALL, forward, 1, Reach::Disk)?.0.is_empty()
+                {
+                    changes.rows.insert(index, 1);
+                }
             }
             Ok(changes)
         };

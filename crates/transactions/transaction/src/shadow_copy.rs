@@ -201,7 +201,10 @@ impl Leader {
     }
 
     /// COPY-2.
-    async fn join_copy(self: &Arc<Self>, shadowing: Shadowing) -> kv::Result<LocalTransaction> {
+    pub(crate) async fn join_copy(
+        self: &Arc<Self>,
+        shadowing: Shadowing,
+    ) -> kv::Result<LocalTransaction> {
         let mut transaction = self.begin(None)?;
         // Or it would give way to a step.
         transaction.intend_to_write().await?;

@@ -147,6 +147,11 @@ pub enum Effect {
         view: View,
         commands: usize,
     },
+    /// A replica here has applied the [`crate::Command::Checksum`] with this id, and had this view then.
+    Checksum {
+        id: u64,
+        view: View,
+    },
     Confirmed {
         partition: PartitionId,
         round: u64,
@@ -589,7 +594,10 @@ impl Host {
                     self.untruncated.extend((!truncated).then_some(partition));
                 }
             }
-            Outcome::Applied(views) => {
+            Outcome::Applied { views, to_checksum } => {
+                let effects =
+                    to_checksum.into_iter().map(|(id, view)| Effect::Checksum { id, view });
+                self.out.effects.extend(effects);
                 for (view, commands) in views {
                     self.untruncated.insert(view.partition);
                     self.with(view.partition, |replica, out| replica.applied(view, commands, out));

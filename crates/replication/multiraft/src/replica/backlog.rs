@@ -30,6 +30,7 @@ impl Backlog {
         if self.deferred_bytes > DEFERRED_BYTES_MAX
             || committed.entry_type != EntryType::EntryNormal
             || Command::publishes(&committed.data)
+            || Command::checksum_id(committed).is_some()
         {
             self.make_due(committed.index);
         }

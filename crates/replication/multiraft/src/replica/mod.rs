@@ -353,6 +353,10 @@ impl Replica {
     /// Takes note of a committed entry. Members change now; rows change when it is applied.
     fn digest(&mut self, entry: &Entry, out: &mut ReplicaContext) {
         self.backlog.add(entry);
+        if Command::checksum_id(entry).is_some() {
+            // The followers are to hear at the next tick that it is committed.
+            self.dozes_until = out.now;
+        }
         let record = &mut self.raft.mut_store().record;
         record.digested = entry.index;
         let swap = record.members.swap;

@@ -2,6 +2,7 @@
 
 mod audit;
 mod packing;
+mod verify;
 
 use anyhow::{Result, ensure};
 use clap::{Subcommand, ValueEnum};
@@ -44,6 +45,11 @@ pub enum Command {
     Format,
     /// Once every node runs a new build, let them use its format. No older build works afterwards
     Upgrade,
+    /// Compare the replicas of one database, or of all databases and directories, by checksum
+    ///
+    /// It wakes each, reads it whole, and changes no row. It fails if replicas differ, and clears
+    /// the alerts of those that are alike.
+    Verify { database: Option<String> },
     /// Show what the autopilot would move next, and why, without moving anything
     Plan,
     /// Show what a database has been measured to use
@@ -88,6 +94,7 @@ impl Command {
                 Ok(describe_format(&client.call(Method::POST, &["fleet", "upgrade"], &())?))
             }
             Command::Backups(order) => order.run(client),
+            Command::Verify { database } => verify::run(client, database),
             Command::Plan => Ok(packing::describe_plan(&client.get(&["fleet", "plan"])?)),
             Command::Profile { name } => {
                 Ok(packing::describe_profile(&client.get(&["databases", &name, "profile"])?))

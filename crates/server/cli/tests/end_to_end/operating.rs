@@ -193,3 +193,18 @@ fn help_has_examples_and_bash_completes_commands() {
     fs::write(&file, format!("{script}\n{press_tab}")).unwrap();
     assert!(success(bash.arg(file.path())).split(' ').any(|word| word == "resize"));
 }
+
+#[test]
+fn replicas_are_compared_on_command() {
+    let cluster = Cluster::start();
+    let url = cluster.create_split("shop");
+    sql(
+        &url,
+        "CREATE TABLE notes AS SELECT id, repeat('x', 1000) FROM generate_series(1, 1000) id",
+    );
+    let (one, all) = (cluster.json("fleet verify shop"), cluster.json("fleet verify"));
+    assert!(one["bytes"].as_u64().unwrap() > 1_000_000, "{one}");
+    assert_eq!(all["databases"], 1);
+    assert_eq!(cluster.json("fleet status")["alerts"], serde_json::json!([]));
+    cluster.refuses("fleet verify nothing", "there is no database");
+}

@@ -14,7 +14,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use rookery_runtime::NodeId;
-use rookery_transaction::Latencies;
+use rookery_transaction::{Difference, Latencies};
 
 use crate::Control;
 use crate::api::{Fullness, NodePacking, Overview};
@@ -68,6 +68,8 @@ impl Control {
         let blockers = report.blocked_by.iter().map(|name| ([("peer", escaped(name))], 1.0));
         let blockers = blockers.chain(report.blocked_by.is_empty().then(|| ([("peer", String::new())], 0.0)));
         let latencies = Histogram(self.cluster.latencies().read());
+        let differences = self.cluster.differences().await;
+        let differing = differences.iter().filter(|it| matches!(it.1, Difference::Replicas { .. })).count();
 
         page.0.register("node", "Which node this is", Info::new(labels.map(|(it, value)| (it, escaped(&value)))));
         page.flag("caught_up", "Whether it has caught up, so that another node may go", report.waiting_for.is_none());
@@ -76,6 +78,8 @@ impl Control {
         page.count("replicas", "The replicas that it holds", report.replicas);
         page.count("replicas_set_aside", "Replicas that it keeps in files, since they may hold commits that were given up", set_aside);
         page.flag("served_from_old_disk", "Whether its partitions went on before a peer could say that its disk was old", self.cluster.status().await.served_from_old_disk);
+        page.count("replicas_differing", "Its replicas whose partitions' replicas were found to differ", differing);
+        page.count("moves_differing", "Its replicas of databases whose moves were called off, since what they copied differed", differences.len() - differing);
         page.count("leaders", "The partitions that it leads and has in memory", report.leaders);
         page.count("links", "The other nodes that it is connected to", self.agent.linked().len() - 1);
         page.gauge("uptime_seconds", "How long its process has run", self.cluster.env().now().0.as_secs_f64());

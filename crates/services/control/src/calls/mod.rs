@@ -19,6 +19,7 @@ mod quotas;
 mod sessions;
 mod suspension;
 mod upgrade;
+mod verification;
 mod watching;
 
 use std::time::Duration;
@@ -28,6 +29,7 @@ pub use databases::{NAME_BYTES_MAX, announce_size, summary};
 pub use layouts::consult_cutter;
 pub use metrics::Gauge;
 pub use quotas::QuotaCheck;
+pub use verification::CHECK_INTERVAL;
 
 /// How long a change waits for the directory: several elections.
 pub const CHANGE_PATIENCE: Duration = Duration::from_secs(15);

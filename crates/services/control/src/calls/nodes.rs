@@ -72,7 +72,9 @@ impl Control {
         }
         let cells = self.agent.cells();
         let answers = self.agent.ask_cells::<Vec<_>>(cells, &CellRequest::Alerts, CELL_PATIENCE);
-        answers.await.into_iter().flat_map(|(_, alerts)| alerts).flatten().collect()
+        // Each replica of a partition raises its alerts.
+        let alerts = answers.await.into_iter().flat_map(|(_, alerts)| alerts).flatten();
+        Vec::from_iter(BTreeSet::from_iter(alerts))
     }
 
     pub(crate) async fn alerts_here(&self) -> Vec<String> {

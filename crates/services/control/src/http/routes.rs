@@ -74,6 +74,8 @@ fn fleet() -> Routes {
         .api_route("/v1/fleet", get_with(fleet_status, does("Show every node")))
         .api_route("/v1/fleet/format", get_with(fleet_format, does("Show the format in force, and what each node reads")))
         .api_route("/v1/fleet/upgrade", post_with(upgrade, does("Put the newest format in force, if every node reads it")))
+        .api_route("/v1/fleet/verification", post_with(verify_directory, does("Compare the replicas of a cell's directory")))
+        .api_route("/v1/databases/{name}/verification", post_with(verify_database, does("Compare a database's replicas")))
         .api_route("/v1/fleet/plan", get_with(fleet_plan, does("Show what the autopilot would do next")))
         .api_route("/v1/fleet/autopilot", get_with(autopilot, does("Show the autopilot's latest decisions")))
         .api_route("/v1/fleet/autopilot", put_with(switch_autopilot, does("Switch the autopilot on or off")))
@@ -295,6 +297,21 @@ async fn fleet_format(State(control): Shared) -> Answer<FleetFormat> {
 
 async fn upgrade(State(control): Shared) -> Answer<Propagated<FleetFormat>> {
     control.upgrade().await.map(Json)
+}
+
+async fn verify_directory(
+    State(control): Shared,
+    Body(order): Body<Verify>,
+) -> Answer<Verification> {
+    control.verify_directory(order).await.map(Json)
+}
+
+async fn verify_database(
+    State(control): Shared,
+    Path(name): Name,
+    Body(order): Body<Verify>,
+) -> Answer<Verification> {
+    control.verify_database(&name, order).await.map(Json)
 }
 
 async fn fleet_plan(State(control): Shared) -> Answer<FleetPlan> {

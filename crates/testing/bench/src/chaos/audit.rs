@@ -1,5 +1,5 @@
 //! After the faults: every address must serve, every outcome must be known, and every round's
-//! record must be one that a correct database could have given.
+//! record must be one that a correct database could have given. All replicas must be alike.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -12,9 +12,11 @@ use rookery_checker::{Answer, Attempt, Counter, Status, Step};
 use super::errors::{Error, Intent};
 use super::laws;
 use super::lists::Recorder;
+use super::logbook::Logbook;
 use super::round::{Round, SharedRound};
 use super::session::Session;
 use super::tenant::Tenant;
+use crate::local::LocalCluster;
 
 /// An hour, less what one round's audit may take.
 const OUTCOMES_KEPT: Duration = Duration::from_secs(55 * 60);
@@ -43,6 +45,20 @@ pub async fn audit(tenant: &Arc<Tenant>, records: &Path) -> Result<usize> {
         }
     }
     Ok(count)
+}
+
+/// The alerts are read first, since a check that finds nothing clears them.
+pub async fn compare_replicas(cluster: &LocalCluster, logbook: &Logbook) -> Result<()> {
+    let status = cluster.status().await?;
+    let fleet = cluster.operate(&status, "fleet status").await?;
+    let alerts = fleet["alerts"].as_array().context("no alerts are shown")?.iter();
+    for alert in alerts.filter_map(|it| it.as_str()).filter(|it| it.contains("When copies differ"))
+    {
+        logbook.wrong(alert);
+    }
+    let compared = cluster.operate(&status, "fleet verify").await?;
+    logbook.note(format_args!("the replicas are alike: {compared}"));
+    Ok(())
 }
 
 /// Adds to the record what the database says in the end. The rows are read last, so that they are

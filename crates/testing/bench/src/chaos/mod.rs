@@ -162,6 +162,10 @@ pub async fn run(options: Options) -> Result<Report> {
     logbook.note("the load has stopped, and the audit starts");
     let seconds = logbook.seconds();
     let tenants = join_all(tenants.iter().map(|tenant| judge(tenant, &options))).await;
+    if let Some(cluster) = &cluster {
+        let compared = audit::compare_replicas(cluster, &logbook).await;
+        compared.unwrap_or_else(|error| logbook.wrong(format_args!("{error:#}")));
+    }
     Ok(Report { seed, seconds, tenants, pages: logbook.pages() })
 }
 

@@ -11,6 +11,7 @@
 mod claims;
 mod crash_points;
 mod delays;
+mod differences;
 mod followers;
 mod giving_way;
 mod handovers;

@@ -1,0 +1,179 @@
+//! Stories in which rows are changed behind the log's back, as a bug would change them.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join;
+use rookery_kv::{IndexId, Transaction, cells};
+use rookery_multiraft::{State, View};
+use rookery_runtime::format;
+use rookery_storage::{Order, Reach, Store, StoreBatch, StoreWrite};
+use rookery_transaction::Difference;
+
+use super::handovers::leader;
+use super::inside::once;
+use super::unlocked::connect;
+use super::{HOME, reshape, split};
+use crate::fleet::Fleet;
+use crate::scenario::Workload;
+use crate::stack::Cut;
+
+const INDEX: IndexId = IndexId(99);
+/// Longer than a follower puts off applying.
+const SETTLING: Duration = Duration::from_secs(5);
+const MEMOS: &str = "CREATE TABLE memos (id int PRIMARY KEY, note text);
+    INSERT INTO memos SELECT id, 'plain' FROM generate_series(1, 50) id;
+    INSERT INTO memos VALUES (0, repeat('x', 600000) || 'original')";
+
+fn put(fleet: &Fleet, machine: usize, key: &[u8], value: &[u8]) {
+    let (store, mut batch) = (fleet.node(machine).unwrap().store, StoreBatch::default());
+    batch.push(StoreWrite::Put { key, value });
+    store.write(batch).unwrap();
+    store.flush().unwrap();
+}
+
+/// Replaces `from` in the first value of the machine's store that has it, if any has.
+fn tamper(fleet: &Fleet, machine: usize, from: &str, to: &str) -> bool {
+    let (store, mut found) = (fleet.node(machine).unwrap().store.snapshot(), None);
+    let scan = store.scan(&[0][..]..&[0xff], Order::Ascending, Reach::Disk, &mut |key, value| {
+        let at = value.windows(from.len()).position(|it| it == from.as_bytes());
+        let change = |at| [&value[..at], to.as_bytes(), &value[at + from.len()..]].concat();
+        found = at.map(|at| (key.to_vec(), change(at)));
+        if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    scan.unwrap();
+    found.inspect(|(key, value)| put(fleet, machine, key, value)).is_some()
+}
+
+async fn alerts(fleet: &Fleet, machine: usize) -> Vec<Difference> {
+    let differences = fleet.on(machine, async |node| node.cluster.differences().await).await;
+    differences.unwrap().into_iter().map(|(_, difference)| difference).collect()
+}
+
+async fn write(fleet: &Fleet, key: &[u8], row: &[u8]) {
+    let mut transaction = leader(fleet, 0).await.begin(None).unwrap();
+    transaction.insert(INDEX, key, cells::single(row)).await.unwrap();
+    transaction.commit(None).await.unwrap();
+}
+
+async fn discard(fleet: &Fleet) {
+    let mut transaction = leader(fleet, 0).await.begin(None).unwrap();
+    transaction.discard(INDEX);
+    transaction.commit(None).await.unwrap();
+}
+
+async fn restart_all(fleet: &Arc<Fleet>) {
+    fleet.machines().for_each(|machine| fleet.crash(machine));
+    crate::run::start(fleet).await;
+}
+
+/// CHECK-2.
+#[test]
+fn a_replica_that_differs_is_named_until_it_is_replaced() {
+    once((Workload::Kv, 0), async |fleet| {
+        write(&fleet, b"key", b"original").await;
+        assert_eq!(fleet.verify(HOME).await, []);
+        assert!(tamper(&fleet, 2, "original", "tampered"));
+        let found = fleet.verify(HOME).await;
+        assert!(
+            matches!(&found[..], [Difference::Replicas { nodes, .. }] if *nodes == [fleet.id(2)])
+        );
+        fleet.outside.sleep(SETTLING).await;
+        assert_eq!(alerts(&fleet, 1).await, found);
+        restart_all(&fleet).await;
+        assert_eq!(alerts(&fleet, 1).await, found);
+        assert!(tamper(&fleet, 2, "tampered", "tampered"), "the replica was touched");
+        reshape(&fleet, HOME, &[0, 1, 3]).await;
+        assert_eq!(fleet.verify(HOME).await, []);
+        fleet.outside.sleep(SETTLING).await;
+        assert_eq!(alerts(&fleet, 1).await, []);
+        discard(&fleet).await;
+    });
+}
+
+/// CHECK-3, CHECK-4. The row that differs lies in the third slice.
+#[test]
+fn a_routine_pass_goes_on_under_the_next_leader_but_only_while_its_tenant_is_used() {
+    once((Workload::Kv, 0), async |fleet| {
+        for key in 0..45 {
+            write(&fleet, &[0, key], &[0; 200_000]).await;
+        }
+        write(&fleet, &[1], b"original").await;
+        fleet.outside.sleep(SETTLING).await;
+        assert!(tamper(&fleet, 2, "original", "tampered"));
+        fleet.check_interval.get_or_init(|| Duration::from_secs(1));
+        restart_all(&fleet).await;
+        for (turn, machines) in [[0, 1, 2], [1, 2, 0], [0, 1, 2]].iter().enumerate() {
+            assert_eq!(alerts(&fleet, 0).await, []);
+            reshape(&fleet, HOME, machines).await;
+            if turn > 0 {
+                write(&fleet, &[2, turn as u8], b"").await;
+            }
+            fleet.outside.sleep(Duration::from_secs(150)).await;
+            assert!(fleet.leader_of(HOME).is_none(), "an idle tenant is kept awake");
+        }
+        assert!(matches!(alerts(&fleet, 0).await[..], [Difference::Replicas { .. }]));
+        discard(&fleet).await;
+        assert_eq!(fleet.verify(HOME).await, []);
+    });
+}
+
+/// MOVE-10. Once its last piece has been copied, a large row changes at its source without a note.
+#[test]
+fn a_move_whose_copy_differs_is_called_off() {
+    once((Workload::Sql, 0), async |fleet| {
+        let (mut session, home) = (connect(&fleet, 3, MEMOS).await, leader(&fleet, 0).await);
+        fleet.outside.sleep(SETTLING).await;
+        fleet.stack.order_split(0, Cut::by_row(vec![0, 1]));
+        let tampering = async {
+            while home.state().shadowing.is_none_or(|it| it.closed_round() == 0) {
+                fleet.outside.sleep(Duration::from_micros(100)).await;
+            }
+            let holders = home.voters().into_iter().map(Fleet::machine_named_in);
+            holders.for_each(|machine| assert!(tamper(&fleet, machine, "original", "tampered")));
+            while home.state().shadowing.is_some() {
+                fleet.outside.sleep(Duration::from_millis(10)).await;
+            }
+        };
+        join(fleet.stack.pursue_split(&fleet, 0), tampering).await;
+        assert!(home.layout().is_whole());
+        assert!(matches!(alerts(&fleet, 0).await[..], [Difference::Copy { .. }]));
+        let found = session.query("SELECT count(*), max(right(note, 8)) FROM memos", false).await;
+        assert_eq!(found.unwrap()[0], ["51", "tampered"].map(|it| Some(it.into())));
+        assert_eq!(fleet.verify(HOME).await, []);
+        split(&fleet, Cut::by_row(vec![0, 1])).await;
+        session.run_script("DROP TABLE memos").await.unwrap();
+    });
+}
+
+#[test]
+fn a_move_copies_an_index_whose_count_of_rows_is_zero() {
+    once((Workload::Kv, 0), async |fleet| {
+        for key in 0..9 {
+            write(&fleet, &[key], b"row").await;
+        }
+        fleet.outside.sleep(SETTLING).await;
+        for machine in [0, 1, 2] {
+            let view = View::at_rest(HOME, &*fleet.node(machine).unwrap().store).unwrap().unwrap();
+            let mut state = State::clone(&view.state);
+            state.sizes.get_mut(&INDEX).unwrap().rows = 0;
+            put(
+                &fleet,
+                machine,
+                &[&HOME.0.to_be_bytes()[..], &[0xff]].concat(),
+                &format::encode(&state),
+            );
+        }
+        restart_all(&fleet).await;
+        assert_eq!(leader(&fleet, 0).await.state().sizes[&INDEX].rows, 0);
+        split(&fleet, Cut::by_row(vec![0, 1])).await;
+        let counts = fleet.insist("count", || crate::remains::count(&fleet, 0)).await;
+        assert_eq!(counts[&INDEX], 9);
+        for partition in [0, 1] {
+            let mut transaction = leader(&fleet, partition).await.begin(None).unwrap();
+            transaction.discard(INDEX);
+            transaction.commit(None).await.unwrap();
+        }
+    });
+}

@@ -1,7 +1,7 @@
 # Journal
 
 The reasons for the design, with what was tried and what failed. [bugs.md](bugs/early.md) has the bugs up to 371472b, [promise-checks.md](promise-checks.md) the runs of the
-checks, and [what-the-fixes-cost.md](what-the-fixes-cost.md) the price of what follows.
+checks, and [what-the-fixes-cost.md](what-the-fixes-cost.md) the price of what follows. [checking-copies.md](checking-copies.md) has the checksums of replicas, the comparison of moves, and the assertions.
 
 **Open** bugs are the README's [known issues](../docs/known-issues.md), worst first, each with its test. One of them has [a fix that was undone](bugs/salvage-forgot-a-drop.md). **Fixed** since 371472b are those below, worst kind first.
 Each file says how its bug showed, its cause, its fix, its test, its cost, and how the fix was attacked. Where a narrower case remains, it is among the known issues.
@@ -277,3 +277,4 @@ Each file says how its bug showed, its cause, its fix, its test, its cost, and h
 - [The `ROLLBACK` that would have freed a transaction's memory was refused for lack of it](bugs/rollback-refused-for-memory.md)
 - [`db move --wait` said that a node was lost when it had been drained](bugs/move-said-that-a-drained-node-was-lost.md)
 - [A node said that a database had been dropped, though its cell was back](bugs/returned-database-stayed-dropped.md)
+- [A write that was sent again got 40003, though it had never begun to commit](bugs/resent-write-met-a-second-dead-node.md)

@@ -349,8 +349,9 @@ impl RemoteTransaction {
         if ending == Ending::Commit {
             // O1. A step that does nothing is the last chance to commit, and so must not rest on a guess.
             let has_ticket = self.may_write || is_bare;
-            let must_ask =
-                if is_bare { !self.may_write } else { has_ticket && watch.deadline.is_some() };
+            // The next node may have died along with the last, and never say that the step is long.
+            let must_not_wait = watch.deadline.is_some() || step.is_resent;
+            let must_ask = if is_bare { !self.may_write } else { has_ticket && must_not_wait };
             step.needs_consent = if must_ask { Need::Always } else { Need::IfLong };
             ticket = has_ticket.then(|| self.gateway.lanes.issue(watch.env.wall_clock(), must_ask));
             step.then = Then::Commit(ticket);

@@ -6,8 +6,9 @@
 //! has committed, and by refusing it from then on makes sure that nothing will.
 //!
 //! Consent costs a round trip. So it is needed only by a step that has a time limit to keep, by the
-//! COMMIT of a transaction that seemed only to read, and by a step that has taken long already, whose
-//! gateway is then told. Both that notice and the request hold only the ticket.
+//! COMMIT of a transaction that seemed only to read, by a step that was lost and is sent again, and by a
+//! step that has taken long already, whose gateway is then told. Both that notice and the request hold
+//! only the ticket.
 
 use std::convert::Infallible;
 use std::future::pending;

@@ -10,8 +10,8 @@
 //! CHECK-3. A view is held for one slice, so it pins little. Where the pass goes on is recorded too, so
 //!          it outlasts any number of leaders.
 //! CHECK-4. A routine slice is taken only at a leader that is awake, and whose tenant has done something
-//!          since the last (R8). All of a node's together take a hundredth of one thread's time.
-//!          An ordered slice keeps to the node's pace of copying.
+//!          since the last (R8). All of a node's together take a hundredth of one thread's time,
+//!          and its ordered slices a tenth. Waiting for the disk or for a thread counts as time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -32,12 +32,14 @@ use tokio::sync::{Notify, OnceCell};
 
 use crate::{Cluster, LeaderService, RouteError};
 
-const ORDERED_SLICE_BYTES: usize = 16 << 20;
-const ROUTINE_SLICE_BYTES: usize = 4 << 20;
-const ROUTINE_STEP_BYTES: usize = 256 << 10;
-/// CHECK-4. A step is followed by a rest this many times as long, unless it has stalled.
-const ROUTINE_REST_FACTOR: u32 = 100;
-const ROUTINE_REST_MAX: Duration = Duration::from_secs(2);
+const ROUTINE: Effort =
+    Effort { slice_bytes: 4 << 20, rest_factor: 100, patience: Duration::from_secs(300) };
+const ORDERED: Effort =
+    Effort { slice_bytes: 8 << 20, rest_factor: 10, patience: Duration::from_secs(30) };
+/// A statement may wait behind one step, which takes about a third of a millisecond.
+const STEP_BYTES: usize = 128 << 10;
+/// After a step that has stalled.
+const REST_MAX: Duration = Duration::from_secs(2);
 /// A leader stays in memory for a minute after its last use, so each that is used gets a look.
 const LOOK_INTERVAL: Duration = Duration::from_secs(30);
 /// A node that has just started has enough to do.
@@ -45,12 +47,25 @@ const FIRST_LOOK_AFTER: Duration = Duration::from_secs(600);
 /// How long one partition's slices follow each other, before another's turn or an answer.
 const ROUTINE_TURN: Duration = Duration::from_secs(30);
 const ORDERED_TURN: Duration = Duration::from_secs(2);
-/// How long a voter may take over a slice.
-const ROUTINE_PATIENCE: Duration = Duration::from_secs(300);
-const ORDERED_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a view waits to be asked for, and a question for its view.
 const VIEW_WAIT_MAX: Duration = Duration::from_secs(5);
 const VIEWS_MAX: usize = 1024;
+
+/// CHECK-4.
+struct Effort {
+    /// Replicas must agree on it, so it belongs to the format.
+    slice_bytes: usize,
+    /// A step and the rest after it last this many times as long as the step.
+    rest_factor: u32,
+    /// How long a voter may take over a slice.
+    patience: Duration,
+}
+
+impl Effort {
+    fn of(is_ordered: bool) -> Effort {
+        if is_ordered { ORDERED } else { ROUTINE }
+    }
+}
 
 /// How an ordered pass stands.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -68,8 +83,8 @@ pub(crate) struct Consistency {
     /// Each with the id of its entry, and when that was applied.
     views: Mutex<VecDeque<(u64, Moment, View)>>,
     view_added: Notify,
-    /// When the next routine step may be taken.
-    routine_free_at: tokio::sync::Mutex<Moment>,
+    /// When the next routine step may be taken, and the next ordered one.
+    free_at: [tokio::sync::Mutex<Moment>; 2],
     /// The replicas whose records may have a difference, each with the entry that last suggested it.
     suspects: Mutex<BTreeMap<PartitionId, u64>>,
     /// At first, all are suspects.
@@ -233,7 +248,7 @@ impl Cluster {
         let request = Bytes::from(format::encode_in(Format::FIVE, &request));
         let ask = async |&node: &NodeId| {
             let call = self.network.call(node, ServiceId::Checksum, request.clone());
-            let reply = self.env.timeout(patience(is_ordered), call).await.ok()?.ok()?;
+            let reply = self.env.timeout(Effort::of(is_ordered).patience, call).await.ok()?.ok()?;
             Some((node, format::decode::<Option<Checksum>>(&reply).ok()??))
         };
         let mut answers =
@@ -281,33 +296,18 @@ impl Cluster {
     ) -> Option<Checksum> {
         let view =
             self.env.timeout(VIEW_WAIT_MAX, self.consistency.take(partition, id)).await.ok()?;
-        let bytes_max = if pass.is_ordered { ORDERED_SLICE_BYTES } else { ROUTINE_SLICE_BYTES };
-        let mut slice = Slice::new(view, pass.next, bytes_max);
-        let step = |mut slice: Slice, step_bytes| {
-            self.env.offload(move || slice.extend(step_bytes).ok().map(|bytes| (slice, bytes)))
-        };
+        let Effort { slice_bytes, rest_factor, .. } = Effort::of(pass.is_ordered);
+        let mut slice = Slice::new(view, pass.next, slice_bytes);
+        let mut free_at = self.consistency.free_at[usize::from(pass.is_ordered)].lock().await;
         while slice.checksum().is_none() {
-            if pass.is_ordered {
-                let (began, bytes) = (self.env.now(), self.pace.burst_bytes());
-                let (extended, bytes) = step(slice, bytes).await?;
-                slice = extended;
-                self.rest_after_copying(began, bytes).await;
-            } else {
-                // Not by the pace, which learns what is calm only while nothing is copied.
-                let mut free_at = self.consistency.routine_free_at.lock().await;
-                self.env.sleep(*free_at - self.env.now()).await;
-                let began = self.env.now();
-                (slice, _) = step(slice, ROUTINE_STEP_BYTES).await?;
-                *free_at =
-                    began + ROUTINE_REST_MAX.min((self.env.now() - began) * ROUTINE_REST_FACTOR);
-            }
+            self.env.sleep(*free_at - self.env.now()).await;
+            let began = self.env.now();
+            slice =
+                self.env.offload(move || slice.extend(STEP_BYTES).map(|()| slice)).await.ok()?;
+            *free_at = began + REST_MAX.min((self.env.now() - began) * rest_factor);
         }
         slice.checksum()
     }
-}
-
-fn patience(is_ordered: bool) -> Duration {
-    if is_ordered { ORDERED_PATIENCE } else { ROUTINE_PATIENCE }
 }
 
 pub(crate) struct Services(pub Arc<Cluster>);
@@ -324,8 +324,10 @@ impl LeaderService for Services {
 impl Service for Services {
     async fn answer(&self, _: Caller, request: Bytes) -> Bytes {
         let Ok(request) = format::decode::<ChecksumRequest>(&request) else { return Bytes::new() };
-        let checksum =
-            self.0.env.timeout(patience(request.pass.is_ordered), self.0.checksum(request));
+        let checksum = self
+            .0
+            .env
+            .timeout(Effort::of(request.pass.is_ordered).patience, self.0.checksum(request));
         format::encode_in(Format::FIVE, &checksum.await.ok().flatten()).into()
     }
 }

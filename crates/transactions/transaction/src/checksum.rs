@@ -96,9 +96,9 @@ impl Slice {
         Slice { view, hasher, next: Some(start), bytes: 0, bytes_max }
     }
 
-    /// Reads about `step_bytes` more, and says how much that was. It blocks.
-    pub fn extend(&mut self, step_bytes: usize) -> storage::Result<usize> {
-        let (before, until) = (self.bytes, self.bytes_max.min(self.bytes + step_bytes));
+    /// Reads about `step_bytes` more. It blocks.
+    pub fn extend(&mut self, step_bytes: usize) -> storage::Result<()> {
+        let until = self.bytes_max.min(self.bytes + step_bytes);
         while let Some((index, start)) = self.next.take_if(|_| self.bytes < until) {
             let (space, range) =
                 (Space::Committed(index), KeyRange { start: start.into_vec(), end: None });
@@ -126,7 +126,7 @@ impl Slice {
                     self.view.next_index(IndexId(index.0 + 1))?.map(|it| (it, Vec::new().into()));
             }
         }
-        Ok(self.bytes - before)
+        Ok(())
     }
 
     /// `None` until all of it has been read.

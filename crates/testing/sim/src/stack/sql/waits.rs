@@ -423,6 +423,22 @@ fn a_lone_write_that_has_waited_long_for_a_lock_has_no_unknown_outcome() {
 }
 
 #[test]
+fn a_lone_write_that_is_sent_again_to_a_dead_node_has_no_unknown_outcome() {
+    play(async |it| {
+        let (outsider, [leader, follower]) = it.outsider_and_majority().await;
+        let (holder, waiter) = (it.log_in(outsider).await, it.log_in(outsider).await);
+        holder.batch_execute("BEGIN; UPDATE t SET v = 2").await.unwrap();
+        let crashing = async {
+            it.rest(500).await;
+            it.fleet.node(follower).unwrap().process.set_paused(true);
+            it.fleet.crash(leader);
+            it.fleet.wires.reset(leader, outsider);
+        };
+        assert_eq!(join!(it.within(15, &waiter, "UPDATE t SET v = 3"), crashing).0, "40001");
+    });
+}
+
+#[test]
 fn a_lone_write_heeds_its_timeout_though_its_leader_never_answers() {
     play(async |it| {
         let (outsider, doomed) = it.outsider_and_majority().await;

@@ -90,7 +90,7 @@ impl DirectoryLeader {
         let mirror = &self.agent().mirror;
         mirror.catch_up(PATIENCE).await?;
         let mut databases = BTreeMap::from_iter(listed);
-        for record in mirror.tenants().iter().filter(|it| it.customer.as_ref() == Some(&customer)) {
+        for record in mirror.served().iter().filter(|it| it.customer.as_ref() == Some(&customer)) {
             let listed_bytes = databases.get(&*record.name).map_or(0, |it| it.size_bytes);
             let size_bytes = record.quota.size_bytes.max(listed_bytes);
             databases.insert(record.name.to_string(), totals(Quota { size_bytes, ..record.quota }));

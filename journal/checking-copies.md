@@ -32,6 +32,13 @@ Applying asserts only the order of entries. An assertion about an entry's conten
 after it has let its mutex go. Rules that are the shape of the code (APPLY-4), or that would need a read to check (FRESH, PARENT), have none.
 "An abort never reaches a committed record" looked like a rule and is none: a partition that has forgotten a commit says `Absent`.
 
+## What they cost
+Three nodes on two cores of a busy machine, a database of 246 MB, and `pgbench -N` at 500 tps. These figures are rough.
+
+- An ordered check took 18 to 22 s. In alternate runs the p99 was 16, 27 and 29 ms without it, and 13, 17 and 20 with it, so within the noise.
+- A routine check read 4 MiB in about 3 s. Its one run was swamped by other work, and shows nothing about its cost.
+- A split in three, without load, copied for 8.1 s and compared for 4.4 s.
+
 ## What they found
 Planted bugs, in the simulator:
 

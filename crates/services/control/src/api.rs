@@ -211,6 +211,9 @@ pub struct Database {
     pub failure: Option<String>,
 }
 
+pub const DROPS_NOT_KEPT: &str = "a dropped database cannot be kept until `rookery fleet upgrade` has run; \
+    run that first, or erase it for good with `rookery db drop --purge`";
+
 /// A database that has been dropped, and can be brought back.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct DroppedDatabase {

@@ -309,6 +309,16 @@ pub fn sql(url: &str, statements: &str) -> String {
 }
 
 /// Replaces the directory `to` with a copy of `from`.
+/// A copy of a folder of `tests/backups`, since a restore leaves notes beside what it reads.
+pub fn pinned_backup(cluster: &Cluster, name: &str) -> PathBuf {
+    let (pinned, copy) = (
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/backups"),
+        cluster.dir.path().join(name),
+    );
+    copy_dir(&Path::new(pinned).join(name), &copy);
+    copy
+}
+
 pub fn copy_dir(from: &Path, to: &Path) {
     _ = fs::remove_dir_all(to);
     success(Command::new("cp").arg("-a").arg(from).arg(to));

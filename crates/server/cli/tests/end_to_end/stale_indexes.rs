@@ -2,15 +2,12 @@
 //!
 //! `tests/backups/README.md` says what the backup holds.
 
-use std::path::Path;
-
-use crate::harness::{Cluster, sql, try_sql};
+use crate::harness::{Cluster, pinned_backup, sql, try_sql};
 
 const TITLE: &str = "substring(name from '^(Mr|Mrs).*')";
 
 fn restore(cluster: &Cluster, name: &str, backup: &str) -> String {
-    let backups = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/backups").join(backup);
-    cluster.run(&format!("db restore {name} --from {}", backups.canonicalize().unwrap().display()))
+    cluster.run(&format!("db restore {name} --from {}", pinned_backup(cluster, backup).display()))
 }
 
 fn state(url: &str, statement: &str) -> String {

@@ -1,8 +1,6 @@
 //! What belongs to one session stays out of other sessions, and out of backups.
 
-use std::path::Path;
-
-use crate::harness::{Cluster, connect, sql, try_sql};
+use crate::harness::{Cluster, connect, pinned_backup, sql, try_sql};
 
 /// The backup in `tests/backups/dangling` was taken after these too.
 const DEPENDENTS: &str = "CREATE TEMP TABLE staging (id serial, note text);
@@ -99,8 +97,7 @@ fn a_backup_restores_though_a_temporary_type_cannot_be_dropped() {
 #[test]
 fn a_restore_leaves_out_what_dangles_in_a_backup_of_format_1() {
     let cluster = Cluster::start();
-    let backups = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/backups/dangling");
-    let from = backups.canonicalize().unwrap();
+    let from = pinned_backup(&cluster, "dangling");
     let url = cluster.run(&format!("db restore shop --from {}", from.display()));
     assert_nothing_dangles(&url);
     assert_eq!(sql(&url, "TABLE keyed"), "glad");

@@ -9,7 +9,7 @@ use rookery_runtime::{CellId, UnixMicros};
 
 use super::{CHANGE_PATIENCE, REPORT_PATIENCE, summary};
 use crate::agent::{self, Agent};
-use crate::api::{Database, DroppedDatabase, RetirePolicy};
+use crate::api::{DROPS_NOT_KEPT, Database, DroppedDatabase, RetirePolicy};
 use crate::cells::CellRequest;
 use crate::directory::{DropRequest, DroppedTenant, NameOwnership, Request, RootRequest};
 use crate::node_sync::PATIENCE;
@@ -18,15 +18,17 @@ use crate::record::{BackupJob, TenantRecord};
 use crate::{Control, Error, Result, Scope};
 
 impl Control {
+    async fn check_drops_are_kept(&self) -> Result<()> {
+        match self.format_in_force().await? >= Format::FIVE {
+            true => Ok(()),
+            false => Err(Error::Refused(DROPS_NOT_KEPT.into())),
+        }
+    }
+
     /// Ends its sessions and frees its name. Its rows are kept for a day, unless it is being restored.
     pub async fn drop_database(&self, scope: &Scope, name: &str) -> Result<Database> {
         let record = self.current_in(scope, name).await?;
-        if self.format_in_force().await? < Format::FIVE {
-            return Err(Error::Refused(format!(
-                "a dropped database cannot be kept until `rookery fleet upgrade` has run; run that \
-                 first, or erase {name:?} for good with `rookery db drop --purge`"
-            )));
-        }
+        self.check_drops_are_kept().await?;
         let held_bytes = self.report(&record).await.and_then(|report| {
             report.partitions.into_iter().map(|(_, seen)| Some(seen?.1.counted_bytes)).sum()
         });
@@ -108,6 +110,7 @@ impl Control {
         scope: &Scope,
         name: Option<&str>,
     ) -> Result<Vec<DroppedDatabase>> {
+        self.check_drops_are_kept().await?;
         let seconds = |time: UnixMicros| time.0.div_euclid(1_000_000);
         let describe = |(_, it): (CellId, DroppedTenant)| DroppedDatabase {
             database: summary(&it.record),

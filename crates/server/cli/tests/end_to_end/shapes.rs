@@ -180,12 +180,16 @@ fn no_type_that_is_stored_or_sent_has_changed_its_shape() {
 }
 
 /// Those of `before` that are not among `now`, nor the beginning of an enum there.
-fn outgrown<'a>(before: &'a Shapes, now: &'a Shapes) -> Vec<&'a str> {
+fn outgrown<'a>(before: &'a Shapes, now: &Shapes) -> Vec<&'a str> {
+    // What is borrowed has the bytes of what is owned.
+    let owned = |shape: &str| shape.replace("&'a ", "").replace("#[serde(borrow)] ", "");
+    let now = Shapes::from_iter(now.iter().map(|it| owned(it)));
     let is_extended = |old: &str| {
         let start = old.strip_suffix(" }").filter(|_| words(old).any(|it| it == "enum"));
         start.is_some_and(|start| now.iter().any(|it| it.starts_with(&format!("{start}, "))))
     };
-    before.difference(now).map(String::as_str).filter(|it| !is_extended(it)).collect()
+    let is_kept = |old: &str| now.contains(old) || is_extended(old);
+    before.iter().map(String::as_str).filter(|it| !is_kept(&owned(it))).collect()
 }
 
 /// A build that can run beside this one must find its types as they were, but for variants at their ends.

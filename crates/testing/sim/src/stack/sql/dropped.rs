@@ -385,7 +385,13 @@ fn a_drop_erases_nothing_until_the_fleet_is_upgraded() {
         let drop = async |it: Arc<Control>| it.drop_database(&Scope::Operator, &name(0)).await;
         let refusal = scene.call(drop).await.unwrap_err().to_string();
         assert!(refusal.contains("fleet upgrade") && refusal.contains("--purge"), "{refusal}");
-        assert_eq!((scene.listed().await.len(), scene.dropped().await.len()), (1, 0));
+        assert_eq!(scene.listed().await.len(), 1);
+        let list = async |it: Arc<Control>| it.list_dropped(&Scope::Operator, None).await;
+        assert_eq!(
+            scene.call(list).await.err().unwrap().to_string(),
+            refusal,
+            "the command asks this first"
+        );
         scene.stack.drop_tenant(&scene.fleet, 0).await.unwrap();
         scene.await_erasure(&scene.fleet.stack.partitions(0)).await;
     });

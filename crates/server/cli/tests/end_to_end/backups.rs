@@ -47,6 +47,13 @@ fn addresses(cluster: &Cluster, name: &str) -> Vec<String> {
     backups.as_array().unwrap().iter().map(|backup| text(&backup["address"])).collect()
 }
 
+/// With `--every never` a backup is too young to be removed for days. This has a schedule remove one.
+fn await_removal(run: impl Fn(&str) -> String, place: &Place, backup: &str) {
+    run("fleet backups --every 1s");
+    eventually("a removal", || (!place.file(backup, "manifest").exists()).then_some(()));
+    run("fleet backups --every never");
+}
+
 fn state(outcome: Result<String, postgres::Error>) -> String {
     outcome.unwrap_err().code().unwrap().code().to_owned()
 }
@@ -204,6 +211,7 @@ fn a_backup_taken_after_the_disks_were_put_back_is_the_latest_and_stays() {
     for disk in ["first", "second"] {
         copy_dir(&machines.path("disk"), &machines.path(disk));
     }
+    let mut former = None;
     // Each start takes the database's ids further, and the second copy never gets as far as the first.
     for (n, disk) in (1..).zip(["disk", "first", "first", "first", "first", "second"]) {
         let options =
@@ -218,7 +226,11 @@ fn a_backup_taken_after_the_disks_were_put_back_is_the_latest_and_stays() {
             (status["nodes"][0]["up"] == true).then_some(())
         });
         eventually("an answer", || try_sql(&url, &format!("UPDATE t SET n = {n}")).ok());
-        run("db backup shop");
+        let backup = run("db backup shop");
+        if let Some(former) = former.replace(backup.clone()) {
+            await_removal(run, &place, &former);
+        }
+        assert!(place.file(&backup, "manifest").exists());
         let copy = run(&format!("db restore copy{n} --from shop"));
         assert_eq!(sql(&copy, "TABLE t"), n.to_string());
     }
@@ -260,7 +272,9 @@ fn a_test_bed_neither_removes_its_originals_backups_nor_stands_in_for_them() {
     assert_eq!(restored(1, "recovered", "shop"), "original");
     let url_of_copy = url.replace(&machines.address(0, 1), &machines.address(1, 1));
     eventually("an answer", || try_sql(&url_of_copy, "UPDATE t SET whose = 'copy'").ok());
-    let theirs = run(1, "db backup shop");
+    let their_first = run(1, "db backup shop");
+    let theirs = run(1, "db backup shop --force");
+    await_removal(|words| run(1, words), &place, &their_first);
     assert!(
         run(1, "fleet backups").contains("--adopt") && !run(0, "fleet backups").contains("--adopt")
     );
@@ -270,7 +284,9 @@ fn a_test_bed_neither_removes_its_originals_backups_nor_stands_in_for_them() {
     assert_eq!(restored(0, "by-name", "shop"), "original");
     assert_eq!(restored(0, "by-address", &folder), "original");
     assert_eq!(restored(0, "named", &theirs), "copy");
+    let later = run(0, "db backup shop --force");
     run(0, "db backup shop --force");
+    await_removal(|words| run(0, words), &place, &later);
     assert_eq!(restored(1, "own", "shop"), "copy");
     run(0, "db drop shop");
     assert_eq!(restored(0, "shop", "shop"), "original");

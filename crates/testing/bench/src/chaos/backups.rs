@@ -20,6 +20,8 @@ use super::tenant::Tenant;
 use crate::local::{LocalCluster, Status};
 
 const KEEP: usize = 3;
+/// A backup is removed only once it is [`KEEP`] periods old. Most are asked for before the schedule is due.
+const PERIOD: &str = "8s";
 const REST_MILLIS: Range<u64> = 500..8_000;
 const POLL_PAUSE: Duration = Duration::from_millis(200);
 
@@ -40,8 +42,12 @@ pub struct Backups<'a> {
 
 pub async fn set_place(cluster: &LocalCluster, status: &Status) -> Result<()> {
     let place = cluster.dir.canonicalize()?.join("backups");
-    let order = format!("fleet backups --to {} --every never --keep {KEEP}", place.display());
+    let order = format!("fleet backups --to {} --every {PERIOD} --keep {KEEP}", place.display());
     cluster.operate(status, &order).await.map(drop)
+}
+
+pub async fn end_schedule(cluster: &LocalCluster, status: &Status) -> Result<()> {
+    cluster.operate(status, "fleet backups --every never").await.map(drop)
 }
 
 impl<'a> Backups<'a> {
@@ -65,9 +71,7 @@ impl<'a> Backups<'a> {
 
     async fn take(&self, session: &mut Session) -> Result<()> {
         self.list().await?;
-        let raise = "UPDATE chaos_backups SET number = number + 1 RETURNING number::text";
-        let raise = async |session: &mut Session| number(session, Intent::Write, raise).await;
-        let number = session.insist("number a backup", raise).await?;
+        let number = session.insist("number a backup", raise_number).await?;
         let taken = self.operate(&format!("db backup {}", self.tenant.name)).await?;
         let address = taken["address"].as_str().context("no address is shown")?;
         self.numbers.lock().insert(address.to_owned(), number);
@@ -85,7 +89,7 @@ impl<'a> Backups<'a> {
         Ok(listed.iter().filter_map(|it| Some(it["address"].as_str()?.to_owned())).collect())
     }
 
-    /// Once the faults are over.
+    /// Once the faults and the schedule are over.
     pub async fn restore_all(&self) -> Result<()> {
         let (name, deadline) = (&self.tenant.name, Instant::now() + RECOVERY_MAX);
         // One that is under way would remove the oldest.
@@ -94,9 +98,14 @@ impl<'a> Backups<'a> {
             ensure!(Instant::now() < deadline, "a backup of {name} does not end");
             sleep(POLL_PAUSE).await;
         }
+        // One of the schedule's is not shown, but this waits behind it.
+        self.operate(&format!("db backup {name}")).await?;
         let addresses = self.list().await?;
         let taken = self.numbers.lock().len();
         ensure!(addresses.len() >= taken.min(KEEP), "of {taken} backups, {addresses:?} are left");
+        for _ in self.numbers.lock().keys().filter(|it| !addresses.contains(it)) {
+            self.tenant.logbook.count_effect("a backup was removed");
+        }
         for (index, address) in addresses.iter().enumerate() {
             self.restore(format!("{name}_restored_{index}"), address).await?;
         }
@@ -109,9 +118,7 @@ impl<'a> Backups<'a> {
         let copy = Tenant::new(name, vec![database], self.tenant.patience, &self.tenant.logbook);
         let mut session = Session::steady(&copy, 0, 0);
         session.insist("audit a restored backup", laws::audit).await?;
-        let read = "SELECT number::text FROM chaos_backups";
-        let read = async |session: &mut Session| number(session, Intent::Read, read).await;
-        let found = session.insist("read a restored backup", read).await?;
+        let found = session.insist("read a restored backup", read_number).await?;
         if let Some(&least) = self.numbers.lock().get(address).filter(|&&least| found < least) {
             copy.wrong(format_args!("{address} has {found}, and was asked for after {least}"));
         }
@@ -122,6 +129,15 @@ impl<'a> Backups<'a> {
     async fn operate(&self, words: &str) -> Result<serde_json::Value> {
         self.cluster.operate(self.status, words).await
     }
+}
+
+pub async fn raise_number(session: &mut Session) -> Result<i64, Error> {
+    let raise = "UPDATE chaos_backups SET number = number + 1 RETURNING number::text";
+    number(session, Intent::Write, raise).await
+}
+
+pub async fn read_number(session: &mut Session) -> Result<i64, Error> {
+    number(session, Intent::Read, "SELECT number::text FROM chaos_backups").await
 }
 
 async fn number(session: &mut Session, intent: Intent, sql: &str) -> Result<i64, Error> {

@@ -4,8 +4,8 @@
 //! on `lists` go on record, and the `audit` searches the record for what no correct database could
 //! have said. Those under `laws` are judged at once, as is every error (`errors`). Meanwhile one
 //! client changes the `schema` and another makes bulk `loads`. On a local cluster an `operator` moves,
-//! splits and merges, `backups` are taken, and the `autopilot` and the `usage` are watched, while the
-//! `nemesis` strikes. Given bare URLs, those are left to someone else.
+//! splits and merges, `backups` are taken, `drops` are undone, and the `autopilot` and the `usage` are
+//! watched, while the `nemesis` strikes. Given bare URLs, those are left to someone else.
 //!
 //! A seed fixes the faults and each client's dice, but not how real processes interleave, so a
 //! failing run keeps its record instead of promising a replay.
@@ -13,6 +13,7 @@
 mod audit;
 mod autopilot;
 mod backups;
+mod drops;
 mod errors;
 mod flocks;
 mod laws;
@@ -35,7 +36,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use futures::future::{join_all, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
@@ -43,6 +44,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use self::backups::Backups;
+use self::drops::Drops;
 use self::logbook::{Logbook, Pages};
 pub use self::nemesis::{ClientRelay, Rig};
 use self::nemesis::{Fault, Nemesis, Plan};
@@ -227,7 +229,7 @@ async fn attack(
     cluster: &LocalCluster,
     rig: Option<&Rig>,
     tenants: &[Arc<Tenant>],
-    logbook: &Logbook,
+    logbook: &Arc<Logbook>,
     plan: &Plan,
     dice: &mut StdRng,
 ) -> Result<()> {
@@ -240,14 +242,25 @@ async fn attack(
     backups::set_place(cluster, status).await?;
     let backups = Vec::from_iter(tenants.iter().map(|it| Backups::new(cluster, status, it)));
     let backing_up = backups.iter().map(|it| it.take_repeatedly(rand::random()));
+    let (drops, is_over) = (Drops { cluster, status, logbook }, AtomicBool::new(false));
+    let dropping = async {
+        let dropped = drops.repeat(rand::random::<u32>().into(), &is_over).await;
+        dropped.unwrap_or_else(|error| logbook.wrong(format_args!("{error:#}")));
+    };
+    let striking = async {
+        let struck = nemesis.run(plan).await;
+        is_over.store(true, Ordering::Relaxed);
+        struck
+    };
     tokio::select! {
         _ = join_all(backing_up) => {}
         _ = join_all(tenants.iter().map(|it| usage::follow(cluster, status, it))) => {}
-        struck = nemesis.run(plan) => struck?,
+        (struck, ()) = join(striking, dropping) => struck?,
         _ = join_all(meddling) => {}
         () = autopilot::follow(cluster, status, logbook) => {}
     }
     try_join_all(operators.iter().map(Operator::await_moves)).await?;
+    backups::end_schedule(cluster, status).await?;
     try_join_all(backups.iter().map(Backups::restore_all)).await.map(drop)
 }
 

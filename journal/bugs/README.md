@@ -101,6 +101,10 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [The count after a shrinking missed a commit that was still in the log](count-missed-a-commit-in-flight.md)
 
 ## Wrong answers
+- [The catalog answered constants where tools filter and join](catalog-answered-constants.md)
+- [An index whose concurrent build had failed refused writes](failed-index-refused-writes.md)
+- [Names in stored literals were looked up again](stored-names-were-looked-up-again.md)
+- [Dates with quotes or brackets were refused](punctuation-in-dates.md)
 - [SKIP LOCKED gave rows that had changed since it picked them](skip-locked-stale-rows.md)
 - [SKIP LOCKED had phantoms](skip-locked-phantoms.md)
 - [A worker's own lock hid a phantom from SKIP LOCKED](skip-locked-own-writes.md)

@@ -33,7 +33,7 @@ A program may drop and create within its quota for ever, so neither call may be 
 | Purge when a disk is short | One customer's growth would erase another's mistake, and a slip on a full disk would be final |
 
 A drop takes no new room, so only creating and resizing purge, and only the same customer's. Databases that lived for a day or more all
-existed together a day ago, so the quota bounds them already, and they are never purged early. Of the rest the shortest-lived go first. The bill knows how long each lived.
+existed together a day ago, so the quota bounds them already, and they are never purged early. Of the rest the shortest-lived go first. A row has the time of each creation; [the bill did not do](bugs/grown-database-was-purged-early.md).
 
 The price: a database that is hours old, holds more than is free on one of its nodes, and is dropped by mistake, is lost if its customer creates another first. `db drop` warns of that.
 

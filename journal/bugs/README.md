@@ -88,6 +88,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [Deletes beside an old reader filled a disk, and a refused delete kept smaller ones out](deletes-beside-a-reader-fill-the-disk.md)
 - [Idempotency keys and staged writes were bounded by nothing](bytes-that-no-size-counted.md)
 - [A customer stored any amount by declaring sizes below what it held](customer-stores-past-its-quota.md)
+- [A dropped database that had just been resized was taken for a young one, and purged early](grown-database-was-purged-early.md)
 - [A write that reached the bucket after its restore kept the backup for good](late-hold-kept-a-backup.md)
 - [A commit that raced a customer's shrinking got in](commit-raced-a-shrinking.md)
 - [One slow disk took its own node, and a sound leader, past their memory](slow-disk-took-two-nodes-past-their-memory.md)

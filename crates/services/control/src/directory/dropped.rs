@@ -31,6 +31,8 @@ use crate::{Error, Result, Scope};
 
 /// From a dropped tenant to its [`Retention`].
 const RETENTIONS: IndexId = IndexId(SUBJECTS.0 + 75);
+/// From a tenant that was created in this cell to when that was, by the cell's time. Any other counts as old.
+const CREATIONS: IndexId = IndexId(SUBJECTS.0 + 76);
 
 const RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// No step counts for more, however far a steady clock has jumped (DROP-2).
@@ -106,6 +108,20 @@ impl Rows {
         self.set::<Retention>(RETENTIONS, &id.0.to_be_bytes(), None).await
     }
 
+    pub(super) async fn set_creation(
+        &mut self,
+        id: TenantId,
+        at: Option<UnixMicros>,
+    ) -> Result<()> {
+        self.set(CREATIONS, &id.0.to_be_bytes(), at.as_ref()).await
+    }
+
+    async fn lifetime(&mut self, id: TenantId, now: UnixMicros) -> Result<Option<Duration>> {
+        let created = self.get::<UnixMicros>(CREATIONS, &id.0.to_be_bytes(), SHARED).await?;
+        let micros = created.and_then(|it| u64::try_from(now.0.saturating_sub(it.0)).ok());
+        Ok(micros.map(Duration::from_micros))
+    }
+
     /// Locks the tenant with this id, which has that name or had it until it was dropped. It may be leaving.
     pub(super) async fn record_even_if_dropped(
         &mut self,
@@ -152,11 +168,12 @@ impl DirectoryLeader {
         record.backup_job = None;
         self.book(&mut rows, &record).await?;
         let measured = |id| Some(self.directory.census.lock().profile(id)?.stored_bytes);
+        let dropped_at = self.agent().cell_time().await;
         let retention = Retention {
             serial: rows.draw()?,
-            dropped_at: self.agent().cell_time().await,
+            dropped_at,
             kept_for: Duration::ZERO,
-            lifetime: rows.ledger(id).await?.map(|it| it.lifetime(record.quota)),
+            lifetime: rows.lifetime(id, dropped_at).await?,
             held_bytes: held_bytes
                 .unwrap_or_else(|| record.serving().filter_map(|it| measured(it.id)).sum()),
         };

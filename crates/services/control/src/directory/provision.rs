@@ -18,6 +18,7 @@ use rookery_cluster::{Members, ReshapeError};
 use rookery_layout::{PartitionId, Quota, TenantId, TenantNonce};
 use rookery_packer::Demand;
 use rookery_runtime::NodeId;
+use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
 
 use super::DirectoryLeader;
@@ -103,6 +104,9 @@ impl DirectoryLeader {
             backup_job: restore.map(|it| it.backup_job),
         };
         self.book(&mut rows, &record).await?;
+        if self.cluster().format() >= Format::FIVE {
+            rows.set_creation(record.id, Some(self.agent().cell_time().await)).await?;
+        }
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
         reservation.hand_to_mirror();
         self.note_growth(&record);
@@ -198,6 +202,7 @@ impl DirectoryLeader {
         rows.take_saved_provenance(id).await?;
         rows.set_cancellation(id, None).await?;
         rows.remove_retention(id).await?;
+        rows.set_creation(id, None).await?;
         let at = self.cluster().env().wall_clock();
         let removal = Change::Removed { subject: Subject::Tenant(record.name), at };
         rows.publish(&self.directory.feed, removal).await?;

@@ -13,7 +13,6 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
@@ -166,15 +165,6 @@ impl Ledger {
                 standing.used_bytes = size.min(standing.used_bytes);
             }
         }
-    }
-
-    /// About how long it has been billed for, if it has mostly had this size or this rate.
-    pub fn lifetime(&self, Quota { size_bytes, tps }: Quota) -> Duration {
-        let hours = |it: &Usage| {
-            (it.size_byte_hours / size_bytes as f64).max(it.tps_hours / f64::from(tps))
-        };
-        let seconds = self.months.values().map(hours).sum::<f64>() * 3600.0;
-        Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
     }
 
     pub fn close(&mut self) {

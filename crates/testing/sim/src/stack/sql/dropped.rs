@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rookery_control::api::{
-    ChangeCell, CreateDatabase, Cut, Database, DroppedDatabase, SetQuota, SplitDatabase,
+    ChangeCell, CreateDatabase, Cut, Database, DroppedDatabase, ResizeDatabase, SetQuota,
+    SplitDatabase,
 };
 use rookery_control::{Control, Error, Scope, directory_of};
 use rookery_layout::PartitionId;
@@ -365,6 +366,30 @@ fn a_loop_of_drops_and_creations_purges_its_own_databases_and_not_an_older_one()
         scene.create(Scope::Operator, "scratch").await.unwrap();
         let is_purged = async || scene.dropped().await.iter().all(|it| !it.surplus).then_some(());
         fleet.insist("make room", is_purged).await;
+    });
+}
+
+#[test]
+fn a_database_that_is_days_old_is_not_purged_early_though_it_has_just_grown() {
+    play(0, (3, 3), async |scene| {
+        let fleet = &scene.fleet;
+        scene.create(Scope::Operator, "old").await.unwrap();
+        let micros = 2 * 24 * HOUR.as_micros() as i64;
+        fleet.machines().for_each(|machine| fleet.set_clock_error(machine, micros));
+        fleet.outside.sleep(Duration::from_secs(70)).await;
+        let order = ResizeDatabase { size_bytes: Some(10 << 20), tps: Some(10) };
+        let resize = |it: Arc<Control>| async move {
+            it.resize_database(&Scope::Operator, "old", order).await
+        };
+        scene.call(resize).await.unwrap();
+        scene.create(Scope::Operator, "young").await.unwrap();
+        // It has rows, and so crowds a node that has no room.
+        for name in [&name(0), "old", "young"] {
+            scene.drop(name).await;
+        }
+        scene.stack.listing.machines.lock()[&0].has_no_room.store(true, Ordering::Relaxed);
+        let surplus = Vec::from_iter(scene.dropped().await.iter().map(|it| it.surplus));
+        assert_eq!(surplus, [false, false, true]);
     });
 }
 

@@ -11,6 +11,7 @@ mod backup_scheduler;
 mod branches;
 mod cancellation;
 mod dropped;
+mod fates;
 mod feed;
 mod fleet_settings;
 mod ids;
@@ -48,6 +49,7 @@ use serde::{Deserialize, Serialize};
 
 pub use backup_scheduler::{Archive, ArchiveRequest};
 pub use dropped::{DropRequest, DroppedTenant};
+pub use fates::{Fate, Stranger, Verdicts};
 pub use feed::{NEWS_WAIT, Page};
 pub use migration::Destination;
 pub use precedence::Terms;
@@ -94,7 +96,7 @@ pub enum Request {
     Drop { name: String, id: TenantId },
     /// `TenantRecord`, once the move is recorded.
     Move { name: String, partition: PartitionId, leader: NodeId, to: String },
-    /// `Vec<PartitionId>`: those of these that belong to no tenant, and never will.
+    /// `Vec<PartitionId>`: those of these that belong to no tenant. It is asked only in format 4.
     Orphans(Vec<PartitionId>),
     /// `Vec<PartitionId>`: those of these that came from another cell, and were dropped in this one.
     Dropped(Vec<PartitionId>),
@@ -148,11 +150,11 @@ pub enum Request {
     News(root_sync::Edition),
     /// `Holdings`
     Holdings,
-    /// `BTreeSet<TenantId>`: those of the `tenants` of a cell that was given up which this one has.
+    /// Only format 4 sends it, for a cell that was given up. It is refused (LOSS-2).
     Reclaim { returner: CellId, tenants: BTreeSet<TenantId> },
-    /// `()`, once this directory lists all the partitions that the tenant has in a cell that was given up.
+    /// Likewise.
     Surrender(Box<TenantRecord>),
-    /// `bool`: whether the tenant of this name is leaving by that offer.
+    /// Likewise.
     IsOffered { name: String, offer: NameOwnership },
     /// As the request says.
     Root(RootRequest),
@@ -180,6 +182,8 @@ pub enum Request {
     Order { order: Box<Order>, request: Vec<u8> },
     /// As the request says. Since format 5.
     Drops(DropRequest),
+    /// [`Verdicts`]. From format 5 on.
+    Fates(Vec<Stranger>),
 }
 
 impl Request {
@@ -217,6 +221,7 @@ impl Request {
             | Request::Orphans(_)
             | Request::Dropped(_)
             | Request::Drops(DropRequest::List(..) | DropRequest::ReleaseName(_))
+            | Request::Fates(_)
             | Request::MoveBack { .. }
             | Request::Members
             | Request::Register(_)
@@ -356,8 +361,6 @@ pub struct Directory {
     recovered_in: tokio::sync::Mutex<u64>,
     /// Held while fleet-wide records are copied.
     copying: tokio::sync::Mutex<()>,
-    /// Owned in the cell's turn to return, and shared while the steward ends a passage alone (LOSS-10).
-    rejoining: tokio::sync::RwLock<()>,
     /// Held for the whole of an order to drain, so that orders take effect as they arrived.
     drain_order: tokio::sync::Mutex<()>,
     /// Replicas that were just placed on each node, and that the mirror may not count yet.
@@ -397,7 +400,6 @@ impl Directory {
             root: Mutex::default(),
             recovered_in: Default::default(),
             copying: Default::default(),
-            rejoining: Default::default(),
             drain_order: Default::default(),
             reserved,
             block: Default::default(),
@@ -483,9 +485,9 @@ impl Service {
             Copy(news) => reply(office.copy_from_root(news).await),
             News(copied) => reply(office.news_since(copied).await),
             Holdings => reply(office.holdings().await),
-            Reclaim { returner, tenants } => reply(office.reclaim(returner, tenants).await),
-            Surrender(record) => reply(office.take_partitions(&record).await),
-            IsOffered { name, offer } => reply(office.is_offered(&name, offer).await),
+            Reclaim { .. } | Surrender(_) | IsOffered { .. } => {
+                reply::<()>(Err(Error::Refused("upgrade the nodes of this cell too".into())))
+            }
             Succeed(lost) => reply(office.succeed(lost).await),
             Orphans(partitions) => reply(office.orphans(partitions).await),
             Salvaged { name, partition, survivor } => {
@@ -495,6 +497,7 @@ impl Service {
                 reply(office.move_back(&name, moves_done, partition, &members).await)
             }
             Members => reply(Ok(&office.leader.state().members)),
+            Fates(strangers) => reply(office.fates(strangers).await),
             Dropped(partitions) => reply(office.dropped(partitions).await),
             Register(info) => reply(office.register(info).await),
             Drain { node, draining } => reply(office.drain(&node, draining).await),

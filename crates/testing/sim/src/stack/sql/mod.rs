@@ -10,6 +10,8 @@ mod cells;
 #[cfg(test)]
 mod counting;
 #[cfg(test)]
+mod disposal;
+#[cfg(test)]
 mod drains;
 #[cfg(test)]
 mod dropped;
@@ -18,6 +20,8 @@ mod isolation;
 #[cfg(test)]
 mod logins;
 mod machine;
+#[cfg(test)]
+mod old_disks;
 #[cfg(test)]
 mod orders;
 #[cfg(test)]

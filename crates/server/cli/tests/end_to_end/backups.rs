@@ -227,7 +227,9 @@ fn a_backup_taken_after_the_disks_were_put_back_is_the_latest_and_stays() {
         });
         eventually("an answer", || try_sql(&url, &format!("UPDATE t SET n = {n}")).ok());
         let backup = run("db backup shop");
-        if let Some(former) = former.replace(backup.clone()) {
+        // Another disk begins another branch, which removes nothing of the last.
+        if let Some((_, former)) = former.replace((disk, backup.clone())).filter(|it| it.0 == disk)
+        {
             await_removal(run, &place, &former);
         }
         assert!(place.file(&backup, "manifest").exists());

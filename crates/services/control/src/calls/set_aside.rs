@@ -172,7 +172,7 @@ impl Control {
             for file in theirs {
                 let home = file.summary.as_ref().ok().map(|it| it.partitions[0]);
                 let tenant = tenants.iter().find(|it| Some(it.home().id) == home);
-                let database = tenant.map(|it| (it.name.to_string(), it.quota));
+                let database = tenant.map(|it| (it.given_name().to_owned(), it.quota));
                 files.push(Held { node: node.clone(), file, database });
             }
         }

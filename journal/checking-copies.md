@@ -53,7 +53,7 @@ Planted bugs, in the simulator:
 Without a planted bug, 300 seeds of each of the six workloads raised no alarm and broke no assertion.
 
 By reading, the replay above can also leave replicas with different notes of a move: one has the index as replaced, and the others have its keys. If that replica came to lead in the midst of
-that round, keys would be missed. It was not reproduced. The next mover should not depend on whether a run was adopted.
+that round, keys would be missed. That [was real, and is mended](bugs/run-adopted-by-some-replicas.md).
 
 A changed schedule also showed that in a split tenant, a statement's waits for update locks count together only within each partition. So
 `a_query_of_a_new_kind_does_not_wait_as_long_again_for_each_lock` takes over its 9 s under 4 of 16 schedules. That is not mended.

@@ -3,8 +3,9 @@
 //! APPLY-1. Rows and the [`State`] that counts them go in one batch, so a crash leaves the store at an
 //!          entry's edge, and the log replays from there.
 //! APPLY-2. Publishing staged runs is the exception: it takes many batches, and the state comes last.
-//!          Replaying it is harmless, since the runs are dropped only together with that last write,
-//!          and nobody sees it half done, since views are taken only between jobs.
+//!          A replay gives the same rows, since the runs are dropped only together with that last write,
+//!          and nobody sees it half done, since views are taken only between jobs. But it may find an
+//!          index emptied, so replicas need not agree on which runs they adopt, then or later.
 //! APPLY-3. A run is not copied into an index that is empty. The index adopts it where it lies, so a
 //!          bulk load, a new index or a rewritten table is written once and published at no cost.
 //! APPLY-4. Applying an ordinary commit reads no row, so a follower's cache holds nothing for it.
@@ -225,5 +226,34 @@ mod tests {
         assert_eq!(given_up, revision(&[(1, b"first"), (1, b"before")]));
         assert_ne!(given_up, revision(&[(1, b"first"), (9, b"before")]));
         assert_ne!(given_up, revision(&[(1, b"first"), (1, b"after")]));
+    }
+
+    /// APPLY-2.
+    #[test]
+    fn a_replay_adopts_a_run_that_has_emptied_its_index() {
+        let (partition, index, run) = (PartitionId(1), IndexId::FIRST_USER, RunId(1));
+        let writes = |change| vec![Write { index, key: b"key", change }];
+        let commands = [
+            Command::Commit(Commit { writes: writes(Change::Put(&[])), ..Commit::default() }),
+            Command::Stage { run, writes: writes(Change::Delete) },
+            Command::Commit(Commit { runs: vec![run], ..Commit::default() }),
+        ];
+        let entry = |(index, command)| Entry {
+            term: 1,
+            index,
+            data: format::encode(command).into(),
+            ..Entry::default()
+        };
+        let entries = Vec::from_iter((1..).zip(&commands).map(entry));
+        let store = MemoryStore::new(rookery_kv::cells::merge);
+        // The last batch is never written, as in a crash.
+        let adopts = || {
+            let state = State::read(partition, &*store.snapshot()).unwrap().unwrap_or_default();
+            let (rest, mut batch) = (&entries[state.applied.index as usize..], Default::default());
+            let mut applier = Applier { partition, state, store: &store, batch: &mut batch };
+            applier.apply(rest).unwrap();
+            applier.state.adopted.contains_key(&index)
+        };
+        assert_eq!([adopts(), adopts()], [false, true]);
     }
 }

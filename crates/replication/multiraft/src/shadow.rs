@@ -9,6 +9,8 @@
 //! SHADOW-2. The round before the open one is *closed*. It is kept, unchanged, until the next closes.
 //! SHADOW-3. A step is a write of a commit, so that a tenant's partitions can take it all or none.
 //!           It takes effect after the commit's other writes.
+//! SHADOW-4. Each replica's notes are complete, but not the same as another's. One that adopts a run
+//!           notes the index as replaced, and one that copies the run notes its keys (APPLY-2).
 //!
 //! ```text
 //! round (4) | index (4)            the index was replaced

@@ -115,12 +115,10 @@ impl LocalTransaction {
         let list = move || {
             let (mut keys, mut bytes) = (Vec::new(), 0);
             for index in indexes {
-                let prefix = Shadowing::changed_keys_prefix(round, index);
-                let mut range = KeyRange::prefixed(&prefix);
-                range.start.append(&mut start);
-                let (found, is_complete) = changed(&view, &range, keys_max - keys.len())?;
+                let (start, keys_max) = (std::mem::take(&mut start), keys_max - keys.len());
+                let (found, is_complete) = written(&view, (round, index), start, keys_max)?;
                 bytes += found.iter().map(Vec::len).sum::<usize>();
-                keys.extend(found.iter().map(|key| (index, ByteBuf::from(&key[prefix.len()..]))));
+                keys.extend(found.into_iter().map(|key| (index, ByteBuf::from(key))));
                 if !is_complete || bytes >= ANSWER_BYTES_MAX {
                     return Ok((keys, false));
                 }
@@ -344,6 +342,41 @@ impl LocalTransaction {
         }
         Ok(taken)
     }
+}
+
+/// The first keys from `start` that a round may have written, and whether they are all. It blocks.
+///
+/// SHADOW-4: the leader that the mover first asked may have noted the keys of a run that this replica
+/// adopted. They are among those of the index's rows, unless they have been noted since.
+fn written(
+    view: &Arc<View>,
+    (round, index): (u32, IndexId),
+    start: Vec<u8>,
+    keys_max: usize,
+) -> storage::Result<(Vec<Vec<u8>>, bool)> {
+    let prefix = Shadowing::changed_keys_prefix(round, index);
+    let mut range = KeyRange::prefixed(&prefix);
+    range.start.extend(&start);
+    let (mut keys, are_all_notes) = changed(view, &range, keys_max)?;
+    keys.iter_mut().for_each(|key| _ = key.drain(..prefix.len()));
+    let replacement = Shadowing::replacement_key(round, index);
+    let note = view.get(Space::Committed(Shadowing::CHANGES), &replacement, Reach::Disk)?;
+    if note.is_none() {
+        return Ok((keys, are_all_notes));
+    }
+    let end = keys.last().filter(|_| !are_all_notes).map(|last| KeyRange::successor(last));
+    let (space, range) = (Space::Committed(index), KeyRange { start, end });
+    let (rows, are_all_rows) =
+        view.scan(space, &range, Direction::Forward, keys_max, Reach::Disk)?;
+    if let Some((last, _)) = rows.last().filter(|_| !are_all_rows) {
+        keys.retain(|key| key <= last);
+    }
+    keys.extend(rows.into_iter().map(|(key, _)| key));
+    keys.sort_unstable();
+    keys.dedup();
+    let is_complete = are_all_notes && are_all_rows && keys.len() < keys_max;
+    keys.truncate(keys_max);
+    Ok((keys, is_complete))
 }
 
 /// The first keys in a range of [`Shadowing::CHANGES`], and whether they are all. It blocks.

@@ -79,6 +79,9 @@ impl Agent {
         let mut tenants = [self.mirror.tenants(), self.mirror.departures()].concat().into_iter();
         let owner =
             match tenants.find(|record| record.partitions.iter().any(|it| it.id == partition)) {
+                Some(record) if record.is_dropped() => {
+                    format!("the dropped database {:?}", record.given_name())
+                }
                 Some(record) => format!("database {:?}", record.name),
                 None if partition.is_directory() => "the directory".into(),
                 None => "an unknown database".into(),

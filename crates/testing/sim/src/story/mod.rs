@@ -8,6 +8,7 @@
 //! Run with `UPDATE_GOLDENFILES=1` to rewrite a script, and review the difference. With `TRACE=1`,
 //! a story that fails tells all that happened. `SCHEDULES=1000` tries each that often.
 
+mod adoption;
 mod claims;
 mod crash_points;
 mod delays;

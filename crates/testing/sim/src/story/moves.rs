@@ -21,7 +21,7 @@ use crate::stack::{Cut, Place};
 
 const INSTANT: Duration = Duration::from_millis(1);
 
-async fn await_that(fleet: &Fleet, is_so: impl Fn() -> bool) {
+pub(super) async fn await_that(fleet: &Fleet, is_so: impl Fn() -> bool) {
     while !is_so() {
         fleet.outside.sleep(INSTANT).await;
     }

@@ -732,3 +732,31 @@ at a load average of 16 to 77. No tenant went more than 19.5 s without a commit 
 That `no-recovery` did not show is chance: [its bug](bugs/salvage-forgot-a-drop.md) is open.
 
 On the same code, `make regressions` found all 429 tests to fail without their fixes. Of the scripts of 371472b's bugs, those of steps 1 and 2 ran once more, with the same outcome as at a5fe910.
+
+## Dropping, setting aside, and giving up a cell
+Short runs on real processes, by someone who wrote none of these features, on four cores of a busy machine. Most were of their branches, merged just before they landed. **No run lost a commit of a live database.**
+
+| what | outcome |
+| --- | --- |
+| 3 runs of 70 to 100 s: drops and undrops inside splits, moves and backups, beside purges, kills, pauses and empty disks; one with two cells | every acknowledged row came back, the replicas were alike, and no file had a purged row. The one with cells found the third item below |
+| `chaos` with its new drops: 3 nodes with kills, pauses and power loss; 6 in two cells with the whole deck | 69 faults, 69 undrops, 24 purges, 80 backups removed; passed. An earlier run with two cells failed only at its last step, since it was given a binary that had no `fleet verify` |
+| A cluster mixed with 686a2d9a: purges at either build, nodes put back after they had rewritten their logs, and the upgrade, twice | passed |
+| A salvage beside dropped databases, and a restore of every file that was set aside, by this build and by 686a2d9a | all 46 files of databases restored, with the commits that had been given up. The list showed a dropped database as `NAME~ID`, which is mended |
+| A cell given up in mid-move, by this build and by 686a2d9a, that then returns; a drop in mid-restore | it stayed out, and the 12 files that were tried restored |
+| 17 siblings of the mended SQL cases, and 6,000 random files for `COPY`, beside PostgreSQL 15 | `pg_typeof` of a whole row is `record`, as the manual says. One file differed: a `\.` after an escaped carriage return, in mid-line, ends PostgreSQL's data and gets 22P04 here |
+| The simulator on the merged build: 100 seeds of `kv`, 40 of `split`, 25 of `sql`, 40 of `cells`, 6 each of `garbled` and `churn` | passed |
+
+**What failed.**
+1. [A database of three days that had just been resized was purged early](bugs/grown-database-was-purged-early.md). It is mended.
+2. **Open:** on disks of 400 MB, a loop that creates, fills 40 MB and drops got 53100 in both of two runs, and 686a2d9a did not in one. Purged rows give their room back late, and in between
+   no room seems free, so a creation also purges the customer's other young dropped databases, even one of 1 MB. On disks of 900 MB neither happened in 23 rounds.
+3. **Open:** a drop inside a move between cells returned while sessions went on committing, for up to 0.7 s, in seven tries of seven. Those commits are kept. The manual now states this and the last.
+
+**The fault tests that changed** were read against the former ones.
+- Since backups are kept by age, `chaos` and two end-to-end tests removed none. They do again.
+- The race of a commit with a shrinking waits half a second longer before it reads the quota. The test was wrong: the manual promises "within a few seconds", and it had waited for less than a round of the census.
+- The stories of a second count, of a cell's return and of believing tombstones went with their code, and those of the new rules keep the faults. Three that wanted a lost database to stay hosted now also take a readable file.
+- One is less strict: no story now has the last holder of a retired partition silent while a forgotten replica returns. Only a unit test guards that (`silent_holders_are_not_awaited`).
+
+**Not run:** the long black-box check, a whole day's retention, DNS after an undrop, a bucket, races of a resize, `SKIP LOCKED`, and a replica that really differs.
+By reading, an undrop and a second drop begin a new day, so a customer who does that daily can keep one more quota's worth each day.

@@ -23,17 +23,36 @@ Three more were found on the way.
 - *Keys alone* brought aborts back: 546 of 21,948 with 192 clients, where the old build had 0 to 4 of about 900. The queue now ended after 40 runs, before any near miss, and then too few samples overlapped to show one.
   The old fault had been doing the sampling. Now a kind is recorded in full until 25,600 pairs have been compared, and one that *would* collide within a key locks it meanwhile. That gave 3 and 0, of 10,000 each.
 - *Without slots,* two of 300 rows swung between 84 and 551 a second with 192 clients. With them, and the pairs chosen by their beginnings, it held at about 1,000.
-- *Freeing an update lock* searched every range for every waiter. Nobody had seen that, since 1,000 clients had never got past the serial lock. It held the baskets to 400 a second.
-- *One who queued for just under a second,* began again at another anchor and queued for eight more, waited over nine. A story showed that when timing shifted. The anchor is now kept after half a second.
+- *Freeing an update lock* searched every range for every waiter. With 1,000 clients the baskets made 400 a second, and 3,100 without that.
+- *One who queued for just under a second,* began again at another anchor and queued for eight more, waited over nine. That is the likely reason why a story took 9.04 s once timing shifted. The anchor is now kept after half a second, and it passes.
 - Not built: slots for near misses that no key foretells. They would give a smooth rate, but only one at a time gives no abort, and that is what the lock is for.
 
 ## Measured
 pgbench without retries, at a round trip of 1 ms, quick builds. Three nodes and the clients shared four cores of a machine whose load was two to three times its cores, so trust counts and large ratios only.
 
-MEASURED
+A new database and a sudden start of 192 clients, old and new in turn, for 4 s each. Transactions committed, and in brackets those that failed:
+
+| | old | new |
+| --- | --- | --- |
+| each writes what the other reads, on one key of 1,000 | 676 (0); 1,030 (6); 11,383 (331) | 7,787 (0); 10,979 (0); 9,897 (0) |
+| two of 300 rows, read and then written | 1,991 (2); 2,058 (8); 1,887 (0) | 3,276 (1); 4,456 (0); **432** (0) |
+
+In its third run the old build missed the near misses, and so was fast and aborted. The new one's 432 was not explained; tests were starting on the same machine, and a further run of 6 s gave 5,141.
+
+Transactions a second, once each, and not all on the last build:
+
+| clients | 8 | 192 | 1,000 |
+| --- | --- | --- | --- |
+| one key of 1,000: old | 200 | 170 | 50 to 160, after a burst with 438 aborts |
+| new | 430 | 2,900 | 2,900 |
+| two of 300 rows: old | 210 | 70 to 860 | 4 to 60 |
+| new | 310 | 1,000 | 830 |
+| baskets: new | 420 | 2,400 | 3,100 |
+
+The first of those made 3,200 to 4,300 before a split under load, 2,500 to 3,400 after it, and 2,700 to 3,100 after a move, with one abort in 49,442.
 
 ## Left
-- Where more than one pair in 6,400 collides and no key foretells it, or popular rows are read one by one, those statements still run one at a time, at any number of clients. Near that share a kind can go back and forth.
-- A new database's first queue still covers everything. With kinds that only read it can last over 2 s, and longer when split, since each partition counts for itself.
+- Where more than one pair in 6,400 collides and no key foretells it, or popular rows are read one by one, those statements still run one at a time, at any number of clients. Near either threshold a kind can go back and forth: two of 300 rows, split in three, fell from 450 a second to 150.
+- A new database's first queue still covers everything. With kinds that only read, 192 clients were behind it for 3 s, and for over 8 s when split, since each partition counts for itself. A turn in a large crowd now counts for up to four, which gave 1 to 2 s. Longer transactions take longer.
 - In a split database a key is locked at the home, which costs a round trip.
 - The shops were not run.

@@ -13,6 +13,7 @@ mod columns;
 mod error;
 mod packed;
 mod range;
+pub mod sample;
 mod spill;
 mod spread;
 mod transaction;

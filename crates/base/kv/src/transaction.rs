@@ -5,6 +5,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 
+use crate::sample::Sample;
 use crate::{Access, Direction, IndexId, KeyRange, PackedRows, Result, SchemaVersion, Spread};
 
 /// A strictly serializable transaction.
@@ -139,6 +140,10 @@ pub trait Transaction: Send {
 
     /// The committed size of an index, for planning. It takes no lock.
     fn size(&self, index: IndexId) -> IndexSize;
+
+    /// Some committed rows of an index, for planning. They are read outside the transaction, and what
+    /// cannot be read in a moment is left out. Other partitions are asked only if `everywhere`.
+    async fn sample(&mut self, index: IndexId, everywhere: bool) -> Sample;
 
     /// A number below 2^63 that this tenant never gives out again, whatever aborts or crashes.
     /// Until the tenant is first split, later ones are larger, so rows without a primary key are

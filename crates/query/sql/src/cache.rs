@@ -15,7 +15,7 @@ use crate::catalog::{Catalog, Oid};
 use crate::statistics::Statistics;
 use crate::write::TableWriter;
 
-const SAMPLED_TABLES_MAX: usize = 1024;
+const SAMPLED_TABLES_MAX: usize = 512;
 const WRITERS_MAX: usize = 1024;
 const PLANS_MAX: usize = 1024;
 /// A plan's size goes with the length of its text.
@@ -45,6 +45,22 @@ struct Plans {
     text_bytes: usize,
 }
 
+impl Plans {
+    /// Counts one more plan, unless memory is too short to keep any.
+    fn make_room(&mut self, text: &str) -> bool {
+        if rookery_budget::is_memory_tight() {
+            *self = Plans::default();
+            return false;
+        }
+        if self.count == PLANS_MAX || self.text_bytes + text.len() > PLAN_TEXT_BYTES_MAX {
+            *self = Plans::default();
+        }
+        self.count += 1;
+        self.text_bytes += text.len();
+        true
+    }
+}
+
 impl Cache {
     pub(crate) fn get(&self, version: SchemaVersion) -> Option<Arc<Generation>> {
         self.newest.read().as_ref().filter(|newest| newest.version == version).cloned()
@@ -54,12 +70,16 @@ impl Cache {
         self.statistics.read().get(&rows).cloned()
     }
 
-    pub(crate) fn learn(&self, rows: IndexId, statistics: Statistics) {
+    pub(crate) fn learn(&self, rows: IndexId, statistics: Arc<Statistics>) {
         let mut known = self.statistics.write();
-        if known.len() == SAMPLED_TABLES_MAX {
+        if known.len() == SAMPLED_TABLES_MAX || rookery_budget::is_memory_tight() {
             known.clear();
         }
-        known.insert(rows, Arc::new(statistics));
+        known.insert(rows, statistics);
+    }
+
+    pub(crate) fn forget_statistics(&self) {
+        self.statistics.write().clear();
     }
 
     /// Keeps `generation` unless it is of an old snapshot.
@@ -94,15 +114,14 @@ impl Generation {
             return;
         }
         let mut plans = self.plans.write();
-        if rookery_budget::is_memory_tight() {
-            return *plans = Plans::default();
+        if plans.make_room(text) {
+            plans.by_text.entry(text.clone()).or_default().insert(0, plan.clone());
         }
-        if plans.count == PLANS_MAX || plans.text_bytes + text.len() > PLAN_TEXT_BYTES_MAX {
-            *plans = Plans::default();
-        }
-        plans.count += 1;
-        plans.text_bytes += text.len();
-        plans.by_text.entry(text.clone()).or_default().insert(0, plan.clone());
+    }
+
+    /// It is kept within its statement's first plan, and goes with that.
+    pub fn count_variant(&self, plan: &Prepared) {
+        self.plans.write().make_room(plan.text());
     }
 
     pub fn writer(&self, table: Oid) -> Result<Arc<TableWriter>> {

@@ -30,6 +30,7 @@ mod session;
 mod statistics;
 mod system;
 mod tree;
+mod variants;
 mod write;
 
 pub use advisory::AdvisoryLock;

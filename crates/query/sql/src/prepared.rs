@@ -16,9 +16,9 @@ use crate::catalog::{Catalog, Entry, Lookups, Oid, Reads, Table};
 use crate::error::KvResult;
 use crate::execute::Frame;
 use crate::explain::Explain;
-use crate::plan::{Output, Query};
-use crate::statistics::Statistics;
+use crate::plan::{Doubts, Evidence, Feedback, Output, Query};
 use crate::system::{Names, is_named};
+use crate::variants::Variants;
 use crate::write::{self, Write};
 use crate::{Context, Outcome, Portal, Tag, copy, ddl, tree};
 
@@ -48,6 +48,7 @@ pub struct Prepared {
     reads: Reads,
     columns: Option<Arc<[OutputColumn]>>,
     action: Action,
+    pub(crate) variants: Variants,
 }
 
 enum Action {
@@ -142,6 +143,22 @@ impl Prepared {
         plan.filter(|plan| plan.rows >= BULK_ROWS_MIN).map(|plan| (table.rows, plan.rows as usize))
     }
 
+    pub(crate) fn doubts(&self) -> &Doubts {
+        &self.bound.doubts
+    }
+
+    pub(crate) fn feedback(&self) -> &Feedback {
+        &self.bound.feedback
+    }
+
+    pub(crate) fn table(&self, oid: Oid) -> &Table {
+        self.catalog.table(oid)
+    }
+
+    pub(crate) fn is_explain(&self) -> bool {
+        matches!(self.action, Action::Explain(_))
+    }
+
     pub(crate) fn text(&self) -> &Arc<str> {
         &self.statement.text
     }
@@ -197,7 +214,7 @@ impl Context<'_> {
         }
     }
 
-    /// Plans a statement. It takes no lock unless it fails, and reads rows only as a sample.
+    /// Plans a statement. It takes no lock unless it fails, and reads no rows.
     /// `declared` has the types that the client gave its parameters, and may stop short.
     pub async fn prepare_afresh(
         &mut self,
@@ -205,39 +222,21 @@ impl Context<'_> {
         declared: &[Option<Type>],
     ) -> Result<Arc<Prepared>> {
         self.refresh().await?;
-        let mut prepared = self.plan(statement, declared).await?;
-        if !prepared.bound.unsampled.is_empty() && Box::pin(self.sample(&prepared)).await? {
-            prepared = self.plan(statement, declared).await?;
-        }
-        let prepared = Arc::new(prepared);
+        let prepared = Arc::new(self.plan(statement, declared).await?);
         if !matches!(prepared.action, Action::Utility) {
             self.generation().keep(&prepared);
         }
         Ok(prepared)
     }
 
-    /// Learns what a plan would have liked to know, and says whether there may be any news.
-    async fn sample(&mut self, prepared: &Prepared) -> Result<bool> {
-        let mut has_news = self.kv.spread().is_some();
-        if let Some(spread) = self.kv.spread() {
-            spread.recount().await;
+    /// The same statement, which is secured, as it is best run given `evidence`.
+    pub(crate) fn plan_again(&self, general: &Prepared, evidence: Evidence) -> Option<Prepared> {
+        if !Arc::ptr_eq(self.catalog(), &general.catalog) {
+            return None;
         }
-        let _turn = match self.cache.sampling.try_lock() {
-            Some(turn) => turn,
-            None => {
-                has_news = true;
-                self.cache.sampling.lock().await
-            }
-        };
-        for table in prepared.bound.unsampled.iter().map(|&oid| prepared.catalog.table(oid)) {
-            let rows = self.kv.size(table.rows).rows;
-            let known = self.cache.statistics(table.rows);
-            if rows >= Statistics::ROWS_MIN && known.is_none_or(|known| !known.fit(rows)) {
-                self.cache.learn(table.rows, Statistics::gather(self.kv, table).await?);
-                has_news = true;
-            }
-        }
-        Ok(has_news)
+        let lookups = Lookups::default();
+        let names = Names { lookups: &lookups, ..self.names() };
+        self.bind(names, &general.statement, &general.declared, evidence).ok()
     }
 
     /// Runs a statement with values of the types that [`Prepared::parameters`] gave. One whose type
@@ -281,19 +280,18 @@ impl Context<'_> {
         {
             spread.recount().await;
         }
-        for (value, &ty) in parameters.iter_mut().zip(prepared.parameters()) {
-            if let (true, Some(text)) = (is_named(ty), value.as_str()) {
-                *value = Box::pin(self.read_names(text, ty)).await?;
-            } else if ty.enumeration().is_some() {
-                *value = self.catalog().ranked(std::mem::take(value), ty)?;
-            }
-        }
+        self.resolve_names(prepared, &mut parameters).await?;
         if let Action::Utility = prepared.action {
             let arguments = ddl::Arguments { types: prepared.parameters(), values: parameters };
             let done = Box::pin(ddl::run(self, &prepared.statement, arguments)).await;
             return done.map(Outcome::Done).map_err(|error| self.polish(error, prepared.text()));
         }
-        let mut frame = self.frame(prepared, parameters)?;
+        self.add_literals(prepared, &mut parameters)?;
+        let is_in_doubt = prepared.doubts().may_matter();
+        let variant =
+            if is_in_doubt { Box::pin(self.variant(prepared, &parameters)).await } else { None };
+        let prepared = variant.as_ref().unwrap_or(prepared);
+        let mut frame = Frame::new(&prepared.bound.shape, parameters).counted_in(self);
         let columns = || prepared.columns.clone().unwrap_or_default();
         if let Action::Explain(explain) = &prepared.action {
             let lines = Box::pin(explain.run(self, &prepared.bound.shape, frame)).await?;
@@ -318,7 +316,18 @@ impl Context<'_> {
         })
     }
 
-    fn frame(&mut self, prepared: &Prepared, mut parameters: Vec<Value>) -> Result<Frame> {
+    async fn resolve_names(&mut self, prepared: &Prepared, parameters: &mut [Value]) -> Result<()> {
+        for (value, &ty) in parameters.iter_mut().zip(prepared.parameters()) {
+            if let (true, Some(text)) = (is_named(ty), value.as_str()) {
+                *value = Box::pin(self.read_names(text, ty)).await?;
+            } else if ty.enumeration().is_some() {
+                *value = self.catalog().ranked(std::mem::take(value), ty)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_literals(&mut self, prepared: &Prepared, parameters: &mut Vec<Value>) -> Result<()> {
         if !prepared.bound.literals.is_empty() {
             let settings = match prepared.basis {
                 Some(basis) => self.session.literal_settings(basis)?,
@@ -328,7 +337,7 @@ impl Context<'_> {
                 parameters.push(literal.read(&settings)?);
             }
         }
-        Ok(Frame::new(&prepared.bound.shape, parameters).counted_in(self))
+        Ok(())
     }
 
     fn tell_searches_of(&mut self, prepared: &Prepared) {
@@ -395,7 +404,8 @@ impl Context<'_> {
         loop {
             let (catalog, mut lookups) = (self.catalog().clone(), Lookups::default());
             let names = Names { lookups: &lookups, ..self.names() };
-            let (planned, mut reads) = (self.bind(names, statement, declared), lookups.take());
+            let planned = self.bind(names, statement, declared, Evidence::default());
+            let mut reads = lookups.take();
             let error = match planned {
                 Ok(prepared) => {
                     reads
@@ -417,12 +427,12 @@ impl Context<'_> {
         names: Names<'_, '_>,
         statement: &Arc<Statement>,
         declared: &[Option<Type>],
+        evidence: Evidence,
     ) -> Result<Prepared> {
         let (catalog, search_path) = (self.catalog(), self.session.search_path());
         let parameter_count = declared.len().max(statement.parameter_count);
-        let mut binder = Binder::new(names, declared)
-            .knowing(&*self.kv, self.cache)
-            .with_literals_after(parameter_count);
+        let binder = Binder::new(names, declared).knowing(&*self.kv, self.cache).given(evidence);
+        let mut binder = binder.with_literals_after(parameter_count);
         let action = match tree::given(statement.tree.as_ref())? {
             NodeEnum::SelectStmt(select) if ddl::destination(select).is_none() => {
                 Action::Query(Arc::new(binder.query(select, &[])?))
@@ -487,6 +497,7 @@ impl Context<'_> {
             reads: Reads::default(),
             columns,
             action,
+            variants: Variants::default(),
         })
     }
 }

@@ -1,18 +1,22 @@
 //! Looking for rows outside any transaction. What is seen is a hint, and never part of an answer.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{join, join_all, try_join_all};
+use rookery_kv::sample::{Sample, SampledRun};
 use rookery_kv::{
     self as kv, Access, Direction, IndexId, KeyRange, Scan, Sees, Transaction, cells,
 };
 use rookery_layout::{KeyHash, Layout, Owners, PartitionId};
-use rookery_transaction::{Leader, Tally};
+use rookery_runtime::format::Format;
+use rookery_transaction::{Leader, SAMPLE_RUNS, Tally};
 use serde_bytes::ByteBuf;
 
 use crate::Coordinator;
 use crate::branches::Branches;
 use crate::participant::Request;
+use crate::site::CoordinatorState;
 
 const KEYS_PER_REQUEST: usize = 1024;
 /// Reading this many costs about as much as the detour that they come with.
@@ -20,8 +24,42 @@ const NEIGHBOURS_MAX: usize = 512;
 /// Longer cells are no keys, and are left out, as is all that follows so many bytes of others.
 const CELL_BYTES_MAX: usize = 64;
 const ROW_BYTES_MAX: usize = 512;
+/// Partitions share the runs of one sample, but each needs some to find where its rows lie.
+const PARTITION_RUNS_MIN: usize = 16;
+const SAMPLED_PARTITIONS_MAX: usize = 8;
+const SAMPLE_WAIT_MAX: Duration = Duration::from_millis(500);
 
 impl Coordinator {
+    /// See [`Transaction::sample`]. With `everywhere` it also brings the sizes up to date.
+    pub(crate) async fn sample(
+        self: &Arc<Self>,
+        site: &Arc<CoordinatorState>,
+        layout: &Layout,
+        index: IndexId,
+        everywhere: bool,
+    ) -> Sample {
+        let is_copied = layout.is_copied(index);
+        if is_copied || !everywhere || self.format() < Format::FIVE {
+            if everywhere && !is_copied {
+                site.recount(self).await;
+            }
+            let runs = site.leader.sample(index, SAMPLE_RUNS).await.unwrap_or_default();
+            return Sample { runs, is_partial: !everywhere && !is_copied };
+        }
+        let owners = layout.owners_of_range(index, &KeyRange::ALL);
+        let asked = owners.iter().step_by(owners.len().div_ceil(SAMPLED_PARTITIONS_MAX));
+        let runs = (SAMPLE_RUNS / owners.len()).max(PARTITION_RUNS_MIN);
+        let request = Request::Sample(index, runs as u32);
+        let asks = Vec::from_iter(asked.map(|&it| {
+            self.env.timeout(SAMPLE_WAIT_MAX, self.ask::<Vec<SampledRun>>(it, &request))
+        }));
+        let (answers, ()) = join(join_all(asks), site.recount(self)).await;
+        Sample {
+            runs: answers.into_iter().flatten().flatten().flatten().collect(),
+            is_partial: false,
+        }
+    }
+
     /// The short cells of each of these rows, or none for one that was not found.
     pub async fn glance(
         &self,

@@ -72,6 +72,8 @@ pub(crate) enum Request {
     Neighbours(IndexId, ByteBuf),
     /// From a mover, with the delay for the writers that are anchored here.
     Throttle(Duration),
+    /// To any partition, from format 5 on: at most so many runs of its rows.
+    Sample(IndexId, u32),
 }
 
 impl Request {
@@ -193,6 +195,7 @@ impl Services {
             Request::Neighbours(index, start) => {
                 reply(glance::neighbours(&leader, index, start.into_vec()).await)
             }
+            Request::Sample(index, runs) => reply(leader.sample(index, runs as usize).await),
             Request::Glance(keys) => reply(glance::rows(&leader, keys).await),
             Request::ReserveIds(count) => reply(leader.reserve_ids(count)),
             Request::SequenceDraw(id, rule, spare, witness) => {

@@ -683,6 +683,10 @@ impl Transaction for SplitTransaction {
         self.branches().await?.here()?.read_catalog().await
     }
 
+    async fn sample(&mut self, index: IndexId, everywhere: bool) -> kv::sample::Sample {
+        self.coordinator.sample(&self.site, &self.router.layout, index, everywhere).await
+    }
+
     fn size(&self, index: IndexId) -> IndexSize {
         match self.router.layout.is_copied(index) {
             true => self.site.leader.state().sizes.get(&index).copied().unwrap_or_default(),

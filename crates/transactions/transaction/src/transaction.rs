@@ -1162,6 +1162,11 @@ impl Transaction for LocalTransaction {
         self.state.sizes.get(&index).copied().unwrap_or_default()
     }
 
+    async fn sample(&mut self, index: IndexId, _everywhere: bool) -> kv::sample::Sample {
+        let runs = self.leader.sample(index, crate::SAMPLE_RUNS).await.unwrap_or_default();
+        kv::sample::Sample { runs, is_partial: false }
+    }
+
     fn unique_id(&mut self) -> kv::Result<u64> {
         self.leader.unique_id()
     }

@@ -142,8 +142,8 @@ pub struct Bound {
     pub is_volatile: bool,
     /// Whether it calls `nextval` or `setval`.
     pub moves_sequences: bool,
-    /// The tables of which a sample might lead to a better plan.
-    pub unsampled: BTreeSet<Oid>,
+    pub doubts: crate::plan::Doubts,
+    pub feedback: Arc<crate::plan::Feedback>,
     /// The rows of the tables that it searches with SKIP LOCKED.
     pub searched: BTreeSet<rookery_kv::IndexId>,
 }
@@ -200,6 +200,11 @@ impl<'a> Binder<'a> {
     /// Lets the planner see how large the tables are, and what is known of their values.
     pub fn knowing(self, kv: &'a dyn Transaction, cache: &'a Cache) -> Binder<'a> {
         Binder { planner: Planner::new(Some((kv, cache))), ..self }
+    }
+
+    /// And what is known of the runs that the plan is for.
+    pub fn given(self, evidence: crate::plan::Evidence) -> Binder<'a> {
+        Binder { planner: self.planner.given(evidence), ..self }
     }
 
     pub fn catalog(&self) -> &'a Catalog {
@@ -316,7 +321,8 @@ impl<'a> Binder<'a> {
             effects: self.effects,
             is_volatile: self.volatiles > 0,
             moves_sequences: self.moves_sequences,
-            unsampled: self.planner.unsampled.into_inner(),
+            doubts: self.planner.doubts.into_inner(),
+            feedback: self.planner.feedback,
             searched: self.planner.searched,
         })
     }

@@ -140,7 +140,8 @@ fn lockable(relation: Relation<'_>) -> Result<Oid> {
     }
 }
 
-/// The store reclaims space and counts rows by itself, so there is only the checking to do.
+/// The store reclaims space and counts rows by itself, so there is little but the checking to do.
+/// ANALYZE has tables sampled again when they are next needed.
 pub async fn vacuum(context: &mut Context<'_>, vacuum: &ast::VacuumStmt) -> Result<()> {
     if vacuum.is_vacuumcmd {
         refuse_in_block(context, "VACUUM")?;
@@ -167,6 +168,9 @@ pub async fn vacuum(context: &mut Context<'_>, vacuum: &ast::VacuumStmt) -> Resu
             columns.iter().try_for_each(|column| table.require(column).map(drop))
         };
         context.look_up(check).await?;
+    }
+    if !vacuum.is_vacuumcmd || flag("analyze") == Some(true) {
+        context.cache.forget_statistics();
     }
     Ok(())
 }

@@ -12,7 +12,7 @@ use crate::Context;
 use crate::expr::{Expr, Op};
 use crate::plan::{Output, Plan, Query, Scan, Span, Step};
 
-/// If `frame` has counted a run, each step also shows the rows that it gave in all.
+/// If `frame` has counted a run, each step also shows the rows that it gave in all, and a scan with a filter those that it read.
 pub fn describe(
     title: Option<&str>,
     plan: Option<&Plan>,
@@ -82,6 +82,12 @@ impl Printer<'_> {
             let _ = write!(title, "  (rows={:.0})", plan.rows);
         }
         if let Some(counts) = &self.frame.counts {
+            if let Step::Scan(scan) = &plan.step
+                && !scan.filter.is_empty()
+            {
+                let rows = counts.get(&Arc::as_ptr(scan).addr()).unwrap_or(&0);
+                let _ = write!(title, " (rows read={rows})");
+            }
             let rows = counts.get(&std::ptr::from_ref(plan).addr()).unwrap_or(&0);
             let _ = write!(title, " (actual rows={rows})");
         }

@@ -9,7 +9,7 @@ use super::frame::Charge;
 use crate::catalog::row::push_part;
 use crate::catalog::{Index, IndexPart};
 use crate::context::Context;
-use crate::plan::{Choice, Edge, Scan, Span};
+use crate::plan::{Choice, Edge, Scan, Span, fixed_prefix};
 
 /// Most keys fit, so that building one allocates once.
 const KEY_BYTES_USUAL: usize = 32;
@@ -66,8 +66,10 @@ async fn add_span(
     if lower.iter().chain(&upper).any(|(value, _)| value.is_null()) {
         return Ok(());
     }
+    let pattern = lower.as_ref().filter(|_| span.has_pattern()).and_then(|it| it.0.as_str());
     let stretch = |prefix: Vec<u8>| match index.parts.get(span.equal.len()) {
         _ if span.is_point(index) => Stretch::Point(prefix),
+        Some(part) if let Some(pattern) = pattern => Stretch::Range(like(prefix, part, pattern)),
         Some(part) if lower.is_some() || upper.is_some() => {
             Stretch::Range(between(&prefix, part, lower.as_ref(), upper.as_ref()))
         }
@@ -126,6 +128,14 @@ fn between(
     };
     let range = start.map(|start| KeyRange { start, end });
     range.filter(|range| !range.is_empty()).unwrap_or(KeyRange::EMPTY)
+}
+
+/// The keys with this prefix whose next part begins as `pattern` does. They may be NULL if it is `%`.
+fn like(mut prefix: Vec<u8>, part: &IndexPart, pattern: &str) -> KeyRange {
+    push_part(&mut prefix, part, &fixed_prefix(pattern).into());
+    // The byte that ends a text.
+    prefix.pop();
+    KeyRange::prefixed(&prefix)
 }
 
 /// Sorts the stretches, and joins those that overlap.

@@ -38,6 +38,7 @@ pub(super) struct Scanning {
     fragment: Option<Vec<u8>>,
     /// Where it notes what it has seen, if it takes no locks.
     look: Option<Arc<Look>>,
+    rows_read: u64,
 }
 
 impl Scanning {
@@ -62,6 +63,7 @@ impl Scanning {
             best,
             fragment,
             look: None,
+            rows_read: 0,
         }
     }
 
@@ -267,6 +269,11 @@ impl Operator for Scanning {
         }
         while let Some((entry_key, entry)) = self.next_entry(context).await? {
             let plan = &*self.plan;
+            self.rows_read += 1;
+            frame.count_row(Arc::as_ptr(&self.plan).addr());
+            if let Some(watch) = &plan.watch {
+                watch.note(self.rows_read, context.cache);
+            }
             let (table, mut key, mut stored) = (&plan.row.table, &entry_key[..], &entry[..]);
             let fetched;
             if plan.reads_entries() {

@@ -48,6 +48,11 @@ impl Expr {
         self.compute(context, Inputs { slots: frame.slots(), parameters: frame.parameters() })
     }
 
+    /// For a pure expression that reads no slot.
+    pub fn eval_given(&self, context: &mut Context<'_>, parameters: &[Value]) -> Result<Value> {
+        self.compute(context, Inputs { slots: &[], parameters })
+    }
+
     /// For a pure expression over one table's row, bound with that row's slots first.
     pub fn eval_row(&self, context: &mut Context<'_>, row: &[Value]) -> Result<Value> {
         self.eval_in(context, row)

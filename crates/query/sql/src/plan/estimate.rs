@@ -1,14 +1,15 @@
 //! Guesses at how many rows a relation has, and what reading them costs.
 //!
-//! They are crude on purpose. A plan outlives the sizes that it was made for, so they lean towards
+//! A plan outlives the sizes that it was made for, so they lean towards
 //! indexes: a needless index lookup costs a constant factor, and a needless scan has no bound.
 
-use std::sync::Arc;
+use rookery_kv::IndexId;
 
-use super::path::{self, Candidate, InterestingOrder, Span};
-use super::{JoinKind, Planner, Relation, Stage, TableSource};
+use super::feedback::PathId;
+use super::path::{self, Candidate, EQUAL_SHARE, InterestingOrder};
+use super::selectivity::{LIMIT_ROWS, Selectivity, UNKNOWN_SHARE};
+use super::{JoinKind, Planner, Relation, Stage, TableSource, Watch};
 use crate::expr::{Comparison, Expr, Op, SlotSet};
-use crate::statistics::Statistics;
 
 /// A smaller table may be one that has yet to be filled.
 const TABLE_ROWS_MIN: f64 = 1000.0;
@@ -17,7 +18,13 @@ const SEVERAL: f64 = 2.0;
 /// Planning does not yield, so once it has looked at this much it stops comparing.
 const EFFORT_MAX: usize = 500_000;
 const SEEK_COST: f64 = 2.0;
-const LIMIT_ROWS: f64 = 10.0;
+/// In a smaller table, the sample has no say in the choice of a path.
+const WEIGHED_ROWS_MIN: f64 = 64.0;
+/// Reading a whole table locks it whole. So a row of it costs nearly as much as one through an index.
+const WHOLE_TABLE_COST: f64 = 2.9;
+const SORT_COST: f64 = 0.5;
+/// The rows that a filter wants may not lie evenly along the order.
+const UNEVEN_FACTOR: f64 = 2.0;
 const EXPANSION_ROWS: f64 = 100.0;
 
 #[derive(Clone, Copy)]
@@ -26,26 +33,14 @@ pub(super) struct Estimate {
     /// In rows read from a table.
     pub cost: f64,
     pub ordered: bool,
+    /// How much of it a run was seen to read, that was expected to stop far earlier.
+    pub share_overrun: f64,
 }
 
 pub(super) fn filtered<'a>(rows: f64, conditions: impl IntoIterator<Item = &'a Expr>) -> f64 {
-    filtered_by(rows, conditions, |_| None)
-}
-
-/// `known` gives the share of rows in which an expression has any one value.
-fn filtered_by<'a>(
-    rows: f64,
-    conditions: impl IntoIterator<Item = &'a Expr>,
-    known: impl Fn(&Expr) -> Option<f64>,
-) -> f64 {
     let share = |condition: &Expr| match condition.as_apply() {
-        Some((Op::Compare(Comparison::Equal), sides)) => {
-            sides.iter().find_map(&known).unwrap_or(0.01)
-        }
-        Some((Op::In, [tested, list @ ..])) if let Some(share) = known(tested) => {
-            (share * list.len() as f64).min(1.0)
-        }
-        _ => known(condition).unwrap_or(0.3),
+        Some((Op::Compare(Comparison::Equal), _)) => EQUAL_SHARE,
+        _ => UNKNOWN_SHARE,
     };
     (rows * conditions.into_iter().map(share).product::<f64>()).max(rows.min(SEVERAL))
 }
@@ -73,58 +68,130 @@ impl Planner<'_> {
         slots
     }
 
+    /// The best way to the rows that meet all of `conditions`.
     pub(super) fn path(
         &self,
         source: &TableSource,
         conditions: &[Expr],
         wish: InterestingOrder,
     ) -> Candidate {
-        path::choose(source, (self.rows(source) as f64).max(TABLE_ROWS_MIN), conditions, wish)
-    }
-
-    fn rows(&self, source: &TableSource) -> i64 {
-        self.knowledge.map_or(0, |(kv, _)| kv.size(source.row.table.rows).rows)
-    }
-
-    fn statistics(&self, source: &TableSource) -> Option<Arc<Statistics>> {
-        let (table, rows) = (&source.row.table, self.rows(source));
-        let known = self.knowledge?.1.statistics(table.rows).filter(|it| it.fit(rows));
-        if known.is_none() && self.is_ordering.get() {
-            self.unsampled.borrow_mut().insert(table.oid);
+        let rows = (self.rows(source.row.table.rows) as f64).max(TABLE_ROWS_MIN);
+        let mut candidates = path::candidates(source, rows, conditions, wish.order);
+        let mut best = path::likeliest(&candidates, wish);
+        if candidates[best].is_in_doubt_among(&candidates, wish) && !self.is_spent() {
+            self.effort.update(|effort| effort + candidates.len() * conditions.len());
+            let selectivity = self.selectivity(source, true);
+            let cost = |it| self.cost(source, &selectivity, it, conditions, wish);
+            // Even without statistics, since this is what puts the questions.
+            let costs = Vec::from_iter(candidates.iter().map(cost));
+            if selectivity.statistics.is_some() && selectivity.rows >= WEIGHED_ROWS_MIN {
+                best = (0..costs.len()).fold(best, |a, b| if costs[b] < costs[a] { b } else { a });
+            }
         }
-        known
+        candidates.swap_remove(best)
     }
 
-    /// A sample has no say in the choice of a path. It knows the usual value, and an index is often
-    /// there for a rare one.
+    pub(super) fn rows(&self, index: IndexId) -> i64 {
+        self.knowledge.map_or(0, |(kv, _)| kv.size(index).rows)
+    }
+
+    fn overrun(&self, source: &TableSource, candidate: &Candidate) -> f64 {
+        let rows = self.evidence.overruns.get(&PathId::of(source, &candidate.path));
+        rows.map_or(0.0, |&rows| rows as f64)
+    }
+
+    /// The rows on a path, and the share of them that meets the other conditions.
+    fn measure(
+        &self,
+        source: &TableSource,
+        selectivity: &Selectivity,
+        candidate: &Candidate,
+        conditions: &[Expr],
+    ) -> (f64, f64) {
+        let path = &candidate.path;
+        let shape = source.indexes.iter().find(|shape| Some(shape.position) == path.index);
+        let is_left = |(at, condition): &(usize, &Expr)| {
+            !candidate.narrowing.contains(at)
+                && shape.is_none_or(|shape| !shape.predicate.contains(condition))
+        };
+        let left = conditions.iter().enumerate().filter(is_left).map(|(_, condition)| condition);
+        let entries = selectivity.entries(shape, &path.spans);
+        let entries = if selectivity.statistics.is_some() { entries } else { candidate.rows };
+        (entries.max(self.overrun(source, candidate)), selectivity.of_all(left))
+    }
+
+    /// How many of those rows one run reads.
+    fn rows_read(
+        &self,
+        source: &TableSource,
+        candidate: &Candidate,
+        (entries, share): (f64, f64),
+        wish: InterestingOrder,
+    ) -> f64 {
+        let Some(wanted) = wish.limit.filter(|_| candidate.ordered) else { return entries };
+        let passed = wanted.max(1.0) * (1.0 + (1.0 / share - 1.0) * UNEVEN_FACTOR);
+        passed.max(self.overrun(source, candidate)).min(entries)
+    }
+
+    fn cost(
+        &self,
+        source: &TableSource,
+        selectivity: &Selectivity,
+        candidate: &Candidate,
+        conditions: &[Expr],
+        wish: InterestingOrder,
+    ) -> f64 {
+        let (entries, share) = self.measure(source, selectivity, candidate, conditions);
+        let read = self.rows_read(source, candidate, (entries, share), wish);
+        let goes_by_order = read < entries && !wish.order.is_empty();
+        let per_row = match candidate.reads_everything() && !goes_by_order {
+            true => candidate.cost_per_row.max(WHOLE_TABLE_COST),
+            false => candidate.cost_per_row,
+        };
+        let sorted = if candidate.ordered { 0.0 } else { entries * share };
+        read * per_row + sorted * SORT_COST
+    }
+
+    /// Notes a path that the plan takes. If its table is in doubt, its runs are to be checked.
+    pub(super) fn watch(
+        &self,
+        source: &TableSource,
+        chosen: &Candidate,
+        conditions: &[Expr],
+        wish: InterestingOrder,
+    ) -> Option<Watch> {
+        let is_in_doubt = {
+            let mut doubts = self.doubts.borrow_mut();
+            doubts.reads_range |= !chosen.pointed;
+            doubts.reads_everything |= chosen.reads_everything();
+            doubts.tables.contains(&source.row.table.oid)
+        };
+        (is_in_doubt && !chosen.pointed).then(|| {
+            let measured =
+                self.measure(source, &self.selectivity(source, false), chosen, conditions);
+            let expected = self.rows_read(source, chosen, measured, wish);
+            Watch::new(&self.feedback, source, &chosen.path, expected)
+        })
+    }
+
     pub(super) fn estimate_path(
         &self,
         source: &TableSource,
         chosen: &Candidate,
         conditions: &[Expr],
     ) -> Estimate {
-        let (row, path) = (&source.row, &chosen.path);
-        let statistics = if chosen.pointed { None } else { self.statistics(source) };
-        let share = |expr: &Expr| {
-            statistics.as_ref()?.share(row.table.columns[row.position(expr.as_slot()?)?].id)
+        let (read, rows) = if chosen.pointed {
+            let left = conditions.iter().enumerate().filter(|(at, _)| !chosen.settled.contains(at));
+            (chosen.rows, filtered(chosen.rows, left.map(|(_, condition)| condition)))
+        } else {
+            let selectivity = self.selectivity(source, self.is_ordering.get());
+            let (entries, share) = self.measure(source, &selectivity, chosen, conditions);
+            (entries.max(SEVERAL), (entries * share).max(SEVERAL))
         };
-        let shape = source.indexes.iter().find(|shape| Some(shape.position) == path.index);
-        let sampled = |span: &Span| span.share(|part| share(&shape?.parts[part]));
-        let read = match statistics {
-            _ if chosen.pointed => chosen.rows,
-            Some(_) if shape.is_none_or(|shape| shape.predicate.is_empty()) => {
-                (self.rows(source) as f64 * path.spans.iter().map(sampled).sum::<f64>())
-                    .max(SEVERAL)
-            }
-            _ => chosen.rows.max(SEVERAL),
-        };
-        let unsettled =
-            conditions.iter().enumerate().filter(|(at, _)| !chosen.settled.contains(at));
-        let rows = filtered_by(read, unsettled.map(|(_, condition)| condition), share);
         // Reading a whole table locks it whole, however small it is.
-        let priced =
-            if path.spans.iter().any(Span::is_everything) { read.max(chosen.rows) } else { read };
-        Estimate { rows, cost: SEEK_COST + priced * chosen.cost_per_row, ordered: chosen.ordered }
+        let priced = if chosen.reads_everything() { read.max(chosen.rows) } else { read };
+        let (cost, ordered) = (SEEK_COST + priced * chosen.cost_per_row, chosen.ordered);
+        Estimate { rows, cost, ordered, share_overrun: self.overrun(source, chosen) / read }
     }
 
     /// One run of `relation` under `conditions`. It takes time in proportion to the relation's
@@ -137,15 +204,23 @@ impl Planner<'_> {
     ) -> Estimate {
         self.effort.update(|effort| effort + 1 + conditions.len());
         match relation {
-            _ if self.is_spent() => {
-                Estimate { rows: TABLE_ROWS_MIN, cost: TABLE_ROWS_MIN, ordered: false }
-            }
+            _ if self.is_spent() => Estimate {
+                rows: TABLE_ROWS_MIN,
+                cost: TABLE_ROWS_MIN,
+                ordered: false,
+                share_overrun: 0.0,
+            },
             Relation::Table(source) => {
                 self.estimate_path(source, &self.path(source, conditions, wish), conditions)
             }
             Relation::Source(source) => {
                 let rows = filtered(source.plan.rows, conditions);
-                Estimate { rows, cost: source.plan.rows, ordered: wish.order.is_empty() }
+                Estimate {
+                    rows,
+                    cost: source.plan.rows,
+                    ordered: wish.order.is_empty(),
+                    share_overrun: 0.0,
+                }
             }
             Relation::Filter(input, own) => self.estimate(input, &[own, conditions].concat(), wish),
             Relation::Stage(input, stage) => {
@@ -160,7 +235,7 @@ impl Planner<'_> {
                 );
                 let rows = stage.rows_from(input.rows);
                 let (cost, ordered) = (input.cost + rows, keeps_order && input.ordered);
-                Estimate { rows: filtered(rows, &late), cost, ordered }
+                Estimate { rows: filtered(rows, &late), cost, ordered, ..input }
             }
             Relation::Join { kind, left, right, .. } => {
                 let side = |side: &Relation, other: &Relation| {
@@ -170,7 +245,12 @@ impl Planner<'_> {
                 let right_leads = *kind == JoinKind::Inner && right.cost < left.cost;
                 let leader = if right_leads { right } else { left };
                 let (rows, cost) = (leader.rows * SEVERAL, leader.cost * SEVERAL * SEVERAL);
-                Estimate { rows, cost, ordered: leader.ordered && *kind != JoinKind::Full }
+                Estimate {
+                    rows,
+                    cost,
+                    ordered: leader.ordered && *kind != JoinKind::Full,
+                    ..leader
+                }
             }
         }
     }

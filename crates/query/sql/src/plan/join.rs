@@ -127,15 +127,15 @@ impl Planner<'_> {
         }
         let complete = |mut chain: Chain| {
             let wish = demand.wish.unless_it_reads(&chain.unfilled);
-            let stops_early = wish.is_some_and(|wish| {
+            let share = wish.filter(|wish| wish.limit.is_some()).map_or(1.0, |wish| {
                 let conditions = without(&demand.conditions, &chain.unfilled);
-                let first = &members[chain.members[0]].relation;
-                wish.limited && self.estimate(first, &conditions, wish).ordered
+                let first = self.estimate(&members[chain.members[0]].relation, &conditions, wish);
+                if first.ordered { first.share_overrun.max(LIMITED_SHARE) } else { 1.0 }
             });
             while let Some(longer) = self.extensions(&chain, members, demand).min_by(cheaper) {
                 chain = longer;
             }
-            chain.cost *= if stops_early { LIMITED_SHARE } else { 1.0 };
+            chain.cost *= share;
             chain
         };
         let best = starts.into_iter().map(complete).min_by(cheaper);
@@ -339,7 +339,8 @@ impl InterestingOrder<'_> {
 
 /// How many rows of a join's first relation will be read, if a LIMIT can stop it early.
 fn rows_read(plan: &Plan, ordered: bool, wish: Option<InterestingOrder>) -> f64 {
-    let stops_early = wish.is_some_and(|wish| wish.limited && (ordered || wish.order.is_empty()));
+    let stops_early =
+        wish.is_some_and(|wish| wish.limit.is_some() && (ordered || wish.order.is_empty()));
     if stops_early { plan.rows.min(LIMITED_ROWS) } else { plan.rows }
 }
 

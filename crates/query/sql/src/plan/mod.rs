@@ -11,21 +11,25 @@
 //! tested early, the slots that are needed above, and the order that would save a sort. `path`
 //! chooses among a table's indexes, `scan` decides what to lock, and `join` orders the joins.
 //!
-//! Plans are generic: no parameter's value is known here, so one plan serves every run. What is
-//! known is the size of each table and, if it is joined, a sample of it (`crate::statistics`).
+//! A plan is right for any parameters, but may be made for some. `selectivity` estimates from the
+//! size of each table and a sample of it (`crate::statistics`), and `feedback` checks the estimates.
 
 mod estimate;
+mod feedback;
 mod join;
 mod path;
 mod planner;
 mod relation;
 mod scan;
+mod selectivity;
 mod stage;
 mod step;
 
-pub use path::{Choice, Edge, Path, Span};
+pub use feedback::{Evidence, Feedback, Watch};
+pub use path::{Choice, Edge, Path, Span, fixed_prefix};
 pub use planner::Planner;
 pub use relation::{IndexShape, JoinKind, Relation, Source, TableRow, TableSource};
+pub use selectivity::{Doubts, Question, Subject};
 pub use stage::{
     AggregateCall, Claim, Contention, Exclusion, Expansion, FrameEdge, FrameUnit, Grouping, Limit,
     SetCall, SortKey, Stage, Window, WindowCall, WindowFunction,

@@ -1,19 +1,21 @@
-//! Choosing the index to read a table by, and the stretches of it.
+//! The ways to read a table: by which index, and which stretches of it.
+//!
+//! The guesses here know nothing of the data. They decide where one path is plainly best.
 
 use rookery_kv::Direction;
 use rookery_value::{Type, Value};
 
 use super::{IndexShape, SortKey, TableSource};
-use crate::catalog::Index;
+use crate::catalog::{Index, IndexPart};
 use crate::expr::{Comparison, Expr, Op, SlotSet};
 
 /// The share of an index that one more equal part leaves, and that one or two edges leave.
-const EQUAL_SHARE: f64 = 0.01;
-const EDGE_SHARES: [f64; 3] = [1.0, 0.25, 0.02];
+pub(super) const EQUAL_SHARE: f64 = 0.01;
+pub(super) const EDGE_SHARES: [f64; 3] = [1.0, 0.25, 0.02];
 /// However large the table, an equality is taken to leave no more rows than this.
-const EQUAL_ROWS_MAX: f64 = 10.0;
+pub(super) const EQUAL_ROWS_MAX: f64 = 10.0;
 /// The guess at the length of a list that is not known until the plan runs.
-const LIST_ITEMS: f64 = 10.0;
+pub(super) const LIST_ITEMS: f64 = 10.0;
 /// What a row costs through a secondary index, where reading it from the table costs one.
 const SECONDARY_COST: f64 = 3.0;
 /// What is left of a path's cost if it saves a sort, and if it can then stop early too.
@@ -51,20 +53,26 @@ pub enum Choice {
 pub struct Edge {
     pub value: Expr,
     pub inclusive: bool,
+    /// The value is a pattern of LIKE, and stands for all texts that begin with its [`fixed_prefix`].
+    pub is_pattern: bool,
 }
 
 /// The order that would save a sort.
 #[derive(Clone, Copy, Default)]
 pub(super) struct InterestingOrder<'a> {
     pub order: &'a [SortKey],
-    /// Only the first rows will be read.
-    pub limited: bool,
+    /// Only about so many rows will be read.
+    pub limit: Option<f64>,
 }
 
 pub(super) struct Candidate {
     pub path: Path,
     /// The conditions, by position, that every row on the path meets.
     pub settled: Vec<usize>,
+    /// Those, and the others that make the path shorter.
+    pub narrowing: Vec<usize>,
+    /// It is a union, or of a partial index, and so `narrowing` does not tell how short it is.
+    is_irregular: bool,
     pub ordered: bool,
     /// Every span names whole keys.
     pub pointed: bool,
@@ -73,10 +81,11 @@ pub(super) struct Candidate {
     pub cost_per_row: f64,
 }
 
-enum Restriction {
+pub(super) enum Restriction {
     Equal(Choice),
     Lower(Edge),
     Upper(Edge),
+    Like(Edge),
 }
 
 impl Span {
@@ -104,40 +113,67 @@ impl Span {
 
     fn rows(&self, table_rows: f64) -> f64 {
         let ceiling = if self.equal.is_empty() { f64::MAX } else { EQUAL_ROWS_MAX / EQUAL_SHARE };
-        table_rows.min(ceiling) * self.share(|_| None)
+        let edges = usize::from(self.lower.is_some()) + usize::from(self.upper.is_some());
+        let equal: f64 = self.equal.iter().map(|_| EQUAL_SHARE).product();
+        table_rows.min(ceiling) * (self.keys() * equal * EDGE_SHARES[edges])
     }
 
-    /// The share of its index that it holds, given that of each equal part, where it is known.
-    pub(super) fn share(&self, of_part: impl Fn(usize) -> Option<f64>) -> f64 {
-        let edges = usize::from(self.lower.is_some()) + usize::from(self.upper.is_some());
-        let equal = (0..self.equal.len()).map(|part| of_part(part).unwrap_or(EQUAL_SHARE));
-        self.keys() * equal.product::<f64>() * EDGE_SHARES[edges]
+    pub fn has_pattern(&self) -> bool {
+        self.lower.as_ref().is_some_and(|edge| edge.is_pattern)
     }
 }
 
 impl Candidate {
     /// Point lookups beat everything, whatever the table's size was when it was planned.
     fn rank(&self, wish: InterestingOrder<'_>) -> (bool, f64) {
-        let share = match (self.ordered && !wish.order.is_empty(), wish.limited) {
+        let share = match (self.ordered && !wish.order.is_empty(), wish.limit.is_some()) {
             (false, _) => 1.0,
             (true, false) => ORDERED_SHARE,
             (true, true) => LIMITED_SHARE,
         };
         (!self.pointed, self.rows * self.cost_per_row * share)
     }
+
+    pub fn reads_everything(&self) -> bool {
+        !self.is_irregular && self.path.spans.iter().any(Span::is_everything)
+    }
+
+    /// Whether the data could make another one much better.
+    pub fn is_in_doubt_among(&self, all: &[Candidate], wish: InterestingOrder<'_>) -> bool {
+        let may_be_better = |other: &Candidate| {
+            other.is_irregular
+                || other.narrowing.iter().any(|condition| !self.narrowing.contains(condition))
+                || wish.limit.is_some() && other.ordered && !self.ordered
+        };
+        let mut others = all.iter().filter(|other| !std::ptr::eq(*other, self));
+        !self.pointed
+            && (self.path.spans.iter().any(Span::has_pattern) || others.any(may_be_better))
+    }
 }
 
-/// The best way to the rows, of `table_rows` in all, that meet all of `conditions`.
-pub(super) fn choose(
+/// The position of the best, as far as one can tell without statistics. The first wins a tie.
+pub(super) fn likeliest(candidates: &[Candidate], wish: InterestingOrder<'_>) -> usize {
+    let rank = |at: usize| candidates[at].rank(wish);
+    (1..candidates.len()).fold(0, |best, at| if rank(at) < rank(best) { at } else { best })
+}
+
+/// The ways to the rows, of `table_rows` in all, that meet all of `conditions`. There is at least one.
+pub(super) fn candidates(
     source: &TableSource,
     table_rows: f64,
     conditions: &[Expr],
-    wish: InterestingOrder<'_>,
-) -> Candidate {
-    let path = Path { index: None, spans: vec![Span::default()], direction: Direction::Forward };
-    let (ordered, rows) = (wish.order.is_empty(), table_rows);
-    let mut best =
-        Candidate { path, settled: Vec::new(), ordered, pointed: false, rows, cost_per_row: 1.0 };
+    order: &[SortKey],
+) -> Vec<Candidate> {
+    let mut all = vec![Candidate {
+        path: Path { index: None, spans: vec![Span::default()], direction: Direction::Forward },
+        settled: Vec::new(),
+        narrowing: Vec::new(),
+        is_irregular: false,
+        ordered: order.is_empty(),
+        pointed: false,
+        rows: table_rows,
+        cost_per_row: 1.0,
+    }];
     let own = source.row.slots();
     let implied: Vec<_> = conditions.iter().flat_map(|test| implied_by(test, &own)).collect();
     for shape in &source.indexes {
@@ -145,16 +181,32 @@ pub(super) fn choose(
             continue;
         }
         let matcher = Matcher { source, shape, own: &own, table_rows };
-        let (span, settled) = matcher.span(conditions.iter().chain(&implied));
-        let unions = conditions.iter().filter_map(|or| matcher.union(or, conditions));
-        for (spans, settled) in [(vec![span], settled)].into_iter().chain(unions) {
-            let candidate = matcher.candidate(spans, settled, wish.order);
-            if candidate.rank(wish) < best.rank(wish) {
-                best = candidate;
+        let (span, narrowing) = matcher.span(conditions.iter().chain(&implied));
+        // A pattern, which comes last, is only approximated.
+        let settled = narrowing[..narrowing.len() - usize::from(span.has_pattern())].to_vec();
+        let plain = matcher.candidate(vec![span], settled, narrowing, order);
+        if !plain.reads_everything() || plain.ordered && !order.is_empty() {
+            all.push(plain);
+        }
+        for or in 0..conditions.len() {
+            if let Some((spans, narrowing)) = matcher.union(or, conditions) {
+                let union = matcher.candidate(spans, Vec::new(), narrowing, order);
+                all.push(Candidate { is_irregular: true, ..union });
             }
         }
     }
-    best
+    all
+}
+
+/// What every text that is LIKE `pattern` begins with.
+pub fn fixed_prefix(pattern: &str) -> String {
+    let mut rest = pattern.chars();
+    let fixed = std::iter::from_fn(|| match rest.next()? {
+        '%' | '_' => None,
+        '\\' => rest.next(),
+        plain => Some(plain),
+    });
+    fixed.collect()
 }
 
 /// A date or a timestamp that is compared with a finer type is cast first, which hides it from its
@@ -203,7 +255,13 @@ impl Matcher<'_> {
         &self.source.row.table.indexes[self.shape.position]
     }
 
-    fn candidate(&self, spans: Vec<Span>, settled: Vec<usize>, order: &[SortKey]) -> Candidate {
+    fn candidate(
+        &self,
+        spans: Vec<Span>,
+        settled: Vec<usize>,
+        narrowing: Vec<usize>,
+        order: &[SortKey],
+    ) -> Candidate {
         let index = self.index();
         let pointed = spans.iter().all(|span| span.is_point(index));
         let partial = if self.shape.predicate.is_empty() { 1.0 } else { EDGE_SHARES[1] };
@@ -222,16 +280,26 @@ impl Matcher<'_> {
             direction: direction.unwrap_or(Direction::Forward),
         };
         let cost_per_row = if clustered { 1.0 } else { SECONDARY_COST };
-        Candidate { path, settled, ordered: direction.is_some(), pointed, rows, cost_per_row }
+        let is_irregular = !self.shape.predicate.is_empty();
+        Candidate {
+            path,
+            settled,
+            narrowing,
+            is_irregular,
+            ordered: direction.is_some(),
+            pointed,
+            rows,
+            cost_per_row,
+        }
     }
 
-    /// The narrowest span that holds every row that meets `conditions`, and those it settles.
+    /// The narrowest span that holds every row that meets `conditions`, and those that make it so.
     fn span<'c>(&self, conditions: impl Iterator<Item = &'c Expr> + Clone) -> (Span, Vec<usize>) {
         let (mut span, mut settled) = (Span::default(), Vec::new());
         for part in &self.shape.parts {
-            let (mut equal, mut lower, mut upper) = (None, None, None);
+            let (mut equal, mut lower, mut upper, mut like) = (None, None, None, None);
             for (position, condition) in conditions.clone().enumerate() {
-                match self.restriction(condition, part) {
+                match restriction(condition, part, self.own) {
                     Some(Restriction::Equal(Choice::Any(_))) if span.keys() > 1.0 => {}
                     Some(Restriction::Equal(choice)) => {
                         if matches!(equal, None | Some((_, Choice::Any(_)))) {
@@ -240,6 +308,7 @@ impl Matcher<'_> {
                     }
                     Some(Restriction::Lower(edge)) => lower = lower.or(Some((position, edge))),
                     Some(Restriction::Upper(edge)) => upper = upper.or(Some((position, edge))),
+                    Some(Restriction::Like(edge)) => like = like.or(Some((position, edge))),
                     None => {}
                 }
             }
@@ -247,6 +316,10 @@ impl Matcher<'_> {
                 settled.extend(lower.iter().chain(&upper).map(|(position, _)| *position));
                 span.lower = lower.map(|(_, edge)| edge);
                 span.upper = upper.map(|(_, edge)| edge);
+                if let (None, None, Some((position, edge))) = (&span.lower, &span.upper, like) {
+                    settled.push(position);
+                    (span.lower, span.upper) = (Some(edge.clone()), Some(edge));
+                }
                 break;
             };
             settled.push(position);
@@ -256,44 +329,37 @@ impl Matcher<'_> {
     }
 
     /// A span for each arm of an OR, which is also what comparisons of rows have become.
-    fn union(&self, or: &Expr, conditions: &[Expr]) -> Option<(Vec<Span>, Vec<usize>)> {
-        let Some((Op::Or, arms)) = or.as_apply() else { return None };
+    fn union(&self, or: usize, conditions: &[Expr]) -> Option<(Vec<Span>, Vec<usize>)> {
+        let Some((Op::Or, arms)) = conditions[or].as_apply() else { return None };
         if arms.len().saturating_mul(conditions.len()) > SPANS_MAX {
             return None;
         }
-        let span_of = |arm: &Expr| {
+        let (mut spans, mut shared) = (Vec::new(), None::<Vec<usize>>);
+        for arm in arms {
             let terms = arm.conjuncts();
-            let (span, settled) = self.span(terms.iter().chain(conditions));
-            let helps = settled.iter().any(|&position| position < terms.len());
-            (helps && !span.is_everything()).then_some(span)
-        };
-        Some((arms.iter().map(span_of).collect::<Option<_>>()?, Vec::new()))
+            let (span, narrowing) = self.span(terms.iter().chain(conditions));
+            if !narrowing.iter().any(|&position| position < terms.len()) {
+                return None;
+            }
+            let others = narrowing.iter().filter_map(|position| position.checked_sub(terms.len()));
+            shared = Some(
+                others.filter(|it| shared.as_ref().is_none_or(|all| all.contains(it))).collect(),
+            );
+            spans.push(span);
+        }
+        Some((spans, shared?.into_iter().chain([or]).collect()))
     }
 
-    fn restriction(&self, condition: &Expr, part: &Expr) -> Option<Restriction> {
-        let truth = |truth| Choice::One(Expr::constant(Value::Bool(truth), Type::Bool));
-        let known = |value: &Expr| !value.is_volatile() && !value.reads_any(self.own);
-        if condition == part {
-            return Some(Restriction::Equal(truth(true)));
-        }
-        let choice = match condition.as_apply()? {
-            (Op::Compare(comparison), [left, right]) if left == part && known(right) => {
-                return compared(*comparison, right);
-            }
-            (Op::Compare(comparison), [left, right]) if right == part && known(left) => {
-                return compared(comparison.flipped(), left);
-            }
-            (Op::Not, [tested]) if tested == part => truth(false),
-            (Op::IsNull, [tested]) if tested == part => Choice::Null,
-            (Op::In, [tested, list @ ..]) if tested == part && list.iter().all(known) => {
-                Choice::Any(Expr::apply(Op::Array(tested.ty), list.to_vec(), Type::Unknown))
-            }
-            (op, [tested, array]) if op.is_membership() && tested == part && known(array) => {
-                Choice::Any(array.clone())
-            }
-            _ => return None,
-        };
-        Some(Restriction::Equal(choice))
+    /// What the entries are sorted by: the index's parts, and then the rest of the row's key.
+    fn sorted_by(&self) -> Vec<(&Expr, &IndexPart)> {
+        let table = &self.source.row.table;
+        let is_clustered =
+            |shape: &&IndexShape| table.indexes[shape.position].entries == table.rows;
+        let clustered = self.source.indexes.iter().find(is_clustered);
+        let key =
+            clustered.iter().flat_map(|it| it.parts.iter().zip(&table.indexes[it.position].parts));
+        let own = self.shape.parts.iter().zip(&self.index().parts);
+        own.chain(key.filter(|(part, _)| !self.shape.parts.contains(part))).collect()
     }
 
     /// Which way to read the spans so that rows come in `order`, if either does.
@@ -303,14 +369,18 @@ impl Matcher<'_> {
             matches!(choice, Some(Choice::One(_) | Choice::Null))
                 && spans.iter().all(|span| span.equal.get(part) == choice)
         };
-        let parts = &self.shape.parts;
-        let is_constant =
-            |key: &SortKey| (0..parts.len()).any(|part| parts[part] == key.expr && is_fixed(part));
+        if order.is_empty() {
+            return Some(Direction::Forward);
+        }
+        let parts = self.sorted_by();
+        let is_constant = |key: &SortKey| {
+            (0..parts.len()).any(|part| *parts[part].0 == key.expr && is_fixed(part))
+        };
         let mut varying = (0..parts.len()).filter(|&part| !is_fixed(part));
         let mut backward = None;
         for key in order.iter().filter(|key| !is_constant(key)) {
-            let part = varying.next().filter(|&part| parts[part] == key.expr)?;
-            let stored = &self.index().parts[part];
+            let part = varying.next().filter(|&part| *parts[part].0 == key.expr)?;
+            let stored = parts[part].1;
             let reversed = stored.descending != key.order.descending;
             let table = &self.source.row.table;
             let never_null = stored.column().is_some_and(|id| table.column(id).not_null)
@@ -333,8 +403,40 @@ impl Span {
     }
 }
 
+/// What `condition` says of `part`, in values that read none of the row's `own` slots.
+pub(super) fn restriction(condition: &Expr, part: &Expr, own: &SlotSet) -> Option<Restriction> {
+    let truth = |truth| Choice::One(Expr::constant(Value::Bool(truth), Type::Bool));
+    let known = |value: &Expr| !value.is_volatile() && !value.reads_any(own);
+    if condition == part {
+        return Some(Restriction::Equal(truth(true)));
+    }
+    let choice = match condition.as_apply()? {
+        (Op::Compare(comparison), [left, right]) if left == part && known(right) => {
+            return compared(*comparison, right);
+        }
+        (Op::Compare(comparison), [left, right]) if right == part && known(left) => {
+            return compared(comparison.flipped(), left);
+        }
+        (Op::Call(call), [tested, pattern]) if call.name() == "~~" && tested == part => {
+            let is_text = matches!(part.ty, Type::Text | Type::Varchar);
+            let edge = Edge { value: pattern.clone(), inclusive: true, is_pattern: true };
+            return (is_text && known(pattern)).then_some(Restriction::Like(edge));
+        }
+        (Op::Not, [tested]) if tested == part => truth(false),
+        (Op::IsNull, [tested]) if tested == part => Choice::Null,
+        (Op::In, [tested, list @ ..]) if tested == part && list.iter().all(known) => {
+            Choice::Any(Expr::apply(Op::Array(tested.ty), list.to_vec(), Type::Unknown))
+        }
+        (op, [tested, array]) if op.is_membership() && tested == part && known(array) => {
+            Choice::Any(array.clone())
+        }
+        _ => return None,
+    };
+    Some(Restriction::Equal(choice))
+}
+
 fn compared(comparison: Comparison, value: &Expr) -> Option<Restriction> {
-    let edge = |inclusive| Edge { value: value.clone(), inclusive };
+    let edge = |inclusive| Edge { value: value.clone(), inclusive, is_pattern: false };
     match comparison {
         Comparison::Equal => Some(Restriction::Equal(Choice::One(value.clone()))),
         Comparison::NotEqual => None,

@@ -11,10 +11,10 @@ use rookery_value::key::Order;
 use super::path::InterestingOrder;
 use super::scan::OpenClaim;
 use super::{
-    Append, CacheId, Computed, Grouping, Limit, Over, Plan, Query, Relation, SortKey, Stage, Step,
+    Append, CacheId, Computed, Doubts, Evidence, Feedback, Grouping, Limit, Over, Plan, Query,
+    Relation, SortKey, Stage, Step,
 };
 use crate::Cache;
-use crate::catalog::Oid;
 use crate::expr::{Comparison, Expr, Op, SlotSet};
 
 /// The guess at how often a correlated subquery, or the step of a recursion, will run.
@@ -24,8 +24,9 @@ pub struct Planner<'a> {
     pub(super) knowledge: Option<(&'a dyn Transaction, &'a Cache)>,
     /// Set while it compares orders of joins, which is what a sample is worth taking for.
     pub(super) is_ordering: Cell<bool>,
-    /// The tables of which it would have liked a sample.
-    pub unsampled: RefCell<BTreeSet<Oid>>,
+    pub doubts: RefCell<Doubts>,
+    pub(super) evidence: Evidence,
+    pub feedback: Arc<Feedback>,
     /// The claims of the lock stages that the walk is now beneath.
     pub(super) claims: Vec<OpenClaim>,
     /// The slots and conditions that estimates have looked at so far.
@@ -65,17 +66,23 @@ pub(super) struct Planned {
 
 impl<'a> Planner<'a> {
     pub fn new(knowledge: Option<(&'a dyn Transaction, &'a Cache)>) -> Planner<'a> {
-        let (is_ordering, unsampled, claims, effort, searched, caches) = Default::default();
+        let (is_ordering, doubts, claims, effort, searched, caches) = Default::default();
         Planner {
             knowledge,
             is_ordering,
-            unsampled,
+            doubts,
+            evidence: Evidence::default(),
+            feedback: Arc::default(),
             claims,
             effort,
             reads_catalog: false,
             searched,
             caches,
         }
+    }
+
+    pub fn given(self, evidence: Evidence) -> Planner<'a> {
+        Planner { feedback: Arc::new(Feedback::after(&evidence.overruns)), evidence, ..self }
     }
 
     pub fn new_cache(&mut self) -> CacheId {
@@ -87,7 +94,8 @@ impl<'a> Planner<'a> {
     pub fn plan(&mut self, relation: Relation, needed: SlotSet, limited: bool) -> Plan {
         let varying = relation.free();
         let runs = if varying.is_empty() { 1.0 } else { CORRELATED_RUNS };
-        let (wish, repeat) = (InterestingOrder { order: &[], limited }, Repeat { varying, runs });
+        let wish = InterestingOrder { order: &[], limit: limited.then_some(1.0) };
+        let repeat = Repeat { varying, runs };
         self.meet(relation, Demand { needed, wish, repeat, ..Demand::default() }).plan
     }
 
@@ -126,11 +134,13 @@ impl<'a> Planner<'a> {
         stage.exprs().iter().for_each(|expr| expr.add_slots(&mut needed));
 
         let keeps_order = stage.keeps_order(above.wish.order);
-        let limited = above.wish.limited;
         let wish = match &stage {
             _ if keeps_order => above.wish,
-            Stage::Sort(keys) => InterestingOrder { order: keys, limited },
-            Stage::Limit(limit) => InterestingOrder { order: &[], limited: limit.count.is_some() },
+            Stage::Sort(keys) => InterestingOrder { order: keys, ..above.wish },
+            Stage::Limit(limit) => InterestingOrder {
+                order: &[],
+                limit: limit.count.as_ref().map(|_| self.wanted(limit)),
+            },
             _ => InterestingOrder::default(),
         };
         if let Stage::Window(_) = stage {
@@ -169,7 +179,7 @@ impl<'a> Planner<'a> {
     fn group_input(&mut self, input: Relation, grouping: &Grouping, demand: Demand) -> Planned {
         let ends = extremes(grouping).filter(|ends| {
             let is_at_hand = |end| {
-                let wish = InterestingOrder { order: std::slice::from_ref(end), limited: true };
+                let wish = InterestingOrder { order: std::slice::from_ref(end), limit: Some(1.0) };
                 self.estimate(&input, &demand.conditions, wish).ordered
             };
             !input.is_volatile() && ends.iter().all(is_at_hand)

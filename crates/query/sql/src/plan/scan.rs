@@ -54,6 +54,7 @@ impl Planner<'_> {
     pub(super) fn scan(&mut self, source: &TableSource, demand: Demand) -> Planned {
         let candidate = self.path(source, &demand.conditions, demand.wish);
         let rows = self.estimate_path(source, &candidate, &demand.conditions).rows;
+        let watch = self.watch(source, &candidate, &demand.conditions, demand.wish);
         let conditions = demand.conditions.into_iter().enumerate();
         // Without locks, a row may have changed since its entry was read.
         let claim = self.claims.iter().rfind(|open| open.lock.row.first == source.row.first);
@@ -76,9 +77,10 @@ impl Planner<'_> {
             keeps_key: used.contains(&row.key()),
             keeps_stored: false,
             search: None,
+            watch,
         };
         if let Some(claim) = self.claims.iter_mut().rfind(|open| open.lock.row.first == row.first) {
-            let stops_early = demand.wish.limited && !candidate.ordered;
+            let stops_early = demand.wish.limit.is_some() && !candidate.ordered;
             let all_wanted = demand.direct && scan.filter.is_empty() && !stops_early;
             let gives_at_once = demand.direct && candidate.ordered;
             let aim = match (all_wanted, candidate.pointed) {

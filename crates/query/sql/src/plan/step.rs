@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use rookery_kv::{Access, ColumnId, ColumnSet, IndexId};
 use rookery_value::{Result, Value};
 
-use super::{Contention, Expansion, Grouping, Limit, Path, SortKey, TableRow, Window};
+use super::{Contention, Expansion, Grouping, Limit, Path, SortKey, TableRow, Watch, Window};
 use crate::catalog::Oid;
 use crate::context::Context;
 use crate::expr::{Expr, Slot, SlotSet};
@@ -88,6 +88,7 @@ pub struct Scan {
     pub keeps_stored: bool,
     /// SKIP LOCKED: the search that it is a part of.
     pub search: Option<CacheId>,
+    pub watch: Option<Watch>,
 }
 
 /// Locks the rows that scans have found, and reads the rest of their columns.

@@ -1,7 +1,7 @@
 //! A foreign key at work: finding a child's parent, and a parent's children.
 //!
 //! A child locks only the existence of its parent's key, so it never waits for an update of the
-//! parent's other columns. Children are found through the index that pins most of their columns,
+//! parent's other columns. Children are found through the index that leaves the fewest rows,
 //! or else by reading the whole table, as PostgreSQL does.
 
 use std::sync::Arc;
@@ -57,7 +57,8 @@ pub struct Link {
     /// For each column of the key, its position in the child and in the parent.
     pairs: Vec<(usize, usize)>,
     to_parent: Route,
-    to_children: Route,
+    /// The first pins the most columns, and no other pins only columns that an earlier one does.
+    to_children: Vec<Route>,
 }
 
 /// An index, and for each of its leading parts, the column of the key that gives its value.
@@ -70,6 +71,10 @@ impl Route {
     fn through(index: &Index, place_in_key: impl Fn(&IndexPart) -> Option<usize>) -> Route {
         let parts = index.parts.iter().map_while(|part| Some((place_in_key(part)?, part.clone())));
         Route { entries: index.entries, parts: parts.collect() }
+    }
+
+    fn pins_all_of(&self, other: &Route) -> bool {
+        other.parts.iter().all(|theirs| self.parts.iter().any(|own| own.0 == theirs.0))
     }
 
     fn encode(&self, key: &[Value], bytes: &mut Vec<u8>) {
@@ -97,10 +102,15 @@ impl Link {
         let whole = child
             .valid_indexes()
             .filter(|index| index.predicate.is_none() && index.method.has_entries());
-        let to_children = (whole.map(|index| Route::through(index, place_in_child)))
-            .chain([Route { entries: child.rows, parts: Vec::new() }])
-            .max_by_key(|route| (route.parts.len(), route.entries == child.rows))
-            .expect("there is always the table itself");
+        let mut routes = Vec::from_iter(whole.map(|index| Route::through(index, place_in_child)));
+        routes.push(Route { entries: child.rows, parts: Vec::new() });
+        routes.sort_by_key(|route| (route.parts.len(), route.entries == child.rows));
+        let mut to_children = Vec::<Route>::new();
+        for route in routes.into_iter().rev() {
+            if !to_children.iter().any(|other| other.pins_all_of(&route)) {
+                to_children.push(route);
+            }
+        }
         Link {
             key: key.clone(),
             child: child.clone(),
@@ -259,7 +269,7 @@ impl Link {
         let access = if deletes { Access::EXCLUSIVE } else { change.access };
         let mut values = vec![Value::Null; self.child.columns.len()];
         let mut buffers = Buffers::default();
-        let mut scan = self.scan_children(old, CHILDREN_PER_READ);
+        let mut scan = self.scan_children(context, old).await;
         while let Some(keys) = self.next_children(context, &mut scan, old).await? {
             for key in &keys {
                 let stored = context.kv.get(self.child.rows, key, access, Sees::Everything).await;
@@ -349,16 +359,31 @@ impl Link {
         Ok(*self.parent_key(context, &values)? == *key)
     }
 
-    fn scan_children(&self, key: &[Value], limit: usize) -> Scan {
-        let mut prefix = Vec::new();
-        self.to_children.encode(key, &mut prefix);
+    async fn route_to_children(&self, context: &mut Context<'_>, key: &[Value]) -> &Route {
+        if let [only] = &self.to_children[..] {
+            return only;
+        }
+        let statistics = Box::pin(context.statistics(&self.child, false)).await;
+        let share = |route: &Route| {
+            let of_part = |(place, part): &(usize, IndexPart)| {
+                Some(statistics.column(part.column()?)?.equal(&key[*place]))
+            };
+            route.parts.iter().filter_map(of_part).product::<f64>()
+        };
+        let best = self.to_children.iter().min_by(|a, b| share(a).total_cmp(&share(b)));
+        best.expect("there is always the table itself")
+    }
+
+    async fn scan_children(&self, context: &mut Context<'_>, key: &[Value]) -> Scan {
+        let (route, mut prefix) = (self.route_to_children(context, key).await, Vec::new());
+        route.encode(key, &mut prefix);
         Scan {
-            index: self.to_children.entries,
+            index: route.entries,
             range: KeyRange::prefixed(&prefix),
             direction: Direction::Forward,
             access: Access::read(self.child_columns),
             sees: Sees::Everything,
-            limit: Some(limit),
+            limit: Some(CHILDREN_PER_READ),
         }
     }
 
@@ -389,8 +414,10 @@ impl Link {
     }
 
     async fn has_children(&self, context: &mut Context<'_>, key: &[Value]) -> Result<bool> {
-        let exact = self.to_children.parts.len() >= self.pairs.len();
-        let mut scan = self.scan_children(key, if exact { 1 } else { CHILDREN_PER_READ });
+        let mut scan = self.scan_children(context, key).await;
+        if self.to_children[0].parts.len() >= self.pairs.len() {
+            scan.limit = Some(1);
+        }
         while let Some(children) = self.next_children(context, &mut scan, key).await? {
             if !children.is_empty() {
                 return Ok(true);

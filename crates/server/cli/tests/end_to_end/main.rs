@@ -29,6 +29,7 @@ mod operating;
 mod orders;
 mod overflow;
 mod packing;
+mod planning;
 mod pools;
 mod protocol;
 mod random;

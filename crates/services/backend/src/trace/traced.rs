@@ -341,6 +341,10 @@ impl Transaction for Traced {
         self.inner.kv().read_catalog().await
     }
 
+    async fn sample(&mut self, index: IndexId, everywhere: bool) -> rookery_kv::sample::Sample {
+        self.inner.kv().sample(index, everywhere).await
+    }
+
     fn size(&self, index: IndexId) -> IndexSize {
         self.inner.kv_ref().size(index)
     }

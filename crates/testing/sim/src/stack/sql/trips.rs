@@ -11,11 +11,12 @@ use futures::future::join;
 use postgres_protocol::IsNull;
 use postgres_protocol::message::backend::Message;
 use postgres_protocol::message::frontend;
+use rookery_control::api::{Cut, SplitDatabase};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio_postgres::NoTls;
 use tokio_postgres::fallible_iterator::FallibleIterator;
 
-use super::SqlStack;
+use super::{SqlStack, name};
 use crate::fleet::Fleet;
 use crate::run;
 use crate::stack::{Operator, Stack};
@@ -180,6 +181,35 @@ fn a_pipeline_takes_as_many_trips_as_one_statement() {
         assert_eq!(stage.trips(&halves).await, [4, 5, 6]);
         assert_eq!(stage.count().await, (3 * 2 * (4 * 10 + 2)).to_string());
     });
+}
+
+/// The first statement has one index to take. The second has two, and so has the table sampled.
+#[test]
+fn a_statement_that_has_its_table_sampled_takes_no_more_trips() {
+    for partitions in [1, 3] {
+        play(async move |stage| {
+            let Stage { fleet, stack, machines } = &stage;
+            let table = "CREATE TABLE t (id int PRIMARY KEY, a int, b int);
+                CREATE INDEX ON t (a); CREATE INDEX ON t (b);
+                INSERT INTO t SELECT n, 1, n FROM generate_series(1, 1500) n";
+            stack.run_script(fleet, 0, table).await.unwrap();
+            if partitions > 1 {
+                let order = SplitDatabase { partitions, by: Cut::Hash };
+                let split = stack
+                    .control(fleet, |it| async move { it.split_database(&name(0), order).await });
+                split.await.unwrap().unwrap();
+                fleet.insist("split", || stack.settled(fleet, 0)).await;
+            }
+            let plain = || Exchange::Query("SELECT a FROM t WHERE b = 7".into());
+            let usual = stage.trips(&[plain()]).await[2];
+            let mut client = stage.client(machines[2]).await;
+            client.exchange(&plain()).await;
+            let (began, first) = (fleet.world.now(), "SELECT a FROM t WHERE a = 1 AND b = 7");
+            assert_eq!(client.exchange(&Exchange::Query(first.into())).await, ["SELECT 1", "I"]);
+            let trips = (fleet.world.now() - began).div_duration_f64(ROUND_TRIP).round() as u32;
+            assert_eq!(1 + trips, usual, "in {partitions} partitions");
+        });
+    }
 }
 
 /// The leader stops at the second statement, since the gateway must take up the setting.

@@ -1,0 +1,106 @@
+//! Checking a plan's guesses against what its scans read.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use rookery_kv::IndexId;
+
+use super::{Path, Question, TableSource};
+use crate::Cache;
+use crate::expr::Slot;
+
+/// A scan has overrun once it has read this many times the rows that were expected, and some more.
+const OVERRUN_FACTOR: f64 = 4.0;
+const OVERRUN_ROWS_MIN: f64 = 128.0;
+const ROWS_BETWEEN_REPORTS: u64 = 64;
+/// An overrun may have been for one odd value. So it is forgotten once the plan that heeds it has
+/// read this many times as much, and enough to pay for planning again.
+const PATIENCE_FACTOR: u64 = 4;
+const PATIENCE_ROWS_MIN: u64 = 20_000;
+
+/// One way to read one mention of a table: its first slot, the index, and the parts that are equal.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PathId(Slot, Option<usize>, usize);
+
+/// The rows that a path was seen to read, where that was far more than expected.
+pub type Overruns = BTreeMap<PathId, u64>;
+
+/// What is known of the runs that a plan is made for.
+#[derive(Default)]
+pub struct Evidence {
+    pub answers: Vec<(Question, f64)>,
+    pub overruns: Overruns,
+}
+
+/// What the runs of one plan have shown.
+#[derive(Default)]
+pub struct Feedback {
+    has_overrun: AtomicBool,
+    /// With those that the plan was made from.
+    overruns: Mutex<Overruns>,
+    /// The rows after which those are forgotten, if there are any, and the rows read so far.
+    patience: Option<u64>,
+    rows_read: AtomicU64,
+}
+
+/// A scan has one if its path was in doubt.
+#[derive(Clone)]
+pub struct Watch {
+    feedback: Arc<Feedback>,
+    path: PathId,
+    table: IndexId,
+    rows_max: u64,
+}
+
+impl PathId {
+    pub(super) fn of(source: &TableSource, path: &Path) -> PathId {
+        PathId(source.row.first, path.index, path.spans.first().map_or(0, |span| span.equal.len()))
+    }
+}
+
+impl Feedback {
+    pub(super) fn after(overruns: &Overruns) -> Feedback {
+        let rows = overruns.values().max();
+        let patience = rows.map(|rows| rows * PATIENCE_FACTOR + PATIENCE_ROWS_MIN);
+        Feedback { overruns: Mutex::new(overruns.clone()), patience, ..Feedback::default() }
+    }
+
+    /// What to make the plan again from, if it is time for that.
+    pub fn revision(&self) -> Option<Overruns> {
+        if self.has_overrun.load(Ordering::Relaxed) {
+            return Some(self.overruns.lock().clone());
+        }
+        let is_due = self.patience.is_some_and(|it| self.rows_read.load(Ordering::Relaxed) > it);
+        is_due.then(Overruns::new)
+    }
+}
+
+impl Watch {
+    pub(super) fn new(
+        feedback: &Arc<Feedback>,
+        source: &TableSource,
+        path: &Path,
+        expected_rows: f64,
+    ) -> Watch {
+        let rows_max = (expected_rows * OVERRUN_FACTOR + OVERRUN_ROWS_MIN) as u64;
+        let (path, table) = (PathId::of(source, path), source.row.table.rows);
+        Watch { feedback: feedback.clone(), path, table, rows_max }
+    }
+
+    /// Call it for each row, with how many this run of the scan has read.
+    pub fn note(&self, rows: u64, cache: &Cache) {
+        let feedback = &*self.feedback;
+        if feedback.patience.is_some() {
+            feedback.rows_read.fetch_add(1, Ordering::Relaxed);
+        }
+        if rows > self.rows_max && rows.is_multiple_of(ROWS_BETWEEN_REPORTS) {
+            let mut overruns = feedback.overruns.lock();
+            let most = overruns.entry(self.path).or_default();
+            *most = rows.max(*most);
+            feedback.has_overrun.store(true, Ordering::Relaxed);
+            cache.statistics(self.table).inspect(|it| it.count_uses(ROWS_BETWEEN_REPORTS));
+        }
+    }
+}

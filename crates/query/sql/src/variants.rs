@@ -1,0 +1,99 @@
+//! The plans of one statement, for parameters that leave different numbers of rows.
+//!
+//! A statement is first planned with no value known. If no choice in that plan was in doubt, as in
+//! most, it serves every run and nothing here happens. Otherwise each run answers the planner's
+//! questions from the statistics, and uses the plan that was made for answers of about that size.
+
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use rookery_value::Value;
+use smallvec::SmallVec;
+
+use crate::plan::{Evidence, Question, Subject};
+use crate::{Context, Prepared};
+
+const VARIANTS_MAX: usize = 16;
+/// Numbers of rows below this are all alike, and others if they lie between two powers of four.
+const FEW_ROWS: u64 = 4;
+
+/// The size of each table that is in doubt, and then of each answer.
+type Sizes = SmallVec<[u8; 16]>;
+
+/// The oldest is first.
+#[derive(Default)]
+pub(crate) struct Variants(RwLock<Vec<(Sizes, Arc<Prepared>)>>);
+
+fn size_class(rows: f64) -> u8 {
+    (rows as u64).max(FEW_ROWS).ilog(4) as u8
+}
+
+impl Context<'_> {
+    /// The plan for these values, if it is another than `general`. Both rely on the same entries of the catalog.
+    pub(crate) async fn variant(
+        &mut self,
+        general: &Prepared,
+        parameters: &[Value],
+    ) -> Option<Arc<Prepared>> {
+        let doubts = general.doubts();
+        // A statement that goes to every partition can afford to sample them all.
+        let may_travel = doubts.reads_everything || general.is_explain();
+        if let Some(spread) = self.kv.spread().filter(|_| general.is_explain()) {
+            spread.recount().await;
+        }
+        let (mut tables, mut sizes) = (SmallVec::<[_; 4]>::new(), Sizes::new());
+        for table in doubts.tables.iter().map(|&oid| general.table(oid)) {
+            let statistics = self.statistics(table, may_travel).await;
+            let rows = if statistics.is_empty() { 0 } else { self.kv.size(table.rows).rows };
+            sizes.push(size_class(rows as f64) + u8::from(rows > 0));
+            tables.push((table.oid, rows as f64, statistics));
+        }
+        if tables.iter().all(|(_, _, statistics)| statistics.is_empty()) {
+            return None;
+        }
+        let mut answers = SmallVec::<[_; 8]>::new();
+        for Question { subject, operands } in &doubts.questions {
+            // An error is left for the run to meet.
+            let values = operands.iter().map(|it| it.eval_given(self, parameters).ok());
+            let values: SmallVec<[Value; 2]> = values.collect::<Option<_>>().unwrap_or_default();
+            let answer = match *subject {
+                Subject::Limit if values.is_empty() => None,
+                Subject::Limit => {
+                    let counts = values.iter().map(|it| it.as_int().unwrap_or(0).max(0) as f64);
+                    Some((if values[0].is_null() { f64::MAX } else { counts.sum() }, 1.0))
+                }
+                Subject::Share(table, column, test) => {
+                    tables.iter().find(|it| it.0 == table).and_then(|(_, rows, statistics)| {
+                        Some((test.share(statistics.column(column)?, &values), *rows))
+                    })
+                }
+            };
+            sizes.push(answer.map_or(0, |(answer, rows)| size_class(answer * rows)));
+            answers.push(answer.map(|(answer, _)| answer));
+        }
+
+        let variants = &general.variants.0;
+        let known = variants.read().iter().find(|it| it.0 == sizes).map(|it| it.1.clone());
+        let overruns = match known.as_ref().map(|known| known.feedback().revision()) {
+            Some(None) => return known,
+            revision => revision.flatten().unwrap_or_default(),
+        };
+        let answers = doubts.questions.iter().zip(answers);
+        let answers = answers.filter_map(|(it, answer)| Some((it.clone(), answer?))).collect();
+        let plan = Arc::new(self.plan_again(general, Evidence { answers, overruns })?);
+        let is_more = {
+            let mut variants = variants.write();
+            let before = variants.len();
+            variants.retain(|it| it.0 != sizes);
+            if variants.len() == VARIANTS_MAX {
+                variants.remove(0);
+            }
+            variants.push((sizes, plan.clone()));
+            variants.len() > before
+        };
+        if is_more {
+            self.generation().count_variant(&plan);
+        }
+        Some(plan)
+    }
+}

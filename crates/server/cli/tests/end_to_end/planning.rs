@@ -1,0 +1,177 @@
+//! Which rows a statement reads and locks, as the data decides. Each story runs whole and split.
+
+use crate::altering::on_both;
+use crate::harness::{connect, open_write, sql, try_sql};
+
+/// The useless indexes are made first. Orders are done but for the last 20, and one buyer has a third.
+const SHOP: &str = "
+    create table sale (id int primary key, shop int, buyer int, at int, status text, code text);
+    create index on sale (shop); create index on sale (status); create index on sale (buyer);
+    create index on sale (at desc); create index on sale (code);
+    insert into sale select n, 1, case when n % 3 = 0 then 0 else n / 4 end, n * 10,
+        case when n > 5980 then 'open' else 'done' end, 'c' || n from generate_series(1, 6000) n;
+    create table line (id int primary key, shop int, sale int);
+    create index on line (shop); create index on line (sale);
+    insert into line select n, 1, n / 2 from generate_series(1, 6000) n";
+
+/// The rows that all its scans read.
+fn rows_read(url: &str, statement: &str) -> u32 {
+    let plan = sql(url, &format!("explain (analyze, costs off, summary off) {statement}"));
+    let of_scan = |line: &str| {
+        let (_, count) = line.split_once("read=").or(line.split_once("rows=")).unwrap();
+        count.split(')').next().unwrap().parse::<u32>().unwrap()
+    };
+    plan.lines().filter(|line| line.contains(" Scan ")).map(of_scan).sum()
+}
+
+/// Whether `statement` would have to wait.
+fn waits(url: &str, statement: &str) -> bool {
+    let outcome =
+        try_sql(url, &format!("begin; set local lock_timeout = 200; {statement}; rollback"));
+    outcome.inspect_err(|it| assert_eq!(it.code().unwrap().code(), "55P03", "{it:?}")).is_err()
+}
+
+#[test]
+fn a_statement_reads_by_the_index_that_leaves_the_fewest_rows() {
+    on_both(|url| {
+        sql(url, SHOP);
+        for (statement, rows_max) in [
+            ("select * from line where shop = 1 and sale = 7", 2),
+            ("update line set shop = 1 where shop = 1 and sale = 7", 2),
+            ("delete from line where shop = 1 and sale in (8, 9)", 4),
+            (
+                "select * from sale s join line l on (l.shop, l.sale) = (s.shop, s.id) where s.id = 5",
+                3,
+            ),
+            (
+                "select * from sale s left join line l on (l.shop, l.sale) = (s.shop, s.id) where s.id = 5",
+                3,
+            ),
+            (
+                "select (select count(*) from line where shop = s.shop and sale = s.id) from sale s where id = 5",
+                3,
+            ),
+            ("select * from sale where status = 'done' and at between 30000 and 30100", 11),
+            ("select * from sale where status = 'open' and at between 10 and 59000", 20),
+            ("select * from sale where buyer = 0 and at > 59900", 10),
+            ("select * from sale where buyer = 70 and at > 100", 4),
+            ("select * from sale where status = 'done' order by at limit 5", 5),
+            ("select * from sale where status = 'open' order by at limit 5", 20),
+            ("select * from sale where status = 'open' order by id limit 5", 5),
+            ("select * from sale where shop = 1 order by code desc, id desc limit 5", 5),
+            (
+                "select * from sale where (code, id) < ('c3', 3) order by code desc, id desc limit 5",
+                6,
+            ),
+            ("select * from sale where shop = 1 and code like 'c555%'", 11),
+        ] {
+            let read = rows_read(url, statement);
+            assert!(read <= rows_max, "{statement} read {read} rows");
+        }
+    });
+}
+
+#[test]
+fn a_plan_follows_the_data() {
+    on_both(|url| {
+        sql(
+            url,
+            "create table t (id int primary key, a int, b int); create index on t (a); create index on t (b)",
+        );
+        let query = "select * from t where a = 1 and b = 1";
+        assert_eq!(rows_read(url, query), 0);
+        sql(url, "insert into t select n, 1, n from generate_series(1, 6000) n");
+        assert_eq!(rows_read(url, query), 1);
+        // No size changes, so only a run can show it.
+        sql(url, "update t set a = id, b = 1");
+        rows_read(url, query);
+        assert_eq!(rows_read(url, query), 1);
+
+        // A tenth of the rows have that value, but they all come last.
+        sql(url, "update t set a = (id > 5400)::int, b = id");
+        let query = "select * from t where a = 1 order by b limit 1";
+        sql(url, "analyze");
+        rows_read(url, query);
+        assert!(rows_read(url, query) <= 600);
+    });
+}
+
+#[test]
+fn the_first_run_meets_no_writer_of_other_rows() {
+    on_both(|url| {
+        sql(
+            url,
+            "create table parent (shop int, id int, primary key (shop, id));
+            create table child (id int primary key, shop int, parent int,
+                foreign key (shop, parent) references parent on delete cascade);
+            create table other (like child, foreign key (shop, parent) references parent);
+            create index on child (shop); create index on child (parent);
+            create index on other (parent); create index on other (shop);
+            insert into parent select 1, n from generate_series(1, 900) n;
+            insert into child select n, 1, n from generate_series(1, 900) n;
+            insert into other select n, 1, n from generate_series(100, 900) n",
+        );
+        // Every sample has the first and the last row.
+        let _writer = open_write(
+            url,
+            "delete from child where id = 1; delete from child where id = 900;
+            delete from other where parent = 100",
+        );
+        let mut client = connect(url).unwrap();
+        client.batch_execute("set lock_timeout = '20s'").unwrap();
+        let update = "update child set shop = 1 where shop = $1 and parent = $2";
+        assert_eq!(client.execute(update, &[&1, &7]).unwrap(), 1);
+        assert_eq!(client.execute("delete from parent where shop = 1 and id = 8", &[]).unwrap(), 1);
+        assert_eq!(sql(url, "select count(*) from child where parent = 8"), "0");
+    });
+}
+
+#[test]
+fn each_path_keeps_out_phantoms_and_lets_other_rows_in() {
+    on_both(|url| {
+        sql(url, SHOP);
+        sql(url, "create table word (id int primary key, w text); create index on word (w desc);
+            insert into word select n, 'w' || n from generate_series(1, 300) n; create table mark (n int)");
+        let sale = |values| format!("insert into sale values ({values})");
+        let word = |w| format!("insert into word values (0, {w})");
+        for (query, phantoms, other) in [
+            (
+                "select * from sale where code like 'c555%'",
+                vec![
+                    sale("0, 1, 1, 1, '', 'c555'"),
+                    sale("0, 1, 1, 1, '', 'c555' || chr(1114111)"),
+                ],
+                sale("0, 1, 1, 1, '', 'c556'"),
+            ),
+            (
+                "select * from word where w like 'w25_'",
+                vec![word("'w25!'"), word("'w25é'")],
+                word("'w24z'"),
+            ),
+            (
+                "select * from sale where status = 'open' order by id limit 2",
+                vec![sale("0, 1, 1, 1, 'open', ''")],
+                sale("0, 1, 1, 1, 'done', ''"),
+            ),
+            (
+                "select * from sale where status = 'done' order by at limit 2",
+                vec![
+                    sale("0, 1, 1, 15, 'done', ''"),
+                    "update sale set at = 1 where id = 50".into(),
+                ],
+                sale("0, 1, 1, 50005, 'done', ''"),
+            ),
+            (
+                "select * from sale where shop = 1 and buyer = 70",
+                vec![sale("0, 1, 70, 1, '', ''")],
+                sale("0, 1, 71, 1, '', ''"),
+            ),
+        ] {
+            // One that has written does not give way.
+            let mut reader = open_write(url, &format!("insert into mark values (1); {query}"));
+            sql(url, &format!("begin; {other}; rollback"));
+            phantoms.iter().for_each(|it| assert!(waits(url, it), "{query} let in {it}"));
+            reader.batch_execute("rollback").unwrap();
+        }
+    });
+}

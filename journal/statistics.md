@@ -26,3 +26,5 @@ value that outlasts its run but is in no other, only bounds are known, and their
 on `status` is there for the rare one. A full scan would also lock the whole table. So the sample orders
 joins and decides between hashing and looking up, and nothing else. There are no histograms, since a
 plan does not know its parameters.
+
+That proved wrong, and so did the descent: see [Choosing an index from the data](index-choice.md).

@@ -4,9 +4,9 @@
 use rookery_syntax::ast::{ExplainStmt, NodeEnum};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
-use crate::bind::Binder;
+use crate::bind::{Binder, Bound};
 use crate::error::KvResult;
-use crate::execute::{Frame, Shape, describe};
+use crate::execute::{Frame, describe};
 use crate::expr::Expr;
 use crate::plan::{Output, Query};
 use crate::write::{self, Write};
@@ -16,6 +16,7 @@ pub struct Explain {
     subject: Subject,
     pub analyze: bool,
     costs: bool,
+    verbose: bool,
     summary: bool,
 }
 
@@ -27,13 +28,15 @@ enum Subject {
 impl Explain {
     pub fn bind(binder: &mut Binder<'_>, statement: &ExplainStmt) -> Result<Explain> {
         let (mut analyze, mut costs, mut summary) = (false, true, None);
+        let mut verbose = false;
         for option in tree::each!(DefElem in statement.options) {
             match option.defname.as_str() {
                 "analyze" => analyze = tree::option_flag(option)?,
                 "costs" => costs = tree::option_flag(option)?,
                 "summary" => summary = Some(tree::option_flag(option)?),
+                "verbose" => verbose = tree::option_flag(option)?,
                 // These ask for more detail, and there is none to give.
-                "verbose" | "buffers" | "timing" | "settings" | "wal" => {
+                "buffers" | "timing" | "settings" | "wal" => {
                     tree::option_flag(option)?;
                 }
                 "format" => match tree::option_text(option).unwrap_or_default().as_str() {
@@ -58,7 +61,7 @@ impl Explain {
             | NodeEnum::MergeStmt(_)) => Subject::Write(write::bind(binder, tree)?),
             _ => return Err(Error::unsupported("EXPLAIN of this kind of statement")),
         };
-        Ok(Explain { subject, analyze, costs, summary: summary.unwrap_or(analyze) })
+        Ok(Explain { subject, analyze, costs, verbose, summary: summary.unwrap_or(analyze) })
     }
 
     pub fn output() -> Output {
@@ -72,13 +75,13 @@ impl Explain {
     pub async fn run(
         &self,
         context: &mut Context<'_>,
-        shape: &Shape,
+        bound: &Bound,
         mut frame: Frame,
     ) -> Result<Vec<Vec<Value>>> {
         let start = context.functions().wall_clock();
         if self.analyze {
             frame.start_counting();
-            shape.begin(context, &mut frame).await?;
+            bound.shape.begin(context, &mut frame).await?;
             self.run_subject(context, &mut frame).await?;
             context.settle().await?;
         }
@@ -94,6 +97,10 @@ impl Explain {
             }
         };
         let mut lines = description.lines.clone();
+        if self.verbose && bound.doubts.may_matter() {
+            let names = bound.doubts.tables.iter().map(|&oid| &*context.catalog().table(oid).name);
+            lines.push(format!("Depends on samples of: {}", Vec::from_iter(names).join(", ")));
+        }
         let count = context.kv.spread().map_or(1, |spread| spread.partition_count());
         if !self.analyze && self.costs && count > 1 {
             let read = description.partitions(context, &mut frame).await?;

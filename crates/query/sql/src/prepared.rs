@@ -294,7 +294,7 @@ impl Context<'_> {
         let mut frame = Frame::new(&prepared.bound.shape, parameters).counted_in(self);
         let columns = || prepared.columns.clone().unwrap_or_default();
         if let Action::Explain(explain) = &prepared.action {
-            let lines = Box::pin(explain.run(self, &prepared.bound.shape, frame)).await?;
+            let lines = Box::pin(explain.run(self, &prepared.bound, frame)).await?;
             return Ok(Outcome::Rows(Portal::ready("EXPLAIN", columns(), lines)));
         }
         prepared.bound.shape.begin(self, &mut frame).await?;

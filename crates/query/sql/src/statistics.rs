@@ -111,7 +111,6 @@ impl Statistics {
         self.uses.load(Ordering::Relaxed) >= uses_max
     }
 
-    /// A row that a plan did not expect to read counts as one.
     pub fn count_uses(&self, uses: u64) {
         self.uses.fetch_add(uses, Ordering::Relaxed);
     }

@@ -19,8 +19,8 @@ struct Run {
     rows: Vec<Pair>,
     /// No row lies between this run and the next.
     meets_next: bool,
-    /// The usual [`log_distance`] between its keys, if it has several.
-    spacing: Option<f64>,
+    /// The usual [`log_distance`] between keys, in each half. The halves may lie far apart.
+    spacings: [Option<f64>; 2],
 }
 
 impl Leader {
@@ -80,9 +80,14 @@ async fn sample<F: Future<Output = kv::Result<Batch>>>(
 
 impl Run {
     fn new(rows: Vec<Pair>, meets_next: bool) -> Run {
-        let mut steps = Vec::from_iter(rows.windows(2).map(|it| log_distance(&it[0].0, &it[1].0)));
-        steps.sort_by(f64::total_cmp);
-        Run { spacing: steps.get(steps.len() / 2).copied(), rows, meets_next }
+        let spacing = |half: &[Pair]| {
+            let mut steps =
+                Vec::from_iter(half.windows(2).map(|it| log_distance(&it[0].0, &it[1].0)));
+            steps.sort_by(f64::total_cmp);
+            steps.get(steps.len() / 2).copied()
+        };
+        let (lower, upper) = rows.split_at(rows.len() / 2);
+        Run { spacings: [lower, upper].map(spacing), rows, meets_next }
     }
 
     fn first(&self) -> &[u8] {
@@ -97,13 +102,12 @@ impl Run {
 /// A guess at the rows between each run and the next. It is far too high where keys leave holes.
 fn gaps(runs: &[Run]) -> impl Iterator<Item = f64> {
     runs.array_windows().map(|[before, after]| {
-        let spacings = [before.spacing.or(after.spacing), after.spacing.or(before.spacing)];
-        match spacings {
+        // Mostly by the denser side: a guess that is too high is soon put right, and one too low never.
+        let blend = |one: f64, other: f64| 0.75 * one.min(other) + 0.25 * one.max(other);
+        match before.spacings[1].into_iter().chain(after.spacings[0]).reduce(blend) {
             _ if before.meets_next => 0.0,
-            [Some(one), Some(other)] => {
-                (log_distance(before.last(), after.first()) - (one + other) / 2.0).exp2().max(1.0)
-            }
-            _ => 1.0,
+            Some(spacing) => (log_distance(before.last(), after.first()) - spacing).exp2().max(1.0),
+            None => 1.0,
         }
     })
 }
@@ -114,15 +118,23 @@ fn midpoint(start: &[u8], end: &[u8]) -> Vec<u8> {
     middle.max(start.to_vec()).min(end.to_vec())
 }
 
-/// Each run stands for itself, and for half of the gaps beside it.
+/// Each run stands for itself, and for half of the gaps beside it. But the oldest rows and the newest
+/// are often unlike the rest, so the runs at the ends leave their halves to their neighbours.
 fn weighed(runs: &[Run], rows: f64) -> Vec<SampledRun> {
     let unread = (rows - runs.iter().map(|run| run.rows.len() as f64).sum::<f64>()).max(0.0);
     let gaps = Vec::from_iter(gaps(runs).map(|gap| gap.min(rows)));
     let scale = unread / gaps.iter().sum::<f64>().max(1.0);
     let sampled = |(at, run): (usize, &Run)| {
-        let beside: f64 = gaps[at.saturating_sub(1)..gaps.len().min(at + 1)].iter().sum();
+        let is_end = |at: usize| at == 0 || at + 1 == runs.len();
+        let half = |gap: usize, other: usize| match (is_end(at), is_end(other)) {
+            (true, false) => 0.0,
+            (false, true) => gaps[gap],
+            _ => gaps[gap] / 2.0,
+        };
+        let before = at.checked_sub(1).map_or(0.0, |other| half(other, other));
+        let beside = before + if at < gaps.len() { half(at, at + 1) } else { 0.0 };
         let rows = Vec::from_iter(run.rows.iter().map(|(_, row)| shortened(row)));
-        SampledRun { weight: rows.len() as f64 + scale * beside / 2.0, rows }
+        SampledRun { weight: rows.len() as f64 + scale * beside, rows }
     };
     runs.iter().enumerate().map(sampled).collect()
 }

@@ -23,8 +23,6 @@ const WEIGHED_ROWS_MIN: f64 = 64.0;
 /// Reading a whole table locks it whole. So a row of it costs nearly as much as one through an index.
 const WHOLE_TABLE_COST: f64 = 2.9;
 const SORT_COST: f64 = 0.5;
-/// The rows that a filter wants may not lie evenly along the order.
-const UNEVEN_FACTOR: f64 = 2.0;
 const EXPANSION_ROWS: f64 = 100.0;
 
 #[derive(Clone, Copy)]
@@ -129,7 +127,10 @@ impl Planner<'_> {
         wish: InterestingOrder,
     ) -> f64 {
         let Some(wanted) = wish.limit.filter(|_| candidate.ordered) else { return entries };
-        let passed = wanted.max(1.0) * (1.0 + (1.0 / share - 1.0) * UNEVEN_FACTOR);
+        // The rows that the filter wants may lie evenly along the order, or all at its far end.
+        let wanted = wanted.max(1.0).min(entries);
+        let (even, worst) = ((wanted / share).min(entries), wanted + entries * (1.0 - share));
+        let passed = even * (worst / even).max(1.0).cbrt();
         passed.max(self.overrun(source, candidate)).min(entries)
     }
 

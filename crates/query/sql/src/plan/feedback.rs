@@ -15,6 +15,8 @@ use crate::expr::Slot;
 const OVERRUN_FACTOR: f64 = 4.0;
 const OVERRUN_ROWS_MIN: f64 = 128.0;
 const ROWS_BETWEEN_REPORTS: u64 = 64;
+/// Such a row ages the statistics, so that a new sample comes once about as much was wasted as it costs.
+const USES_PER_ROW: u64 = 16;
 /// An overrun may have been for one odd value. So it is forgotten once the plan that heeds it has
 /// read this many times as much, and enough to pay for planning again.
 const PATIENCE_FACTOR: u64 = 4;
@@ -100,7 +102,9 @@ impl Watch {
             let most = overruns.entry(self.path).or_default();
             *most = rows.max(*most);
             feedback.has_overrun.store(true, Ordering::Relaxed);
-            cache.statistics(self.table).inspect(|it| it.count_uses(ROWS_BETWEEN_REPORTS));
+            cache
+                .statistics(self.table)
+                .inspect(|it| it.count_uses(ROWS_BETWEEN_REPORTS * USES_PER_ROW));
         }
     }
 }

@@ -277,3 +277,4 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [The `ROLLBACK` that would have freed a transaction's memory was refused for lack of it](rollback-refused-for-memory.md)
 - [`db move --wait` said that a node was lost when it had been drained](move-said-that-a-drained-node-was-lost.md)
 - [A node said that a database had been dropped, though its cell was back](returned-database-stayed-dropped.md)
+- [A write that was sent again got 40003, though it had never begun to commit](resent-write-met-a-second-dead-node.md)

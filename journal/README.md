@@ -75,6 +75,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Advisory locks and temporary tables, when the leader keeps no session](what-a-session-owns.md)
 - [Sessions are found by asking every node, at a price](seeing-sessions.md)
 - [Names that follow leaders](names-that-follow-leaders.md)
+- [Spreading a split tenant's name](spreading-a-name.md)
 - [Connections that stay behind](retiring-connections.md)
 - [One port for all the nodes of a local cluster](one-port-for-all.md)
 - [Whom to trust, when nobody hands out certificates](whom-to-trust.md)

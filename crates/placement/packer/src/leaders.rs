@@ -83,7 +83,7 @@ pub struct Led {
     pub replica_cores: f32,
     pub stored_bytes: u64,
     pub mobility: Mobility,
-    /// The node that led it until that was found slow, or at which its connections are pinned.
+    /// The node that led it until that was found slow or failed, or at which its connections are pinned.
     pub displaced_from: Option<NodeId>,
 }
 

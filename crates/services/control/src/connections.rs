@@ -1,6 +1,7 @@
 //! What a node's gateway tells the control plane of its clients (R15).
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
@@ -18,6 +19,8 @@ pub struct Connections {
     entered_elsewhere: AtomicU64,
     /// By home, since the autopilot last asked.
     by_name: Mutex<BTreeMap<PartitionId, Entered>>,
+    /// By home, for the tenants that have any.
+    sessions_by_name: Mutex<BTreeMap<PartitionId, u32>>,
 }
 
 /// The transactions of a tenant's sessions that came by its name.
@@ -40,6 +43,24 @@ pub struct ConnectionCounts {
 impl Connections {
     pub fn set_sessions(&self, sessions: usize) {
         self.sessions.store(sessions as u64, Relaxed);
+    }
+
+    /// For a session that came by its tenant's name.
+    pub fn count_arrival(&self, home: PartitionId) {
+        *self.sessions_by_name.lock().entry(home).or_default() += 1;
+    }
+
+    pub fn count_departure(&self, home: PartitionId) {
+        if let Entry::Occupied(mut sessions) = self.sessions_by_name.lock().entry(home) {
+            *sessions.get_mut() -= 1;
+            if *sessions.get() == 0 {
+                sessions.remove();
+            }
+        }
+    }
+
+    pub(crate) fn sessions_by_name(&self, home: PartitionId) -> u32 {
+        self.sessions_by_name.lock().get(&home).copied().unwrap_or(0)
     }
 
     pub fn count_retirement(&self) {

@@ -64,7 +64,7 @@ pub use credentials::password_id;
 pub use damage::Prospect;
 pub use error::{Error, Result};
 pub use machine::{Commons, Machine};
-pub use names::{NAME_LIFETIME, NameSettings, Names};
+pub use names::{NAME_LIFETIME, NameAnswer, NameSettings, Names};
 pub use strikes::Strikes;
 pub use tenants::{Edition, Tenant, Tenants};
 

@@ -5,11 +5,15 @@
 //! cell, so no directory is ever asked (R12). A label that no cell has gets a *decoy*: the live node that
 //! wins a rendezvous hash, which is the same whoever is asked. It takes the same steps as a real answer.
 //!
+//! A split tenant's name leads to each of its leaders in turn, by how many sessions they have (`spread`).
+//!
 //! Each node gives its own address, and only while it can serve. Nothing here has to be right, since
 //! any node serves any tenant.
 
+mod spread;
+
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -21,13 +25,15 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rookery_auth::{hash, hex, sign};
 use rookery_layout::PartitionId;
+use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, Moment, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
+use self::spread::Endpoint;
 use crate::agent::Agent;
 use crate::cells::CellRequest;
 use crate::placement::REPLICAS;
-use crate::record::TenantRecord;
+use crate::record::{PartitionRecord, TenantRecord};
 use crate::{Error, Result, Tenant};
 
 /// How long a resolver may keep an answer, which is most of what a failover costs a new connection.
@@ -109,7 +115,25 @@ enum Role {
     },
 }
 
+/// What a node that can serve says of a split tenant.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Candidacies {
+    endpoint: Endpoint,
+    is_slow: bool,
+    /// For each partition that it was asked about.
+    roles: Vec<(PartitionId, Role)>,
+}
+
 /// One cell's answer for a label.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Endpoints {
+    /// Never empty.
+    all: Vec<Endpoint>,
+    /// For a decoy, its affinity to the label.
+    decoy: Option<[u8; 32]>,
+}
+
+/// The same with one address, which is all that format 4 has room for.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Resolution {
     address: IpAddr,
@@ -117,8 +141,28 @@ pub struct Resolution {
     decoy: Option<[u8; 32]>,
 }
 
+impl From<Resolution> for Endpoints {
+    fn from(Resolution { address, decoy }: Resolution) -> Endpoints {
+        Endpoints { all: vec![Endpoint { address, sessions: 0 }], decoy }
+    }
+}
+
+impl From<Endpoints> for Resolution {
+    fn from(Endpoints { all, decoy }: Endpoints) -> Resolution {
+        Resolution { address: all[0].address, decoy }
+    }
+}
+
+/// What a resolver is told.
+#[derive(Clone, Copy, Debug)]
+pub struct NameAnswer {
+    pub address: IpAddr,
+    /// Zero if the next connection should go elsewhere. A pool opens all of its own at once.
+    pub lifetime: Duration,
+}
+
 /// Locked during a lookup, so that all who want the same label share one.
-type CachedAnswer = Arc<tokio::sync::Mutex<Option<(Moment, Option<IpAddr>)>>>;
+type CachedAnswer = Arc<tokio::sync::Mutex<Option<(Moment, Vec<Endpoint>)>>>;
 
 pub struct Names {
     agent: Arc<Agent>,
@@ -134,7 +178,7 @@ struct Cache {
     foreign: BTreeMap<Label, CellId>,
     /// Of the nodes that answered when they were last asked.
     addresses: BTreeMap<NodeId, IpAddr>,
-    /// When this node was last offered as the answer for each home.
+    /// When this node was last offered as the answer for each partition.
     named_at: BTreeMap<PartitionId, Moment>,
     searches_paid_until: Moment,
 }
@@ -179,10 +223,27 @@ impl Names {
         let (cluster, me) = (&self.agent.cluster, self.agent.cluster.network().me());
         let is_withdrawn = self.is_withdrawn.load(Ordering::Relaxed);
         self.agent.mirror.tenant(database).filter(|_| !is_withdrawn).is_some_and(|record| {
-            let home = record.home();
-            record.serving().any(|partition| cluster.leader(partition.id).is_some())
-                || cluster.asks_itself_first(home.id) && home.holders().any(|node| node == me)
+            record.serving().any(|it| {
+                cluster.leader(it.id).is_some()
+                    || cluster.asks_itself_first(it.id) && it.holders().any(|node| node == me)
+            })
         })
+    }
+
+    /// Whether the database's name may lead to several nodes.
+    pub fn is_spread(&self, database: &str) -> bool {
+        self.agent.mirror.tenant(database).is_some_and(|record| self.spreads(&record))
+    }
+
+    fn spreads(&self, record: &TenantRecord) -> bool {
+        record.is_split() && self.agent.cluster.format() >= Format::FIVE
+    }
+
+    /// How many of a split database's sessions this node should now pass on to its other leaders.
+    pub async fn surplus(&self, database: &str) -> u32 {
+        let Some(record) = self.agent.mirror.tenant(database) else { return 0 };
+        let found = self.resolve_here(Label::of(&record)).await;
+        found.map_or(0, |found| spread::surplus(&found.all, self.settings.sql.ip()))
     }
 
     /// Whether the autopilot is taking leaders off this node.
@@ -200,14 +261,24 @@ impl Names {
     pub fn may_have_led_here(&self, tenant: &Tenant, server_name: Option<&str>) -> bool {
         let is_in_zone =
             |host: &str| host.split_once('.').is_some_and(|it| it.1 == self.settings.zone);
-        let named_at = self.cache.lock().named_at.get(&tenant.home).copied();
+        let record = self.agent.mirror.tenant(&tenant.name);
+        let partitions = record.iter().flat_map(|it| &it.partitions).map(|it| it.id);
+        let named_at = {
+            let cache = self.cache.lock();
+            partitions.chain([tenant.home]).filter_map(|it| cache.named_at.get(&it).copied()).max()
+        };
         let is_recent = |at| self.agent.cluster.env().now() - at < CLIENT_CACHE_MAX;
         server_name.is_none_or(is_in_zone)
             && named_at.is_some_and(|at| is_recent(at) || self.leads_here(&tenant.name))
     }
 
     /// `None` if this node cannot tell, and another name server should be asked.
-    pub async fn resolve(&self, label: &[u8]) -> Option<IpAddr> {
+    /// An address counts as given out only if it `is_wanted`, since clients ask for both families.
+    pub async fn resolve(
+        &self,
+        label: &[u8],
+        is_wanted: impl Fn(IpAddr) -> bool,
+    ) -> Option<NameAnswer> {
         if !self.can_serve() {
             return None;
         }
@@ -225,23 +296,42 @@ impl Names {
             (is_real || cache.admits_search(env.now()))
                 .then(|| cache.answers.entry(label).or_default().clone())
         };
-        let Some(cached) = cached else { return Some(self.remembered_decoy(label)) };
+        let Some(cached) = cached else {
+            return Some(NameAnswer {
+                address: self.remembered_decoy(label),
+                lifetime: NAME_LIFETIME,
+            });
+        };
         let mut cached = cached.lock().await;
-        if cached.is_none_or(|(at, _)| env.now() - at >= ANSWER_LIFETIME) {
+        if cached.as_ref().is_none_or(|(at, _)| env.now() - *at >= ANSWER_LIFETIME) {
             let found = if is_here {
                 self.resolve_here(label).await.ok()
             } else {
                 self.search(label).await
             };
-            *cached = Some((env.now(), found.map(|found| found.address)));
+            *cached = Some((env.now(), found.map(|found| found.all).unwrap_or_default()));
         }
-        cached.and_then(|(_, address)| address)
+        let (_, endpoints) = cached.as_mut()?;
+        if let [Endpoint { address, .. }] = endpoints[..] {
+            return Some(NameAnswer { address, lifetime: NAME_LIFETIME });
+        }
+        let chosen = spread::emptiest(endpoints, env.random_u64())?;
+        chosen.sessions += u32::from(is_wanted(chosen.address));
+        Some(NameAnswer { address: chosen.address, lifetime: Duration::ZERO })
     }
 
-    async fn search(&self, label: Label) -> Option<Resolution> {
-        let cell_rpc = CellRequest::Resolve(label);
+    async fn search(&self, label: Label) -> Option<Endpoints> {
         let ask = async |cell| {
-            (cell, self.agent.ask_cell::<Resolution>(cell, &cell_rpc, CELL_PATIENCE).await.ok())
+            let found = if self.agent.cluster.format() >= Format::FIVE {
+                self.agent.ask_cell(cell, &CellRequest::Endpoints(label), CELL_PATIENCE).await
+            } else {
+                let cell_rpc = CellRequest::Resolve(label);
+                self.agent
+                    .ask_cell::<Resolution>(cell, &cell_rpc, CELL_PATIENCE)
+                    .await
+                    .map(Endpoints::from)
+            };
+            (cell, found.ok())
         };
         let last_cell = self.cache.lock().foreign.get(&label).copied();
         if let Some(cell) = last_cell {
@@ -253,7 +343,7 @@ impl Names {
         let mut answers: FuturesUnordered<_> = self.agent.cells().into_iter().map(&ask).collect();
         let mut decoys = Vec::new();
         while let Some((cell, answer)) = answers.next().await {
-            if answer.is_some_and(|found| found.decoy.is_none()) {
+            if answer.as_ref().is_some_and(|found| found.decoy.is_none()) {
                 insert_bounded(&mut self.cache.lock().foreign, FOREIGN_LABELS_MAX, label, cell);
                 return answer;
             }
@@ -262,44 +352,129 @@ impl Names {
         decoys.into_iter().max_by_key(|found| found.decoy)
     }
 
-    pub(crate) async fn resolve_here(&self, label: Label) -> Result<Resolution> {
+    pub(crate) async fn resolve_here(&self, label: Label) -> Result<Endpoints> {
         self.check_serving()?;
         let Some(record) = self.agent.mirror.labelled(label) else {
-            return Ok(self.decoy(label).await);
+            return Ok(self.decoy(label).await.into());
         };
-        let (home, mates) = (record.home(), self.agent.mates());
-        let reachable = |id| mates.iter().chain(record.visitors()).find(|node| node.id == id);
-        let holders: Vec<NodeInfo> = home.holders().filter_map(reachable).cloned().collect();
-        let candidates = self.poll(&holders, Some(home.id)).await;
-        if candidates.len() * 2 <= home.replicas.len() && self.agent.is_in_minority() {
-            return Err(beyond_reach());
+        let all = if self.spreads(&record) {
+            self.find_leaders(&record).await?
+        } else {
+            Vec::from_iter(self.find_home(&record).await?)
+        };
+        if all.is_empty() {
+            return Ok(Resolution { decoy: None, ..self.decoy(label).await }.into());
         }
-        // Of equals this takes the first, as a gateway would.
-        let Some((node, best)) = candidates.into_iter().min_by_key(|it| Reverse(it.1.role)) else {
-            return Ok(Resolution { decoy: None, ..self.decoy(label).await });
+        Ok(Endpoints { all, decoy: None })
+    }
+
+    async fn find_home(&self, record: &TenantRecord) -> Result<Option<Endpoint>> {
+        let home = record.home();
+        let candidates = self.poll(&self.reachable(record, home.holders()), Some(home.id)).await;
+        self.check_reach(home, candidates.len())?;
+        let best = self.choose(home.id, candidates.iter().map(|(node, it)| (node, it.role, it)));
+        Ok(best.map(|it| Endpoint { address: it.address, sessions: 0 }))
+    }
+
+    /// One message to each node that holds any of its partitions.
+    async fn find_leaders(&self, record: &TenantRecord) -> Result<Vec<Endpoint>> {
+        let holders = BTreeSet::from_iter(record.serving().flat_map(PartitionRecord::holders));
+        let ask = async |node: NodeInfo| {
+            let held = record.serving().filter(|it| it.holders().any(|id| id == node.id));
+            let cell_rpc =
+                CellRequest::Candidacies(record.home().id, held.map(|it| it.id).collect());
+            let answer = self.agent.send_errand::<Candidacies>(&node, &cell_rpc, NODE_PATIENCE);
+            let answer = answer.await.ok()?;
+            Some((node.id, (node, answer)))
         };
-        if best.role == Role::Other {
-            let (agent, cell_rpc) = (self.agent.clone(), CellRequest::ExpectClients(home.id));
+        let answers = join_all(self.reachable(record, holders).into_iter().map(&ask)).await;
+        let answers = BTreeMap::from_iter(answers.into_iter().flatten());
+        let home = record.home();
+        self.check_reach(home, home.holders().filter(|it| answers.contains_key(it)).count())?;
+        let leaders = record.serving().filter_map(|partition| {
+            let candidates = partition.holders().filter_map(|id| {
+                let (node, answer) = answers.get(&id)?;
+                Some((node, answer.roles.iter().find(|it| it.0 == partition.id)?.1, id))
+            });
+            self.choose(partition.id, candidates)
+        });
+        let mut leaders = BTreeSet::from_iter(leaders);
+        let is_fit = |id: &NodeId| {
+            let is_draining =
+                self.agent.mirror.read().members.get(id).is_some_and(|it| it.draining);
+            !answers[id].1.is_slow && !is_draining
+        };
+        if leaders.iter().any(is_fit) {
+            leaders.retain(is_fit);
+        }
+        Ok(leaders.iter().map(|id| answers[id].1.endpoint).collect())
+    }
+
+    fn reachable(
+        &self,
+        record: &TenantRecord,
+        ids: impl IntoIterator<Item = NodeId>,
+    ) -> Vec<NodeInfo> {
+        let mates = self.agent.mates();
+        let find = |id| mates.iter().chain(record.visitors()).find(|node| node.id == id);
+        ids.into_iter().filter_map(find).cloned().collect()
+    }
+
+    fn check_reach(&self, home: &PartitionRecord, answered: usize) -> Result<()> {
+        let is_beyond = answered * 2 <= home.replicas.len() && self.agent.is_in_minority();
+        if is_beyond { Err(beyond_reach()) } else { Ok(()) }
+    }
+
+    /// The candidate that leads the partition, or that will once a client wakes it.
+    fn choose<'a, T>(
+        &self,
+        partition: PartitionId,
+        candidates: impl Iterator<Item = (&'a NodeInfo, Role, T)>,
+    ) -> Option<T> {
+        // Of equals this takes the first, as a gateway would.
+        let (node, role, best) = candidates.min_by_key(|it| Reverse(it.1))?;
+        if role == Role::Other {
+            let (agent, node) = (self.agent.clone(), node.clone());
             self.agent.cluster.env().spawn(async move {
+                let cell_rpc = CellRequest::ExpectClients(partition);
                 _ = agent.send_errand::<()>(&node, &cell_rpc, NODE_PATIENCE).await;
             });
         }
-        Ok(Resolution { address: best.address, decoy: None })
+        Some(best)
     }
 
     pub(crate) fn candidacy(&self, partition: Option<PartitionId>) -> Result<Candidacy> {
         self.check_serving()?;
+        let role = partition.map_or(Role::Other, |partition| self.offer(partition));
+        Ok(Candidacy { address: self.settings.sql.ip(), role })
+    }
+
+    pub(crate) fn candidacies(
+        &self,
+        home: PartitionId,
+        partitions: Vec<PartitionId>,
+    ) -> Result<Candidacies> {
+        self.check_serving()?;
+        let sessions = self.agent.connections.sessions_by_name(home);
+        Ok(Candidacies {
+            endpoint: Endpoint { address: self.settings.sql.ip(), sessions },
+            is_slow: self.is_slow(),
+            roles: partitions.into_iter().map(|it| (it, self.offer(it))).collect(),
+        })
+    }
+
+    fn offer(&self, partition: PartitionId) -> Role {
         let cluster = &self.agent.cluster;
-        let role = partition.map_or(Role::Other, |partition| match cluster.leader(partition) {
+        let role = match cluster.leader(partition) {
             Some(leader) => Role::Leader { term: leader.term() },
             None if self.agent.is_slow(cluster.network().me()) => Role::Slow,
             None if cluster.asks_itself_first(partition) => Role::AsksItselfFirst,
             None => Role::Other,
-        });
-        if let Some(partition) = partition.filter(|_| role != Role::Other) {
+        };
+        if role != Role::Other {
             self.note_named(partition);
         }
-        Ok(Candidacy { address: self.settings.sql.ip(), role })
+        role
     }
 
     /// The partition has no leader, and its name now leads here.

@@ -17,10 +17,14 @@ use crate::{Error, Result};
 pub const REPLICAS: usize = 3;
 /// So a node talks to four peers, and its leaders can be spread over as many.
 const COPYSETS_PER_NODE: usize = 2;
+/// A node with more takes no leader for the sake of evenness.
+const STRAIN_MAX: usize = (rookery_packer::FILL * 1000.0) as usize;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Fleet {
     nodes: BTreeMap<NodeId, Node>,
+    /// The next partition that is placed has a replica here.
+    start: Option<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -100,7 +104,7 @@ impl Fleet {
                 },
             )
         });
-        Fleet { nodes: nodes.collect() }
+        Fleet { nodes: nodes.collect(), start: None }
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = &Node> {
@@ -114,6 +118,14 @@ impl Fleet {
     /// Makes spare nodes the last resort. Otherwise they are the first, since they hold least.
     pub fn shun_spares(&mut self) {
         self.nodes_mut().filter(|node| node.is_spare).for_each(|node| node.load += usize::MAX / 2);
+    }
+
+    /// The same fleet, in which the next partition gets a node that has room, and `leads` fewest of its tenant's.
+    pub fn starting_with_fewest(&self, leads: impl Fn(NodeId) -> usize) -> Fleet {
+        let has_room = |node: &&Node| !node.is_full && node.strain < STRAIN_MAX;
+        let fit = self.nodes().filter(|it| it.is_open() && it.is_alive()).filter(has_room);
+        let start = fit.min_by_key(|it| (leads(it.id()), it.strain, it.load)).map(Node::id);
+        Fleet { start, ..self.clone() }
     }
 
     pub fn named(&self, name: &str) -> Result<&Node> {
@@ -143,7 +155,7 @@ impl Fleet {
     /// The voters of a new partition. The first is asked to lead, now and after any failure, so
     /// those that are alive come first, in an order that differs from one partition to the next.
     pub fn place(&self, partition: PartitionId, copysets: &[[NodeId; 3]]) -> Result<Vec<NodeId>> {
-        let mut voters = Vec::new();
+        let mut voters = Vec::from_iter(self.start);
         while voters.len() < REPLICAS
             && let Some(node) = self.best(&voters, |_| true)
         {

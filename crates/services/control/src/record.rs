@@ -92,7 +92,7 @@ pub enum BackupJob {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartitionRecord {
     pub id: PartitionId,
-    /// The voters, as of its last finished move.
+    /// The voters, as of its last finished move. In a split tenant, the first is meant to lead.
     pub replicas: Vec<NodeId>,
     /// Written before the move starts, so that whoever leads the directory next can finish it.
     pub moving: Option<Box<Move>>,
@@ -129,6 +129,10 @@ impl TenantRecord {
 
     pub fn serving(&self) -> impl Iterator<Item = &PartitionRecord> {
         self.partitions.iter().filter(|partition| partition.retired_at.is_none())
+    }
+
+    pub fn is_split(&self) -> bool {
+        self.serving().nth(1).is_some()
     }
 
     pub fn retired(&self) -> impl Iterator<Item = PartitionId> {
@@ -240,6 +244,10 @@ impl TenantRecord {
 }
 
 impl PartitionRecord {
+    pub fn put_first(&mut self, leader: NodeId) {
+        self.replicas.sort_by_key(|&node| node != leader);
+    }
+
     /// The voters that it will have.
     pub fn destined(&self) -> &[NodeId] {
         self.moving.as_ref().map_or(&self.replicas, |moving| &moving.voters)

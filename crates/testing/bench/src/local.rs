@@ -246,12 +246,16 @@ impl Api {
         Api { resolver: (!servers.is_empty()).then(|| Arc::new(Resolver::new(servers))), ..self }
     }
 
+    pub fn resolving(&self, database: Database) -> Database {
+        database.resolved_by(self.resolver.clone())
+    }
+
     pub fn resolver(&self) -> Option<&Resolver> {
         self.resolver.as_deref()
     }
 
     fn database(&self, url: &str) -> Result<Database> {
-        Ok(url.parse::<Database>()?.resolved_by(self.resolver.clone()))
+        Ok(self.resolving(url.parse()?))
     }
 
     pub fn create(&self, name: &str, size_bytes: u64, tps: u32) -> Result<Database> {

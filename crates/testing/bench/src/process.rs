@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use procfs::process::{Process, Stat, all_processes};
 
+use crate::database::Database;
 use crate::local::{LocalCluster, Program};
 
 pub fn pinned(cores: &str, program: &Path) -> Command {
@@ -36,6 +37,13 @@ pub struct Servers {
 }
 
 impl Servers {
+    /// Has the database's host looked up at the local cluster's name servers, if it has any.
+    pub async fn name(&self, database: Database) -> Result<Database> {
+        let Some(dir) = self.dir.clone() else { return Ok(database) };
+        let status = LocalCluster { dir, rookery: self.rookery.clone() }.status().await?;
+        Ok(status.api().resolving(database))
+    }
+
     pub async fn find(&self) -> Result<Processes> {
         match self.dir.clone() {
             Some(dir) => {

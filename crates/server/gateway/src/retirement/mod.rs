@@ -8,6 +8,7 @@
 //! RETIRE-2. Never a session that has state which a new one would lack.
 //! RETIRE-3. Only a session that came by the name, once caches have forgotten the old answer (`pool`).
 //! RETIRE-4. One connection of a pool at a time.
+//! RETIRE-5. At a leader of a split tenant, only what it has beyond its share, and ever less often if they come back.
 //!
 //! A node that is cut off from a tenant can do nothing for its sessions, so it keeps only RETIRE-1 and
 //! ends all that came by the name.
@@ -146,7 +147,7 @@ impl Session {
             && !self.remote.is_begun()
             && self.client.ahead().all(|(tag, _)| tag == b'S');
         let is_due = retirement.habits.is_pools_check(class, text) && is_alone;
-        if is_due && self.takes_turn(Way::AtCheck) { Err(retired()) } else { Ok(()) }
+        if is_due && self.takes_turn(Way::AtCheck) { Err(self.retired()) } else { Ok(()) }
     }
 
     /// What ReadyForQuery is to say.
@@ -180,7 +181,7 @@ impl Session {
             && self.client.is_silent()
             && (has_committed && self.takes_turn(Way::AfterCommit)
                 || self.takes_turn(Way::AfterTransaction));
-        if is_retired { Err(retired()) } else { Ok(()) }
+        if is_retired { Err(self.retired()) } else { Ok(()) }
     }
 
     /// Call it while waiting for the client, which has sent nothing.
@@ -195,7 +196,7 @@ impl Session {
         }
         let is_idle = pool.is_misplaced() && self.gateway.env.now() - *since >= IDLE_MIN;
         let is_retired = is_idle && self.client.is_silent() && self.takes_turn(Way::WhenIdle);
-        if is_retired { Err(retired()) } else { Ok(()) }
+        if is_retired { Err(self.retired()) } else { Ok(()) }
     }
 
     /// Tells the autopilot where connections are, and whether they would follow a leader.
@@ -246,11 +247,14 @@ impl Session {
                 .as_ref()
                 .is_some_and(|setup| !setup.is_like(self.settings.lasting()))
     }
-}
 
-fn retired() -> Error {
-    let message = "terminating connection because its database is now led by another node";
-    Error::new(SqlState::ADMIN_SHUTDOWN, message)
-        .with_detail("No transaction was open.")
-        .with_hint(format!("Connect again, or set {RETIRE_CONNECTION} to off."))
+    fn retired(&self) -> Error {
+        let cause = match self.retirement.as_ref().is_some_and(|it| it.pool.is_crowded()) {
+            true => "its database's other nodes have fewer",
+            false => "its database is now led by another node",
+        };
+        Error::new(SqlState::ADMIN_SHUTDOWN, format!("terminating connection because {cause}"))
+            .with_detail("No transaction was open.")
+            .with_hint(format!("Connect again, or set {RETIRE_CONNECTION} to off."))
+    }
 }

@@ -22,6 +22,10 @@ const STALE_ANSWERS_MAX: Duration = NAME_LIFETIME.saturating_add(Duration::from_
 const TURNOVER: Duration = Duration::from_secs(3);
 /// A session that is younger may belong to a client that connects for each request.
 const LIFETIME_MIN: Duration = Duration::from_secs(5);
+/// How often a node compares its sessions of a busy split tenant with those of the other leaders.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(2);
+/// A pool whose surplus comes straight back is left alone twice as long each time, up to this long.
+const RETURN_PAUSE_MAX: Duration = Duration::from_secs(600);
 
 pub struct Pools {
     env: SharedEnv,
@@ -29,13 +33,23 @@ pub struct Pools {
     connections: Arc<Connections>,
     /// By home. Each has a session, so there are no more of them than of those.
     all: Mutex<BTreeMap<(PartitionId, IpAddr), Arc<Pool>>>,
+    /// By home, for the split tenants that were compared within the last interval.
+    surpluses: Mutex<BTreeMap<PartitionId, Surplus>>,
+}
+
+struct Surplus {
+    compared_at: Moment,
+    /// How many more may be retired, of all its pools together.
+    sessions: u32,
 }
 
 #[derive(Default)]
 struct Pool {
     database: String,
-    /// The name leads elsewhere. It is all that a session reads while that is not so.
+    /// The name leads elsewhere. This and the next are all that a session reads while neither is so.
     is_misplaced: AtomicBool,
+    /// The name leads here too, but this node has more than its share of the tenant's sessions.
+    is_crowded: AtomicBool,
     is_cut_off: AtomicBool,
     /// The node is slow, and the ways that pools absorb have had their time.
     is_urgent: AtomicBool,
@@ -54,6 +68,26 @@ struct State {
     sessions: BTreeMap<i32, Arc<Signal>>,
     misplaced_at: Moment,
     next_turn: Moment,
+    /// When a session was last retired as surplus, if none has arrived since.
+    shed_at: Option<Moment>,
+    /// When one last came straight back, and for how long that stops the shedding.
+    returned: (Moment, Duration),
+}
+
+impl State {
+    fn note_arrival(&mut self, now: Moment) {
+        // If the pool is misplaced, this shows that its client still has the old answer.
+        self.next_turn = now + STALE_ANSWERS_MAX;
+        if self.shed_at.take().is_some_and(|at| now - at < LIFETIME_MIN) {
+            let (at, pause) = self.returned;
+            let pause = if now - at < 2 * RETURN_PAUSE_MAX { 2 * pause } else { Duration::ZERO };
+            self.returned = (now, pause.clamp(STALE_ANSWERS_MAX, RETURN_PAUSE_MAX));
+        }
+    }
+
+    fn may_shed(&self, now: Moment) -> bool {
+        now >= self.next_turn.max(self.returned.0 + self.returned.1)
+    }
 }
 
 /// A session's place in its pool, until it is dropped.
@@ -67,7 +101,8 @@ pub struct Membership {
 
 impl Pools {
     pub fn start(env: SharedEnv, names: Arc<Names>, connections: Arc<Connections>) -> Arc<Pools> {
-        let pools = Arc::new(Pools { env: env.clone(), names, connections, all: Mutex::default() });
+        let (all, surpluses) = Default::default();
+        let pools = Arc::new(Pools { env: env.clone(), names, connections, all, surpluses });
         env.spawn(pools.clone().keep_reviewing());
         pools
     }
@@ -92,8 +127,8 @@ impl Pools {
         state.sessions.insert(pid, signal);
         pool.sessions_peak.fetch_max(state.sessions.len() as u32, Relaxed);
         let joined_at = self.env.now();
-        // If the pool is misplaced, this shows that its client still has the old answer.
-        state.next_turn = joined_at + STALE_ANSWERS_MAX;
+        state.note_arrival(joined_at);
+        self.connections.count_arrival(tenant.home);
         Some(Membership { pools: self.clone(), pool: pool.clone(), key, pid, joined_at })
     }
 
@@ -108,20 +143,25 @@ impl Pools {
     async fn keep_reviewing(self: Arc<Self>) {
         loop {
             self.env.sleep(REVIEW_INTERVAL).await;
+            let now = self.env.now();
+            self.surpluses.lock().retain(|_, it| now - it.compared_at < COMPARISON_INTERVAL);
             let pools = Vec::from_iter(self.all.lock().iter().map(|(key, it)| (key.0, it.clone())));
             pools.iter().for_each(|(home, pool)| self.review(*home, pool));
         }
     }
 
-    fn review(&self, home: PartitionId, pool: &Pool) {
+    fn review(self: &Arc<Self>, home: PartitionId, pool: &Pool) {
         let [transactions, pinned] =
             [&pool.transactions, &pool.transactions_pinned].map(|it| it.swap(0, Relaxed));
         self.connections.add(home, Entered { transactions, pinned });
         let is_cut_off = self.names.is_cut_off_from(&pool.database);
         pool.is_cut_off.store(is_cut_off, Relaxed);
         if !is_cut_off && self.names.leads_here(&pool.database) {
-            return pool.is_misplaced.store(false, Relaxed);
+            pool.is_misplaced.store(false, Relaxed);
+            pool.is_urgent.store(false, Relaxed);
+            return self.review_share(home, pool, transactions > 0);
         }
+        pool.is_crowded.store(false, Relaxed);
         let (mut state, now) = (pool.state.lock(), self.env.now());
         if !pool.is_misplaced.swap(true, Relaxed) {
             (state.misplaced_at, state.next_turn) = (now, now + STALE_ANSWERS_MAX);
@@ -132,11 +172,40 @@ impl Pools {
             state.sessions.values().for_each(|signal| signal.wake());
         }
     }
+
+    /// An idle tenant is not compared, and so sends no message (R8).
+    fn review_share(self: &Arc<Self>, home: PartitionId, pool: &Pool, is_busy: bool) {
+        let now = self.env.now();
+        let surplus = self.surpluses.lock().get(&home).map(|it| it.sessions);
+        if surplus.is_none() && is_busy && self.names.is_spread(&pool.database) {
+            self.surpluses.lock().insert(home, Surplus { compared_at: now, sessions: 0 });
+            let (pools, database) = (self.clone(), pool.database.clone());
+            self.env.spawn(async move {
+                let sessions = pools.names.surplus(&database).await;
+                pools.surpluses.lock().entry(home).and_modify(|it| it.sessions = sessions);
+            });
+        }
+        let is_crowded = surplus > Some(0) && pool.state.lock().may_shed(now);
+        pool.is_crowded.store(is_crowded, Relaxed);
+        if is_crowded {
+            pool.state.lock().sessions.values().for_each(|signal| signal.wake());
+        }
+    }
+
+    fn take_surplus(&self, home: PartitionId) -> bool {
+        let mut surpluses = self.surpluses.lock();
+        surpluses.get_mut(&home).filter(|it| it.sessions > 0).map(|it| it.sessions -= 1).is_some()
+    }
 }
 
 impl Membership {
+    /// Whether a session of this pool would be better off at another node.
     pub fn is_misplaced(&self) -> bool {
-        self.pool.is_misplaced.load(Relaxed)
+        self.pool.is_misplaced.load(Relaxed) || self.is_crowded()
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.pool.is_crowded.load(Relaxed)
     }
 
     pub fn is_cut_off(&self) -> bool {
@@ -166,7 +235,13 @@ impl Membership {
     /// Says whether this session may be the next to go, and if so makes the others wait.
     pub fn take_turn(&self) -> bool {
         let (mut state, now) = (self.pool.state.lock(), self.pools.env.now());
-        let is_due = self.is_misplaced() && now >= state.next_turn;
+        let is_due = if self.pool.is_misplaced.load(Relaxed) {
+            now >= state.next_turn
+        } else {
+            let is_surplus = state.may_shed(now) && self.pools.take_surplus(self.key.0);
+            state.shed_at = is_surplus.then_some(now).or(state.shed_at);
+            is_surplus
+        };
         if is_due {
             state.next_turn = now + TURNOVER / self.pool.sessions_peak.load(Relaxed);
         }
@@ -178,6 +253,7 @@ impl Drop for Membership {
     fn drop(&mut self) {
         let (mut all, mut state) = (self.pools.all.lock(), self.pool.state.lock());
         state.sessions.remove(&self.pid);
+        self.pools.connections.count_departure(self.key.0);
         let lifetime = self.pools.env.now() - self.joined_at;
         self.pool.lifetime_seconds.fetch_max(lifetime.as_secs() as u32, Relaxed);
         if state.sessions.is_empty() {

@@ -93,6 +93,7 @@ impl Zone {
             return ResponseCode::ServFail;
         }
         let depth = name.iter().len() - self.origin.iter().len();
+        let mut ttl_seconds = TTL_SECONDS;
         let data = match (depth, kind) {
             (0, RecordType::SOA) => vec![self.soa.data.clone()],
             (0, RecordType::NS) => {
@@ -100,13 +101,16 @@ impl Zone {
             }
             (0 | 1, RecordType::A | RecordType::AAAA | RecordType::ANY) => {
                 let label = name.iter().take(depth).next().unwrap_or_default();
-                let data = match self.names.resolve(label).await {
-                    Some(IpAddr::V4(address)) => RData::A(address.into()),
-                    Some(IpAddr::V6(address)) => RData::AAAA(address.into()),
-                    None => return ResponseCode::ServFail,
+                let data = |address| match address {
+                    IpAddr::V4(address) => RData::A(address.into()),
+                    IpAddr::V6(address) => RData::AAAA(address.into()),
                 };
-                let is_wanted = kind == RecordType::ANY || kind == data.record_type();
-                Vec::from_iter(is_wanted.then_some(data))
+                let is_wanted = |it| kind == RecordType::ANY || kind == data(it).record_type();
+                let Some(answer) = self.names.resolve(label, is_wanted).await else {
+                    return ResponseCode::ServFail;
+                };
+                ttl_seconds = answer.lifetime.as_secs() as u32;
+                Vec::from_iter(is_wanted(answer.address).then(|| data(answer.address)))
             }
             _ => Vec::new(),
         };
@@ -115,7 +119,7 @@ impl Zone {
             reply.add_authority(self.soa.clone());
         }
         // The name is given back in the case in which it was asked, which some resolvers check.
-        let record = |data| Record::from_rdata(name.clone(), TTL_SECONDS, data);
+        let record = |data| Record::from_rdata(name.clone(), ttl_seconds, data);
         reply.add_answers(data.into_iter().map(record));
         if depth > 1 { ResponseCode::NXDomain } else { ResponseCode::NoError }
     }

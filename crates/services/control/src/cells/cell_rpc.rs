@@ -17,7 +17,7 @@ use crate::agent::Agent;
 use crate::api::AuditQuery;
 use crate::directory::{self, reply};
 use crate::http::ForwardedHttp;
-use crate::names::Label;
+use crate::names::{Label, Resolution};
 use crate::orders::Call;
 use crate::strays::Lists;
 use crate::{Control, Error, Result, Scope};
@@ -78,6 +78,10 @@ pub enum CellRequest {
     Alerts,
     /// `SetAsideFiles`: what the cell's nodes have set aside. From format 5 on.
     SetAside,
+    /// `Endpoints`: all the nodes that this label leads to. From format 5 on, like the next.
+    Endpoints(Label),
+    /// `Candidacies`: this very node's sessions of the tenant with that home, and whether it leads those partitions.
+    Candidacies(PartitionId, Vec<PartitionId>),
 }
 
 pub struct Runner(Arc<Control>);
@@ -114,6 +118,13 @@ impl Service for Runner {
             Ok(CellRequest::Trace(strays)) => reply(Ok(agent.trace_here(strays).await)),
             Ok(CellRequest::Claims(partitions)) => reply(agent.claims_here(partitions).await),
             Ok(CellRequest::Resolve(label)) => {
+                let found = Box::pin(async { control.names()?.resolve_here(label).await }).await;
+                reply(found.map(Resolution::from))
+            }
+            Ok(CellRequest::Candidacies(home, ids)) => {
+                reply(control.names().and_then(|it| it.candidacies(home, ids)))
+            }
+            Ok(CellRequest::Endpoints(label)) => {
                 reply(Box::pin(async { control.names()?.resolve_here(label).await }).await)
             }
             Ok(CellRequest::Candidacy(id)) => {

@@ -287,6 +287,7 @@ impl DirectoryLeader {
         };
         let mut rows = Rows::locking(&self.leader).await?;
         let Some(mut record) = rows.tenant(&name).await? else { return Ok(()) };
+        let lead = wanted.lead.filter(|_| record.is_split());
         let Some(partition) = record.partition_mut(id).filter(|now| now.moving == planned.moving)
         else {
             return Ok(());
@@ -295,6 +296,7 @@ impl DirectoryLeader {
             partition.steer(Move { voters, lead: None });
         } else {
             (partition.replicas, partition.moving) = (wanted.voters, None);
+            lead.into_iter().for_each(|lead| partition.put_first(lead));
             partition.abandoned.clear();
             record.moves_done += 1;
         }

@@ -60,6 +60,11 @@ impl DirectoryLeader {
         let members = rows.members(SHARED).await?;
         let (first_born, mut reservations) = (record.partitions.len(), Vec::new());
         let mut division = self.divide(&record, count);
+        if !record.is_split()
+            && let Some(leader) = self.directory.census.lock().leader(record.home().id)
+        {
+            record.partitions[0].put_first(leader);
+        }
         while scheme.partitions.len() < count {
             let mut fleet = self.fleet(members.clone());
             self.weigh_for(&division, &mut fleet);
@@ -105,8 +110,8 @@ impl DirectoryLeader {
         };
         let serving = siblings.iter().filter(|it| it.retired_at.is_none());
         let (leaders, linked) = (Vec::from_iter(serving.map(leader)), self.agent().linked());
-        let mut birth = self.conceive(rows, fleet).await?;
         let leads = |node| leaders.iter().filter(|&&it| it == node).count();
+        let mut birth = self.conceive(rows, &fleet.starting_with_fewest(leads)).await?;
         let strain = |node| fleet.nodes().find(|it| it.id() == node).map(|it| it.strain);
         birth.0.replicas.sort_by_key(|&node| (!linked.contains(&node), leads(node), strain(node)));
         Ok(birth)

@@ -131,6 +131,7 @@ pub async fn run(options: Options) -> Result<Report> {
             None
         }
         Options::Run { url, load, isolation, batched, skip_conditions, servers } => {
+            let url = servers.name(url).await?;
             let manner = Manner { isolation, is_batched: batched, ..Manner::USUAL };
             let ledger = Arc::new(Ledger::open(&url).await?);
             let terminals = (0..load.clients)

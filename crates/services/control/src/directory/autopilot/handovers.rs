@@ -13,12 +13,14 @@ use rookery_layout::PartitionId;
 use rookery_packer::{
     self as packer, Condition, FILL, Handover, Host, Led, Mobility, Motive, Phase,
 };
+use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
 
+use super::Census;
 use super::packing::{CROSSING_MIN, seats};
 use crate::Result;
 use crate::directory::DirectoryLeader;
-use crate::record::TenantRecord;
+use crate::record::{PartitionRecord, TenantRecord};
 
 /// Between one balancing and the next, so that connections have followed and that has been measured.
 const BALANCING_PAUSE: Duration = Duration::from_secs(15);
@@ -54,6 +56,19 @@ impl Handovers {
     pub(super) fn lately_balanced(&self, now: Moment) -> BTreeSet<PartitionId> {
         self.partitions.iter().filter(|(_, it)| now - it.at < REST).map(|(&id, _)| id).collect()
     }
+}
+
+/// Whether elections have left a split tenant's leaders less evenly spread than they were placed.
+/// Every order rewrites that placement, so to restore it undoes neither the packer's nor an operator's.
+fn is_bunched(census: &Census, record: &TenantRecord) -> bool {
+    let pairs = |leader: &dyn Fn(&PartitionRecord) -> Option<NodeId>| {
+        let mut leaders = Vec::from_iter(record.serving().filter_map(leader));
+        leaders.sort_unstable();
+        leaders.chunk_by(PartialEq::eq).map(|it| it.len() * (it.len() - 1)).sum::<usize>()
+    };
+    record.is_split()
+        && pairs(&|it| seats(census, it).first().copied())
+            > pairs(&|it| it.destined().first().copied())
 }
 
 impl DirectoryLeader {
@@ -140,14 +155,21 @@ impl DirectoryLeader {
     fn partitions_in_use(&self, now: Moment) -> (Vec<Led>, Vec<Owner>) {
         let (tenants, wall) = (self.agent().mirror.tenants(), self.cluster().env().wall_clock());
         let (census, monitor) = (self.directory.census.lock(), self.monitor());
-        let each = tenants.iter().flat_map(|record| record.serving().map(move |it| (record, it)));
-        let in_use = each.filter_map(|(record, partition)| {
+        // An earlier release does not record which leader an operator has chosen.
+        let knows_intent = self.cluster().format() >= Format::FIVE;
+        let each = tenants.iter().flat_map(|record| {
+            let is_bunched = knows_intent && is_bunched(&census, record);
+            record.serving().map(move |it| (record, it, is_bunched))
+        });
+        let in_use = each.filter_map(|(record, partition, is_bunched)| {
             let (id, profile) = (partition.id, census.profile(partition.id)?);
             let leader = census.leader(id).filter(|_| profile.was_used_lately(census.now()))?;
             let is_in_use = profile.is_in_use(census.now());
             let handed = monitor.handovers.partitions.get(&id);
             let is_handed_within = |time| handed.is_some_and(|it| now - it.at < time);
             let displaced_from = handed.and_then(|it| it.displaced_from).filter(|_| is_in_use);
+            let intended = partition.replicas.first().filter(|&&it| is_bunched && it != leader);
+            let displaced_from = displaced_from.or(intended.copied().filter(|_| is_in_use));
             let is_busy = partition.moving.is_some()
                 || record.migration.is_some()
                 || record.splitting

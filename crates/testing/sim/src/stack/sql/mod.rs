@@ -50,6 +50,8 @@ mod sizing;
 #[cfg(test)]
 mod slow_nodes;
 #[cfg(test)]
+mod spreading;
+#[cfg(test)]
 mod stalls;
 mod steps;
 #[cfg(test)]

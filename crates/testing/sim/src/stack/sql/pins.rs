@@ -50,8 +50,9 @@ impl Story {
         let credentials = stack.listing.credentials(tenant);
         let [Host::Tcp(host)] = credentials.get_hosts() else { panic!("a URL has one host") };
         let label = host.split_once('.').unwrap().0.as_bytes().to_vec();
-        let resolve =
-            stack.control(fleet, |it| async move { it.names.as_ref()?.resolve(&label).await });
+        let resolve = stack.control(fleet, |it| async move {
+            Some(it.names.as_ref()?.resolve(&label, |_| true).await?.address)
+        });
         let Some(Some(IpAddr::V4(address))) = resolve.await else {
             panic!("{host} has no address")
         };

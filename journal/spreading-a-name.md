@@ -1,0 +1,1 @@
+# Spreading a split tenant's name

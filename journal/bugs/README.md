@@ -278,3 +278,5 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [`db move --wait` said that a node was lost when it had been drained](move-said-that-a-drained-node-was-lost.md)
 - [A node said that a database had been dropped, though its cell was back](returned-database-stayed-dropped.md)
 - [A write that was sent again got 40003, though it had never begun to commit](resent-write-met-a-second-dead-node.md)
+- [A descending index defeated the cut](descending-index-defeated-the-cut.md)
+- [A table that every transaction wrote was copied everywhere](trace-dropped-a-write-after-many-reads.md)

@@ -239,18 +239,23 @@ impl Plan {
     fn placement(&self, schema: &Schema, at: usize, index: &Index) -> Placement {
         let (table, seat) = (&schema.tables[at], &self.seats[at].0);
         let with_row = || Placement::WithRow { table: table.rows().id };
-        if let Seat::By { columns, map } = seat
-            && let Some(family) = columns.iter().map(|&it| index.position(it)).collect()
-            && self.lodgings.get(&index.id).is_none_or(|it| *it == Lodging::WithRow)
+        let by_own_key = || {
+            let Seat::By { columns, map } = seat else { return None };
+            let family = columns.iter().map(|&it| index.position(it)).collect::<Option<_>>()?;
+            Some(by_key(table, index, family, *map))
+        };
+        if self.lodgings.get(&index.id).is_none_or(|it| *it == Lodging::WithRow)
+            && let Some(placement) = by_own_key()
         {
-            return by_key(table, index, family, *map);
+            return placement;
         }
         match (seat, self.lodgings.get(&index.id)) {
             (Seat::Copied, _) => Placement::Copied,
             (_, Some(Lodging::Global)) => by_key(table, index, vec![0], PLAIN_MAP),
-            (_, Some(Lodging::WithParent(link))) => {
-                self.like_parent(schema, table, index, link).unwrap_or_else(with_row)
-            }
+            (_, Some(Lodging::WithParent(link))) => self
+                .like_parent(schema, table, index, link)
+                .or_else(by_own_key)
+                .unwrap_or_else(with_row),
             (_, Some(Lodging::WithRow)) => with_row(),
             (Seat::By { columns, map }, None) => {
                 let columns = columns.iter().map(|&it| table.key_column(it, Order::ASCENDING));
@@ -277,18 +282,20 @@ impl Plan {
         link: &Link,
     ) -> Option<Placement> {
         let parents = schema.tables[link.parent].rows();
-        let start = link.columns.iter().zip(&parents.parts).map(|(&own, part)| (own, part.1));
-        if !index.parts.starts_with(&start.collect::<Vec<_>>()) {
+        if !starts_with(index, link) {
             return None;
         }
+        // A family is the same in either direction, but a parent is looked up by the key's own bytes.
         let under = |parent, parts: usize| {
+            let mut both = index.parts.iter().zip(&parents.parts).take(parts);
+            both.all(|(own, theirs)| own.1 == theirs.1).then_some(())?;
             let fields = index.parts[..parts].iter().map(|&part| table.field(part)).collect();
-            Placement::UnderParent { parent, fields, table: table.rows().id }
+            Some(Placement::UnderParent { parent, fields, table: table.rows().id })
         };
         match self.placement(schema, link.parent, parents) {
             Placement::ByKey { family, map, .. } => Some(by_key(table, index, family, map)),
-            Placement::UnderParent { parent, fields, .. } => Some(under(parent, fields.len())),
-            placement => placement.floats().then(|| under(parents.id, parents.parts.len())),
+            Placement::UnderParent { parent, fields, .. } => under(parent, fields.len()),
+            placement => placement.floats().then(|| under(parents.id, parents.parts.len()))?,
         }
     }
 }
@@ -298,15 +305,17 @@ fn by_key(table: &Table, index: &Index, family: Vec<usize>, map: usize) -> Place
     Placement::ByKey { fields: parts.iter().map(|&part| table.field(part)).collect(), family, map }
 }
 
+fn starts_with(index: &Index, link: &Link) -> bool {
+    index.parts.iter().map(|it| &it.0).take(link.columns.len()).eq(&link.columns)
+}
+
 /// The links whose columns an index starts with, the strongest first.
 fn leading_links<'k>(
     kin: &'k ColumnClasses,
     table: usize,
     index: &Index,
 ) -> impl Iterator<Item = &'k Link> {
-    let leads =
-        |link: &Link| index.parts.iter().map(|it| &it.0).take(link.columns.len()).eq(&link.columns);
-    let mut links: Vec<_> = kin.parents(table).filter(|it| leads(it.0)).collect();
+    let mut links: Vec<_> = kin.parents(table).filter(|it| starts_with(index, it.0)).collect();
     links.sort_by_key(|(_, bond)| Reverse((bond.declared, bond.strength())));
     links.into_iter().map(|it| it.0)
 }

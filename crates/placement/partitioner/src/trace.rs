@@ -12,8 +12,9 @@ use serde_bytes::{ByteBuf, Bytes};
 
 use crate::schema::Schema;
 
-/// More of one index, or of one transaction, would say little that is new.
-const TOUCHES_PER_INDEX_MAX: usize = 48;
+/// More of one act on one index, or of one transaction, would say little that is new. The first
+/// of each act on each index is always kept: a table that is written must not seem to be only read.
+const TOUCHES_PER_KIND_MAX: usize = 48;
 const TOUCHES_MAX: usize = 384;
 /// A transaction that makes more calls is a bulk job, which no layout should be bent for.
 const CALLS_MAX: usize = 2048;
@@ -80,7 +81,7 @@ pub struct Recording {
     pub statement: StatementId,
     calls: usize,
     /// A hash of each touch, so that it is recorded once.
-    seen: Vec<(IndexId, u32)>,
+    seen: Vec<((IndexId, Act), u32)>,
     touches: Vec<u8>,
     cells: Vec<u8>,
     /// Hashes of the keys that it has drawn from sequences or by chance.
@@ -164,12 +165,13 @@ impl Recording {
     fn admit(&mut self, lens: &Lens, act: Act, index: IndexId, key: &[u8]) -> Option<ColumnSet> {
         let wanted = *lens.0.get(&index)?;
         self.calls += 1;
-        if self.seen.len() >= TOUCHES_MAX || self.is_bulk() {
+        if self.is_bulk() {
             return None;
         }
-        let mark = (index, FxBuildHasher.hash_one((act, key)) as u32);
-        let of_index = self.seen.iter().filter(|seen| seen.0 == index).count();
-        if of_index >= TOUCHES_PER_INDEX_MAX || self.seen.contains(&mark) {
+        let mark = ((index, act), FxBuildHasher.hash_one(key) as u32);
+        let alike = self.seen.iter().filter(|seen| seen.0 == mark.0).count();
+        let alike_max = if self.seen.len() < TOUCHES_MAX { TOUCHES_PER_KIND_MAX } else { 1 };
+        if alike >= alike_max || self.seen.contains(&mark) {
             return None;
         }
         self.seen.push(mark);

@@ -8,6 +8,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rookery_layout::{Destination, PartitionId, Placement};
 use rookery_partitioner::{Answer, Cut, Figures};
+use rookery_value::key::Order;
 
 use stage::{Stage, key};
 
@@ -353,5 +354,46 @@ fn circular_keyless_and_huge_work_is_survived() {
     for partitions in [2, 128] {
         let cut = it.cut(partitions);
         assert!(!cut.scheme.placements.values().any(|it| *it == Placement::Copied));
+    }
+}
+
+#[test]
+fn an_index_on_a_foreign_key_is_searched_at_one_partition_in_either_direction() {
+    for descending in [false, true] {
+        let (mut it, order) = (Stage::new(), Order { descending, ..Order::ASCENDING });
+        let customer = it.table("customer", "id", 1, 500);
+        let purchase = it.table("purchase", "id customer", 1, 2000);
+        it.link(purchase, &[1], customer);
+        let index = it.add_index(purchase, 1, order);
+        for _ in 0..4000 {
+            let id = it.dice.random_range(1000..3000);
+            it.update(customer, &[id % 500]);
+            it.search(index, id % 500, order);
+            it.update(purchase, &[id, id % 500]);
+            it.commit();
+        }
+        let cut = it.cut(3);
+        assert!(matches!(cut.scheme.placement(index), Placement::ByKey { .. }), "{order:?}");
+        assert!(predicted(&cut).cross_partition_share < 0.02);
+    }
+}
+
+#[test]
+fn a_write_is_seen_however_many_reads_came_before_it() {
+    for other_tables in [0, 9] {
+        let mut it = Stage::new();
+        let customer = it.table("customer", "id", 1, 1000);
+        let read =
+            Vec::from_iter((0..=other_tables).map(|n| it.table(&format!("t{n}"), "id", 1, 1000)));
+        for _ in 0..300 {
+            let [who, first] = [0, 5000].map(|least| least + it.dice.random_range(0..950));
+            it.update(customer, &[who]);
+            for &table in &read {
+                (first..first + 50).for_each(|id| it.read(table, &[id]));
+            }
+            it.update(read[0], &[first]);
+            it.commit();
+        }
+        assert_ne!(*it.cut(3).scheme.placement(it.index(read[0])), Placement::Copied);
     }
 }

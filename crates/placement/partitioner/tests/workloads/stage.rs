@@ -71,6 +71,21 @@ impl Stage {
         self.schema.tables[child].links.push(Link { columns: columns.to_vec(), parent });
     }
 
+    /// A secondary index on one column.
+    pub fn add_index(&mut self, table: usize, column: usize, order: Order) -> IndexId {
+        let id = IndexId(self.index(table).0 + 1000);
+        let size = self.schema.tables[table].rows().size;
+        self.schema.tables[table].indexes.push(Index { id, parts: vec![(column, order)], size });
+        self.lens = Lens::new(&self.schema);
+        id
+    }
+
+    pub fn search(&mut self, index: IndexId, value: i64, order: Order) {
+        let mut prefix = Vec::new();
+        key::encode(&Value::Int(value), order, &mut prefix);
+        self.recording.scan(&self.lens, index, &KeyRange::prefixed(&prefix));
+    }
+
     pub fn index(&self, table: usize) -> IndexId {
         self.schema.tables[table].rows().id
     }

@@ -120,6 +120,10 @@ impl Control {
         let joining = cells::Joining::new(&cluster, &local_state, settings.cell_nodes)?;
         let (machine, has_names) = (settings.machine.clone(), settings.names.is_some());
         let mirror = Mirror::start(cluster.clone(), local_state.clone(), machine, has_names)?;
+        let weak = Arc::downgrade(&mirror);
+        cluster.set_default_hints(move |id| {
+            weak.upgrade().map(|it| it.holders_of(id)).unwrap_or_default()
+        });
         let agent = Agent::new(
             cluster.clone(),
             mirror.clone(),

@@ -78,6 +78,8 @@ pub struct State {
     pub load: BTreeMap<NodeId, usize>,
     /// The partitions that this node may hold, each with its tenant.
     pub own: BTreeMap<PartitionId, Arc<TenantRecord>>,
+    /// The partitions of the tenants that have several, likewise.
+    split: BTreeMap<PartitionId, Arc<TenantRecord>>,
     pub fleet_settings: FleetSettings,
     pub branches: Branches,
     pub succession: Succession,
@@ -109,7 +111,10 @@ impl State {
         if !self.labels.is_empty() {
             self.labels.remove(&Label::of(&former));
         }
-        former.partitions.iter().for_each(|partition| _ = self.own.remove(&partition.id));
+        for partition in &former.partitions {
+            self.own.remove(&partition.id);
+            self.split.remove(&partition.id);
+        }
         Some(former)
     }
 
@@ -144,6 +149,9 @@ impl State {
                 self.dropped.insert(record.name.clone(), record.clone());
             } else if owner.has_names {
                 self.labels.insert(Label::of(&record), record.name.clone());
+            }
+            if record.partitions.len() > 1 {
+                self.split.extend(record.partitions.iter().map(|it| (it.id, record.clone())));
             }
             self.tenants.insert(record.name.clone(), record);
         }
@@ -255,6 +263,13 @@ impl Mirror {
     /// Never one that has been dropped, whatever `name` is.
     pub fn tenant(&self, name: &str) -> Option<Arc<TenantRecord>> {
         self.read().tenants.get(name).filter(|it| !it.is_dropped()).cloned()
+    }
+
+    /// The nodes that may hold a partition of a split tenant, beginning with the one that should lead it.
+    pub fn holders_of(&self, id: PartitionId) -> Vec<NodeId> {
+        let state = self.read();
+        let partition = state.split.get(&id).and_then(|record| record.partition(id));
+        partition.into_iter().flat_map(|it| it.holders()).collect()
     }
 
     pub fn labelled(&self, label: Label) -> Option<Arc<TenantRecord>> {

@@ -121,8 +121,13 @@ impl Fleet {
     }
 
     /// The same fleet, in which the next partition gets a node that has room, and `leads` fewest of its tenant's.
-    pub fn starting_with_fewest(&self, leads: impl Fn(NodeId) -> usize) -> Fleet {
-        let has_room = |node: &&Node| !node.is_full && node.strain < STRAIN_MAX;
+    pub fn starting_with_fewest(
+        &self,
+        leads: impl Fn(NodeId) -> usize,
+        is_relieved: impl Fn(NodeId) -> bool,
+    ) -> Fleet {
+        let has_room =
+            |node: &&Node| !node.is_full && node.strain < STRAIN_MAX || is_relieved(node.id());
         let fit = self.nodes().filter(|it| it.is_open() && it.is_alive()).filter(has_room);
         let start = fit.min_by_key(|it| (leads(it.id()), it.strain, it.load)).map(Node::id);
         Fleet { start, ..self.clone() }

@@ -4,6 +4,7 @@
 //! so the request can be sent on, and it is carried out at most once.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -35,15 +36,20 @@ pub enum RouteError {
 
 /// Where each partition's leader was last found.
 #[derive(Default)]
-pub(crate) struct Routes(RwLock<BTreeMap<PartitionId, NodeId>>);
+pub(crate) struct Routes {
+    leaders: RwLock<BTreeMap<PartitionId, NodeId>>,
+    default_hints: OnceLock<Box<Hints>>,
+}
+
+type Hints = dyn Fn(PartitionId) -> Vec<NodeId> + Send + Sync;
 
 impl Routes {
     fn get(&self, partition: PartitionId) -> Option<NodeId> {
-        self.0.read().get(&partition).copied()
+        self.leaders.read().get(&partition).copied()
     }
 
     pub fn set(&self, partition: PartitionId, leader: NodeId) {
-        let mut routes = self.0.write();
+        let mut routes = self.leaders.write();
         if routes.len() >= ROUTES_MAX {
             routes.pop_first();
         }
@@ -152,6 +158,15 @@ impl Cluster {
         self.routes.set(partition, self.network.me());
     }
 
+    /// For the calls that bring no hints, as those between a tenant's partitions. Whoever is asked
+    /// first leads a group that had no leader, so these decide where a split tenant wakes.
+    pub fn set_default_hints(
+        &self,
+        hints: impl Fn(PartitionId) -> Vec<NodeId> + Send + Sync + 'static,
+    ) {
+        _ = self.routes.default_hints.set(Box::new(hints));
+    }
+
     pub(crate) async fn knock(
         &self,
         node: NodeId,
@@ -193,6 +208,7 @@ impl Cluster {
             linked.rotate_left(turn);
             linked.iter().map(|node| node.id).find(unasked)
         };
-        hints.iter().copied().find(unasked).or_else(anyone)
+        let by_default = || self.routes.default_hints.get()?(partition).into_iter().find(unasked);
+        hints.iter().copied().find(unasked).or_else(by_default).or_else(anyone)
     }
 }

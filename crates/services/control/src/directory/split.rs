@@ -111,7 +111,13 @@ impl DirectoryLeader {
         let serving = siblings.iter().filter(|it| it.retired_at.is_none());
         let (leaders, linked) = (Vec::from_iter(serving.map(leader)), self.agent().linked());
         let leads = |node| leaders.iter().filter(|&&it| it == node).count();
-        let mut birth = self.conceive(rows, &fleet.starting_with_fewest(leads)).await?;
+        // The tenant's own nodes look busy with the very load that is being divided.
+        let is_relieved = |node| {
+            siblings.iter().any(|it| it.replicas.contains(&node))
+                && self.has_room_but_for_processor(node)
+        };
+        let mut birth =
+            self.conceive(rows, &fleet.starting_with_fewest(leads, is_relieved)).await?;
         let strain = |node| fleet.nodes().find(|it| it.id() == node).map(|it| it.strain);
         birth.0.replicas.sort_by_key(|&node| (!linked.contains(&node), leads(node), strain(node)));
         Ok(birth)

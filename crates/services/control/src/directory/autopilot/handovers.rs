@@ -10,9 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_layout::PartitionId;
-use rookery_packer::{
-    self as packer, Condition, FILL, Handover, Host, Led, Mobility, Motive, Phase,
-};
+use rookery_packer::{self as packer, Condition, Handover, Host, Led, Mobility, Motive, Phase};
 use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
 
@@ -128,10 +126,7 @@ impl DirectoryLeader {
                 let census = self.directory.census.lock();
                 (census.capacity(id)?, census.processors.line(id, is_strained))
             };
-            let has_room = self.packing().outlooks.get(&id).is_some_and(|(_, outlook)| {
-                let [_processor, others @ ..] = outlook.fullness.0;
-                others.iter().all(|&share| share < FILL)
-            });
+            let has_room = self.has_room_but_for_processor(id);
             let health = &self.monitor().health;
             let condition = match () {
                 () if health.slowness(id).is_some() => Condition::Slow,

@@ -5,6 +5,7 @@
 
 use rookery_layout::Quota;
 use rookery_packer::{Amounts, Demand, FILL, Resource};
+use rookery_runtime::NodeId;
 
 use crate::directory::DirectoryLeader;
 use crate::placement::Fleet;
@@ -24,6 +25,13 @@ impl DirectoryLeader {
                 })
             });
         }
+    }
+
+    pub(in crate::directory) fn has_room_but_for_processor(&self, node: NodeId) -> bool {
+        self.packing().outlooks.get(&node).is_some_and(|(_, outlook)| {
+            let [_processor, others @ ..] = outlook.fullness.0;
+            others.iter().all(|&share| share < FILL)
+        })
     }
 
     /// Refuses to let a tenant grow from `former` to `quota` if the fleet as a whole could not carry

@@ -50,9 +50,9 @@ impl Story {
 
     async fn split(&self, partitions: usize) {
         let order = SplitDatabase { partitions, by: Cut::Hash };
-        let split = self
-            .stack
-            .control(&self.fleet, |it| async move { it.split_database(&name(0), order).await });
+        let split = self.stack.about(&self.fleet, name(0), |it, name| async move {
+            it.split_database(&name, order).await
+        });
         split.await.unwrap().unwrap();
         self.fleet.insist("split", || self.stack.settled(&self.fleet, 0)).await;
         self.wait(1).await;
@@ -199,6 +199,20 @@ fn a_name_wakes_no_partition_and_leads_to_those_that_will_lead() {
         assert_eq!(it.leaders(), awake);
         it.open_pool(None);
         it.wait(10).await;
+        assert_eq!(it.leaders().len(), MACHINES);
+    });
+}
+
+#[test]
+fn partitions_that_wake_each_other_are_led_where_they_were_placed() {
+    play(MACHINES, MACHINES, async |it| {
+        it.begin().await;
+        it.split(MACHINES).await;
+        it.fleet.machines().for_each(|machine| it.fleet.crash(machine));
+        it.fleet.machines().for_each(|machine| it.fleet.start(machine));
+        it.wait(120).await;
+        let mut session = SqlSession::new(&it.fleet, &it.stack.listing, 0);
+        session.run_script("SELECT count(*) FROM t").await.unwrap();
         assert_eq!(it.leaders().len(), MACHINES);
     });
 }

@@ -58,7 +58,9 @@ impl Outbox {
     pub fn next_to_leave(&mut self, now: Moment) -> Option<NodeId> {
         let (&to, first) = self.unsent.iter().min_by_key(|(_, unsent)| unsent.due)?;
         if self.paced_until <= now + BURST {
-            self.paced_until = self.paced_until.max(now) + ENVELOPE_INTERVAL;
+            self.paced_until = self.paced_until.max(now)
+                + ENVELOPE_INTERVAL
+                + Duration::from_micros(crate::knob(5));
         } else if now < first.due {
             return None;
         }

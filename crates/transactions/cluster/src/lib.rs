@@ -454,3 +454,5 @@ impl Cluster {
         }
     }
 }
+
+pub use rookery_multiraft::{KNOBS, knob};

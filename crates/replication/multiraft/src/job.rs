@@ -110,10 +110,6 @@ impl Job {
         }
     }
 
-    pub fn is_small(&self) -> bool {
-        matches!(&self.0, Work::Apply(all) if all.iter().all(|it| it.entries.as_ref().is_some_and(|it| it.iter().all(|e| e.data.len() < 4096 && !crate::Command::publishes(&e.data)))))
-    }
-
     pub fn writes_log(&self) -> bool {
         matches!(self.0, Work::WriteLog(_))
     }

@@ -62,9 +62,3 @@ pub use state::State;
 pub use survey::{StartupScan, index_at_rest, is_partition, state_at_rest};
 pub use view::{Space, View};
 pub use zones::{Refusal, Zones};
-
-pub static KNOBS: [std::sync::atomic::AtomicU64; 12] =
-    [const { std::sync::atomic::AtomicU64::new(0) }; 12];
-pub fn knob(n: usize) -> u64 {
-    KNOBS[n].load(std::sync::atomic::Ordering::Relaxed)
-}

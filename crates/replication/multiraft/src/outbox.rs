@@ -58,9 +58,7 @@ impl Outbox {
     pub fn next_to_leave(&mut self, now: Moment) -> Option<NodeId> {
         let (&to, first) = self.unsent.iter().min_by_key(|(_, unsent)| unsent.due)?;
         if self.paced_until <= now + BURST {
-            self.paced_until = self.paced_until.max(now)
-                + ENVELOPE_INTERVAL
-                + Duration::from_micros(crate::knob(5));
+            self.paced_until = self.paced_until.max(now) + ENVELOPE_INTERVAL;
         } else if now < first.due {
             return None;
         }

@@ -51,11 +51,7 @@ const STACK_BYTES: usize = 8 << 20;
 /// Threads for jobs that block are started as needed, and end after a few idle seconds.
 const BLOCKING_THREADS_MAX: usize = 512;
 
-fn knob(n: usize) -> Duration {
-    Duration::from_micros(rookery_cluster::knob(n))
-}
 thread_local! {
-    static LOOKED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static SEAT: Cell<Option<WorkerLocal>> = const { Cell::new(None) };
     static DEFERS: Cell<bool> = const { Cell::new(false) };
 }
@@ -155,17 +151,6 @@ impl Scheduler {
             watch: Condvar::new(),
             started: Instant::now(),
         }));
-        thread::spawn(|| {
-            loop {
-                let text =
-                    std::fs::read_to_string(std::env::var("ROOKERY_KNOBS").unwrap_or_default())
-                        .unwrap_or_default();
-                for (k, v) in rookery_cluster::KNOBS.iter().zip(text.split_whitespace()) {
-                    k.store(v.parse().unwrap(), Relaxed);
-                }
-                thread::sleep(Duration::from_millis(200));
-            }
-        });
         let spares = Spares::start(STACK_BYTES, WorkerLocal::work)?;
         (0..workers).for_each(|number| spares.give(WorkerLocal { scheduler, number, round: 0 }));
         thread::Builder::new()
@@ -227,7 +212,7 @@ impl Scheduler {
     fn keep_watch(&'static self, spares: &Spares<WorkerLocal>) {
         let mut watchdog = Watchdog::new(self.desks.len());
         loop {
-            thread::sleep(WATCH_INTERVAL + knob(3));
+            thread::sleep(WATCH_INTERVAL);
             self.replace_overrunning(&mut watchdog, spares);
             let mut crew = self.crew.lock();
             let is_unattended = !crew.is_one_waiting && !self.is_anyone_within(WATCH_INTERVAL);
@@ -354,47 +339,12 @@ impl WorkerLocal {
 
     fn find_tasks(&self) {
         // A lone task gains nothing from another thread.
-        let age = self.scheduler.now() - LOOKED.get();
-        if self.desk().tasks.len() > 1
-            && age >= knob(1)
-            && self.scheduler.call(&mut self.scheduler.crew.lock())
-        {
-            return;
-        }
-        if age < knob(0) {
-            self.note_round();
-            while !self.scheduler.arrivals.steal_batch(&self.desk().queue.lock()).is_empty() {}
-            if !self.desk().tasks.is_empty() {
-                return;
-            }
-        }
-        if self.desk().tasks.is_empty()
-            && age + Duration::from_micros(100) < knob(2)
-            && !self.scheduler.may_run_deferred()
-            && !self.steal()
-            && (rookery_cluster::knob(7) == 1
-                || !self.scheduler.desks.iter().any(|it| {
-                    !std::ptr::eq(&**it, self.desk()) && self.scheduler.is_within(it, ROUND_MAX)
-                }))
-        {
-            self.desk()
-                .round_began_nanos
-                .store(self.scheduler.now_nanos() + (knob(2) - age).as_nanos() as u64, Relaxed);
-            thread::sleep(knob(2) - age - Duration::from_micros(50));
-        } else if self.desk().tasks.is_empty()
-            && age < knob(2)
-            && rookery_cluster::knob(7) == 2
-            && !self.scheduler.may_run_deferred()
-        {
-            self.rest();
-            LOOKED.set(self.scheduler.now());
+        if self.desk().tasks.len() > 1 && self.scheduler.call(&mut self.scheduler.crew.lock()) {
             return;
         }
         self.begin_round();
-        LOOKED.set(self.scheduler.now());
         if self.desk().tasks.is_empty() && !self.steal() && !self.scheduler.may_run_deferred() {
             self.rest();
-            LOOKED.set(self.scheduler.now());
         }
     }
 

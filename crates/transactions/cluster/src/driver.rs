@@ -65,14 +65,6 @@ pub(crate) async fn run(
                 batch.push(Event::Alarm);
             }
         }
-        for _ in 0..crate::knob(6) {
-            env.yield_now().await;
-            while batch.len() < BATCH_EVENTS_MAX
-                && let Ok(event) = events.try_recv()
-            {
-                batch.push(event);
-            }
-        }
         let now = env.now();
         for event in batch.drain(..) {
             host.step(now, event);
@@ -133,9 +125,6 @@ impl Cluster {
                 Some((partition, bytes, purpose)) => {
                     self.leader(partition).inspect(|leader| leader.meter().count_copy(bytes));
                     self.run_paced(job, bytes, purpose, disk.clone());
-                }
-                None if crate::knob(4) == 1 && job.is_small() => {
-                    self.tell(Event::Done(job.run(&*disk.log, &*disk.store).unwrap()))
                 }
                 None => self.run(job, disk.clone()),
             },

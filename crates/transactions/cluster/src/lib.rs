@@ -454,5 +454,3 @@ impl Cluster {
         }
     }
 }
-
-pub use rookery_multiraft::{KNOBS, knob};

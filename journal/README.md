@@ -15,6 +15,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [No change of members makes a partition less safe](zones.md)
 - [Repair, draining and moving are one mechanism](repair.md)
 - [Handing over without a pause, and without losing a reader](handing-over.md)
+- [Checking copies: replicas against each other, and a move against its source](checking-copies.md)
 - [What a node does about a flipped bit](rot.md)
 - [Telling a damaged log from a torn write](telling-damage-from-a-torn-write.md)
 - [Formats: one number for everything, switched on for the whole fleet at once](formats.md)

@@ -356,6 +356,7 @@ impl Agent {
                  that have a replica there. Restarting the node clears this alert"
             ));
         }
+        alerts.extend(self.difference_alerts().await);
         if let Ok(count @ 1..) = self.cluster.list_set_aside().await.map(|files| files.len()) {
             alerts.push(format!(
                 "Node {name} has set {count} replicas aside, which may hold the last copy of some \

@@ -1,16 +1,16 @@
 //! One replica that is in memory: a Raft node, and its way to the log and the store.
 //!
-//! D1. A vote or an acknowledgement leaves only after the log write that holds it is durable.
-//!     A leader sends entries while it writes them, and counts itself only once it has. Likewise a
-//!     candidate asks for votes while it writes its own, and counts them only once it has.
-//! D2. An entry is applied only when it is committed and durable here. But a leader does not wait for
-//!     its own disk once its followers make a majority. If the power fails, its store may then be
-//!     ahead of its log, which the `survey` mends.
-//! D3. The log is truncated only up to what the store has flushed.
-//! D4. A snapshot is acknowledged, and replaces the log, only after the store has flushed it.
-//! D5. At most one job writes a replica's rows at a time.
-//! D6. A replica's rows are erased only after its tombstone is durable. One with neither could not
-//!     vote, and could not say that it was removed.
+//! REPLICA-1. A vote or an acknowledgement leaves only after the log write that holds it is durable. A
+//!            leader sends entries while it writes them, and counts itself only once it has. Likewise a
+//!            candidate asks for votes while it writes its own, and counts them only once it has.
+//! REPLICA-2. An entry is applied only when it is committed and durable here. But a leader does not
+//!            wait for its own disk once its followers make a majority. If the power fails, its store
+//!            may then be ahead of its log, which the `survey` mends.
+//! REPLICA-3. The log is truncated only up to what the store has flushed.
+//! REPLICA-4. A snapshot is acknowledged, and replaces the log, only after the store has flushed it.
+//! REPLICA-5. At most one job writes a replica's rows at a time.
+//! REPLICA-6. A replica's rows are erased only after its tombstone is durable. One with neither could
+//!            not vote, and could not say that it was removed.
 
 mod backlog;
 mod confirming;
@@ -61,7 +61,9 @@ pub(crate) struct Replica {
     state: Arc<State>,
     /// Raft's batches that the log has yet to make durable, oldest first.
     unwritten: VecDeque<Unwritten>,
-    /// Answers to a campaign that came before its own vote was durable (D1).
+    /// What the log holds without those.
+    durable: Logged,
+    /// Answers to a campaign that came before its own vote was durable (REPLICA-1).
     early_votes: Vec<eraftpb::Message>,
     backlog: backlog::Backlog,
     store_busy: bool,
@@ -89,8 +91,30 @@ pub(crate) struct Replica {
 struct Unwritten {
     ready: u64,
     log_write: u64,
-    /// Held back by D1, each for the run of its receiver that it was meant for.
+    logged: Logged,
+    /// Held back by REPLICA-1, each for the run of its receiver that it was meant for.
     messages: Vec<(Incarnation, eraftpb::Message)>,
+}
+
+/// A replica's term, its vote and the end of its log.
+#[derive(Clone, Copy)]
+struct Logged {
+    term: u64,
+    vote: u64,
+    last_index: u64,
+}
+
+impl Logged {
+    /// Whether it holds all that `message` promises. A later term ends the promises of earlier ones.
+    fn covers(self, message: &eraftpb::Message) -> bool {
+        let is_kept = match message.msg_type {
+            _ if message.reject => return true,
+            MessageType::MsgRequestVoteResponse => self.vote == message.to,
+            MessageType::MsgAppendResponse if message.index > 0 => self.last_index >= message.index,
+            _ => return true,
+        };
+        self.term > message.term || self.term == message.term && is_kept
+    }
 }
 
 impl Replica {
@@ -104,6 +128,7 @@ impl Replica {
         if tail.record.vote == 0 && tail.record.term > 0 {
             tail.record.vote = out.me.0;
         }
+        let Record { term, vote, last_index, .. } = tail.record;
         let config = raft::Config {
             id: out.me.0,
             applied: tail.record.digested,
@@ -119,6 +144,7 @@ impl Replica {
             raft: RawNode::new(&config, tail, &out.logger).expect("the configuration is valid"),
             state: Arc::new(state),
             unwritten: VecDeque::new(),
+            durable: Logged { term, vote, last_index },
             early_votes: Vec::new(),
             backlog: backlog::Backlog::default(),
             store_busy: false,
@@ -286,7 +312,10 @@ impl Replica {
             }
         }
         let log_write = log_write.or(self.unwritten.back().map(|it| it.log_write)).unwrap_or(0);
-        self.unwritten.push_back(Unwritten { ready: ready.number(), log_write, messages });
+        let raft = &self.raft.raft;
+        let logged =
+            Logged { term: raft.term, vote: raft.vote, last_index: raft.raft_log.last_index() };
+        self.unwritten.push_back(Unwritten { ready: ready.number(), log_write, logged, messages });
         self.raft.advance_append_async(ready);
         self.log_written(out);
     }
@@ -297,7 +326,8 @@ impl Replica {
         let tail = self.raft.mut_store();
         if !ready.snapshot().is_empty() {
             let record = tail.record.restarted_at(self.state.applied, self.state.members.clone());
-            assert_eq!(record.last_index, ready.snapshot().get_metadata().index);
+            let index = ready.snapshot().get_metadata().index;
+            assert_eq!(record.last_index, index, "REPLICA-4: the store lacks the snapshot");
             *tail = Tail::new(record, Vec::new(), &out.cache_bytes);
             out.log.push(partition, [LogWrite::Erase { group }]);
             (self.log_bytes, self.flushing) = (0, 0);
@@ -323,6 +353,10 @@ impl Replica {
     /// Takes note of a committed entry. Members change now; rows change when it is applied.
     fn digest(&mut self, entry: &Entry, out: &mut ReplicaContext) {
         self.backlog.add(entry);
+        if Command::checksum_id(entry).is_some() {
+            // The followers are to hear at the next tick that it is committed.
+            self.dozes_until = out.now;
+        }
         let record = &mut self.raft.mut_store().record;
         record.digested = entry.index;
         let swap = record.members.swap;
@@ -344,6 +378,7 @@ impl Replica {
     }
 
     fn send_raft(&self, message: eraftpb::Message, out: &mut ReplicaContext) {
+        assert!(self.durable.covers(&message), "REPLICA-1: a promise leaves before it is durable");
         let to = NodeId(message.to);
         let bytes = bytes_of(&message.entries);
         let message = ReplicaMessage::Raft(RaftMessage::new(message));
@@ -354,6 +389,7 @@ impl Replica {
         while let Some(written) = self.unwritten.pop_front_if(|it| it.log_write <= out.log.durable)
         {
             self.raft.on_persist_ready(written.ready);
+            self.durable = written.logged;
             for (incarnation, message) in written.messages {
                 if incarnation == out.peers.incarnation(NodeId(message.to)) {
                     self.send_raft(message, out);
@@ -387,6 +423,8 @@ impl Replica {
         }
         let (applied, through) = (self.state.applied.index, self.last_to_apply(out));
         if !self.store_busy && !self.is_switching() && (applied < through || view_wanted) {
+            let committed = self.raft.raft.raft_log.committed.max(applied);
+            assert!(through <= committed, "REPLICA-2: an entry is applied before it is committed");
             self.store_busy = true;
             let entries = self.raft.store().cached(applied + 1..through + 1, READ_BYTES_MAX as u64);
             let (partition, state) = (self.partition, self.state.clone());
@@ -394,7 +432,7 @@ impl Replica {
         }
     }
 
-    /// D2. Raft hands over only what is durable here, and a change of members must wait for that.
+    /// REPLICA-2. Raft hands over only what is durable here, and a change of members must wait for that.
     fn last_to_apply(&self, out: &ReplicaContext) -> u64 {
         let (applied, digested) = (self.state.applied.index, self.record().digested);
         if applied < digested || !self.is_serving() || out.log.is_backlogged() {
@@ -404,6 +442,7 @@ impl Replica {
     }
 
     pub fn applied(&mut self, view: View, commands: usize, out: &mut ReplicaContext) {
+        assert!(self.store_busy, "REPLICA-5: two jobs have written a replica's rows");
         self.store_busy = false;
         self.state = view.state.clone();
         let unneeded = self.followers().filter(|&(node, _)| out.is_alive(node));
@@ -453,6 +492,10 @@ impl Replica {
         let needed = self.retained_from(spare_bytes, out).unwrap_or(u64::MAX);
         let index = needed.min(self.flushing).min(self.record().digested);
         if index > start {
+            assert!(
+                index <= self.state.applied.index,
+                "REPLICA-3: the log is cut beyond the store"
+            );
             tracing::debug!(partition = %self.partition, index, "the log is truncated");
             self.log_bytes -= self.log_bytes / (end - start) * (index - start);
             let tail = self.raft.mut_store();

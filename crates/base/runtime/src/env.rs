@@ -34,6 +34,9 @@ pub trait Env: Send + Sync + 'static {
     /// The task that is being polled is about to yield, and may then wait for all ordinary tasks.
     fn lower_priority(&self) {}
 
+    /// Somebody has many waits in a row ahead, so for a moment no task should wait to be batched.
+    fn hurry(&self) {}
+
     /// Unpredictable on a server, so fit for passwords; drawn from the seed in the simulator.
     fn fill_random(&self, bytes: &mut [u8]);
 

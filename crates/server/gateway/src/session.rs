@@ -32,6 +32,8 @@ use crate::watch::Watch;
 
 /// Replies are written once this many have gathered, even if the client has not asked for them.
 const OUTPUT_BYTES_MAX: usize = 64 << 10;
+/// A transaction with more exchanges than this has no latency to spare for batches.
+const SHORT_EXCHANGES_MAX: u32 = 6;
 
 pub struct Session {
     pub gateway: Arc<Gateway>,
@@ -115,6 +117,7 @@ impl Session {
         self.ready().await?;
         // After an error in the extended protocol, everything up to the next Sync is skipped.
         let (mut skipping, mut is_ready) = (false, true);
+        let mut exchanges = 0_u32;
         loop {
             let Frame { tag, body } = self.next_frame(is_ready).await?;
             self.retirement.iter_mut().for_each(|it| it.note_message(&*self.gateway.env));
@@ -148,6 +151,10 @@ impl Session {
             is_ready = matches!(tag, b'S' | b'Q' | b'F');
             if is_ready {
                 skipping = false;
+                exchanges = if self.block.is_under_way() { exchanges.saturating_add(1) } else { 0 };
+                if exchanges >= SHORT_EXCHANGES_MAX {
+                    self.gateway.env.hurry();
+                }
                 self.ready().await?;
             } else if skipping && !self.client.ahead().any(|(tag, _)| tag == b'S') {
                 self.client.flush().await?;

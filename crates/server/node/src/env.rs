@@ -56,6 +56,10 @@ impl Env for ServerEnv {
         crate::scheduler::defer_present_task();
     }
 
+    fn hurry(&self) {
+        self.scheduler.hurry();
+    }
+
     fn fill_random(&self, bytes: &mut [u8]) {
         rand::rng().fill_bytes(bytes);
     }

@@ -6,6 +6,7 @@
 mod api;
 mod audit;
 mod backup_store;
+mod batching;
 mod cluster_identity;
 mod config;
 mod cpu;

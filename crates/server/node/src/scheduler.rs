@@ -8,6 +8,9 @@
 //! - A round has gone on for [`ROUND_MAX`] with tasks still waiting. Its worker calls for help.
 //! - A worker is held up within one task. The *watch* notices, and calls for it.
 //!
+//! On a busy node, `batching` lets a worker go on for several rounds before it looks or calls. The
+//! watch still times each round, so a heavy task is noticed as soon.
+//!
 //! If a tenant's task holds a worker up for longer still, the `watchdog` gives it a new thread.
 //!
 //! A task that is likely to be heavy *defers* itself, and runs again when no other is ready. So a
@@ -35,6 +38,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::coop::has_budget_remaining;
 
+use crate::batching::{Batching, LoadMeter};
 use crate::spares::Spares;
 use crate::thread_clock;
 use crate::watchdog::{Thread, Watchdog};
@@ -73,6 +77,7 @@ pub struct Scheduler {
     desks: Box<[CachePadded<WorkerShared>]>,
     crew: Mutex<WorkerPool>,
     watch: Condvar,
+    batching: Batching,
     started: Instant,
 }
 
@@ -86,6 +91,8 @@ struct WorkerShared {
     round: AtomicU64,
     /// When its round began, or [`RESTING`].
     round_began_nanos: AtomicU64,
+    /// The time of all its ordinary rounds.
+    busy_nanos: AtomicU64,
     is_in_deferred_round: AtomicBool,
     call: Condvar,
 }
@@ -127,7 +134,7 @@ impl Scheduler {
             .build()?;
         let desk = |_| {
             let (queue, round_began_nanos) = (Worker::new_fifo(), RESTING.into());
-            let (tasks, (thread, round, is_in_deferred_round, call)) =
+            let (tasks, (thread, round, busy_nanos, is_in_deferred_round, call)) =
                 (queue.stealer(), Default::default());
             let queue = Mutex::new(queue);
             CachePadded::new(WorkerShared {
@@ -136,6 +143,7 @@ impl Scheduler {
                 thread,
                 round,
                 round_began_nanos,
+                busy_nanos,
                 is_in_deferred_round,
                 call,
             })
@@ -149,6 +157,7 @@ impl Scheduler {
             desks: (0..workers).map(desk).collect(),
             crew: Mutex::new(WorkerPool { awake: workers, ..WorkerPool::default() }),
             watch: Condvar::new(),
+            batching: Batching::default(),
             started: Instant::now(),
         }));
         let spares = Spares::start(STACK_BYTES, WorkerLocal::work)?;
@@ -166,6 +175,10 @@ impl Scheduler {
     /// The node's steady clock.
     pub fn now(&self) -> Duration {
         self.started.elapsed()
+    }
+
+    pub fn hurry(&self) {
+        self.batching.hurry(self.now());
     }
 
     pub fn spawn(&'static self, task: impl Future<Output = ()> + Send + 'static) {
@@ -211,8 +224,10 @@ impl Scheduler {
 
     fn keep_watch(&'static self, spares: &Spares<WorkerLocal>) {
         let mut watchdog = Watchdog::new(self.desks.len());
+        let mut load = LoadMeter::default();
         loop {
             thread::sleep(WATCH_INTERVAL);
+            load.update(&self.batching, self.now(), self.mean_busy_time());
             self.replace_overrunning(&mut watchdog, spares);
             let mut crew = self.crew.lock();
             let is_unattended = !crew.is_one_waiting && !self.is_anyone_within(WATCH_INTERVAL);
@@ -246,6 +261,11 @@ impl Scheduler {
             let busy = self.desks.iter().filter(|it| it.is_in_deferred_round.load(SeqCst)).count();
             busy == 0 || busy < self.desks.len() - self.desks.len().div_ceil(WORKERS_PER_KEPT)
         }
+    }
+
+    fn mean_busy_time(&self) -> Duration {
+        let times = self.desks.iter().map(|it| Duration::from_nanos(it.busy_nanos.load(Relaxed)));
+        times.sum::<Duration>() / self.desks.len() as u32
     }
 
     fn now_nanos(&self) -> u64 {
@@ -283,10 +303,13 @@ impl WorkerLocal {
         let (scheduler, desk, thread) = (self.scheduler, self.desk(), Thread::current());
         *desk.thread.lock() = Some(thread.clone());
         desk.is_in_deferred_round.store(false, SeqCst);
-        let mut deferred_due = Duration::ZERO;
+        let (mut deferred_due, mut batch_began) = (Duration::ZERO, Duration::ZERO);
         loop {
             SEAT.set(Some(self));
-            self.find_tasks();
+            if !self.continues_batch(batch_began) {
+                self.find_tasks();
+                batch_began = scheduler.now();
+            }
             self.round += 1;
             SEAT.set(Some(self));
             desk.round.store(self.round, Release);
@@ -318,6 +341,11 @@ impl WorkerLocal {
                 }
                 desk.is_in_deferred_round.store(false, SeqCst);
                 deferred_due = scheduler.now() + PRECEDENCE_MAX;
+                batch_began = Duration::ZERO;
+            } else {
+                // One heavy task is no load that batches could lighten.
+                let busy = (scheduler.now() - began).min(2 * ROUND_MAX);
+                desk.busy_nanos.fetch_add(busy.as_nanos() as u64, Relaxed);
             }
             self = seat;
         }
@@ -337,12 +365,29 @@ impl WorkerLocal {
         self.desk().round.load(Relaxed) == self.round
     }
 
-    fn find_tasks(&self) {
+    /// Whether its next round is to be of the tasks that it has, with no look at the sockets.
+    fn continues_batch(&self, began: Duration) -> bool {
+        let (scheduler, waiting) = (self.scheduler, self.desk().tasks.len());
+        let now = scheduler.now();
         // A lone task gains nothing from another thread.
-        if self.desk().tasks.len() > 1 && self.scheduler.call(&mut self.scheduler.crew.lock()) {
-            return;
+        if waiting > 1
+            && now >= began + scheduler.batching.help_delay(now)
+            && scheduler.call(&mut scheduler.crew.lock())
+        {
+            return true;
         }
+        let continues = waiting > 0 && now < began + scheduler.batching.look_delay();
+        if continues {
+            self.begin_round();
+        }
+        continues
+    }
+
+    fn find_tasks(&self) {
         self.begin_round();
+        if let Some(turn) = self.scheduler.looking.try_lock() {
+            self.scheduler.look(turn, || false);
+        }
         if self.desk().tasks.is_empty() && !self.steal() && !self.scheduler.may_run_deferred() {
             self.rest();
         }
@@ -351,9 +396,6 @@ impl WorkerLocal {
     fn begin_round(&self) {
         self.note_round();
         while !self.scheduler.arrivals.steal_batch(&self.desk().queue.lock()).is_empty() {}
-        if let Some(turn) = self.scheduler.looking.try_lock() {
-            self.scheduler.look(turn, || false);
-        }
     }
 
     fn note_round(&self) {

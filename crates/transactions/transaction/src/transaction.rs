@@ -678,6 +678,7 @@ impl LocalTransaction {
     async fn wait_for(&mut self, mut verdict: oneshot::Receiver<kv::Result<()>>) -> kv::Result<()> {
         let (leader, env) = (&self.leader, &self.leader.env);
         let (_waiting, began) = (Waiting(leader, self.owner), env.now());
+        env.hurry();
         let writing = matches!(self.mode, Mode::Writing);
         let mut may_be_refused_at = began + REFUSE_AFTER;
         loop {

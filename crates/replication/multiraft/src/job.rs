@@ -23,6 +23,8 @@ use crate::{Command, Members, State, View};
 pub(crate) const READ_BYTES_MAX: usize = 1 << 20;
 /// Commits share a link and a store with the chunks of a snapshot, and wait behind each.
 const CHUNK_BYTES_MAX: usize = 256 << 10;
+/// Entries of this size in all take about as long to apply as one round of the scheduler.
+const IN_PLACE_BYTES_MAX: usize = 8 << 10;
 
 pub struct Job(pub(crate) Work);
 
@@ -84,6 +86,15 @@ pub(crate) struct Application {
     pub entries: Option<Vec<Entry>>,
 }
 
+impl Application {
+    /// The size of its entries, if applying them only fills a batch (APPLY-4).
+    fn plain_bytes(&self) -> Option<usize> {
+        let is_plain =
+            |it: &Entry| !Command::publishes(&it.data) && Command::checksum_id(it).is_none();
+        self.entries.as_ref()?.iter().map(|it| is_plain(it).then_some(it.data.len())).sum()
+    }
+}
+
 pub(crate) struct Installation {
     pub partition: PartitionId,
     pub generation: Generation,
@@ -118,6 +129,18 @@ impl Job {
         matches!(self.0, Work::WriteLog(_))
     }
 
+    /// Runs a job that is brief and need not wait, which saves waking a thread and being woken by it.
+    /// `None` means that nothing was done. An error is as from [`Job::run`].
+    pub fn try_run(&self, log: &dyn Log, store: &dyn Store) -> storage::Result<Option<Done>> {
+        let Work::Apply(applications) = &self.0 else { return Ok(None) };
+        let bytes = applications.iter().map(Application::plain_bytes).sum::<Option<usize>>();
+        if bytes.is_none_or(|bytes| bytes > IN_PLACE_BYTES_MAX) {
+            return Ok(None);
+        }
+        let (batch, take_views) = apply(applications, log, store)?;
+        Ok(store.try_write(&batch)?.then(take_views).map(Done))
+    }
+
     /// An error means that the disk cannot be trusted, and the node must stop.
     pub fn run(self, log: &dyn Log, store: &dyn Store) -> storage::Result<Done> {
         Ok(Done(match self.0 {
@@ -127,7 +150,11 @@ impl Job {
                 log.reclaim()?;
                 Outcome::StoreFlushed { spare_bytes: spare_bytes(store) }
             }
-            Work::Apply(applications) => apply(applications, log, store)?,
+            Work::Apply(applications) => {
+                let (batch, take_views) = apply(&applications, log, store)?;
+                store.write(batch)?;
+                take_views()
+            }
             Work::Load(partition, record) => {
                 Outcome::Loaded(partition, Box::new(load(partition, &record, log, store)?))
             }
@@ -166,17 +193,21 @@ pub(crate) fn spare_bytes(store: &dyn Store) -> u64 {
     store.room().map_or(u64::MAX, |room| room.spare_bytes.try_into().unwrap_or(0))
 }
 
+/// Returns the last batch, and what takes the new views once that is written.
 fn apply(
-    applications: Vec<Application>,
+    applications: &[Application],
     log: &dyn Log,
     store: &dyn Store,
-) -> storage::Result<Outcome> {
+) -> storage::Result<(StoreBatch, impl FnOnce() -> Outcome)> {
     let (mut batch, mut to_checksum) = (StoreBatch::default(), Vec::new());
     let mut applied = Vec::with_capacity(applications.len());
-    for Application { partition, state, through, entries } in applications {
+    for &Application { partition, ref state, through, ref entries } in applications {
         let indexes = state.applied.index + 1..through + 1;
-        let entries = entries.map_or_else(|| read_held(log, partition, indexes), Ok)?;
-        let state = Arc::unwrap_or_clone(state);
+        let entries = match entries {
+            Some(entries) => entries,
+            None => &read_held(log, partition, indexes)?,
+        };
+        let state = State::clone(state);
         let mut applier = Applier { partition, state, store, batch: &mut batch };
         let (mut commands, mut rest) = (0, &entries[..]);
         while let Some((count, id)) =
@@ -191,11 +222,13 @@ fn apply(
         commands += applier.apply(rest)?;
         applied.push((partition, Arc::new(applier.state), commands));
     }
-    store.write(batch)?;
-    let snapshot = store.snapshot();
-    let view =
-        |(partition, state, commands)| (View::new(partition, state, snapshot.clone()), commands);
-    Ok(Outcome::Applied { views: applied.into_iter().map(view).collect(), to_checksum })
+    Ok((batch, move || {
+        let snapshot = store.snapshot();
+        let view = |(partition, state, commands)| {
+            (View::new(partition, state, snapshot.clone()), commands)
+        };
+        Outcome::Applied { views: applied.into_iter().map(view).collect(), to_checksum }
+    }))
 }
 
 /// The first of some entries that the replica's record says the log holds.

@@ -23,6 +23,12 @@ pub trait Store: Send + Sync + 'static {
     /// Applies a batch atomically. Several threads may write at once.
     fn write(&self, batch: StoreBatch) -> Result<()>;
 
+    /// The same, unless that could mean waiting for the disk or for another writer. It then writes
+    /// nothing, and returns false.
+    fn try_write(&self, _batch: &StoreBatch) -> Result<bool> {
+        Ok(false)
+    }
+
     /// The store as it is now. Taking one is cheap; keeping one pins old versions.
     fn snapshot(&self) -> Arc<dyn Snapshot>;
 

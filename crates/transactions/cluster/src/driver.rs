@@ -127,7 +127,11 @@ impl Cluster {
                     self.leader(partition).inspect(|leader| leader.meter().count_copy(bytes));
                     self.run_paced(job, bytes, purpose, disk.clone());
                 }
-                None => self.run(job, disk.clone()),
+                None => match job.try_run(&*disk.log, &*disk.store) {
+                    Ok(Some(done)) => self.tell(Event::Done(done)),
+                    Ok(None) => self.run(job, disk.clone()),
+                    Err(error) => self.fail(error),
+                },
             },
             Effect::Leading { partition, term, state } => {
                 let (env, store, host) =

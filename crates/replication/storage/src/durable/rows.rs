@@ -17,7 +17,7 @@ use quick_cache::unsync::Cache;
 use quick_cache::{DefaultHashBuilder, Weighter};
 use rookery_runtime::panic::{Mutex, MutexGuard};
 
-use crate::{Merge, StoreWrite};
+use crate::{Merge, StoreBatch, StoreWrite};
 
 const SHARDS: usize = 256;
 const STRIPES_PER_SHARD: usize = 128;
@@ -98,6 +98,16 @@ impl RowCache {
     /// Says that RocksDB has all that was noted.
     pub fn finish_write(&self) {
         self.finished.fetch_add(1, SeqCst);
+    }
+
+    /// Says that RocksDB has none of what was noted. No snapshot has seen it, and now none will.
+    pub fn abandon_write(&self, batch: &StoreBatch) {
+        for write in batch.iter() {
+            if let StoreWrite::Put { key, .. } | StoreWrite::Merge { key, .. } = write {
+                self.note(StoreWrite::Delete { key });
+            }
+        }
+        self.finish_write();
     }
 
     pub fn get(&self, key: &[u8], held: WriteNumber) -> Option<Vec<u8>> {

@@ -67,15 +67,23 @@ const SCAN_ADMISSION_PERIOD: Duration = Duration::from_millis(100);
 pub struct DurableStore {
     shared: Arc<Shared>,
     unlogged: WriteOptions,
+    /// RocksDB refuses such a write where it would stall another.
+    unlogged_or_refused: WriteOptions,
     progress: Arc<Progress>,
     /// Held for the whole of a write (K1).
-    stamp: Mutex<u64>,
+    writer: Mutex<Writer>,
     written_bytes: AtomicU64,
     has_deleted: AtomicBool,
     room: Mutex<Option<Room>>,
     temporary_files: Arc<TemporaryFiles>,
     damage_file: PathBuf,
     pub(super) to_shred: Backlog,
+}
+
+struct Writer {
+    stamp: u64,
+    /// Rows that the cache wants. That may take the disk, so it is left to a write that may wait.
+    to_fetch: Vec<Vec<u8>>,
 }
 
 struct Shared {
@@ -142,8 +150,11 @@ impl DurableStore {
         let stamp = db.get(STAMP_KEY)?.and_then(|stamp| stamp.try_into().ok());
         let mut unlogged = WriteOptions::new();
         unlogged.disable_wal(true); // S1
+        let mut unlogged_or_refused = WriteOptions::new();
+        unlogged_or_refused.disable_wal(true);
+        unlogged_or_refused.set_no_slowdown(true);
         let admission = Mutex::new(Admission { since: Instant::now(), bytes: 0 });
-        let stamp = Mutex::new(stamp.map_or(0, u64::from_le_bytes));
+        let stamp = stamp.map_or(0, u64::from_le_bytes);
         let rows = RowCache::new(row_cache_bytes(options), options.merge);
         Ok(DurableStore {
             shared: Arc::new(Shared {
@@ -155,8 +166,9 @@ impl DurableStore {
                 reclaimer: Reclaimer::default(),
             }),
             unlogged,
+            unlogged_or_refused,
             progress,
-            stamp,
+            writer: Mutex::new(Writer { stamp, to_fetch: Vec::new() }),
             written_bytes: AtomicU64::new(0),
             has_deleted: AtomicBool::new(false),
             room: Mutex::default(),
@@ -179,7 +191,7 @@ impl DurableStore {
     }
 
     pub fn stamp(&self) -> u64 {
-        *self.stamp.lock()
+        self.writer.lock().stamp
     }
 
     pub(super) fn footprint(&self) -> Footprint {
@@ -347,20 +359,26 @@ impl DurableStore {
     }
 
     /// S2.
-    fn renew_stamp(&self, stamp: &mut u64) -> Result<()> {
+    fn renew_stamp(
+        &self,
+        stamp: &mut u64,
+        options: &WriteOptions,
+    ) -> std::result::Result<(), rocksdb::Error> {
         let log_writes = self.progress.log_writes.load(Ordering::Acquire);
         if *stamp < log_writes {
-            self.shared.db.put_opt(STAMP_KEY, log_writes.to_le_bytes(), &self.unlogged)?;
+            self.shared.db.put_opt(STAMP_KEY, log_writes.to_le_bytes(), options)?;
             *stamp = log_writes;
         }
         Ok(())
     }
-}
 
-impl Store for DurableStore {
-    fn write(&self, batch: StoreBatch) -> Result<()> {
+    fn write_as(
+        &self,
+        writer: &mut Writer,
+        batch: &StoreBatch,
+        options: &WriteOptions,
+    ) -> std::result::Result<(), rocksdb::Error> {
         let mut writes = WriteBatch::with_capacity_bytes(batch.size_bytes() * 9 / 8 + 64);
-        let (mut stamp, mut hot) = (self.stamp.lock(), Vec::new());
         for write in batch.iter() {
             let advice = self.shared.rows.note(write);
             if let StoreWrite::Delete { .. } | StoreWrite::DeleteRange { .. } = write {
@@ -371,7 +389,7 @@ impl Store for DurableStore {
                 StoreWrite::Merge { key, patch } => match advice {
                     Some(Advice::WriteWhole(row)) => writes.put(key, row),
                     Some(Advice::Fetch) | None => {
-                        hot.extend(advice.map(|_| key));
+                        writer.to_fetch.extend(advice.map(|_| key.to_vec()));
                         writes.merge(key, patch);
                     }
                 },
@@ -385,12 +403,35 @@ impl Store for DurableStore {
                 }
             }
         }
-        self.renew_stamp(&mut stamp)?;
-        self.shared.db.write_opt(writes, &self.unlogged)?;
+        self.renew_stamp(&mut writer.stamp, options)?;
+        self.shared.db.write_opt(writes, options)?;
         self.shared.rows.finish_write();
         self.written_bytes.fetch_add(batch.size_bytes() as u64, Ordering::Relaxed);
-        drop(stamp);
-        hot.into_iter().try_for_each(|key| self.snapshot().get(key, Reach::Disk).map(drop))
+        Ok(())
+    }
+}
+
+impl Store for DurableStore {
+    fn write(&self, batch: StoreBatch) -> Result<()> {
+        let mut writer = self.writer.lock();
+        self.write_as(&mut writer, &batch, &self.unlogged)?;
+        let hot = std::mem::take(&mut writer.to_fetch);
+        drop(writer);
+        hot.iter().try_for_each(|key| self.snapshot().get(key, Reach::Disk).map(drop))
+    }
+
+    fn try_write(&self, batch: &StoreBatch) -> Result<bool> {
+        let erases = batch.iter().any(|write| matches!(write, StoreWrite::DeleteRange { .. }));
+        let writer = self.writer.try_lock().filter(|it| !erases && it.to_fetch.is_empty());
+        let Some(mut writer) = writer else { return Ok(false) };
+        match self.write_as(&mut writer, batch, &self.unlogged_or_refused) {
+            Ok(()) => Ok(true),
+            Err(error) if error.kind() == ErrorKind::Incomplete => {
+                self.shared.rows.abandon_write(batch);
+                Ok(false)
+            }
+            Err(error) => Err(error.into()),
+        }
     }
 
     fn snapshot(&self) -> Arc<dyn Snapshot> {
@@ -557,5 +598,33 @@ impl From<rocksdb::Error> for Error {
             }
             _ => Error::Io(error.into_string()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_that_would_stall_is_refused_and_leaves_no_trace_in_the_cache() {
+        let (directory, options) = (tempfile::tempdir().unwrap(), crate::tests::options());
+        let (disk, damage) = (Arc::new(Disk::new(options.disk)), std::sync::mpsc::sync_channel(1));
+        let store =
+            DurableStore::open(directory.path(), &options, true, disk, Arc::default(), damage.0)
+                .unwrap();
+        let read = || store.snapshot().get(b"a", Reach::Disk).unwrap().unwrap();
+        let stop_at = |files| {
+            store.shared.db.set_options(&[("level0_stop_writes_trigger", files)]).unwrap();
+        };
+        let mut batch = StoreBatch::default();
+        batch.push(StoreWrite::Merge { key: b"a", patch: b"x" });
+        assert!(store.try_write(&batch).unwrap());
+        assert_eq!(read(), b"x");
+        stop_at("0");
+        assert!(!store.try_write(&batch).unwrap());
+        assert_eq!(read(), b"x");
+        stop_at("36");
+        store.write(batch).unwrap();
+        assert_eq!(read(), b"xx");
     }
 }

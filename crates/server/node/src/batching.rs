@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 /// The share of the workers' time that ordinary tasks take. Batches grow evenly over this range.
-const LOAD: std::ops::Range<f64> = 0.6..0.7;
+const LOAD: std::ops::Range<f64> = 0.7..0.8;
 const LOOK_DELAY_MAX: Duration = Duration::from_millis(2);
 const HELP_DELAY_MAX: Duration = Duration::from_millis(1);
 /// Long enough that a burst is not taken for load.

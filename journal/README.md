@@ -96,6 +96,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Speed
 - [As few threads as keep up](few-threads.md)
+- [Batching by load](batching-by-load.md)
 - [Why eight threads cost twice as much as one](the-leaders-mutex.md)
 - [The allocator](allocator.md)
 - [Rows in front of RocksDB](row-cache.md)

@@ -1,0 +1,60 @@
+# Batching by load
+
+**Problem.** A payment woke 18 threads. Throwaway patches (a nap of 1 ms between rounds, rounds of 2 ms, applying in place and a slower watch) had taken 32% off the main job's
+processor time. But the nap took a transaction of 27 exchanges from 5.5 ms to 47, and what counts is the highest rate at which every tenant keeps its p99.
+
+**Setting.** Quick builds. Three nodes of two pinned cores, loopback, a 2 ms flush, no client TLS. 240 tenants, 30 of which have four fifths of the traffic, with clients at their leaders.
+The *mix* is three fifths lone reads and two fifths payments of four exchanges. The client checks errors and row counts, and not values. The machine was busy with builds, at a load average
+of 25 to 80 on 32 cores, and **one version's peak ranged from 10,000 to 28,000 tps**. So versions took turns in slices of about half a second, in random order. Figures are medians, with quartiles
+in brackets. Context switches are the steadiest. A difference of under a tenth in time says little, and the tails say nothing. Such slices hold almost no compaction.
+
+## Each way by itself
+As switches in one running cluster (61ad1caf, removed by the next commit), at any load. Nine slices each. CPU is µs for a transaction, over all three nodes.
+
+| mix | 15,000 tps: CPU | switches | 400 clients: CPU | switches |
+| --- | --- | --- | --- | --- |
+| none | 323 (289-334) | 0.91 | 271 (219-307) | 0.59 |
+| A. no look at the sockets for 2 ms, while tasks remain | 314 (289-318) | 0.85 | 253 (220-311) | 0.57 |
+| **B. A, and no call for help for 1 ms** | 291 (263-306) | 0.66 | 253 (198-309) | 0.60 |
+| B, and a nap until 1 ms after the last look | 293 (274-308) | 0.71 | 246 (223-299) | 0.51 |
+| **C. apply in place** | 276 (270-314) | 0.63 | 237 (193-308) | 0.45 |
+| the watch every 10 ms | 297 (277-324) | 0.74 | 233 (197-370) | 0.39 |
+| 1,000 envelopes a second, not 4,000 | 304 (286-327) | 0.76 | 232 (223-301) | 0.54 |
+| the host's task yields once before it takes its events | 319 (279-331) | 0.78 | 239 (207-284) | 0.53 |
+
+## Choice
+**B, by load** (`node/src/batching.rs`). Nothing changes until ordinary tasks take 70% of the workers' time, and the delays are whole at 80%. Deferred tasks do not count, and a long poll counts as 0.6 ms.
+Rounds still last 300 µs, and only the look and the call are put off. So the watch and the watchdog see a heavy task as soon as before. Putting off the look leaves no core idle. Putting off
+the call does, so that stops for 10 ms after a login, the start of a wait for a lock, or an exchange of a transaction that has had six. What those three hints gain was not measured apart.
+
+**C, at any load** (`Job::try_run`). It is for up to 8 KiB of entries that only fill a batch. The write is made with `no_slowdown`, and only if no other writer has the store. Otherwise the job goes to a thread as before.
+The host gets the same event either way, so locks are still freed after the view has their commit. The row cache is changed before RocksDB is, so a refused write must take its keys out of the cache again.
+The simulator's store refuses every such write, so only real processes run this path.
+
+Separate clusters in turn, with batching from 60% and not yet 70%:
+
+| | before | C | C and B |
+| --- | --- | --- | --- |
+| mix, 400 clients, 16 slices: tps | 16,820 (15,850-18,220) | 17,430 (15,290-18,690) | 18,950 (16,940-20,360) |
+| its CPU; switches | 315; 0.80 | 306; 0.66 | 285; 0.58 |
+| mix at 15,000 tps, 12 slices: CPU; switches | 341; 0.95 | 330; 0.83 | 309; 0.67 |
+| its median, ms | 18 (10-41) | 15 (9-33) | 25 (9-59) |
+| mix at 2,700 tps, 5 slices: CPU; switches | 833; 5.2 | 857; 5.1 | 798; 4.9 |
+| payments at 5,000 tps, about half the peak, 6 slices: median, ms | 10.6 | 15.7 | 14.9 |
+| the same again, the 8 of 16 slices in which others used the cores least | 9.1 (8.8-9.6) | 9.4 (8.3-9.8) | 10.0 (8.5-12.2) |
+| 40 exchanges at 900 tps, about half the peak, 6 of 12 likewise | 17.2 | 16.9 | 16.7 |
+
+B without C, in 12 slices, took the peak from 16,400 to 17,410 tps, and left the CPU at 15,000 tps as it was. At half the peak of payments the workers were 62% busy, and the median rose by a tenth. That is why the threshold is 70%.
+
+FINAL
+
+## What failed
+- **We expected naps to raise the peak.** They cannot do much: a saturated node never rests, and batches by itself. With no change at all, a transaction cost 643 µs at 5,000 tps, 401 at 10,000 and 261 at the peak.
+  Most of the 32% was that same gain, had at a lower rate. On top of B, naps showed no gain, so there are none.
+- **Calling for help later still.** After 2 ms, 300 clients got 18,000 to 20,500 tps, and after 5 ms 13,200 to 15,700, where they had got 13,700, 23,500 and 24,600. The second core stood idle.
+- **A slower watch** does save a fifth to a third of the switches. But it is what notices a heavy statement, so neighbours would wait ten times as long. A timer that workers keep pushing back would
+  cost more system calls than the watch does, by our count, and was not built.
+- **Fewer envelopes, and a host that yields,** gained too little to tell from the noise. Envelopes hardly wait on loopback, so the first deserves a trial across a network.
+
+## What is left
+At 18,000 tps the kernel had 22% of a node's samples, and `memmove` alone 6%. The rest of the cost is in the path of a statement, and not in wakings.

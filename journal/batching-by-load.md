@@ -46,7 +46,23 @@ Separate clusters in turn, with batching from 60% and not yet 70%:
 
 B without C, in 12 slices, took the peak from 16,400 to 17,410 tps, and left the CPU at 15,000 tps as it was. At half the peak of payments the workers were 62% busy, and the median rose by a tenth. That is why the threshold is 70%.
 
-FINAL
+As it landed, from the half of the slices in which others used the cores least:
+
+| | slices kept | before | after |
+| --- | --- | --- | --- |
+| mix, 400 clients: tps; CPU; switches | 5 | 16,190 (16,030-18,170); 346; 0.79 | 17,340 (16,160-18,700); 324; 0.66 |
+| payments at 5,000 tps: median and p99, ms; switches | 5 | 9.9; 27 (18-29); 3.2 | 10.1; 37 (27-57); 1.9 |
+| 40 exchanges beside 18 scans at full speed: median and p99, ms | 7 | 24.2; 48 | 24.7; 40 |
+| mix at 1,000 tps beside them | 3 | 4.2; 19 | 4.7; 19 |
+
+`scripts/neighbours` ran for 10 s at a time, in turn, and **settled nothing**: the earlier build was itself over the limit in every run. It must be repeated on a quiet machine.
+
+| | worst small neighbour's p99, ms: before | after | the TPC-C neighbour's median: before | after |
+| --- | --- | --- | --- | --- |
+| `scanning` | 35, 33, 33 | 34, 33, 34 | 68, 64, 232 | 274, 69, 311 |
+| `flooding` | 39 | 37 | 1,422 | 87 |
+
+The highest rate within the limit was not measured.
 
 ## What failed
 - **We expected naps to raise the peak.** They cannot do much: a saturated node never rests, and batches by itself. With no change at all, a transaction cost 643 µs at 5,000 tps, 401 at 10,000 and 261 at the peak.

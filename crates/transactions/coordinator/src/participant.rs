@@ -74,6 +74,8 @@ pub(crate) enum Request {
     Throttle(Duration),
     /// From format 5: from the home to the sources and targets of a move.
     Compare(comparison::Ask),
+    /// To any partition, from format 5 on: at most so many runs of its rows.
+    Sample(IndexId, u32),
 }
 
 impl Request {
@@ -195,6 +197,7 @@ impl Services {
             Request::Neighbours(index, start) => {
                 reply(glance::neighbours(&leader, index, start.into_vec()).await)
             }
+            Request::Sample(index, runs) => reply(leader.sample(index, runs as usize).await),
             Request::Glance(keys) => reply(glance::rows(&leader, keys).await),
             Request::ReserveIds(count) => reply(leader.reserve_ids(count)),
             Request::SequenceDraw(id, rule, spare, witness) => {

@@ -243,6 +243,61 @@ fn a_forgotten_replica_that_returns_once_its_partition_has_been_merged_away_is_s
 }
 
 #[test]
+fn a_forgotten_replica_of_a_merged_partition_outlasts_the_silence_of_its_last_holders() {
+    play(9, async |scene: Scene| {
+        let fleet = &scene.fleet;
+        scene.run(FILL).await;
+        scene.split(0, 2).await;
+        let retired = scene.stack.partitions(0)[1];
+        let holders = scene.holders(retired).await;
+        let (last, forgotten) = (holders[0], [holders[1], holders[2]]);
+        scene.rest().await;
+        fleet.crash(last);
+        let insert = "INSERT INTO t SELECT 'lost' || generate_series(1, 20) ON CONFLICT DO NOTHING";
+        scene.run_at(forgotten[0], insert).await;
+        forgotten.into_iter().for_each(|machine| fleet.crash(machine));
+        fleet.start(last);
+        scene.rest().await;
+        scene.forget_at(last, &forgotten).await;
+        let repaired = async || {
+            let holders = scene.holders(retired).await;
+            (holders.len() == 3 && forgotten.iter().all(|it| !holders.contains(it)))
+                .then_some(holders)
+        };
+        let witnesses = fleet.insist("repair", repaired).await;
+        let merge = || SplitDatabase { partitions: 1, by: Cut::Hash };
+        scene
+            .at(last, "merge", |it| async move { it.split_database(&name(0), merge()).await })
+            .await;
+        fleet.outside.sleep(RETIREMENT).await;
+
+        // Only they know that a commit was given up. Once drained, they take no quorum with them.
+        for &machine in &witnesses {
+            fleet.insist("drain", || scene.stack.set_draining(fleet, machine, true)).await;
+        }
+        for &machine in &witnesses {
+            let is_empty = async || fleet.hosted(machine).await?.is_empty().then_some(());
+            fleet.insist("empty a machine", is_empty).await;
+        }
+        scene.rest().await;
+        witnesses.iter().for_each(|&machine| fleet.crash(machine));
+        scene.bring_back(&forgotten);
+        fleet.outside.sleep(10 * REST).await;
+        for machine in forgotten {
+            assert!(fleet.hosted(machine).await.unwrap().contains(&retired));
+        }
+
+        witnesses.iter().for_each(|&machine| fleet.start(machine));
+        for machine in forgotten {
+            scene.await_end(machine, retired).await;
+        }
+        let all = scene.at(last, "list", |it| async move { it.list_set_aside().await }).await;
+        assert_eq!(all.replicas.iter().filter(|it| it.partition == Some(retired.0)).count(), 2);
+        assert!(forgotten.iter().all(|&machine| scene.has_set_aside(machine, "lost")));
+    });
+}
+
+#[test]
 fn a_purge_erases_the_replicas_of_forgotten_nodes_that_return() {
     for are_down in [false, true] {
         play(3, move |scene: Scene| async move {

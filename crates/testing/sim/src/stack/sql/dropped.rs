@@ -343,6 +343,28 @@ fn a_database_that_is_dropped_on_its_way_to_another_cell_frees_its_name_and_arri
 }
 
 #[test]
+fn a_node_of_another_cell_whose_session_missed_a_database_serves_it_again_after_an_undrop() {
+    play(0, (6, 3), async |scene| {
+        let (fleet, listing) = (&scene.fleet, &scene.stack.listing);
+        let holders = scene.holders(scene.fleet.stack.partitions(0)[0]).await;
+        let machine = fleet.machines().find(|it| !holders.contains(it)).unwrap();
+        let (login, read) = (listing.credentials(0), "SELECT * FROM kept");
+        let early = listing.log_in(fleet, &login, machine).await.unwrap();
+        scene.drop(&name(0)).await;
+        for _ in 0..2 {
+            fleet.outside.sleep(Duration::from_secs(30)).await;
+            assert!(early.execute(read, &[]).await.is_err());
+        }
+        scene.undrop(Scope::Operator, &name(0)).await.unwrap();
+        let late = listing.log_in(fleet, &login, machine).await.unwrap();
+        for _ in 0..2 {
+            assert_eq!(late.execute(read, &[]).await.unwrap(), ROWS);
+            fleet.outside.sleep(Duration::from_secs(30)).await;
+        }
+    });
+}
+
+#[test]
 fn a_loop_of_drops_and_creations_purges_its_own_databases_and_not_an_older_one() {
     play(0, (3, 3), async |scene| {
         let fleet = &scene.fleet;

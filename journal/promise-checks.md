@@ -750,13 +750,23 @@ Short runs on real processes, by someone who wrote none of these features, on fo
 1. [A database of three days that had just been resized was purged early](bugs/grown-database-was-purged-early.md). It is mended.
 2. **Open:** on disks of 400 MB, a loop that creates, fills 40 MB and drops got 53100 in both of two runs, and 686a2d9a did not in one. Purged rows give their room back late, and in between
    no room seems free, so a creation also purges the customer's other young dropped databases, even one of 1 MB. On disks of 900 MB neither happened in 23 rounds.
+   [The purge of a small one](bugs/small-database-was-purged-for-room.md) is mended, and the 53100 is a known issue.
 3. **Open:** a drop inside a move between cells returned while sessions went on committing, for up to 0.7 s, in seven tries of seven. Those commits are kept. The manual now states this and the last.
 
 **The fault tests that changed** were read against the former ones.
 - Since backups are kept by age, `chaos` and two end-to-end tests removed none. They do again.
 - The race of a commit with a shrinking waits half a second longer before it reads the quota. The test was wrong: the manual promises "within a few seconds", and it had waited for less than a round of the census.
 - The stories of a second count, of a cell's return and of believing tombstones went with their code, and those of the new rules keep the faults. Three that wanted a lost database to stay hosted now also take a readable file.
-- One is less strict: no story now has the last holder of a retired partition silent while a forgotten replica returns. Only a unit test guards that (`silent_holders_are_not_awaited`).
+- One was less strict: no story had the last holder of a retired partition silent while a forgotten replica returns. It is back, with a merge in place of the drop:
+  `a_forgotten_replica_of_a_merged_partition_outlasts_the_silence_of_its_last_holders`.
 
 **Not run:** the long black-box check, a whole day's retention, DNS after an undrop, a bucket, races of a resize, `SKIP LOCKED`, and a replica that really differs.
 By reading, an undrop and a second drop begin a new day, so a customer who does that daily can keep one more quota's worth each day.
+
+**A second reading,** by someone who wrote neither change.
+- f2b2461a is as strict or stricter. The two tests with `--keep 1` now wait for a real removal, and `chaos` keeps every check. It counts removals but does not require one,
+  and takes any error, even a fault's, as the refusal of an undrop after a purge.
+- The stories of cells in 5e501c1d keep their faults, and are as strict about names, logins and tokens. They are **weaker about rows**: where they read a returned cell's rows, they now ask only that some
+  file was set aside, which might be the directory's. One end-to-end test restores such a database, with no move under way. Two cells that return at once are played 12 times, and were 144 in the like stories.
+- The code that two removed edits guarded is still there. That of `returned_database_stays_dropped` now serves an undrop, and had no test: it has a story again.
+  That of `stray_is_told_to_stay` (`is_here` in `reconciler.rs`) has no edit, and no story that is known to need it.

@@ -90,6 +90,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [Idempotency keys and staged writes were bounded by nothing](bytes-that-no-size-counted.md)
 - [A customer stored any amount by declaring sizes below what it held](customer-stores-past-its-quota.md)
 - [A dropped database that had just been resized was taken for a young one, and purged early](grown-database-was-purged-early.md)
+- [A small dropped database was purged for room that it could not make](small-database-was-purged-for-room.md)
 - [A write that reached the bucket after its restore kept the backup for good](late-hold-kept-a-backup.md)
 - [A commit that raced a customer's shrinking got in](commit-raced-a-shrinking.md)
 - [One slow disk took its own node, and a sound leader, past their memory](slow-disk-took-two-nodes-past-their-memory.md)

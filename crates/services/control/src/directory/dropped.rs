@@ -8,6 +8,8 @@
 //! DROP-3. Only a customer's own creating or resizing purges its dropped tenants early, and only those that
 //!     had existed for less than a day. The others all existed a day ago, so the quota bounds them.
 //! DROP-4. A tenant that is being restored has nothing but what its backup has, and is not kept.
+//! DROP-5. None is purged for a node's lack of room unless those that may go early are a real part of
+//!     what fills its disk. A lack that has another cause would not end, and one that is passing ends anyway.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -266,7 +268,8 @@ impl DirectoryLeader {
         let (mut kept, rooms) = (self.with_retentions(records).await?, rooms.unwrap_or_default());
         kept.sort_by(|one, other| one.0.customer.cmp(&other.0.customer));
         let each = kept.chunk_by(|one, other| one.0.customer == other.0.customer);
-        let surplus = each.flat_map(|kept| surplus(kept, self.limit_for(kept), &rooms));
+        let surplus = each
+            .flat_map(|kept| surplus(kept, self.limit_for(kept), &rooms, self.negligible_bytes()));
         let surplus = BTreeSet::from_iter(surplus.map(|it| it.0.id));
         kept.retain(|(record, _)| is_meant(record));
         kept.sort_by_key(|(_, retention)| retention.serial);
@@ -315,6 +318,11 @@ impl DirectoryLeader {
         self.agent().mirror.read().quota_of(kept[0].0.customer.as_deref())
     }
 
+    /// DROP-5. A sixteenth of a disk, from 8 to 512 MiB. This node's disk stands for the cell's.
+    fn negligible_bytes(&self) -> u64 {
+        self.cluster().room().map_or(0, |it| it.reserve_bytes / 2)
+    }
+
     /// DROP-3. To be called once a tenant has been created or resized.
     pub(super) fn note_growth(&self, grown: &TenantRecord) {
         let (mut dropped, retentions) = (self.agent().mirror.dropped(), &self.directory.retentions);
@@ -341,7 +349,7 @@ impl DirectoryLeader {
         let next = || self.directory.retentions.grown.lock().pop_first();
         while let Some((_, records)) = next() {
             let (kept, rooms) = (self.with_retentions(records).await?, self.free_bytes().await);
-            for kept in surplus(&kept, self.limit_for(&kept), &rooms) {
+            for kept in surplus(&kept, self.limit_for(&kept), &rooms, self.negligible_bytes()) {
                 self.purge(
                     kept,
                     "early, since its customer's dropped databases took too much room",
@@ -412,7 +420,12 @@ impl DirectoryLeader {
 /// DROP-3. Those of one customer's dropped tenants that must go for the rest to fit: to be within its quota,
 /// and to hold no more on any node than is free there. Those that existed for the shortest time go first,
 /// so a program that drops and creates in a loop purges its own.
-fn surplus<'a>(kept: &'a [Kept], limit: Totals, rooms: &BTreeMap<NodeId, u64>) -> Vec<&'a Kept> {
+fn surplus<'a>(
+    kept: &'a [Kept],
+    limit: Totals,
+    rooms: &BTreeMap<NodeId, u64>,
+    negligible_bytes: u64,
+) -> Vec<&'a Kept> {
     let shares = |(record, retention): &'a Kept| {
         let share = retention.held_bytes / record.serving().count().max(1) as u64;
         record.serving().flat_map(|it| it.destined()).map(move |&node| (node, share))
@@ -425,11 +438,19 @@ fn surplus<'a>(kept: &'a [Kept], limit: Totals, rooms: &BTreeMap<NodeId, u64>) -
     let mut young = Vec::from_iter(kept);
     young.retain(|(_, it)| it.lifetime.is_some_and(|lifetime| lifetime < RETENTION));
     young.sort_by_key(|(_, it)| (it.lifetime, it.serial));
+    let mut held_by_young = BTreeMap::<NodeId, u64>::new();
+    for (node, share) in young.iter().copied().flat_map(shares) {
+        *held_by_young.entry(node).or_default() += share;
+    }
     let (mut freed, mut surplus) = (BTreeMap::<NodeId, u64>::new(), Vec::new());
     for kept in young {
         let mut crowds = |(node, _): (NodeId, u64)| {
             let freed = *freed.entry(node).or_default();
-            rooms.get(&node).is_some_and(|room| held[&node] - freed > room.saturating_add(freed))
+            let is_real_part = held_by_young[&node] - freed >= negligible_bytes; // DROP-5
+            is_real_part
+                && rooms
+                    .get(&node)
+                    .is_some_and(|room| held[&node] - freed > room.saturating_add(freed))
         };
         if count > limit.databases.max(KEPT_COUNT_MIN)
             || bytes > limit.size_bytes
@@ -441,4 +462,59 @@ fn surplus<'a>(kept: &'a [Kept], limit: Totals, rooms: &BTreeMap<NodeId, u64>) -
         }
     }
     surplus
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::credentials::Verifier;
+    use crate::record::PartitionRecord;
+
+    const MIB: u64 = 1 << 20;
+
+    /// Which of these, each with its hours of life and its MiB, go from a node that has no room.
+    fn purged(dropped: &[(u64, u64)]) -> Vec<u64> {
+        let node = NodeId(1);
+        let keep = |(&(hours, mib), id): (&(u64, u64), u64)| {
+            let home = PartitionRecord {
+                id: PartitionId(id),
+                replicas: vec![node],
+                moving: None,
+                abandoned: Vec::new(),
+                retired_at: None,
+            };
+            let record = TenantRecord {
+                name: dropped_name("shop", TenantId(id)).into(),
+                id: TenantId(id),
+                quota: Quota { size_bytes: 100 * MIB, tps: 1 },
+                customer: None,
+                verifier: Verifier::default(),
+                former_verifiers: Vec::new(),
+                partitions: vec![home],
+                splitting: false,
+                schemes_ordered: 0,
+                moves_done: 0,
+                ordered_at: UnixMicros::default(),
+                migration: None,
+                backup_job: None,
+            };
+            let lifetime = Some(Duration::from_secs(hours * 3600));
+            (
+                Arc::new(record),
+                Retention { lifetime, held_bytes: mib * MIB, ..Retention::default() },
+            )
+        };
+        let kept = Vec::from_iter(dropped.iter().zip(0..).map(keep));
+        let limit = Totals { databases: 10, size_bytes: 1000 * MIB, tps: 10 };
+        surplus(&kept, limit, &[(node, 0)].into(), 25 * MIB).iter().map(|it| it.0.id.0).collect()
+    }
+
+    #[test]
+    fn no_dropped_database_is_purged_for_room_that_it_would_not_make() {
+        assert!(purged(&[(2, 1), (1, 0)]).is_empty());
+        assert!(purged(&[(2, 1), (48, 100)]).is_empty(), "the old one cannot go");
+        assert_eq!(purged(&[(2, 1), (1, 40), (48, 100)]), [1]);
+        assert_eq!(purged(&[(3, 10), (2, 10), (1, 10), (48, 100)]), [2], "small ones add up");
+        assert_eq!(purged(&[(2, 1), (48, 1000)]), [0], "the quota holds all the same");
+    }
 }

@@ -49,7 +49,8 @@ pub struct Verdict {
     /// Of those judged alone.
     pub worst: (String, Tally),
     pub pool: Tally,
-    /// They are in the pool too.
+    /// The pool's two parts.
+    pub lasting: Tally,
     pub waking: Tally,
     pub lag_p99_micros: u32,
 }
@@ -58,18 +59,16 @@ impl Verdict {
     /// Of the transactions that were due in those seconds.
     pub fn of(tenants: &[Tenant], samples: &[Vec<Sample>], seconds: Range<u16>) -> Verdict {
         let mut verdict = Verdict::default();
-        let [mut all, mut pool, mut waking, mut lags] = [const { Vec::new() }; 4];
+        let [mut all, mut lasting, mut waking, mut lags] = [const { Vec::new() }; 4];
         for (tenant, samples) in tenants.iter().zip(samples) {
             let samples = samples.iter().filter(|it| seconds.contains(&it.second));
             let micros = Vec::from_iter(samples.clone().map(|it| it.micros));
             verdict.done += samples.clone().filter(|it| it.is_done).count();
             lags.extend(samples.map(|it| it.lag_micros));
             all.extend(&micros);
-            if tenant.class == Class::Waking {
-                waking.extend(&micros);
-            }
             if micros.len() < JUDGED_ALONE_FROM {
-                pool.extend(micros);
+                if tenant.class == Class::Waking { &mut waking } else { &mut lasting }
+                    .extend(micros);
                 continue;
             }
             let tally = Tally::of(micros);
@@ -80,12 +79,18 @@ impl Verdict {
             }
         }
         lags.sort_unstable();
-        let [all, pool, waking] = [all, pool, waking].map(Tally::of);
-        Verdict { all, pool, waking, lag_p99_micros: percentile(&lags, 99), ..verdict }
+        let pool = [&lasting[..], &waking].concat();
+        let [all, pool, lasting, waking] = [all, pool, lasting, waking].map(Tally::of);
+        Verdict { all, pool, lasting, waking, lag_p99_micros: percentile(&lags, 99), ..verdict }
     }
 
     pub fn passes(&self) -> bool {
         self.over_limit == 0 && !self.pool.is_over()
+    }
+
+    /// Leaving out of account what the waking tenants were given.
+    pub fn passes_for_lasting(&self) -> bool {
+        self.over_limit == 0 && !self.lasting.is_over()
     }
 
     /// Why it says nothing about the servers, if so. `trips` are sorted.
@@ -113,8 +118,8 @@ impl fmt::Display for Verdict {
         write!(f, "; pool p99 {:.1} ms; ", pool.p99_ms)?;
         write!(
             f,
-            "late: {} of {} in all, {} of {} waking",
-            all.late, all.due, waking.late, waking.due
+            "late: {} of {} in all, {} of {} pooled, {} of {} waking",
+            all.late, all.due, pool.late, pool.due, waking.late, waking.due
         )
     }
 }
@@ -148,6 +153,19 @@ mod tests {
     fn smaller_tenants_are_judged_as_one_pool_which_no_large_one_dilutes() {
         assert!(judge(&[(196, 3), (101, 0)]).passes());
         assert!(!judge(&[(196, 3), (100, 0), (100_000, 0)]).passes());
+    }
+
+    #[test]
+    fn late_logins_fail_the_pool_but_not_the_lasting_tenants() {
+        let tenants = Roll::from_flags("--mix steady=1,waking=1").unwrap().call().tenants;
+        let sample = |micros| Sample { second: 0, micros, is_done: true, lag_micros: 0 };
+        let judge = |steady, waking| {
+            let samples = [vec![sample(steady); 100], vec![sample(waking); 3]];
+            let verdict = Verdict::of(&tenants, &samples, 0..1);
+            (verdict.passes(), verdict.passes_for_lasting())
+        };
+        assert_eq!(judge(LIMIT_MICROS, LIMIT_MICROS + 1), (false, true));
+        assert_eq!(judge(LIMIT_MICROS + 1, LIMIT_MICROS), (false, false));
     }
 
     #[test]

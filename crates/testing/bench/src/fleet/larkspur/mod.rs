@@ -21,10 +21,11 @@ use clap::ValueEnum;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
+use self::judge::Verdict;
 use self::rig::{Rig, Shape};
 use self::search::{NodeSearch, RateSearch, rate_at};
 use self::site::{Cluster, Outcome, Site, Trial};
-use self::summary::{Finding, Summary};
+use self::summary::{Finding, Highest, Summary};
 use super::roll::{Class, Roll, Tenant};
 use crate::report::Format;
 
@@ -67,7 +68,7 @@ pub struct Options {
     #[arg(long, default_value_t = 8_000, value_name = "TPS")]
     first_rate: u32,
     /// It stops after so many trials.
-    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 14, value_parser = clap::value_parser!(u32).range(1..))]
     trials: u32,
     /// The rate for which the fewest nodes are sought, and at which the autopilot flies.
     #[arg(long, default_value_t = 24_000, value_name = "TPS", value_parser = clap::value_parser!(u32).range(1..))]
@@ -152,7 +153,8 @@ pub async fn run(options: Options, format: Format) -> Result<()> {
 impl Options {
     fn setting(&self) -> String {
         let Options { seed, tenants, products_mib, seconds, .. } = self;
-        let Shape { node_cores, node_mib, disk, .. } = &self.shape;
+        let Shape { node_cores, node_mib, disk, postgres_settings, .. } = &self.shape;
+        let changes = postgres_settings.iter().map(|it| format!("\nPostgreSQL has {it}."));
         format!(
             "Larkspur, seed {seed}: {tenants} tenants, {products_mib} MiB of products, trials of {seconds} s.\n\
             Nodes of {node_cores} cores and {node_mib} MiB, {:?} apart; flushes of {} us, {} of them and {} MiB a second.",
@@ -160,7 +162,7 @@ impl Options {
             disk.flush_micros,
             disk.iops,
             disk.mib,
-        )
+        ) + &String::from_iter(changes)
     }
 
     fn trial(&self, tps: u32, round: u32, is_first: bool) -> Trial {
@@ -193,25 +195,26 @@ impl Run<'_> {
         }
     }
 
+    /// Two searches share the trials: for the lasting tenants alone, and then for all.
     async fn highest_rate(&mut self, side: Side) -> Result<Finding> {
         let mut site = Site::open(self.rig, side, COPIES, &self.tenants).await?;
-        let mut search = RateSearch::from_rate(self.options.first_rate);
+        let [mut lasting, mut all] = [self.options.first_rate; 2].map(RateSearch::from_rate);
         let mut outcomes: Vec<Outcome> = Vec::new();
-        while let Some(step) = search.next().filter(|_| outcomes.len() < self.options.trials as _) {
+        while outcomes.len() < self.options.trials as usize
+            && let Some(step) = lasting.next().or(all.next())
+        {
             let round = outcomes.iter().filter(|it| it.tps == rate_at(step)).count() as u32;
             let trial = self.options.trial(rate_at(step), round, outcomes.is_empty());
             let outcome = self.try_out(&mut site, trial).await?;
-            search.record(step, outcome.verdict.passes());
+            lasting.record(step, outcome.verdict.passes_for_lasting());
+            all.record(step, outcome.verdict.passes());
             outcomes.push(outcome);
         }
         self.summary.wrong.extend(site.audit().await?);
-        let last = |step: Option<u32>, passes| {
-            let is_wanted =
-                |it: &&Outcome| Some(it.tps) == step.map(rate_at) && it.verdict.passes() == passes;
-            outcomes.iter().rfind(is_wanted).cloned().map(Box::new)
-        };
-        let ((low, high), is_confirmed) = (search.bounds(), search.next().is_none());
-        Ok(Finding::Rate { passing: last(low, true), failing: last(high, false), is_confirmed })
+        Ok(Finding::Rate {
+            all: Highest::found(&all, &outcomes, Verdict::passes),
+            lasting: Highest::found(&lasting, &outcomes, Verdict::passes_for_lasting),
+        })
     }
 
     /// Each count is a new cluster, so that none inherits another's placement.

@@ -82,11 +82,13 @@ impl Cluster {
             servers.listen_at(address_of(node).to_string());
             servers.offer_tls(&rig.certificate, &rig.key)?;
             servers.set(&format!("shared_buffers = {}MB", rig.shape.node_mib / 4));
+            rig.shape.postgres_settings.iter().for_each(|it| servers.set(it));
             servers.start_primary(port_of(node))?;
             Ok(servers)
         })?;
         for_each_node(nodes.iter_mut().enumerate(), |(node, servers)| {
             servers.set(&format!("shared_buffers = {}MB", rig.shape.node_mib / 12));
+            rig.shape.postgres_settings.iter().for_each(|it| servers.set(it));
             for (name, behind) in STANDBYS.into_iter().zip(1..) {
                 let primary = (node + count - behind) % count;
                 servers.start_standby(name, &server(primary, primary), port_of(primary))?;

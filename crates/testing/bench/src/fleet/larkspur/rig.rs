@@ -33,6 +33,9 @@ pub struct Shape {
     pub disk: Caps,
     #[command(flatten)]
     pub rookery: Program,
+    /// A line of postgresql.conf, which overrides the measure's own. It may be repeated.
+    #[arg(long = "postgres-setting", value_name = "NAME=VALUE")]
+    pub postgres_settings: Vec<String>,
     /// Keep the logs of Rookery's nodes in this directory.
     #[arg(long, value_name = "DIR")]
     pub logs: Option<PathBuf>,

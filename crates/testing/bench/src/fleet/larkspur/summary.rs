@@ -5,7 +5,8 @@ use std::fmt;
 use serde::Serialize;
 
 use super::Side;
-use super::search::NodeSearch;
+use super::judge::Verdict;
+use super::search::{NodeSearch, RateSearch, rate_at};
 use super::site::Outcome;
 use crate::report::Report;
 
@@ -23,10 +24,9 @@ pub struct Summary {
 #[serde(rename_all = "snake_case")]
 pub enum Finding {
     Rate {
-        /// The last pass at the highest rate, and the last failure at the next.
-        passing: Option<Box<Outcome>>,
-        failing: Option<Box<Outcome>>,
-        is_confirmed: bool,
+        all: Highest,
+        /// The waking tenants send as ever, but are not judged.
+        lasting: Highest,
     },
     Nodes {
         tps: u32,
@@ -46,30 +46,48 @@ pub enum Finding {
     NoAutopilot,
 }
 
+#[derive(Serialize)]
+pub struct Highest {
+    /// The last pass at the highest rate, and the last failure at the next.
+    passing: Option<Box<Outcome>>,
+    failing: Option<Box<Outcome>>,
+    is_confirmed: bool,
+}
+
+impl Highest {
+    pub fn found(search: &RateSearch, outcomes: &[Outcome], test: fn(&Verdict) -> bool) -> Highest {
+        let last = |step: Option<u32>, passes| {
+            let is_wanted =
+                |it: &&Outcome| Some(it.tps) == step.map(rate_at) && test(&it.verdict) == passes;
+            outcomes.iter().rfind(is_wanted).cloned().map(Box::new)
+        };
+        let ((low, high), is_confirmed) = (search.bounds(), search.next().is_none());
+        Highest { passing: last(low, true), failing: last(high, false), is_confirmed }
+    }
+}
+
+impl fmt::Display for Highest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.passing {
+            Some(it) => write!(f, "{} tps, at {:.0} us of CPU each", it.tps, it.cpu_micros)?,
+            None => write!(f, "below all that were tried")?,
+        }
+        if let Some(mib) = self.passing.as_ref().and_then(|it| it.memory_mib) {
+            write!(f, ", in {mib} MiB a node")?;
+        }
+        f.write_str(if self.is_confirmed { "" } else { " (the search was cut short)" })
+    }
+}
+
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Finding::Rate { passing, failing, is_confirmed } => {
-                write!(f, "the highest rate on three nodes is ")?;
-                match passing {
-                    Some(it) => {
-                        write!(f, "{} tps, at {:.0} us of CPU each", it.tps, it.cpu_micros)?
-                    }
-                    None => write!(f, "below all that were tried")?,
+            Finding::Rate { all, lasting } => {
+                write!(f, "the highest rate on three nodes is {all}")?;
+                if let Some(Outcome { tps, cpu_micros, verdict, .. }) = all.failing.as_deref() {
+                    write!(f, "\n{:12}at {tps} tps ({cpu_micros:.0} us): {verdict}", "")?;
                 }
-                if let Some(mib) = passing.as_ref().and_then(|it| it.memory_mib) {
-                    write!(f, ", in {mib} MiB a node")?;
-                }
-                if !is_confirmed {
-                    write!(f, " (the search was cut short)")?;
-                }
-                failing.iter().try_for_each(|it| {
-                    write!(
-                        f,
-                        "\n{:12}at {} tps ({:.0} us): {}",
-                        "", it.tps, it.cpu_micros, it.verdict
-                    )
-                })
+                write!(f, "\n{:12}for the lasting tenants alone it is {lasting}", "")
             }
             Finding::Nodes { tps, whole, after_loss } => {
                 write!(f, "the fewest nodes for {tps} tps are {whole}, ")?;

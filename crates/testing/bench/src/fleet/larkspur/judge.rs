@@ -93,10 +93,13 @@ impl Verdict {
         self.over_limit == 0 && !self.lasting.is_over()
     }
 
-    /// Why it says nothing about the servers, if so. `trips` are sorted.
+    /// Why it says nothing about the servers, if so. `trips` are sorted. A disturbance only ever
+    /// makes answers later, so a pass stands.
     pub fn void(&self, trips: &[u32], stolen_percent: f64) -> Option<String> {
         let (lag, trip) = (self.lag_p99_micros, percentile(trips, 99));
-        if lag > LAG_MICROS_MAX {
+        if self.passes() {
+            None
+        } else if lag > LAG_MICROS_MAX {
             Some(format!("the clients were late, by a p99 of {:.1} ms", millis(lag)))
         } else if trip > LAG_MICROS_MAX {
             Some(format!("the round trip had a p99 of {:.1} ms", millis(trip)))
@@ -169,8 +172,9 @@ mod tests {
     }
 
     #[test]
-    fn late_clients_a_slow_network_or_stolen_time_void_a_trial() {
-        let verdict = judge(&[(300, 0)]);
+    fn late_clients_a_slow_network_or_stolen_time_void_a_failure_and_no_pass() {
+        assert_eq!(judge(&[(300, 0)]).void(&[6_000], 6.0), None);
+        let verdict = judge(&[(300, 9)]);
         assert_eq!(verdict.void(&[1_000], 0.0), None);
         assert!(verdict.void(&[6_000], 0.0).is_some());
         assert!(verdict.void(&[1_000], 6.0).is_some());

@@ -37,7 +37,7 @@ const WARMUP_SECONDS: u16 = 3;
 const FIRST_WARMUP_SECONDS: u16 = 15;
 /// After a node is lost, nothing is judged for this long.
 const RECOVERY_SECONDS: u16 = 10;
-/// How many void trials of a run are repeated. Any more void the run.
+/// How many void trials are repeated, outside the search for a rate. Any more void the run.
 const REPEATS: u32 = 3;
 const WINDOW_SECONDS: u16 = 30;
 const STATUS_PAUSE: Duration = Duration::from_secs(5);
@@ -64,14 +64,14 @@ pub struct Options {
     /// How long a trial is judged for.
     #[arg(long, default_value_t = 15, value_parser = clap::value_parser!(u16).range(1..=600))]
     seconds: u16,
-    /// The search for the highest rate starts here.
-    #[arg(long, default_value_t = 8_000, value_name = "TPS")]
-    first_rate: u32,
-    /// It stops after so many trials.
-    #[arg(long, default_value_t = 14, value_parser = clap::value_parser!(u32).range(1..))]
+    /// The search for the highest rate starts here [default: near the side's last known one]
+    #[arg(long, value_name = "TPS")]
+    first_rate: Option<u32>,
+    /// It stops after so many trials, whether they counted or not.
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     trials: u32,
     /// The rate for which the fewest nodes are sought, and at which the autopilot flies.
-    #[arg(long, default_value_t = 24_000, value_name = "TPS", value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 33_000, value_name = "TPS", value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
     /// The fewest nodes to try.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..))]
@@ -198,22 +198,37 @@ impl Run<'_> {
     /// Two searches share the trials: for the lasting tenants alone, and then for all.
     async fn highest_rate(&mut self, side: Side) -> Result<Finding> {
         let mut site = Site::open(self.rig, side, COPIES, &self.tenants).await?;
-        let [mut lasting, mut all] = [self.options.first_rate; 2].map(RateSearch::from_rate);
-        let mut outcomes: Vec<Outcome> = Vec::new();
-        while outcomes.len() < self.options.trials as usize
+        let known = if side == Side::Rookery { 6_300 } else { 13_100 };
+        let first = self.options.first_rate.unwrap_or(known);
+        let [mut lasting, mut all] = [first; 2].map(RateSearch::from_rate);
+        let (mut steps, mut outcomes, mut is_settling) = (Vec::new(), Vec::new(), true);
+        let (mut void, mut settling) = (0, 0);
+        while steps.len() < self.options.trials as usize
             && let Some(step) = lasting.next().or(all.next())
         {
-            let round = outcomes.iter().filter(|it| it.tps == rate_at(step)).count() as u32;
-            let trial = self.options.trial(rate_at(step), round, outcomes.is_empty());
-            let outcome = self.try_out(&mut site, trial).await?;
-            lasting.record(step, outcome.verdict.passes_for_lasting());
-            all.record(step, outcome.verdict.passes());
-            outcomes.push(outcome);
+            let round = steps.iter().filter(|&&it| it == step).count() as u32;
+            let trial = self.options.trial(rate_at(step), round, steps.is_empty());
+            let outcome = site.run(trial).await?;
+            eprintln!("  {outcome}");
+            steps.push(step);
+            // The first traffic may set off a rewriting of what was loaded. A later one counts.
+            is_settling &= outcome.is_rewriting();
+            if is_settling && !outcome.verdict.passes() {
+                settling += 1;
+            } else if outcome.void.is_some() {
+                void += 1;
+            } else {
+                lasting.record(step, outcome.verdict.passes_for_lasting());
+                all.record(step, outcome.verdict.passes());
+                outcomes.push(outcome);
+            }
         }
         self.summary.wrong.extend(site.audit().await?);
         Ok(Finding::Rate {
             all: Highest::found(&all, &outcomes, Verdict::passes),
             lasting: Highest::found(&lasting, &outcomes, Verdict::passes_for_lasting),
+            void,
+            settling,
         })
     }
 

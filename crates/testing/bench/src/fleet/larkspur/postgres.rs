@@ -27,6 +27,11 @@ const PASSWORD: &str = "larkspur";
 const ROLES_IN_A_TRANSACTION: usize = 200;
 /// For what a dead primary had sent to arrive.
 const FAILOVER_PAUSE: Duration = Duration::from_millis(100);
+/// A node's three logs would saturate a disk whose flushes are capped, so a primary gathers
+/// commits for as long as the disk needs for two and a half.
+const COMMIT_DELAY_MICRO_FLUSHES: u32 = 2_500_000;
+/// The most that PostgreSQL accepts.
+const COMMIT_DELAY_MICROS_MAX: u32 = 100_000;
 
 const SETTINGS: &str = "
 max_connections = 2500
@@ -82,6 +87,8 @@ impl Cluster {
             servers.listen_at(address_of(node).to_string());
             servers.offer_tls(&rig.certificate, &rig.key)?;
             servers.set(&format!("shared_buffers = {}MB", rig.shape.node_mib / 4));
+            let delay = COMMIT_DELAY_MICRO_FLUSHES.checked_div(rig.shape.disk.iops).unwrap_or(0);
+            servers.set(&format!("commit_delay = {}", delay.min(COMMIT_DELAY_MICROS_MAX)));
             rig.shape.postgres_settings.iter().for_each(|it| servers.set(it));
             servers.start_primary(port_of(node))?;
             Ok(servers)

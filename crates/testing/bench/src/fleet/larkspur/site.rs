@@ -34,6 +34,8 @@ const LOADING_MIB: u32 = 100_000;
 /// The load's compactions are over once the nodes write less in a second, or after so many seconds.
 const QUIET_BYTES: u64 = 2 << 20;
 const QUIET_SECONDS_MAX: u32 = 30;
+/// Neither side has a node write a third of this for a transaction.
+const TRANSACTION_BYTES_MAX: f64 = 1024.0;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(60);
 /// Short, so that an overloaded trial leaves little behind for the next.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -356,6 +358,11 @@ impl<'a> Site<'a> {
 }
 
 impl Outcome {
+    /// Whether the nodes wrote far more than the transactions account for.
+    pub fn is_rewriting(&self) -> bool {
+        self.mib_per_second * MIB > TRANSACTION_BYTES_MAX * f64::from(self.tps)
+    }
+
     pub fn busiest(&self) -> usize {
         let busy = self.busy_percent.iter().enumerate();
         busy.max_by(|a, b| a.1.total_cmp(b.1)).map_or(0, |it| it.0)

@@ -27,6 +27,9 @@ pub enum Finding {
         all: Highest,
         /// The waking tenants send as ever, but are not judged.
         lasting: Highest,
+        /// Failures that were not counted: the void, and those while the load was being rewritten.
+        void: u32,
+        settling: u32,
     },
     Nodes {
         tps: u32,
@@ -82,12 +85,17 @@ impl fmt::Display for Highest {
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Finding::Rate { all, lasting } => {
+            Finding::Rate { all, lasting, void, settling } => {
                 write!(f, "the highest rate on three nodes is {all}")?;
                 if let Some(Outcome { tps, cpu_micros, verdict, .. }) = all.failing.as_deref() {
                     write!(f, "\n{:12}at {tps} tps ({cpu_micros:.0} us): {verdict}", "")?;
                 }
-                write!(f, "\n{:12}for the lasting tenants alone it is {lasting}", "")
+                write!(f, "\n{:12}for the lasting tenants alone it is {lasting}", "")?;
+                write!(
+                    f,
+                    "\n{:12}failures not counted: {void} void, {settling} just after the load",
+                    ""
+                )
             }
             Finding::Nodes { tps, whole, after_loss } => {
                 write!(f, "the fewest nodes for {tps} tps are {whole}, ")?;

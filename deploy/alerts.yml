@@ -87,6 +87,20 @@ groups:
           summary: "{{ $value }} databases have used nine tenths of their sizes."
           action: Their writes will soon be refused, unless they are resized.
 
+      - alert: RookeryReplicasDiffer
+        expr: max by (job) (rookery_replicas_differing) > 0
+        labels: { severity: page }
+        annotations:
+          summary: The replicas of a partition do not hold the same rows.
+          action: "`rookery fleet status` names the database and the node. See When copies differ, in docs/operating.md."
+
+      - alert: RookeryMoveDiffered
+        expr: max by (job) (rookery_moves_differing) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: A split or merge was called off, since what it had copied differed from its source.
+          action: "Nothing is lost. `rookery fleet status` names the database. See When copies differ, in docs/operating.md."
+
       - alert: RookeryWaitingForNode
         expr: max by (job, peer) (rookery_blocked_by) > 0
         for: 2m
@@ -124,8 +138,8 @@ groups:
         expr: rookery_replicas_set_aside > 0
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} came back with replicas that may hold commits which `rookery fleet forget` gave up."
-          action: They are in `replicas-set-aside` in its data directory. Move them elsewhere, or delete them.
+          summary: "{{ $labels.instance }} keeps replicas in files, since they may hold the last copy of some commits."
+          action: Run `rookery fleet set-aside list`. Restore what you need, and remove them.
 
       - alert: RookeryServedFromOldDisk
         expr: rookery_served_from_old_disk > 0

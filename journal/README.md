@@ -8,11 +8,14 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A restarted node asks what it promised](old-disks.md)
 - [What a restarted node believes from its own disk](what-a-disk-is-believed-on.md)
 - [Going on by proof](going-on-by-proof.md)
+- [What erases a replica, and why forgetting a node is not final](what-erases-a-replica.md)
 - [Going on without a disk](disks-given-up.md)
+- [A cell that is given up stays out](a-cell-that-is-given-up-stays-out.md)
 - [Which cluster a disk belongs to](cluster-identity.md)
 - [No change of members makes a partition less safe](zones.md)
 - [Repair, draining and moving are one mechanism](repair.md)
 - [Handing over without a pause, and without losing a reader](handing-over.md)
+- [Checking copies: replicas against each other, and a move against its source](checking-copies.md)
 - [What a node does about a flipped bit](rot.md)
 - [Telling a damaged log from a torn write](telling-damage-from-a-torn-write.md)
 - [Formats: one number for everything, switched on for the whole fleet at once](formats.md)
@@ -62,6 +65,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Lifting literals into parameters](lifting-literals.md)
 - [Rows live in slots, and there is one join](slots-and-one-join.md)
 - [What the planner knows of values](statistics.md)
+- [Choosing an index from the data](index-choice.md)
 - [Spilling to disk](spilling.md)
 - [The catalog, and constraints in bounded memory](catalog-and-constraints.md)
 - [Changing the schema side by side](changing-the-schema-side-by-side.md)
@@ -73,6 +77,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Advisory locks and temporary tables, when the leader keeps no session](what-a-session-owns.md)
 - [Sessions are found by asking every node, at a price](seeing-sessions.md)
 - [Names that follow leaders](names-that-follow-leaders.md)
+- [Spreading a split tenant's name](spreading-a-name.md)
 - [Connections that stay behind](retiring-connections.md)
 - [One port for all the nodes of a local cluster](one-port-for-all.md)
 - [Whom to trust, when nobody hands out certificates](whom-to-trust.md)

@@ -51,7 +51,7 @@ A, B and C hold a partition, and D holds none of it. C is down. In the first run
 go on to commit, and restart on the copies, while D, which heard their later stamps, does not answer. A, B and C cannot tell the runs apart for as long as D is silent. The first has lost one node for good and crashed the rest,
 which [the README](../README.md) promises to outlast without a person. So they serve after some bounded time, and the second run keeps D silent for longer than that. A longer wait for D would only move that limit.
 
-When D does speak, the commit is on no disk, and clients may have read and written without it. D could then cause an alert. That would save no commit, and is not built.
+When D does speak, the commit is on no disk, and clients may have read and written without it. That saves no commit, but it [raises an alert](a-cell-that-is-given-up-stays-out.md#the-bystanders-alert).
 
 ### A cluster that returns to the disks that it left
 In the first run all nodes are killed, stay down for a day, and start again. In the second their disks are copied during that day, the copies commit on other machines and are stopped, and then the same nodes start again.
@@ -69,7 +69,7 @@ The clone is the first run, step for step, and the place for backups answers it 
 are drawn afterwards differ without saying which is the original. The two could notice each other once both have written, which is after the removal. Only the hypervisor knows sooner, and a node cannot count on being told.
 
 ## Not built
-- Nothing reads a replica that was set aside back into a database. The file holds its record, entries and rows (`Remnant`, in `multiraft/src/job.rs`).
+- Reading a replica that was set aside back into a database came [later](what-erases-a-replica.md).
 - If `fleet forget` is wrong, and a majority of *later* members returns where it cannot reach the survivors, it serves until they meet. What it commits
   meanwhile is set aside. To them that is the loss of one node, which they must outlast, so [no fix is possible](#two-nodes-that-are-forgotten-while-they-are-cut-off). It is a known issue.
 - A proof can be stale: if the node ran on another machine meanwhile, and comes back to the first on a snapshot from the moment that it left. Only its

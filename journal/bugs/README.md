@@ -4,6 +4,7 @@ Worst kind first. Each file says how its bug showed, its cause, its fix, its tes
 and so is any narrower case that a fix has left. [early.md](early.md) has the bugs up to 371472b, and [what-the-fixes-cost.md](../what-the-fixes-cost.md) the price of the later fixes.
 
 ## Lost rows, commits, databases or backups
+- [A split lost the rows of a run that only the next leader had adopted](run-adopted-by-some-replicas.md)
 - [After a split, an insert took a key that was in use](fresh-keys-at-a-handover.md)
 - [A reader that gave way twice forgot what it had read](reader-gave-way-twice.md)
 - [A reader that gave way missed that a unique key had passed to another row](unique-key-passed-to-another-row.md)
@@ -88,6 +89,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [Deletes beside an old reader filled a disk, and a refused delete kept smaller ones out](deletes-beside-a-reader-fill-the-disk.md)
 - [Idempotency keys and staged writes were bounded by nothing](bytes-that-no-size-counted.md)
 - [A customer stored any amount by declaring sizes below what it held](customer-stores-past-its-quota.md)
+- [A dropped database that had just been resized was taken for a young one, and purged early](grown-database-was-purged-early.md)
 - [A write that reached the bucket after its restore kept the backup for good](late-hold-kept-a-backup.md)
 - [A commit that raced a customer's shrinking got in](commit-raced-a-shrinking.md)
 - [One slow disk took its own node, and a sound leader, past their memory](slow-disk-took-two-nodes-past-their-memory.md)
@@ -101,6 +103,10 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [The count after a shrinking missed a commit that was still in the log](count-missed-a-commit-in-flight.md)
 
 ## Wrong answers
+- [The catalog answered constants where tools filter and join](catalog-answered-constants.md)
+- [An index whose concurrent build had failed refused writes](failed-index-refused-writes.md)
+- [Names in stored literals were looked up again](stored-names-were-looked-up-again.md)
+- [Dates with quotes or brackets were refused](punctuation-in-dates.md)
 - [SKIP LOCKED gave rows that had changed since it picked them](skip-locked-stale-rows.md)
 - [SKIP LOCKED had phantoms](skip-locked-phantoms.md)
 - [A worker's own lock hid a phantom from SKIP LOCKED](skip-locked-own-writes.md)
@@ -273,3 +279,6 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [The `ROLLBACK` that would have freed a transaction's memory was refused for lack of it](rollback-refused-for-memory.md)
 - [`db move --wait` said that a node was lost when it had been drained](move-said-that-a-drained-node-was-lost.md)
 - [A node said that a database had been dropped, though its cell was back](returned-database-stayed-dropped.md)
+- [A write that was sent again got 40003, though it had never begun to commit](resent-write-met-a-second-dead-node.md)
+- [A descending index defeated the cut](descending-index-defeated-the-cut.md)
+- [A table that every transaction wrote was copied everywhere](trace-dropped-a-write-after-many-reads.md)

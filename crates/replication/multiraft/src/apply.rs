@@ -1,13 +1,14 @@
 //! Turning committed entries into writes to the store.
 //!
-//! A1. Rows and the [`State`] that counts them go in one batch, so a crash leaves the store at an
-//!     entry's edge, and the log replays from there.
-//! A2. Publishing staged runs is the exception: it takes many batches, and the state comes last.
-//!     Replaying it is harmless, since the runs are dropped only together with that last write,
-//!     and nobody sees it half done, since views are taken only between jobs.
-//! A3. A run is not copied into an index that is empty. The index adopts it where it lies, so a
-//!     bulk load, a new index or a rewritten table is written once and published at no cost.
-//! A4. Applying an ordinary commit reads no row, so a follower's cache holds nothing for it.
+//! APPLY-1. Rows and the [`State`] that counts them go in one batch, so a crash leaves the store at an
+//!          entry's edge, and the log replays from there.
+//! APPLY-2. Publishing staged runs is the exception: it takes many batches, and the state comes last.
+//!          A replay gives the same rows, since the runs are dropped only together with that last write,
+//!          and nobody sees it half done, since views are taken only between jobs. But it may find an
+//!          index emptied, so replicas need not agree on which runs they adopt, then or later.
+//! APPLY-3. A run is not copied into an index that is empty. The index adopts it where it lies, so a
+//!          bulk load, a new index or a rewritten table is written once and published at no cost.
+//! APPLY-4. Applying an ordinary commit reads no row, so a follower's cache holds nothing for it.
 
 use std::hash::BuildHasher;
 use std::ops::ControlFlow;
@@ -35,7 +36,9 @@ impl Applier<'_> {
     pub fn apply(&mut self, entries: &[Entry]) -> storage::Result<usize> {
         let mut commands = 0;
         for entry in entries {
-            assert_eq!(entry.index, self.state.applied.index + 1, "a gap in {}", self.partition);
+            let (Position { term, index }, partition) = (self.state.applied, self.partition);
+            assert_eq!(entry.index, index + 1, "APPLY-1: a gap in {partition}");
+            assert!(entry.term >= term, "APPLY-1: the terms of {partition} go back");
             if entry.term > self.state.applied.term {
                 let orphans = self.state.staged.iter().filter(|(_, pinned)| !**pinned);
                 self.unstage(&orphans.map(|(&run, _)| run).collect::<Vec<_>>());
@@ -59,6 +62,7 @@ impl Applier<'_> {
     fn command(&mut self, command: Command<'_>) -> storage::Result<()> {
         match command {
             Command::Commit(commit) => self.commit(&commit)?,
+            Command::Checksum(_) => {}
             Command::Stage { run, writes } => {
                 self.state.staged.insert(run, false);
                 let mut buffer = Vec::new();
@@ -222,5 +226,34 @@ mod tests {
         assert_eq!(given_up, revision(&[(1, b"first"), (1, b"before")]));
         assert_ne!(given_up, revision(&[(1, b"first"), (9, b"before")]));
         assert_ne!(given_up, revision(&[(1, b"first"), (1, b"after")]));
+    }
+
+    /// APPLY-2.
+    #[test]
+    fn a_replay_adopts_a_run_that_has_emptied_its_index() {
+        let (partition, index, run) = (PartitionId(1), IndexId::FIRST_USER, RunId(1));
+        let writes = |change| vec![Write { index, key: b"key", change }];
+        let commands = [
+            Command::Commit(Commit { writes: writes(Change::Put(&[])), ..Commit::default() }),
+            Command::Stage { run, writes: writes(Change::Delete) },
+            Command::Commit(Commit { runs: vec![run], ..Commit::default() }),
+        ];
+        let entry = |(index, command)| Entry {
+            term: 1,
+            index,
+            data: format::encode(command).into(),
+            ..Entry::default()
+        };
+        let entries = Vec::from_iter((1..).zip(&commands).map(entry));
+        let store = MemoryStore::new(rookery_kv::cells::merge);
+        // The last batch is never written, as in a crash.
+        let adopts = || {
+            let state = State::read(partition, &*store.snapshot()).unwrap().unwrap_or_default();
+            let (rest, mut batch) = (&entries[state.applied.index as usize..], Default::default());
+            let mut applier = Applier { partition, state, store: &store, batch: &mut batch };
+            applier.apply(rest).unwrap();
+            applier.state.adopted.contains_key(&index)
+        };
+        assert_eq!([adopts(), adopts()], [false, true]);
     }
 }

@@ -10,14 +10,14 @@ use rookery_runtime::{NodeId, format};
 use rookery_storage::{
     self as storage, Entry, GroupId, Log, LogWrite, Order, Reach, Store, StoreBatch, StoreWrite,
 };
-use serde::Serialize;
 use serde_bytes::ByteBuf;
 
 use crate::apply::Applier;
 use crate::message::Chunk;
 use crate::record::{Record, Standing};
+use crate::set_aside::set_aside;
 use crate::state::{Generation, Prefix};
-use crate::{Members, Position, State, View};
+use crate::{Command, Members, State, View};
 
 /// The most that one job reads from the log.
 pub(crate) const READ_BYTES_MAX: usize = 1 << 20;
@@ -54,8 +54,12 @@ pub(crate) enum Outcome {
         /// On the disk, or the most there is if that is not known.
         spare_bytes: u64,
     },
-    /// For each partition, its new view and how many commands that includes.
-    Applied(Vec<(View, usize)>),
+    Applied {
+        /// For each partition, its new view and how many commands that includes.
+        views: Vec<(View, usize)>,
+        /// The view at each [`Command::Checksum`], with its id.
+        to_checksum: Vec<(u64, View)>,
+    },
     Loaded(PartitionId, Box<(State, Vec<Entry>)>),
     Erased(PartitionId),
     Salvaged(Vec<(PartitionId, Members)>),
@@ -123,7 +127,7 @@ impl Job {
                 log.reclaim()?;
                 Outcome::StoreFlushed { spare_bytes: spare_bytes(store) }
             }
-            Work::Apply(applications) => Outcome::Applied(apply(applications, log, store)?),
+            Work::Apply(applications) => apply(applications, log, store)?,
             Work::Load(partition, record) => {
                 Outcome::Loaded(partition, Box::new(load(partition, &record, log, store)?))
             }
@@ -158,7 +162,7 @@ impl Job {
     }
 }
 
-fn spare_bytes(store: &dyn Store) -> u64 {
+pub(crate) fn spare_bytes(store: &dyn Store) -> u64 {
     store.room().map_or(u64::MAX, |room| room.spare_bytes.try_into().unwrap_or(0))
 }
 
@@ -166,22 +170,32 @@ fn apply(
     applications: Vec<Application>,
     log: &dyn Log,
     store: &dyn Store,
-) -> storage::Result<Vec<(View, usize)>> {
-    let mut batch = StoreBatch::default();
+) -> storage::Result<Outcome> {
+    let (mut batch, mut to_checksum) = (StoreBatch::default(), Vec::new());
     let mut applied = Vec::with_capacity(applications.len());
     for Application { partition, state, through, entries } in applications {
         let indexes = state.applied.index + 1..through + 1;
         let entries = entries.map_or_else(|| read_held(log, partition, indexes), Ok)?;
         let state = Arc::unwrap_or_clone(state);
         let mut applier = Applier { partition, state, store, batch: &mut batch };
-        let commands = applier.apply(&entries)?;
+        let (mut commands, mut rest) = (0, &entries[..]);
+        while let Some((count, id)) =
+            (1..).zip(rest).find_map(|(count, entry)| Some((count, Command::checksum_id(entry)?)))
+        {
+            commands += applier.apply(&rest[..count])?;
+            store.write(std::mem::take(applier.batch))?;
+            to_checksum
+                .push((id, View::new(partition, applier.state.clone().into(), store.snapshot())));
+            rest = &rest[count..];
+        }
+        commands += applier.apply(rest)?;
         applied.push((partition, Arc::new(applier.state), commands));
     }
     store.write(batch)?;
     let snapshot = store.snapshot();
     let view =
         |(partition, state, commands)| (View::new(partition, state, snapshot.clone()), commands);
-    Ok(applied.into_iter().map(view).collect())
+    Ok(Outcome::Applied { views: applied.into_iter().map(view).collect(), to_checksum })
 }
 
 /// The first of some entries that the replica's record says the log holds.
@@ -239,57 +253,6 @@ fn salvage(
         lists.push((partition, members));
     }
     store.flush().map(|()| Outcome::Salvaged(lists))
-}
-
-/// What the file of a replica that was set aside consists of, each after its length in eight bytes.
-#[derive(Serialize)]
-enum SetAsideRecord<'a> {
-    Record(&'a Record),
-    Entry { at: Position, kind: i32, data: &'a serde_bytes::Bytes },
-    Row { key: &'a serde_bytes::Bytes, value: &'a serde_bytes::Bytes },
-}
-
-/// ASIDE-1. The log is read first, so that whatever is truncated meanwhile is among the rows.
-fn set_aside(
-    partition: PartitionId,
-    record: &Record,
-    log: &dyn Log,
-    store: &dyn Store,
-) -> storage::Result<Outcome> {
-    let Position { term, index } = record.last();
-    let bytes = State::read(partition, &*store.snapshot())?.map_or(0, |it| it.stored_bytes());
-    if bytes >= spare_bytes(store) {
-        return Ok(Outcome::NotSetAside(partition, format!("no room for {bytes} bytes")));
-    }
-    store.set_aside(&format!("{}-{term}-{index}", partition.0), &mut |file| {
-        let mut keep = |remnant: SetAsideRecord| {
-            let bytes = format::encode(&remnant);
-            file.write_all(&(bytes.len() as u64).to_le_bytes())
-                .and_then(|()| file.write_all(&bytes))
-        };
-        keep(SetAsideRecord::Record(record))?;
-        let mut next = record.truncated.index + 1;
-        while next <= index {
-            let entries = log.entries(GroupId(partition.0), next..index + 1, READ_BYTES_MAX)?;
-            next += entries.as_ref().map_or(1, |entries| entries.len() as u64);
-            for entry in entries.iter().flatten() {
-                let at = Position { term: entry.term, index: entry.index };
-                keep(SetAsideRecord::Entry {
-                    at,
-                    kind: entry.entry_type as i32,
-                    data: entry.data[..].into(),
-                })?;
-            }
-        }
-        let (prefix, mut kept) = (Prefix::partition(partition), Ok(()));
-        let (keys, reach) = (prefix.bytes()..&prefix.end()[..], Reach::DiskInPassing);
-        store.snapshot().scan(keys, Order::Ascending, reach, &mut |key, value| {
-            kept = keep(SetAsideRecord::Row { key: key.into(), value: value.into() });
-            if kept.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })?;
-        Ok(kept?)
-    })?;
-    Ok(Outcome::SetAside(partition, term))
 }
 
 fn read_chunk(view: &View, start: ByteBuf) -> storage::Result<Chunk> {

@@ -88,6 +88,10 @@ pub enum Request {
     Prospect { name: String, disk: Option<NodeId>, age: Duration },
     /// `Vec<String>`: what this node has found that may have cost data. Since format 5.
     Alerts,
+    /// `Vec<SetAsideFile>`. From format 5 on, like the next.
+    SetAside,
+    /// `()`, once it has no such file.
+    RemoveSetAside(String),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -167,12 +171,18 @@ impl Service for Agent {
             Ok(Request::Sweep) => reply(self.sweep().await),
             Ok(Request::Members(partitions)) => reply(Ok(self.cluster.members(partitions).await)),
             Ok(Request::Found) => reply(self.found().await),
-            Ok(Request::Require(format)) => reply(self.require(format).await),
+            Ok(Request::Require(format)) => reply(self.answer_require(format).await),
             Ok(Request::Canvass) => reply(Ok(self.knowledge().await)),
             Ok(Request::Mirror { beyond }) => reply(Ok(self.mirror.copy(beyond))),
             Ok(Request::Clock(cell_time)) => reply(Ok(self.exchange_time(cell_time))),
             Ok(Request::Readings(briefing)) => reply(Ok(self.readings(briefing).await)),
             Ok(Request::Sizes) => reply(Ok(self.sizes().await)),
+            Ok(Request::SetAside) => {
+                reply(self.cluster.set_aside_files().await.map_err(Error::Refused))
+            }
+            Ok(Request::RemoveSetAside(file)) => {
+                reply(self.cluster.remove_set_aside(file).await.map_err(Error::Refused))
+            }
             Ok(Request::Probe) => reply(Ok(())),
             Ok(Request::Condition { age }) => reply(Ok(self.condition(age).await)),
             Ok(Request::Prospect { name, disk, age }) => {
@@ -346,13 +356,24 @@ impl Agent {
                  that have a replica there. Restarting the node clears this alert"
             ));
         }
+        alerts.extend(self.difference_alerts().await);
+        if let Ok(count @ 1..) = self.cluster.list_set_aside().await.map(|files| files.len()) {
+            alerts.push(format!(
+                "Node {name} has set {count} replicas aside, which may hold the last copy of some \
+                 commits. See `rookery fleet set-aside list`"
+            ));
+        }
         alerts
     }
 
     /// What the directory counts on this node for, and its replicas cannot know of.
     async fn unmet_duty(&self) -> Option<String> {
         let (me, roster) = (self.me(), self.roster());
-        if me.cell.is_none() && self.joining.is_queued() {
+        if self.is_expelled() {
+            return Some(
+                "a new start, since its cell was given up. That needs format 5 in the fleet".into(),
+            );
+        } else if me.cell.is_none() && self.joining.is_queued() {
             return Some("more nodes, in other zones, to form a new cell with".into());
         } else if !self.mirror.has_caught_up() || !roster.contains(&me) {
             return Some("the directory".into());

@@ -49,6 +49,7 @@ pub struct Mirror {
     state: NestedLock<State>,
     generation: AtomicU64,
     has_caught_up: AtomicBool,
+    is_following: AtomicBool,
     /// Whether it may still be just what this run found on the disk.
     is_unchecked: AtomicBool,
     waiters: mpsc::Sender<oneshot::Sender<Result<()>>>,
@@ -77,6 +78,8 @@ pub struct State {
     pub load: BTreeMap<NodeId, usize>,
     /// The partitions that this node may hold, each with its tenant.
     pub own: BTreeMap<PartitionId, Arc<TenantRecord>>,
+    /// The partitions of the tenants that have several, likewise.
+    split: BTreeMap<PartitionId, Arc<TenantRecord>>,
     pub fleet_settings: FleetSettings,
     pub branches: Branches,
     pub succession: Succession,
@@ -108,7 +111,10 @@ impl State {
         if !self.labels.is_empty() {
             self.labels.remove(&Label::of(&former));
         }
-        former.partitions.iter().for_each(|partition| _ = self.own.remove(&partition.id));
+        for partition in &former.partitions {
+            self.own.remove(&partition.id);
+            self.split.remove(&partition.id);
+        }
         Some(former)
     }
 
@@ -143,6 +149,9 @@ impl State {
                 self.dropped.insert(record.name.clone(), record.clone());
             } else if owner.has_names {
                 self.labels.insert(Label::of(&record), record.name.clone());
+            }
+            if record.partitions.len() > 1 {
+                self.split.extend(record.partitions.iter().map(|it| (it.id, record.clone())));
             }
             self.tenants.insert(record.name.clone(), record);
         }
@@ -234,6 +243,7 @@ impl Mirror {
             state: NestedLock::new(state),
             generation: AtomicU64::new(0),
             has_caught_up: AtomicBool::new(false),
+            is_following: AtomicBool::new(false),
             is_unchecked: AtomicBool::new(cursor != Version::default()),
             waiters,
             unflushed: Notify::new(),
@@ -253,6 +263,13 @@ impl Mirror {
     /// Never one that has been dropped, whatever `name` is.
     pub fn tenant(&self, name: &str) -> Option<Arc<TenantRecord>> {
         self.read().tenants.get(name).filter(|it| !it.is_dropped()).cloned()
+    }
+
+    /// The nodes that may hold a partition of a split tenant, beginning with the one that should lead it.
+    pub fn holders_of(&self, id: PartitionId) -> Vec<NodeId> {
+        let state = self.read();
+        let partition = state.split.get(&id).and_then(|record| record.partition(id));
+        partition.into_iter().flat_map(|it| it.holders()).collect()
     }
 
     pub fn labelled(&self, label: Label) -> Option<Arc<TenantRecord>> {
@@ -324,6 +341,10 @@ impl Mirror {
         self.suspensions.notified().await;
     }
 
+    pub fn cursor(&self) -> Version {
+        self.read().cursor
+    }
+
     /// Grows whenever anything in the mirror has changed.
     pub fn generation(&self) -> u64 {
         self.generation.load(Ordering::Acquire)
@@ -332,6 +353,11 @@ impl Mirror {
     /// Whether this process has ever heard from the directory.
     pub fn has_caught_up(&self) -> bool {
         self.has_caught_up.load(Ordering::Acquire)
+    }
+
+    /// Whether the directory answered when it was last asked for changes.
+    pub fn is_following(&self) -> bool {
+        self.is_following.load(Ordering::Acquire)
     }
 
     /// Returns once the mirror is as recent as the directory, or as those of the peers that answer.
@@ -390,6 +416,7 @@ impl Mirror {
         let mut waiters = Vec::new();
         while queue.recv_many(&mut waiters, WAITERS_MAX).await > 0 {
             let outcome = self.fetch().await;
+            self.is_following.store(outcome.is_ok(), Ordering::Release);
             match outcome {
                 Ok(()) => {
                     self.has_caught_up.store(true, Ordering::Release);

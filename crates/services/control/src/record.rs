@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_auth::{TokenHash, TokenId};
-use rookery_backup::{Address, Branches, Hold, Retention, Source};
+use rookery_backup::{Address, Branches, Hold, Retention, SetAsidePart, Source};
 use rookery_cluster::Members;
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
 use rookery_partitioner::Explanation;
@@ -85,12 +85,14 @@ pub enum BackupJob {
         partitions: usize,
         hold: Hold,
     },
+    /// From format 5 on.
+    RestoreSetAside(Vec<SetAsidePart>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartitionRecord {
     pub id: PartitionId,
-    /// The voters, as of its last finished move.
+    /// The voters, as of its last finished move. In a split tenant, the first is meant to lead.
     pub replicas: Vec<NodeId>,
     /// Written before the move starts, so that whoever leads the directory next can finish it.
     pub moving: Option<Box<Move>>,
@@ -127,6 +129,10 @@ impl TenantRecord {
 
     pub fn serving(&self) -> impl Iterator<Item = &PartitionRecord> {
         self.partitions.iter().filter(|partition| partition.retired_at.is_none())
+    }
+
+    pub fn is_split(&self) -> bool {
+        self.serving().nth(1).is_some()
     }
 
     pub fn retired(&self) -> impl Iterator<Item = PartitionId> {
@@ -222,7 +228,8 @@ impl TenantRecord {
             BackupJob::FailedBackup(reason) | BackupJob::FailedRestore(reason) => Some(reason),
             BackupJob::Backup { .. }
             | BackupJob::UnheldRestore { .. }
-            | BackupJob::Restore { .. } => None,
+            | BackupJob::Restore { .. }
+            | BackupJob::RestoreSetAside(_) => None,
         }
     }
 
@@ -237,6 +244,10 @@ impl TenantRecord {
 }
 
 impl PartitionRecord {
+    pub fn put_first(&mut self, leader: NodeId) {
+        self.replicas.sort_by_key(|&node| node != leader);
+    }
+
     /// The voters that it will have.
     pub fn destined(&self) -> &[NodeId] {
         self.moving.as_ref().map_or(&self.replicas, |moving| &moving.voters)

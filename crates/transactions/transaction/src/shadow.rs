@@ -22,6 +22,8 @@ use crate::read::{BATCH_ROWS_MAX, disk_error};
 
 pub(crate) const STEP: &[u8] = b"";
 const PROGRESS: &[u8] = b"progress";
+/// No cursor has this key.
+const COMPARISON: &[u8] = b"";
 
 /// An answer with keys or rows ends once it has this much.
 const ANSWER_BYTES_MAX: usize = 1 << 20;
@@ -36,7 +38,8 @@ pub type IndexKey = (IndexId, ByteBuf);
 pub struct Changes {
     pub written: BTreeSet<IndexId>,
     pub replaced: BTreeSet<IndexId>,
-    /// The rows that each of the tenant's indexes has here now.
+    /// About how many rows each of the tenant's indexes has here now. One that was replaced has none
+    /// only if the store says so.
     pub rows: BTreeMap<IndexId, u64>,
 }
 
@@ -50,7 +53,17 @@ impl LocalTransaction {
         self.put_record(Shadowing::RECORDS, PROGRESS, progress);
     }
 
-    /// The record is written even for no step, since a new leader takes only write locks again (C1).
+    /// At the home: locks and reads how far the move's shadows have been compared. That ends with the move.
+    pub async fn move_comparison<T: DeserializeOwned>(&mut self) -> kv::Result<Option<T>> {
+        self.lock_record(Shadowing::CURSORS, COMPARISON).await
+    }
+
+    /// It needs format 5.
+    pub fn set_move_comparison(&mut self, comparison: &impl Serialize) {
+        self.put_record(Shadowing::CURSORS, COMPARISON, comparison);
+    }
+
+    /// The record is written even for no step, since a new leader takes only write locks again (COMMIT-1).
     pub async fn enter_move(&mut self) -> kv::Result<Option<Shadowing>> {
         let view =
             self.acquire(LockRequest::key(Shadowing::RECORDS, STEP, Access::EXCLUSIVE)).await?;
@@ -76,6 +89,14 @@ impl LocalTransaction {
                 };
                 rest.start = Shadowing::replacement_key(round, IndexId(index.0 + 1)).into();
             }
+            for &index in &changes.replaced {
+                let (space, forward) = (Space::Committed(index), Direction::Forward);
+                if changes.rows.get(&index).is_none_or(|&rows| rows == 0)
+                    && !view.scan(space, &KeyRange::ALL, forward, 1, Reach::Disk)?.0.is_empty()
+                {
+                    changes.rows.insert(index, 1);
+                }
+            }
             Ok(changes)
         };
         self.leader.env.offload(list).await.map_err(disk_error)
@@ -94,12 +115,10 @@ impl LocalTransaction {
         let list = move || {
             let (mut keys, mut bytes) = (Vec::new(), 0);
             for index in indexes {
-                let prefix = Shadowing::changed_keys_prefix(round, index);
-                let mut range = KeyRange::prefixed(&prefix);
-                range.start.append(&mut start);
-                let (found, is_complete) = changed(&view, &range, keys_max - keys.len())?;
+                let (start, keys_max) = (std::mem::take(&mut start), keys_max - keys.len());
+                let (found, is_complete) = written(&view, (round, index), start, keys_max)?;
                 bytes += found.iter().map(Vec::len).sum::<usize>();
-                keys.extend(found.iter().map(|key| (index, ByteBuf::from(&key[prefix.len()..]))));
+                keys.extend(found.into_iter().map(|key| (index, ByteBuf::from(key))));
                 if !is_complete || bytes >= ANSWER_BYTES_MAX {
                     return Ok((keys, false));
                 }
@@ -323,6 +342,41 @@ impl LocalTransaction {
         }
         Ok(taken)
     }
+}
+
+/// The first keys from `start` that a round may have written, and whether they are all. It blocks.
+///
+/// SHADOW-4: the leader that the mover first asked may have noted the keys of a run that this replica
+/// adopted. They are among those of the index's rows, unless they have been noted since.
+fn written(
+    view: &Arc<View>,
+    (round, index): (u32, IndexId),
+    start: Vec<u8>,
+    keys_max: usize,
+) -> storage::Result<(Vec<Vec<u8>>, bool)> {
+    let prefix = Shadowing::changed_keys_prefix(round, index);
+    let mut range = KeyRange::prefixed(&prefix);
+    range.start.extend(&start);
+    let (mut keys, are_all_notes) = changed(view, &range, keys_max)?;
+    keys.iter_mut().for_each(|key| _ = key.drain(..prefix.len()));
+    let replacement = Shadowing::replacement_key(round, index);
+    let note = view.get(Space::Committed(Shadowing::CHANGES), &replacement, Reach::Disk)?;
+    if note.is_none() {
+        return Ok((keys, are_all_notes));
+    }
+    let end = keys.last().filter(|_| !are_all_notes).map(|last| KeyRange::successor(last));
+    let (space, range) = (Space::Committed(index), KeyRange { start, end });
+    let (rows, are_all_rows) =
+        view.scan(space, &range, Direction::Forward, keys_max, Reach::Disk)?;
+    if let Some((last, _)) = rows.last().filter(|_| !are_all_rows) {
+        keys.retain(|key| key <= last);
+    }
+    keys.extend(rows.into_iter().map(|(key, _)| key));
+    keys.sort_unstable();
+    keys.dedup();
+    let is_complete = are_all_notes && are_all_rows && keys.len() < keys_max;
+    keys.truncate(keys_max);
+    Ok((keys, is_complete))
 }
 
 /// The first keys in a range of [`Shadowing::CHANGES`], and whether they are all. It blocks.

@@ -2,6 +2,8 @@
 
 mod audit;
 mod packing;
+mod set_aside;
+mod verify;
 
 use anyhow::{Result, ensure};
 use clap::{Subcommand, ValueEnum};
@@ -36,6 +38,9 @@ pub enum Command {
     /// node still had are lost. A partition that is left with one replica goes on from that alone.
     /// Where partitions wait because the node runs on an old disk, they go on with that one.
     Forget { node: String },
+    /// List, restore or remove the replicas that nodes keep in files, since they may be last copies
+    #[command(subcommand)]
+    SetAside(set_aside::Command),
     /// Switch splitting and packing by measured load on or off, or show its latest decisions
     Autopilot { switch: Option<Switch> },
     /// Show or change where and how often databases are backed up
@@ -44,6 +49,11 @@ pub enum Command {
     Format,
     /// Once every node runs a new build, let them use its format. No older build works afterwards
     Upgrade,
+    /// Compare the replicas of one database, or of all databases and directories, by checksum
+    ///
+    /// It wakes each, reads it whole, and changes no row. It fails if replicas differ, and clears
+    /// the alerts of those that are alike.
+    Verify { database: Option<String> },
     /// Show what the autopilot would move next, and why, without moving anything
     Plan,
     /// Show what a database has been measured to use
@@ -82,12 +92,14 @@ impl Command {
                 let now: Autopilot = client.call(Method::PUT, &["fleet", "autopilot"], &order)?;
                 Ok(describe_autopilot(&Autopilot { decisions: Vec::new(), ..now }))
             }
+            Command::SetAside(command) => command.run(client),
             Command::Audit(options) => options.run(client),
             Command::Format => Ok(describe_format(&client.get(&["fleet", "format"])?)),
             Command::Upgrade => {
                 Ok(describe_format(&client.call(Method::POST, &["fleet", "upgrade"], &())?))
             }
             Command::Backups(order) => order.run(client),
+            Command::Verify { database } => verify::run(client, database),
             Command::Plan => Ok(packing::describe_plan(&client.get(&["fleet", "plan"])?)),
             Command::Profile { name } => {
                 Ok(packing::describe_profile(&client.get(&["databases", &name, "profile"])?))

@@ -1,8 +1,6 @@
 //! What belongs to one session stays out of other sessions, and out of backups.
 
-use std::path::Path;
-
-use crate::harness::{Cluster, connect, sql, try_sql};
+use crate::harness::{Cluster, connect, pinned_backup, sql, try_sql};
 
 /// The backup in `tests/backups/dangling` was taken after these too.
 const DEPENDENTS: &str = "CREATE TEMP TABLE staging (id serial, note text);
@@ -71,7 +69,8 @@ fn a_backup_restores_though_a_temporary_type_cannot_be_dropped() {
             session.batch_execute(&statements).unwrap();
             session
         });
-        try_sql(&url, "CREATE UNIQUE INDEX CONCURRENTLY invalid ON stuck (n)").unwrap_err();
+        // Its entries are too long once they end with a row's number instead of an enum.
+        sql(&url, "CREATE INDEX wide ON stuck (repeat(n::text, 8185))");
         sql(&url, "CREATE SCHEMA restored_1");
         cluster.run(&format!("db backup {name}"));
 
@@ -82,10 +81,7 @@ fn a_backup_restores_though_a_temporary_type_cannot_be_dropped() {
         // Its clients take it for permanent, so the next backup must too.
         let schema =
             sql(&copy, "SELECT typnamespace::regnamespace FROM pg_type WHERE typtype = 'e'");
-        sql(
-            &copy,
-            &format!("DROP INDEX invalid; CREATE TABLE later (n int, feeling {schema}.mood)"),
-        );
+        sql(&copy, &format!("DROP INDEX wide; CREATE TABLE later (n int, feeling {schema}.mood)"));
         sql(&copy, "INSERT INTO later VALUES (2, 'glad')");
         cluster.run(&format!("db backup {name}-again"));
         let second = cluster.run(&format!("db restore {name}-later --from {name}-again"));
@@ -101,8 +97,7 @@ fn a_backup_restores_though_a_temporary_type_cannot_be_dropped() {
 #[test]
 fn a_restore_leaves_out_what_dangles_in_a_backup_of_format_1() {
     let cluster = Cluster::start();
-    let backups = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/backups/dangling");
-    let from = backups.canonicalize().unwrap();
+    let from = pinned_backup(&cluster, "dangling");
     let url = cluster.run(&format!("db restore shop --from {}", from.display()));
     assert_nothing_dangles(&url);
     assert_eq!(sql(&url, "TABLE keyed"), "glad");

@@ -18,8 +18,10 @@ mod nodes;
 mod passwords;
 mod quotas;
 mod sessions;
+mod set_aside;
 mod suspension;
 mod upgrade;
+mod verification;
 mod watching;
 
 use std::time::Duration;
@@ -29,6 +31,7 @@ pub use databases::{NAME_BYTES_MAX, summary};
 pub use layouts::consult_cutter;
 pub use metrics::Gauge;
 pub use quotas::QuotaCheck;
+pub use verification::CHECK_INTERVAL;
 
 /// How long a change waits for the directory: several elections.
 pub const CHANGE_PATIENCE: Duration = Duration::from_secs(15);

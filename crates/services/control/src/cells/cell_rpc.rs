@@ -17,7 +17,7 @@ use crate::agent::Agent;
 use crate::api::AuditQuery;
 use crate::directory::{self, reply};
 use crate::http::ForwardedHttp;
-use crate::names::Label;
+use crate::names::{Label, Resolution};
 use crate::orders::Call;
 use crate::strays::Lists;
 use crate::{Control, Error, Result, Scope};
@@ -76,6 +76,12 @@ pub enum CellRequest {
     Call(ForwardedHttp, Option<Call>),
     /// `Vec<String>`: those of the nodes that answer. Since format 5.
     Alerts,
+    /// `SetAsideFiles`: what the cell's nodes have set aside. From format 5 on.
+    SetAside,
+    /// `Endpoints`: all the nodes that this label leads to. From format 5 on, like the next.
+    Endpoints(Label),
+    /// `Candidacies`: this very node's sessions of the tenant with that home, and whether it leads those partitions.
+    Candidacies(PartitionId, Vec<PartitionId>),
 }
 
 pub struct Runner(Arc<Control>);
@@ -106,11 +112,19 @@ impl Service for Runner {
             Ok(CellRequest::Status) => reply(Ok(control.status_here().await)),
             Ok(CellRequest::Alerts) => reply(Ok(control.alerts_here().await)),
             Ok(CellRequest::Require(format)) => reply(agent.require_here(format).await),
+            Ok(CellRequest::SetAside) => reply(Ok(control.set_aside_here().await)),
             Ok(CellRequest::Disks) => reply(Ok(control.disks_here().await)),
             Ok(CellRequest::Forget(disks)) => reply(Ok(control.forget_here(disks).await)),
             Ok(CellRequest::Trace(strays)) => reply(Ok(agent.trace_here(strays).await)),
             Ok(CellRequest::Claims(partitions)) => reply(agent.claims_here(partitions).await),
             Ok(CellRequest::Resolve(label)) => {
+                let found = Box::pin(async { control.names()?.resolve_here(label).await }).await;
+                reply(found.map(Resolution::from))
+            }
+            Ok(CellRequest::Candidacies(home, ids)) => {
+                reply(control.names().and_then(|it| it.candidacies(home, ids)))
+            }
+            Ok(CellRequest::Endpoints(label)) => {
                 reply(Box::pin(async { control.names()?.resolve_here(label).await }).await)
             }
             Ok(CellRequest::Candidacy(id)) => {

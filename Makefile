@@ -130,7 +130,7 @@ cuts: build
 	@scripts/cuts $(CUTS)
 
 # The highest rate and the fewest nodes, beside PostgreSQL, as root on 32 cores: see docs/larkspur.md.
-# It takes most of an hour. For the highest rates alone, in ten minutes: make larkspur LARKSPUR="--part rate"
+# It takes most of an hour. For the highest rates alone, in twelve minutes: make larkspur LARKSPUR="--part rate"
 larkspur: build
 	@scripts/install-prerequisites network
 	target/release/rookery-bench fleet larkspur $(LARKSPUR)

@@ -3,7 +3,7 @@
 The product's one number had never been measured. `rookery-bench fleet run` started no server and searched for nothing. Its nodes were not pinned, its PostgreSQL had no password
 and no round trip, and a waking tenant's p99 was its slowest transaction, so neither side could pass. [docs/larkspur.md](../docs/larkspur.md) has the method. These are the choices.
 
-All figures here are from a machine that was busy with builds. They show that the mechanics work, and say nothing of either side.
+The figures before "At full scale" are from a machine that was busy with builds. They show that the mechanics work, and say nothing of either side.
 
 ## The round trip
 | option | |
@@ -38,6 +38,53 @@ On more than three nodes the products fit the caches, though a short run leaves 
 - Draining one node at a time would save loads, but PostgreSQL cannot drain, and a count would inherit the last one's placement. Each count is a new cluster.
 - A count passes on either of two trials, and its loss is tried once, so it is less sure than the rate. Repeat the two counts around the result with `--nodes-min` and `--nodes-max`.
 - `nodes_in_use` is the product's own word, so the nodes that it calls unused are killed before a last trial.
+
+## At full scale
+686a2d9a and PostgreSQL 15, seed 1, on a virtual machine with 32 EPYC cores that ran nothing else, on a shared host. Six runs in turn take over half an hour, which there was not.
+So two ran at once, on sixteen cores each. They share caches and memory, and also the host's disturbances.
+
+### The first attempt (aaed80f2): no run ended soundly
+| | tps | µs | how it ended |
+| --- | --- | --- | --- |
+| Rookery | 6,320 passed twice in three | 550 | stopped at 400 s; four void trials |
+| PostgreSQL | 12,520 passed twice in three | 330 | stopped at 400 s; four void trials |
+| with `commit_delay` 2.5 ms | 12,520 | 314 | void |
+| with 5 ms | 13,140 | 300 | void |
+
+The host withheld one to two cores on average, in bursts. What was mended:
+- **A fourth void trial voided the run, and was counted.** Some void trials had even passed. Now a pass stands, and the search never counts a void failure.
+- **Quiet disks did not mean that the load was behind us.** The first traffic brought 10 to 15 MiB/s a node for five trials, and 5,460 tps failed. It is taken for compaction, which was not confirmed.
+  Failures are now left out until the first trial with ordinary writes. That favours Rookery if such bursts recur, and smaller ones do; those count. It spared one trial in three runs.
+- **Strides of a half** spent trials on gross overloads. They now start at one step and double.
+- The pool of waking tenants was expected to bind. It did not: the rate for the lasting tenants alone was the same in every run.
+
+`commit_delay` of 5 ms was adopted. Its gain in rate is within the noise, but flushes fell from 498 a second to about 360, and a waking tenant's median from 23 ms to 16 to 21. Longer delays and other settings were not tried.
+
+### The second (7407aba7)
+| run | Rookery: tps, µs | what failed | PostgreSQL: tps, µs | what failed |
+| --- | --- | --- | --- | --- |
+| 1 | 7,320, 412 (cut short; one pass) | 8,890; once each, 6,020, 6,320 and 6,640 | 15,970, 271 | 16,770 twice; 15,970 once |
+| 2 | 7,320, 468 (cut short) | 8,470 twice; 8,070 once in two; once each, 6,970 and 7,320 | 15,970, 292 | 16,770 twice |
+| 3, halves swapped | 6,320, 569 | 6,640 twice; 6,320 once, and once uncounted | 13,800, 334 | 14,490 twice |
+| `--iops 0`, no delay | | | 15,970, 276 (one pass; stopped before the audit) | 16,770 twice |
+
+The ratio was 0.46 in all three, though the machine's speed was not constant. No trial was void, and every audit was clean. **The cap costs a tuned PostgreSQL under one step:** it is bound by CPU.
+Uncapped it flushes 1,180 times a second, and its waking median is 14 ms against 18.
+
+Rookery fails at 55 to 70% busy, through its large tenants, and often in a trial with 6 to 17 MiB/s of writes. Its passes and failures mix from 6,000 to 8,000 tps, and early trials are the worse.
+A search that repeats a failure only where it binds picks the good quarters of a minute, so a long run would give less. Longer trials are the next thing to try. Its median is 6 ms, and PostgreSQL's 2.8.
+
+One run each at 33,000 tps:
+
+| | nodes | whole | after losing the busiest |
+| --- | --- | --- | --- |
+| PostgreSQL | 8 | passes; 62% busy, 302 µs | 53 of 214 tenants over; the heir is 99% busy |
+| PostgreSQL | 7 | passes; 71% busy | 60 of 214 over; the heir is 98% busy |
+| Rookery | 12 | 43 of 216 over; 48 to 85% busy, 463 µs. Four more trials failed, all void, which voided the run | |
+
+33,000 was chosen from the first attempt to need eight nodes, and does not. The default is now 40,000, above seven times a third of 16,770; it has not been run, nor has the autopilot.
+Twelve nodes leave the network three cores, which were 80 to 88% busy with Rookery's packets (median round trip 1.4 to 3 ms), so that count is at the rig's limit.
+PostgreSQL's figure after a loss is not its best while one node inherits a whole primary.
 
 ## Left out
 PgBouncer (1.18 has no prepared statements in transaction mode, and a pool for each role would not stay warm), a database for each of PostgreSQL's tenants (7 MB each, 200 GB in all),

@@ -71,7 +71,7 @@ pub struct Options {
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     trials: u32,
     /// The rate for which the fewest nodes are sought, and at which the autopilot flies.
-    #[arg(long, default_value_t = 33_000, value_name = "TPS", value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 40_000, value_name = "TPS", value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
     /// The fewest nodes to try.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..))]
@@ -198,7 +198,7 @@ impl Run<'_> {
     /// Two searches share the trials: for the lasting tenants alone, and then for all.
     async fn highest_rate(&mut self, side: Side) -> Result<Finding> {
         let mut site = Site::open(self.rig, side, COPIES, &self.tenants).await?;
-        let known = if side == Side::Rookery { 6_300 } else { 13_100 };
+        let known = if side == Side::Rookery { 7_300 } else { 15_200 };
         let first = self.options.first_rate.unwrap_or(known);
         let [mut lasting, mut all] = [first; 2].map(RateSearch::from_rate);
         let (mut steps, mut outcomes, mut is_settling) = (Vec::new(), Vec::new(), true);

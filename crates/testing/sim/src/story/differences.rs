@@ -46,7 +46,7 @@ fn tamper(fleet: &Fleet, machine: usize, from: &str, to: &str) -> bool {
     found.inspect(|(key, value)| put(fleet, machine, key, value)).is_some()
 }
 
-async fn alerts(fleet: &Fleet, machine: usize) -> Vec<Difference> {
+pub async fn alerts(fleet: &Fleet, machine: usize) -> Vec<Difference> {
     let differences = fleet.on(machine, async |node| node.cluster.differences().await).await;
     differences.unwrap().into_iter().map(|(_, difference)| difference).collect()
 }

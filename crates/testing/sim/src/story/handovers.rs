@@ -10,6 +10,7 @@ use rookery_kv::{
 };
 use rookery_transaction::{GlobalTxnId, Leader};
 
+use super::differences::alerts;
 use super::inside::once;
 use super::unlocked::connect;
 use super::{schedules, split, spread};
@@ -139,6 +140,9 @@ fn a_move_does_not_keep_one_of_two_rows_with_one_key() {
         let merging = split(&fleet, Cut::by_row(vec![0])).shared();
         let merged = fleet.outside.timeout(Duration::from_secs(10), merging.clone()).await;
         assert!(merged.is_err(), "one of the rows is gone");
+        for machine in fleet.machines() {
+            assert_eq!(alerts(&fleet, machine).await, [], "only the comparison has saved the row");
+        }
         assert_eq!(session.query(SAVED, false).await.unwrap().len(), 2);
         saved.take(&fleet.leader_of(other).unwrap().1).await;
         merging.await;

@@ -161,6 +161,7 @@ mod tests {
     use rookery_control::directory_of;
     use rookery_layout::PartitionId;
     use rookery_runtime::NodeId;
+    use rookery_runtime::format::Format;
 
     use super::super::{SqlSession, voters_of};
     use super::*;
@@ -746,7 +747,10 @@ mod tests {
 
     #[test]
     fn a_replica_that_missed_its_removal_is_erased_once_another_cell_has_dropped_it() {
-        play_in(0, 6, |fleet, stack| outlive_peers(fleet, stack, true, true));
+        for format in [Format::BASE, Format::NEWEST] {
+            let stack = SqlStack::new(1, 6).in_format(format, 12);
+            play_on(0, 12, stack, |fleet, stack| outlive_peers(fleet, stack, true, true));
+        }
     }
 
     #[test]
@@ -845,6 +849,8 @@ mod tests {
     #[test]
     fn a_retired_partition_is_erased_only_once_its_tenant_has_changed_cells() {
         play(outstay_a_retirement);
+        // There, a node does not ask whether the cell that the tenant is leaving still lists it.
+        play_on(0, 6, SqlStack::new(1, 3).in_format(Format::BASE, 6), outstay_a_retirement);
     }
 
     #[test]

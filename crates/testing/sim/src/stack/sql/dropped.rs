@@ -417,12 +417,7 @@ fn a_database_that_is_days_old_is_not_purged_early_though_it_has_just_grown() {
 
 #[test]
 fn a_drop_erases_nothing_until_the_fleet_is_upgraded() {
-    let (world, stack) = (World::new(0), SqlStack::new(1, 3));
-    for machine in 0..3 {
-        let old = super::machine::SimulatedMachine::default();
-        old.formats.lock().newest = Format::BASE;
-        stack.listing.machines.lock().insert(machine, Arc::new(old));
-    }
+    let (world, stack) = (World::new(0), SqlStack::new(1, 3).in_format(Format::BASE, 3));
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, 3, Box::new(stack.clone()));
     let scene = Scene { fleet: fleet.clone(), stack };

@@ -22,6 +22,19 @@ pub struct SimulatedMachine {
     pub has_no_room: AtomicBool,
 }
 
+#[cfg(test)]
+impl super::SqlStack {
+    /// Its machines read nothing newer, so the fleet is founded in this format and stays in it.
+    pub(super) fn in_format(self, format: Format, machines: usize) -> Self {
+        for machine in 0..machines {
+            let old = SimulatedMachine::default();
+            old.formats.lock().newest = format;
+            self.listing.machines.lock().insert(machine, Arc::new(old));
+        }
+        self
+    }
+}
+
 impl Machine for SimulatedMachine {
     fn room_bytes(&self) -> u64 {
         if self.has_no_room.load(Ordering::Relaxed) { 0 } else { u64::MAX }

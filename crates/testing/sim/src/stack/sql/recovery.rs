@@ -14,6 +14,7 @@ use rookery_control::api::{
 };
 use rookery_control::{Control, Error, Scope, directory_of};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Scheme};
+use rookery_runtime::format::Format;
 use rookery_runtime::{Caller, CellId, Service, ServiceId};
 use rookery_transaction::{MovePriority, is_half_moved};
 use tokio_postgres::Config;
@@ -49,7 +50,26 @@ fn play_seed<F: Future<Output = ()> + Send + 'static>(
     (machines, cell_nodes): (usize, usize),
     act: impl FnOnce(Scene) -> F + Send + 'static,
 ) {
-    let (world, stack) = (World::new(seed), SqlStack::new(1, cell_nodes));
+    play_on(seed, machines, SqlStack::new(1, cell_nodes), act);
+}
+
+/// Before `fleet upgrade` and after it.
+fn play_in_both_formats<F: Future<Output = ()> + Send + 'static>(
+    (machines, cell_nodes): (usize, usize),
+    act: impl FnOnce(Scene) -> F + Clone + Send + 'static,
+) {
+    for format in [Format::BASE, Format::NEWEST] {
+        play_on(0, machines, SqlStack::new(1, cell_nodes).in_format(format, machines), act.clone());
+    }
+}
+
+fn play_on<F: Future<Output = ()> + Send + 'static>(
+    seed: u64,
+    machines: usize,
+    stack: SqlStack,
+    act: impl FnOnce(Scene) -> F + Send + 'static,
+) {
+    let world = World::new(seed);
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, machines, Box::new(stack.clone()));
     let scene = Scene { fleet: fleet.clone(), stack };
@@ -111,6 +131,16 @@ impl Scene {
         let files = self.call(async |it| it.list_set_aside().await).await.unwrap().replicas;
         &self.hosted().await
             | &files.iter().filter_map(|it| it.partition).map(PartitionId).collect()
+    }
+
+    /// Format 4 cannot tell that no cell knows a partition, so there it is not even set aside.
+    async fn check_kept(&self, partitions: &BTreeSet<PartitionId>) {
+        let node = self.fleet.machines().find_map(|it| self.fleet.node(it)).unwrap();
+        let kept = match node.cluster.format() < Format::FIVE {
+            true => self.hosted().await,
+            false => self.kept().await,
+        };
+        assert!(kept.is_superset(partitions), "only {kept:?} are left of {partitions:?}");
     }
 
     async fn list(&self) -> Vec<Database> {
@@ -422,7 +452,7 @@ fn a_database_that_a_lagging_replica_of_the_directory_missed_is_listed_again_aft
 
 #[test]
 fn a_salvaged_directory_erases_no_tenant_that_only_a_forgotten_node_holds() {
-    play((3, 3), async |scene: Scene| {
+    play_in_both_formats((3, 3), async |scene: Scene| {
         let (fleet, root) = (&*scene.fleet, scene.root().await);
         let mut before = BTreeSet::new();
         let create = async || {
@@ -436,7 +466,7 @@ fn a_salvaged_directory_erases_no_tenant_that_only_a_forgotten_node_holds() {
             fleet.start(machine);
         }
         fleet.outside.sleep(REST * 10).await;
-        assert!(scene.kept().await.is_superset(&before));
+        scene.check_kept(&before).await;
     });
 }
 
@@ -469,7 +499,7 @@ fn a_forgotten_node_that_returns_honours_no_token_that_the_directory_has_lost() 
 /// The mirror that it takes over is not the latest, which is on a node that is away.
 #[test]
 fn a_directory_that_has_lost_commits_erases_no_database_that_an_absent_node_holds() {
-    play((5, 5), async |scene: Scene| {
+    play_in_both_formats((5, 5), async |scene: Scene| {
         let (fleet, root) = (&*scene.fleet, scene.root().await);
         let witness = fleet.machines().find(|machine| !root.contains(machine)).unwrap();
         let absent = fleet.machines().rfind(|machine| !root.contains(machine)).unwrap();
@@ -492,42 +522,53 @@ fn a_directory_that_has_lost_commits_erases_no_database_that_an_absent_node_hold
         assert_eq!(scene.list().await.len(), 2);
         fleet.start(absent);
         fleet.outside.sleep(REST * 10).await;
-        assert!(scene.kept().await.is_superset(&before));
+        scene.check_kept(&before).await;
     });
+}
+
+async fn salvage_in_a_passage(scene: Scene, cell: u16, millis: u64) {
+    let fleet = &*scene.fleet;
+    let from = scene.call(async |it| it.cell_of_tenant(&name(0)).await).await;
+    let to = 1 - from.unwrap().unwrap().0;
+    let directory = directory_of(CellId(cell));
+    let voters = fleet.insist("find a directory", || voters_of(fleet, directory)).await;
+    let lost = Vec::from_iter(voters.into_iter().map(Fleet::machine_named_in));
+    fleet.outside.sleep(REST).await;
+    fleet.crash(lost[0]);
+    fleet.outside.sleep(Duration::from_secs(2)).await;
+    let send = move |it: Arc<Control>, name: String| async move {
+        it.change_cell(&name, ChangeCell { cell: to }).await
+    };
+    let leave = async || scene.stack.about(fleet, name(0), send).await?.ok();
+    fleet.insist("leave", leave).await;
+    fleet.outside.sleep(Duration::from_millis(millis)).await;
+    lost[1..].iter().for_each(|&machine| fleet.crash(machine));
+    fleet.start(lost[0]);
+    fleet.outside.sleep(REST).await;
+    scene.forget(lost[1]).await;
+    scene.forget(lost[2]).await;
+    fleet.outside.sleep(REST * 5).await;
+    fleet.insist("arrive", || scene.stack.settled(fleet, 0)).await;
+    let cell = scene.call(async |it| it.cell_of_tenant(&name(0)).await).await;
+    assert_eq!(cell, Ok(Some(CellId(to))));
+    assert_eq!(scene.list().await.len(), 1);
+    scene.check_rows().await;
 }
 
 /// Either cell's directory is salvaged, with the passage at one stage after another.
 #[test]
 fn a_passage_outlives_the_salvage_of_either_directory() {
     for (cell, millis) in [10, 30, 100, 400].into_iter().flat_map(|it| [(0, it), (1, it)]) {
-        play((14, 7), move |scene: Scene| async move {
-            let fleet = &*scene.fleet;
-            let from = scene.call(async |it| it.cell_of_tenant(&name(0)).await).await;
-            let to = 1 - from.unwrap().unwrap().0;
-            let directory = directory_of(CellId(cell));
-            let voters = fleet.insist("find a directory", || voters_of(fleet, directory)).await;
-            let lost = Vec::from_iter(voters.into_iter().map(Fleet::machine_named_in));
-            fleet.outside.sleep(REST).await;
-            fleet.crash(lost[0]);
-            fleet.outside.sleep(Duration::from_secs(2)).await;
-            let send = move |it: Arc<Control>, name: String| async move {
-                it.change_cell(&name, ChangeCell { cell: to }).await
-            };
-            let leave = async || scene.stack.about(fleet, name(0), send).await?.ok();
-            fleet.insist("leave", leave).await;
-            fleet.outside.sleep(Duration::from_millis(millis)).await;
-            lost[1..].iter().for_each(|&machine| fleet.crash(machine));
-            fleet.start(lost[0]);
-            fleet.outside.sleep(REST).await;
-            scene.forget(lost[1]).await;
-            scene.forget(lost[2]).await;
-            fleet.outside.sleep(REST * 5).await;
-            fleet.insist("arrive", || scene.stack.settled(fleet, 0)).await;
-            let cell = scene.call(async |it| it.cell_of_tenant(&name(0)).await).await;
-            assert_eq!(cell, Ok(Some(CellId(to))));
-            assert_eq!(scene.list().await.len(), 1);
-            scene.check_rows().await;
-        });
+        play((14, 7), move |scene| salvage_in_a_passage(scene, cell, millis));
+    }
+}
+
+/// The root has none until the fleet is upgraded, but the mirror that a salvage takes over always has.
+#[test]
+fn a_salvaged_cell_keeps_fleet_settings_that_the_root_has_never_written() {
+    for millis in [10, 30, 100, 400] {
+        let stack = SqlStack::new(1, 7).in_format(Format::BASE, 14);
+        play_on(0, 14, stack, move |scene| salvage_in_a_passage(scene, 1, millis));
     }
 }
 

@@ -62,7 +62,11 @@ As it landed, from the half of the slices in which others used the cores least:
 | `scanning` | 35, 33, 33 | 34, 33, 34 | 68, 64, 232 | 274, 69, 311 |
 | `flooding` | 39 | 37 | 1,422 | 87 |
 
-The highest rate within the limit was not measured.
+It was repeated for `scanning` with release builds of 686a2d9a and of the whole batch, for 25 s each, three clusters at a time on eight cores each, with little else running.
+The worst steady neighbour's p99 was 25, 24 and 20 ms before, and 27, 22 and 22 after. The TPC-C neighbour's median was 88, 93 and 80 ms before, and 49, 51 and 43 after, and its p99
+292, 437 and 255 against 288, 196 and 180. So nothing is worse, and **at a round trip of 1 ms both builds take that neighbour far past the limit.**
+
+What this change alone does to the highest rate within the limit was not measured.
 
 ## What failed
 - **We expected naps to raise the peak.** They cannot do much: a saturated node never rests, and batches by itself. With no change at all, a transaction cost 643 µs at 5,000 tps, 401 at 10,000 and 261 at the peak.

@@ -26,3 +26,16 @@ hand-written encodings, so a small real cluster and its backup are pinned too.
 **Attacked.** An independent review upgraded real clusters of 371472b and of a753656 that were stopped under load, each by SIGTERM and by `kill -9`. Each had a whole database, a split one, one in mid-split, a suspended one, a retired password and backups.
 No acknowledged commit was lost, the split ended, the suspension and the retirement held, and the backups were restored. a753656 refused the upgraded disks and the new backups, and touched only the lock files and `cluster.json` of `rookery local`.
 A mixed fleet was refused, with the reason in both sides' logs and in the later build's status. The one fault was [an index that was not found stale](bugs/collation-of-name.md).
+
+## Aliases, tuples, and the first upgrade that rolls
+The pin read declarations that derive `Serialize`. With `type Told` changed to another shape it still passed, and a tuple that was encoded where it was used had no declaration at all.
+
+- **Aliases** are now followed from the pinned types: those of the same file, and those that the file imports. Pinning all 170 or so would have cost a format for every change to a function type.
+- **Tuples.** Naming each was the plan. But most are the replies of generic calls, such as `ask::<Result<Vec<(String, Totals)>>>`, which no reading of the source finds, and nothing would stop the next one.
+  So `format::decode` mentions its type's name in the message that it logs, and the test reads those names from the binary: about 170 types, with aliases resolved. It is a set, so a change from one decoded type
+  to another that is decoded elsewhere goes unseen.
+- **Growth.** A pin says that a shape changed, and not whether an older build can still read it. A second test holds that every shape of format 4 is still there, or is the start of a longer enum.
+  It needed four exceptions, three of them types that are only JSON, and learned that borrowing changes no byte.
+
+`make upgrade` used a made-up format and had no faults. It now starts from the binary of 686a2d9a. Its first run on format 5 found that `db drop` said "dropped" when the one address had led it to
+an old node, which erased at once. The command now asks first for the list of dropped databases, which no node gives until the upgrade.

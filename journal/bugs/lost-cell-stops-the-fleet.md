@@ -11,7 +11,7 @@ Until an operator has said that a cell is gone, lists and customers' creations s
 
 [The first cell](lost-root-had-no-successor.md) and [passages](passage-to-a-lost-cell.md) came later. The lost cell's usage is lost with it.
 
-**Test.** `the_fleet_goes_on_without_a_cell_whose_nodes_are_all_forgotten_and_takes_it_back`.
+**Test.** `a_cell_that_was_given_up_stays_out_and_its_machines_return_as_new_nodes`.
 
 **Cost.** The root has one more index, which is read with each deed of another cell. Not measured.
 

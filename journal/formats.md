@@ -32,7 +32,7 @@ The pin read declarations that derive `Serialize`. With `type Told` changed to a
 
 - **Aliases** are now followed from the pinned types: those of the same file, and those that the file imports. Pinning all 170 or so would have cost a format for every change to a function type.
 - **Tuples.** Naming each was the plan. But most are the replies of generic calls, such as `ask::<Result<Vec<(String, Totals)>>>`, which no reading of the source finds, and nothing would stop the next one.
-  So `format::decode` mentions its type's name in the message that it logs, and the test reads those names from the binary: about 170 types, with aliases resolved. It is a set, so a change from one decoded type
+  So `format::decode` mentions its type's name in the message that it logs, and the test reads those names from the binary: about 200 types, with aliases resolved. It is a set, so a change from one decoded type
   to another that is decoded elsewhere goes unseen.
 - **Growth.** A pin says that a shape changed, and not whether an older build can still read it. A second test holds that every shape of format 4 is still there, or is the start of a longer enum.
   It needed four exceptions, three of them types that are only JSON, and learned that borrowing changes no byte.

@@ -770,3 +770,49 @@ By reading, an undrop and a second drop begin a new day, so a customer who does 
   file was set aside, which might be the directory's. One end-to-end test restores such a database, with no move under way. Two cells that return at once are played 12 times, and were 144 in the like stories.
 - The code that two removed edits guarded is still there. That of `returned_database_stays_dropped` now serves an undrop, and had no test: it has a story again.
   That of `stray_is_told_to_stay` (`is_here` in `reconciler.rs`) has no edit, and no story that is known to need it.
+
+## The checks at 8a8f1176 and d6db4e5d
+The black-box check was run once on each, at full length and with new seeds. The records were read by someone who wrote none of the code. **All eight clusters passed, no commit was lost and no answer was wrong.**
+8a8f1176 was built with the `quick` profile, and ran two clusters at a time, each on six busy cores. It is earlier than the checksums of replicas, the fix of SHADOW-4, batching by load, serial locks by key,
+the planner's samples and the spreading of names. d6db4e5d has them all. It was a release build, and ran four clusters at once on 32 cores, at a load average of 50 to 80 when that was looked at.
+
+| commit | cluster | seed | faults and orders | transactions (committed) | backups judged |
+| --- | --- | --- | --- | --- | --- |
+| 8a8f1176 | 3 nodes | 876612 | 191 | 261,951 (240,237) | 34 |
+| | 6 nodes in 3 zones | 876613 | 215 | 214,657 (197,146) | 32 |
+| | 12 nodes in 2 cells | 876614 | 214 | 252,064 (232,721) | 38 |
+| | 5 nodes, no crash | 876615 | 250 | 200,936 (188,868) | 59 |
+| d6db4e5d | 3 nodes | 774239 | 191 | 396,620 (366,138) | 35 |
+| | 6 nodes in 3 zones | 774240 | 199 | 303,015 (280,775) | 36 |
+| | 12 nodes in 2 cells | 774241 | 231 | 404,521 (374,059) | 38 |
+| | 5 nodes, no crash | 774242 | 265 | 354,096 (332,055) | 66 |
+
+8a8f1176 still had the loss that SHADOW-4 mends, and **its pass did not find that.** So the later pass says little of the fix.
+
+**Not explained,** and no finding of the check.
+- At 8a8f1176, with no crash (seed 876615), **one statement of the flooding tenant got no answer in 25 s,** when its client gave up. Its transaction had begun, it wrote only that client's own rows, and a node was being drained.
+  The tenant's other clients went on, and none of their transactions took over 0.9 s. The check excuses a client with less than 90 s of patience. It may be a lost waking or a lost reply, and no cause was found.
+  It did not show at d6db4e5d, nor in 133,000 like transactions with no fault on two builds with batching, whose slowest took 150 ms.
+- All nodes were `up` only 36 s after a `wipe-two-forget` at 8a8f1176, and 17 s after one at d6db4e5d. There, one `cut-one-way` also took 12 s.
+- At d6db4e5d, one reader got "the database's rows have moved" during a fault, and one "the transaction was aborted". With no crash, 19 requests outlasted a client's patience of 3 s (33 at 8a8f1176).
+
+**What it excused at d6db4e5d.** It lost 568 readers: 566 during a fault, two just after one, and none with no crash. With no crash, 23 writers were told of a failover (P44).
+At least 82 sessions were ended to even out a split tenant's connections, none of them in mid-transaction. The 17 of those that take advisory locks were ended before their first statement, and so held none.
+No busy tenant went more than 17.2 s without a commit (3.0 s with no crash), and the longest transaction other than a reader took 16.6 s, during a pause.
+There were 3,394 of 40001, 38 of 40P01 and 39 of 40003, none of the last with no crash. No log has a panic. Nodes stopped by themselves six times, in six faults of a full disk, and no other line is an error.
+Another 82 orders ended in an error, which the check allows, most because a move was under way. Of 8a8f1176, only the last two clusters' records were read.
+
+**Aimed at the new mechanisms.** Reading those five changes found no fault, no message or row of format 5 without its gate, and no fault test that was eased. These then ran on d6db4e5d, with three nodes:
+
+| what | outcome |
+| --- | --- |
+| 22,517 random statements on 48 skewed schemas, beside PostgreSQL 15: 18 types, NULLs, descending, partial and unique indexes, `LIKE`, order with limits, prepared statements, writes; whole and split | no difference, nor in 26,743 on the planner's branch. Both refused 520 of them, for an ambiguous name |
+| 904 chosen statements, whole and split: one plan under other search paths, time zones and temporary tables; DDL inside a transaction; keys that are deferred, dropped or added; other kinds of index | no difference. Domains and `citext` are refused, and were left out |
+| 24 clients that would show a phantom in a `LIKE` range or at the end of an index, an orphan under a foreign key with two indexes, or a lost increment, through splits and kills; also cut by customer with descending indexes | 56,000, 32,000 and 26,000 commits. Every invariant held, and the replicas were alike |
+| The same while a cluster of 686a2d9a rolls to this build, back, forward again, and is upgraded | 37,000 commits; passed |
+
+Those clients collide on purpose, and were slow at times. A transaction took up to 11 s, as it did at 8a8f1176, and a split or merge of 10 MB up to 50 s, as did one on 686a2d9a.
+A table of purchases whose ids the clients choose was cut by id and not by customer, with ascending or descending indexes, so every transaction that listed a customer's purchases crossed partitions.
+
+**Not run here:** `make chaos`, `make regressions`, `make mutants`, `make clients`, the scripts of earlier bugs, and new seeds of the simulator. Nothing was added to `chaos` for the new mechanisms.
+SHADOW-4 and the sparing of small dropped databases (DROP-5) were only read. Nothing forced RocksDB to refuse a write that is applied in place, or showed that a node was busy enough to batch. Names were not tried in a mixed cluster.

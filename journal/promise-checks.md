@@ -797,7 +797,7 @@ the planner's samples and the spreading of names. d6db4e5d has them all. It was 
 - At d6db4e5d, one reader got "the database's rows have moved" during a fault, and one "the transaction was aborted". With no crash, 19 requests outlasted a client's patience of 3 s (33 at 8a8f1176).
 
 **What it excused at d6db4e5d.** It lost 568 readers: 566 during a fault, two just after one, and none with no crash. With no crash, 23 writers were told of a failover (P44).
-At least 82 sessions were ended to even out a split tenant's connections, none of them in mid-transaction. The 17 of those that take advisory locks were ended before their first statement, and so held none.
+At least 82 sessions were ended to even out a split tenant's connections. The check excuses any of them that takes advisory locks; those 17 each heard of it within 2 ms of beginning a request, so they seem to have held none.
 No busy tenant went more than 17.2 s without a commit (3.0 s with no crash), and the longest transaction other than a reader took 16.6 s, during a pause.
 There were 3,394 of 40001, 38 of 40P01 and 39 of 40003, none of the last with no crash. No log has a panic. Nodes stopped by themselves six times, in six faults of a full disk, and no other line is an error.
 Another 82 orders ended in an error, which the check allows, most because a move was under way. Of 8a8f1176, only the last two clusters' records were read.

@@ -816,3 +816,21 @@ A table of purchases whose ids the clients choose was cut by id and not by custo
 
 **Not run here:** `make chaos`, `make regressions`, `make mutants`, `make clients`, the scripts of earlier bugs, and new seeds of the simulator. Nothing was added to `chaos` for the new mechanisms.
 SHADOW-4 and the sparing of small dropped databases (DROP-5) were only read. Nothing forced RocksDB to refuse a write that is applied in place, or showed that a node was busy enough to batch. Names were not tried in a mixed cluster.
+
+## The other checks at d6db4e5d
+These were run by an author of the batch, with the release build, on a busy machine. The server has since changed only in the examples of its help.
+
+| check | outcome |
+| --- | --- |
+| `make upgrade`, from the binary of 686a2d9a | passed: no broken promise, 77 splits and merges, all 2,362 writes of its own ledger |
+| `chaos` for 240 s, six nodes of one core sharing six cores, 24 clients a tenant | 33 faults, no broken promise |
+| 400 new seeds each of `kv`, `split`, `sql`, `cells` and `churn`, from 1200000 | **one failed,** below |
+| the scripts of earlier bugs | 102 passed, and one could not tell. That one expects each new database in one cell, and dropped ones now count toward a cell's load. A copy with more databases in the other cell passed |
+| `make regressions`, at 932dd8e4 | 408 failed without their fix, and **nine were missed:** a second defence hid eight, and one named a story that had gone. After 76e558f2 those nine and seven newer ones were caught |
+| `scripts/neighbours scanning` | [no worse](batching-by-load.md) |
+
+**`churn` seed 1200216 makes no progress, and is not mended.** A disk was replaced by an empty one and left its partition. A late order then added the former identity again as a learner, and 0.2 s later all six machines
+crashed. With no proof of their disks, the voters wait for word from that learner, and advise `fleet forget`, which the simulator does not run there. Nothing was lost. We read the trace, and did not confirm the cause by a
+story. The same workload on 686a2d9a failed on one seed of 2,400 (1200434, "could not repair tenant 0"), which was not read.
+
+Not run: `make mutants`, `make siege`, `make shops`, `make suites`, `make pools`, `make console`, `make model` and `make crash-points`.

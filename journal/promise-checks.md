@@ -827,6 +827,8 @@ These were run by an author of the batch, with the release build, on a busy mach
 | 400 new seeds each of `kv`, `split`, `sql`, `cells` and `churn`, from 1200000 | **one failed,** below |
 | the scripts of earlier bugs | 102 passed, and one could not tell. That one expects each new database in one cell, and dropped ones now count toward a cell's load. A copy with more databases in the other cell passed |
 | `make regressions`, at 932dd8e4 | 408 failed without their fix, and **nine were missed:** a second defence hid eight, and one named a story that had gone. After 76e558f2 those nine and seven newer ones were caught |
+| `make clients` | 30 of 30 |
+| `scripts/demo`; pgbench on the Debian package, and on `cargo install` from a git URL | passed. 1,000 prepared clients did not hang there. `cargo install` does not read `.cargo/config.toml`, so that binary lacks the allocator's settings |
 | `scripts/neighbours scanning` | [no worse](batching-by-load.md) |
 
 **`churn` seed 1200216 makes no progress, and is not mended.** A disk was replaced by an empty one and left its partition. A late order then added the former identity again as a learner, and 0.2 s later all six machines

@@ -86,6 +86,21 @@ One run each at 33,000 tps:
 Twelve nodes leave the network three cores, which were 80 to 88% busy with Rookery's packets (median round trip 1.4 to 3 ms), so that count is at the rig's limit.
 PostgreSQL's figure after a loss is not its best while one node inherits a whole primary.
 
+## 48d357dd beside 686a2d9a
+That build has batching by load, serial locks by key and the choice of index. The two ran in turn on sixteen cores, with ten trials at most, and PostgreSQL on the other sixteen in every run, with eight.
+
+| run | tps | µs | the search | PostgreSQL: tps, µs |
+| --- | --- | --- | --- | --- |
+| 686a2d9a | none | | the host was busy, and eight of nine trials were void | none; all void |
+| 48d357dd | 6,970 | 450 | at 7,320, 2 of 40 were over, at worst 54 ms | 15,970, 280 |
+| 686a2d9a | 6,640 | 513 | cut short; at 7,320, 18 were over, at worst 149 ms | 15,970, 285 |
+| 48d357dd | 6,970 | 476 | at 7,320, 1 was over, at 53 ms | 15,970, 297 |
+| 686a2d9a | 4,950 | 580 | cut short, on a disturbed host | 14,490, 292 |
+| 48d357dd | 6,320 | 505 | cut short; at 6,970, 5 were over | 14,490, 305 |
+
+**No gain is shown.** The new build has 0.44 of PostgreSQL's rate, and 686a2d9a had 0.46 in the runs above. At equal rates their CPU differs by less than the machine does: 490 against 450 to 476 µs at 6,970 tps.
+Batching begins at 70% busy, and the large tenants missed at 55 to 70% in the earlier runs, so it may hardly act here. One, three and no failures after the load went uncounted in the new build's runs.
+
 ## Left out
 PgBouncer (1.18 has no prepared statements in transaction mode, and a pool for each role would not stay warm), a database for each of PostgreSQL's tenants (7 MB each, 200 GB in all),
 several primaries a node (a failover would spread better, but there would be more logs under the one cap), slow reads, and a limit on memory.

@@ -25,10 +25,11 @@ impl Format {
     pub const FIRST: Format = Format(1);
     /// The oldest that this build can run in (F4).
     pub const BASE: Format = Format(4);
-    /// What this one added is written and sent only once it is in force (F3).
+    /// What each of these added is written and sent only once it is in force (F3).
     pub const FIVE: Format = Format(5);
+    pub const SIX: Format = Format(6);
     /// The newest that this build reads.
-    pub const NEWEST: Format = Format::FIVE;
+    pub const NEWEST: Format = Format::SIX;
 
     /// The one that encoded bytes are in, for a type that has had several shapes.
     #[inline]

@@ -9,9 +9,11 @@
 //!
 //! A pair that breaks either is damaged. A pair that is merely old passes, and is for R6 to catch.
 
+mod absent;
 mod aside;
 pub(crate) mod files;
 pub(crate) mod log;
+mod pacing;
 mod reclaim;
 pub(crate) mod reserve;
 mod rows;

@@ -61,6 +61,12 @@ pub trait Store: Send + Sync + 'static {
         false
     }
 
+    /// Whether reading one row beyond [`Reach::Memory`] has lately taken less time than handing the read
+    /// to another thread would, as when the kernel has the files in memory.
+    fn reads_quickly(&self) -> bool {
+        false
+    }
+
     /// On the disk that it shares with the log, as of a moment ago. It does not block.
     fn room(&self) -> Option<Room>;
 }
@@ -133,6 +139,16 @@ pub enum StoreWrite<'a> {
     },
 }
 
+impl<'a> StoreWrite<'a> {
+    /// `None` for a range.
+    pub(crate) fn key(&self) -> Option<&'a [u8]> {
+        match *self {
+            Self::Put { key, .. } | Self::Merge { key, .. } | Self::Delete { key } => Some(key),
+            Self::DeleteRange { .. } => None,
+        }
+    }
+}
+
 /// Writes in order, packed into one buffer.
 #[derive(Clone, Debug, Default)]
 pub struct StoreBatch {
@@ -182,6 +198,20 @@ impl StoreBatch {
                 Kind::DeleteRange => StoreWrite::DeleteRange { start: first, end: second },
             }
         })
+    }
+
+    /// Writes that have the same effect, in the order of their keys and without those that are overwritten.
+    pub(crate) fn sorted(&self) -> Vec<StoreWrite<'_>> {
+        let mut writes = Vec::from_iter(self.iter());
+        if writes.iter().all(|write| write.key().is_some()) {
+            writes.sort_by_key(StoreWrite::key);
+            writes.dedup_by(|later, earlier| {
+                let overwrites =
+                    later.key() == earlier.key() && !matches!(later, StoreWrite::Merge { .. });
+                overwrites.then(|| *earlier = *later).is_some()
+            });
+        }
+        writes
     }
 
     pub fn is_empty(&self) -> bool {

@@ -231,6 +231,9 @@ impl<'a> Reader<'a> {
             return Ok(seen.row.clone());
         }
         match self.view.get(space, key, Reach::Memory) {
+            Err(storage::Error::NotInMemory) if self.leader.store.reads_quickly() => {
+                self.view.get(space, key, self.reach_after_a_miss())
+            }
             Err(storage::Error::NotInMemory) => {
                 let (view, key) = (self.view.clone(), key.to_vec());
                 let reach = self.reach_after_a_miss();

@@ -8,13 +8,21 @@ use std::ops::Range;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rocksdb::{CompactOptions, DB};
+use rocksdb::{BottommostLevelCompaction, CompactOptions, DB};
 
 /// A compaction keeps what a snapshot can see, and those from before the deletion need time to end.
 pub const DELAY: Duration = Duration::from_secs(2);
 /// A smaller range is not worth a compaction of its own.
 const RANGE_BYTES_MIN: u64 = 8 << 20;
 const RANGES_MAX: usize = 4096;
+
+/// One that runs beside the automatic ones.
+pub fn manual_compaction(last_level: BottommostLevelCompaction) -> CompactOptions {
+    let mut options = CompactOptions::default();
+    options.set_exclusive_manual_compaction(false);
+    options.set_bottommost_level_compaction(last_level);
+    options
+}
 
 /// Its first range is the one being worked on.
 #[derive(Default)]
@@ -36,8 +44,7 @@ impl Reclaimer {
     /// Compacts one range, and returns whether there are more.
     pub fn work(&self, db: &DB) -> bool {
         let Range { start, end } = self.0.lock()[0].clone();
-        let mut options = CompactOptions::default();
-        options.set_exclusive_manual_compaction(false);
+        let options = manual_compaction(BottommostLevelCompaction::Skip);
         db.compact_range_opt(Some(start), Some(end), &options);
         let mut ranges = self.0.lock();
         ranges.pop_front();

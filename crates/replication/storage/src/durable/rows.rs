@@ -4,8 +4,8 @@
 //! three. The cache holds one version, and serves every snapshot for which that is the right one:
 //!
 //! K1. Writes are made one at a time, and numbered. A snapshot knows the last that it surely holds.
-//! K2. Before a write reaches RocksDB it changes the cached values, and leaves its number on the
-//!     *stripe* of each key. A snapshot reads or fills a stripe only if it holds that write.
+//! K2. Before a write reaches RocksDB it changes the cached values, and leaves its number on them and on
+//!     the *stripe* of each key. A snapshot reads a value, or fills a stripe, only if it holds that write.
 //! K3. Erasing a range does the same for all keys at once, and voids all that is cached.
 //!
 //! It also keeps hot rows cheap to scan: every few patches, one is replaced by the whole row.
@@ -17,6 +17,7 @@ use quick_cache::unsync::Cache;
 use quick_cache::{DefaultHashBuilder, Weighter};
 use rookery_runtime::panic::{Mutex, MutexGuard};
 
+use super::absent::AbsentKeys;
 use crate::{Merge, StoreBatch, StoreWrite};
 
 const SHARDS: usize = 256;
@@ -29,10 +30,11 @@ const PATCHES_IN_A_ROW_MAX: u32 = 8;
 const BLIND_PATCHES_MAX: u32 = 32;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct WriteNumber(u64);
+pub struct WriteNumber(pub u64);
 
 pub struct RowCache {
     shards: Box<[Mutex<Shard>]>,
+    pub absent: AbsentKeys,
     merge: Merge,
     /// Seeded at random, since tenants choose the keys.
     hasher: DefaultHashBuilder,
@@ -61,6 +63,8 @@ struct Row {
     value: Box<[u8]>,
     /// What the snapshot that it was read from held.
     read_at: WriteNumber,
+    /// No later write has changed it.
+    written_by: WriteNumber,
     patches: u32,
 }
 
@@ -87,7 +91,8 @@ impl RowCache {
             Mutex::new(Shard { rows, stripes: [Stripe::default(); STRIPES_PER_SHARD] })
         };
         let (hasher, finished, erased_by) = Default::default();
-        RowCache { shards: (0..SHARDS).map(shard).collect(), merge, hasher, finished, erased_by }
+        let (shards, absent) = ((0..SHARDS).map(shard).collect(), AbsentKeys::new());
+        RowCache { shards, absent, merge, hasher, finished, erased_by }
     }
 
     /// K1. Ask before taking the snapshot.
@@ -111,20 +116,25 @@ impl RowCache {
     }
 
     pub fn get(&self, key: &[u8], held: WriteNumber) -> Option<Vec<u8>> {
-        let (shard, stripe, _) = self.place(key);
+        let (shard, ..) = self.place(key);
         let row = shard.rows.get(key)?;
-        let is_right = shard.stripes[stripe].written_by <= held;
+        let is_right = row.written_by <= held;
         (is_right && self.is_unerased(row.read_at.min(held))).then(|| row.value.to_vec())
+    }
+
+    pub fn is_absent(&self, key: &[u8], held: WriteNumber) -> bool {
+        self.absent.absent_since(key).is_some_and(|since| since <= held && self.is_unerased(since))
     }
 
     /// Offers what a snapshot has found in RocksDB.
     pub fn fill(&self, key: &[u8], value: &[u8], held: WriteNumber) {
         let (mut shard, stripe, _) = self.place(key);
-        let is_latest = shard.stripes[stripe].written_by <= held && self.is_unerased(held);
+        let written_by = shard.stripes[stripe].written_by;
+        let is_latest = written_by <= held && self.is_unerased(held);
         if is_latest && key.len() + value.len() <= ROW_BYTES_MAX {
             // The cache has a bound of its own, and a tenant a limit on how fast it fills it.
             rookery_budget::uncharged(|| {
-                let row = Row { value: value.into(), read_at: held, patches: 0 };
+                let row = Row { value: value.into(), read_at: held, written_by, patches: 0 };
                 shard.rows.insert(key.into(), row);
             });
         }
@@ -133,13 +143,11 @@ impl RowCache {
     /// K2 and K3, for the write that is under way.
     pub fn note(&self, write: StoreWrite<'_>) -> Option<Advice> {
         let number = WriteNumber(self.finished().0 + 1);
-        let (StoreWrite::Put { key, .. }
-        | StoreWrite::Merge { key, .. }
-        | StoreWrite::Delete { key }) = write
-        else {
+        let Some(key) = write.key() else {
             self.erased_by.store(number.0, SeqCst);
             return None;
         };
+        self.absent.note_write(key, number);
         let (mut shard, stripe, mark) = self.place(key);
         let Shard { rows, stripes } = &mut *shard;
         let stripe = &mut stripes[stripe];
@@ -147,13 +155,13 @@ impl RowCache {
         let row = rows.peek_mut(key).filter(|row| self.is_unerased(row.read_at));
         match (row, write) {
             (Some(mut row), StoreWrite::Put { value, .. }) if value.len() <= ROW_BYTES_MAX => {
-                (row.value, row.patches) = (value.into(), 0);
+                (row.value, row.written_by, row.patches) = (value.into(), number, 0);
                 return None;
             }
             (Some(mut row), StoreWrite::Merge { patch, .. })
                 if row.value.len() + patch.len() <= ROW_BYTES_MAX =>
             {
-                row.value = (self.merge)(&row.value, patch).into();
+                (row.value, row.written_by) = ((self.merge)(&row.value, patch).into(), number);
                 row.patches = (row.patches + 1) % PATCHES_IN_A_ROW_MAX;
                 return (row.patches == 0).then(|| Advice::WriteWhole(row.value.to_vec()));
             }

@@ -2,7 +2,7 @@
 //!
 //! S1. RocksDB's own log is off. There is one column family, a batch lies in one memtable, and
 //!     memtables are flushed in order, so a crash keeps a prefix of whole batches.
-//! S2. Before any batch comes the *stamp*: how many writes the log had finished by then. It is
+//! S2. With any batch comes the *stamp*: how many writes the log had finished by then. It is
 //!     kept under a key beyond all of the callers', which no scan shows. As the first key, it would
 //!     make every flushed file of a bulk load overlap all that was loaded before.
 //! S3. A read that was cut short for lack of a cached block is an error, never an absent key or
@@ -20,11 +20,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rocksdb::{
-    BlockBasedOptions, BottommostLevelCompaction, Cache, CompactOptions, DB, DBCompressionType,
-    DataBlockIndexType, ErrorKind, InfoLogger, LogLevel, MergeOperands, Options, ReadOptions,
-    ReadTier, WriteBatch, WriteOptions,
+    BlockBasedOptions, BottommostLevelCompaction, Cache, DB, DBCompressionType, DataBlockIndexType,
+    ErrorKind, InfoLogger, LogLevel, MergeOperands, Options, ReadOptions, ReadTier, WriteBatch,
+    WriteOptions,
 };
 
+use super::absent::Endings;
+use super::pacing::{self, Intake, Pacer};
 use super::reclaim::{self, Reclaimer};
 use super::reserve::Footprint;
 use super::rows::{Advice, RowCache, WriteNumber};
@@ -46,8 +48,8 @@ const CACHE_PERCENT_OF_MEMORY: u64 = 40;
 const UPKEEP_BYTES: u64 = 176 << 20;
 const CACHE_PERCENT_OF_SPARE: u64 = 60;
 const CACHE_BYTES_MIN: u64 = 16 << 20;
-/// An eighth of the cache holds single rows, and the rest blocks.
-const CACHE_BYTES_PER_ROW_BYTE: u64 = 8;
+/// A third of the cache holds single rows, and the rest blocks.
+const CACHE_BYTES_PER_ROW_BYTE: u64 = 3;
 const MEMTABLE_PERCENT_OF_MEMORY: u64 = 4;
 const MEMTABLE_BYTES_MIN: u64 = 4 << 20;
 const MEMTABLE_BYTES_MAX: u64 = 64 << 20;
@@ -64,6 +66,13 @@ const RANGE_DELETIONS_MAX: usize = 512;
 const SCAN_ADMISSION_BYTES: usize = 256 << 10;
 const SCAN_ADMISSION_PERIOD: Duration = Duration::from_millis(100);
 
+/// About what it costs to wake a thread and to be woken by it.
+const QUICK_READ_MAX: Duration = Duration::from_micros(60);
+/// The time of a read is a moving average over about so many. One of 10 ms is too slow by itself.
+const READS_AVERAGED: u64 = 128;
+/// A scan of one stem gives up after so many rows, or so many dead ones.
+const STEM_ROWS_MAX: u64 = 512;
+
 pub struct DurableStore {
     shared: Arc<Shared>,
     unlogged: WriteOptions,
@@ -73,6 +82,7 @@ pub struct DurableStore {
     /// Held for the whole of a write (K1).
     writer: Mutex<Writer>,
     written_bytes: AtomicU64,
+    pacer: Pacer,
     has_deleted: AtomicBool,
     room: Mutex<Option<Room>>,
     temporary_files: Arc<TemporaryFiles>,
@@ -93,9 +103,20 @@ struct Shared {
     damage: SyncSender<Error>,
     known_damage: OnceLock<String>,
     reclaimer: Reclaimer,
+    /// Of reading one row with leave to use the disk.
+    read_nanos: AtomicU64,
 }
 
 impl Shared {
+    fn reads_quickly(&self) -> bool {
+        Duration::from_nanos(self.read_nanos.load(Ordering::Relaxed)) <= QUICK_READ_MAX
+    }
+
+    fn note_read(&self, took: Duration) {
+        let kept = self.read_nanos.load(Ordering::Relaxed) * (READS_AVERAGED - 1);
+        self.read_nanos.store((kept + took.as_nanos() as u64) / READS_AVERAGED, Ordering::Relaxed);
+    }
+
     /// A reader can only fail its own statement, so the scrubber is told as well.
     fn check<T>(&self, read: std::result::Result<T, rocksdb::Error>) -> Result<T> {
         read.map_err(Error::from).inspect_err(|error| {
@@ -134,6 +155,8 @@ impl DurableStore {
         }
         let mut tuning = tuning(options)?;
         tuning.create_if_missing(create);
+        let pacer = Pacer::new(Instant::now());
+        tuning.set_compaction_filter_factory(pacer.clone());
         let damage_file = directory.join(DAMAGE_FILE);
         let known_damage = std::fs::read(&damage_file).map_or_else(
             |_| OnceLock::new(),
@@ -164,12 +187,14 @@ impl DurableStore {
                 damage,
                 known_damage,
                 reclaimer: Reclaimer::default(),
+                read_nanos: AtomicU64::new(2 * QUICK_READ_MAX.as_nanos() as u64),
             }),
             unlogged,
             unlogged_or_refused,
             progress,
             writer: Mutex::new(Writer { stamp, to_fetch: Vec::new() }),
             written_bytes: AtomicU64::new(0),
+            pacer,
             has_deleted: AtomicBool::new(false),
             room: Mutex::default(),
             temporary_files: TemporaryFiles::new(directory),
@@ -207,6 +232,16 @@ impl DurableStore {
         self.temporary_files.note_room(room);
     }
 
+    pub(super) fn review_pace(&self, has_room: bool) {
+        let intake = Intake { batches: self.shared.rows.finished().0, bytes: self.written_bytes() };
+        let waiting_files = self.flushed_files().saturating_sub(FLUSHED_FILES);
+        self.pacer.review(Instant::now(), intake, waiting_files, has_room);
+    }
+
+    fn flushed_files(&self) -> u64 {
+        self.count(c"rocksdb.num-files-at-level0")
+    }
+
     /// Whether anything was deleted since the last call.
     pub(super) fn take_deletions(&self) -> bool {
         self.has_deleted.swap(false, Ordering::Relaxed)
@@ -217,8 +252,7 @@ impl DurableStore {
         if self.known_damage().is_some() {
             return; // S4
         }
-        let mut options = CompactOptions::default();
-        options.set_exclusive_manual_compaction(false);
+        let options = reclaim::manual_compaction(BottommostLevelCompaction::Skip);
         self.shared.db.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
     }
 
@@ -233,9 +267,7 @@ impl DurableStore {
 
     /// Rewrites every file that has keys of this range. It blocks.
     pub(super) fn rewrite(&self, keys: &Range<Vec<u8>>) {
-        let mut options = CompactOptions::default();
-        options.set_exclusive_manual_compaction(false);
-        options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
+        let options = reclaim::manual_compaction(BottommostLevelCompaction::ForceOptimized);
         self.shared.db.compact_range_opt(Some(&keys.start), Some(&keys.end), &options);
     }
 
@@ -310,7 +342,8 @@ fn tuning(options: &StorageOptions) -> Result<Options> {
     tuning.set_max_bytes_for_level_base(FIRST_LEVEL_BYTES_MAX.min(FLUSHED_FILES * memtable_bytes));
     tuning.set_max_subcompactions((options.cores / 2).clamp(1, 4) as u32);
     // A file that is written back as it grows does not hold up the log's syncs at its end.
-    tuning.set_bytes_per_sync(1 << 20);
+    tuning.set_bytes_per_sync(2 * pacing::STEP_BYTES);
+    tuning.set_writable_file_max_buffer_size(pacing::STEP_BYTES);
     // A table used as a queue leaves runs of tombstones that every scan would have to cross.
     tuning.add_compact_on_deletion_collector_factory(4096, 2048, 0.0);
     tuning.set_avoid_unnecessary_blocking_io(true);
@@ -327,12 +360,15 @@ fn merge_all<'a>(merge: Merge, mut layers: impl Iterator<Item = &'a [u8]>) -> Op
 
 /// RocksDB reports each file on the thread that wrote it, before the file counts and with no lock
 /// held. That is the one place where the bindings let us make it wait for the simulated disk.
+/// It reports the start of a flush or a compaction on that thread too.
 fn observe(disk: &Disk, level: LogLevel, line: &str) {
     if let Some(bytes) = created_file_bytes(line) {
         disk.flush(bytes, || ());
         // Its directory, and the manifest.
         disk.flush(0, || ());
         disk.flush(0, || ());
+    } else if line.contains(r#""flush_started""#) || line.contains(r#""compaction_started""#) {
+        pacing::lower_priority();
     } else if matches!(level, LogLevel::Warn | LogLevel::Error | LogLevel::Fatal) {
         tracing::warn!("store: {}", line.trim_end());
     }
@@ -358,20 +394,6 @@ impl DurableStore {
         }
     }
 
-    /// S2.
-    fn renew_stamp(
-        &self,
-        stamp: &mut u64,
-        options: &WriteOptions,
-    ) -> std::result::Result<(), rocksdb::Error> {
-        let log_writes = self.progress.log_writes.load(Ordering::Acquire);
-        if *stamp < log_writes {
-            self.shared.db.put_opt(STAMP_KEY, log_writes.to_le_bytes(), options)?;
-            *stamp = log_writes;
-        }
-        Ok(())
-    }
-
     fn write_as(
         &self,
         writer: &mut Writer,
@@ -379,7 +401,7 @@ impl DurableStore {
         options: &WriteOptions,
     ) -> std::result::Result<(), rocksdb::Error> {
         let mut writes = WriteBatch::with_capacity_bytes(batch.size_bytes() * 9 / 8 + 64);
-        for write in batch.iter() {
+        for write in batch.sorted() {
             let advice = self.shared.rows.note(write);
             if let StoreWrite::Delete { .. } | StoreWrite::DeleteRange { .. } = write {
                 self.has_deleted.store(true, Ordering::Relaxed);
@@ -403,8 +425,12 @@ impl DurableStore {
                 }
             }
         }
-        self.renew_stamp(&mut writer.stamp, options)?;
+        let stamp = writer.stamp.max(self.progress.log_writes.load(Ordering::Acquire));
+        if writer.stamp < stamp {
+            writes.put(STAMP_KEY, stamp.to_le_bytes()); // S2
+        }
         self.shared.db.write_opt(writes, options)?;
+        writer.stamp = stamp;
         self.shared.rows.finish_write();
         self.written_bytes.fetch_add(batch.size_bytes() as u64, Ordering::Relaxed);
         Ok(())
@@ -484,8 +510,12 @@ impl Store for DurableStore {
         *self.room.lock()
     }
 
+    fn reads_quickly(&self) -> bool {
+        self.shared.reads_quickly()
+    }
+
     fn is_behind(&self) -> bool {
-        self.count(c"rocksdb.num-files-at-level0") >= 2 * FLUSHED_FILES
+        self.flushed_files() >= 2 * FLUSHED_FILES
             || self.count(c"rocksdb.num-immutable-mem-table") >= MEMTABLES_MAX as u64 / 2
     }
 }
@@ -517,18 +547,48 @@ impl View<'_> {
     }
 }
 
+impl DurableSnapshot {
+    /// The last bytes of the keys that are one byte longer than `stem`, if they are quickly found.
+    fn endings(&self, stem: &[u8], reach: Reach) -> Option<Endings> {
+        let mut options = self.borrow_dependent().options(reach);
+        options.set_iterate_upper_bound([stem, &[u8::MAX, 0]].concat());
+        options.set_max_skippable_internal_keys(STEM_ROWS_MAX);
+        let (mut rows, mut endings) =
+            (self.borrow_owner().db.raw_iterator_opt(options), Endings::default());
+        rows.seek(stem);
+        for _ in 0..STEM_ROWS_MAX {
+            let Some(key) = rows.key() else { return rows.status().ok().map(|()| endings) }; // S3
+            if let Some(&[ending]) = key.strip_prefix(stem) {
+                endings.add(ending);
+            }
+            rows.next();
+        }
+        None
+    }
+}
+
 impl Snapshot for DurableSnapshot {
     fn get(&self, key: &[u8], reach: Reach) -> Result<Option<Vec<u8>>> {
         let (view, shared) = (self.borrow_dependent(), self.borrow_owner());
         if let Some(value) = shared.rows.get(key, view.holds) {
             return Ok(Some(value));
         }
+        if shared.rows.is_absent(key, view.holds) {
+            return Ok(None);
+        }
+        let began = (reach != Reach::Memory).then(Instant::now);
         let options = view.gets[reach as usize].get_or_init(|| view.options(reach));
         let value = shared.check(shared.db.get_pinned_opt(key, options))?;
-        if let Some(value) = value.as_ref().filter(|_| reach != Reach::DiskInPassing) {
-            shared.rows.fill(key, value, view.holds);
+        let Some(value) = value else {
+            let reach = if shared.reads_quickly() { Reach::DiskInPassing } else { reach };
+            shared.rows.absent.note_miss(key, view.holds, |stem| self.endings(stem, reach));
+            return Ok(None);
+        };
+        began.inspect(|began| shared.note_read(began.elapsed()));
+        if reach != Reach::DiskInPassing {
+            shared.rows.fill(key, &value, view.holds);
         }
-        Ok(value.map(|value| value.to_vec()))
+        Ok(Some(value.to_vec()))
     }
 
     fn scan(

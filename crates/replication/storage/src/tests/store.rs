@@ -192,6 +192,40 @@ fn the_row_cache_gives_every_snapshot_its_own_version() {
     assert_eq!(real, model);
 }
 
+/// Keys rise, a little out of order, and readers look around the newest with old snapshots too.
+#[test]
+fn a_key_is_taken_for_absent_only_by_snapshots_that_lack_it() {
+    let mut random = StdRng::seed_from_u64(7);
+    let directory = tempfile::tempdir().unwrap();
+    let store = Storage::create(directory.path(), options()).unwrap().store;
+    let (model, mut pairs) = (MemoryStore::new(merge), Vec::new());
+    for newest in 0..20_000_u32 {
+        let near = |random: &mut StdRng| {
+            let mut key = (newest * 4 + random.random_range(0..40)).to_be_bytes().to_vec();
+            key.resize([4, 4, 4, 4, 3, 5][random.random_range(0..6)], 0);
+            key
+        };
+        let mut batch = StoreBatch::default();
+        for _ in 0..random.random_range(1..8) {
+            let (key, value) = (&near(&mut random), &[random.random()]);
+            batch.push(match random.random_range(0..1000) {
+                0 => DeleteRange { start: key, end: &[9] },
+                1..400 => Delete { key },
+                400..800 => Put { key, value },
+                _ => Merge { key, patch: value },
+            });
+        }
+        model.write(batch.clone()).unwrap();
+        store.write(batch).unwrap();
+        pairs.insert(0, (store.snapshot(), model.snapshot()));
+        pairs.truncate(8);
+        for _ in 0..3 {
+            let (key, age) = (&near(&mut random), random.random_range(0..pairs.len()));
+            assert_eq!(pairs[age].0.get(key, Reach::Disk), pairs[age].1.get(key, Reach::Disk));
+        }
+    }
+}
+
 /// A scan does not use the cache, so it says what the snapshot really holds.
 #[test]
 fn the_row_cache_agrees_with_scans_while_another_thread_writes() {

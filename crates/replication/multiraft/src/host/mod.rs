@@ -11,6 +11,7 @@ mod succession;
 #[cfg(test)]
 mod trio;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -255,9 +256,11 @@ pub struct Host {
     /// What its last pulses said: whether it is fit and quick, and its bars.
     pulsed: Option<(bool, bool, Option<Digest>)>,
     /// The replicas that an event has touched since the last [`Host::flush`].
-    touched: BTreeSet<PartitionId>,
+    touched: Vec<PartitionId>,
+    /// The same, where only their rounds of confirmation were.
+    confirming: Vec<PartitionId>,
     /// The replicas that are ticked. The rest are asleep, or not in memory at all.
-    awake: BTreeSet<PartitionId>,
+    awake: FxHashSet<PartitionId>,
     /// Busy replicas that need no tick for now, and when to look at each again.
     dozing: VecDeque<(Moment, PartitionId)>,
     /// The replicas with applied entries still in the log.
@@ -310,8 +313,9 @@ impl Host {
             returns: Returns::default(),
             retiring: false,
             pulsed: None,
-            touched: BTreeSet::new(),
-            awake: BTreeSet::new(),
+            touched: Vec::new(),
+            confirming: Vec::new(),
+            awake: FxHashSet::default(),
             dozing: VecDeque::new(),
             untruncated: FxHashSet::default(),
             foundings: Vec::new(),
@@ -351,7 +355,7 @@ impl Host {
                 self.with(partition, |replica, _| replica.propose(term, command));
             }
             Event::Confirm { partition, term, round } => {
-                self.with(partition, |replica, _| replica.confirm(term, round));
+                self.with_rounds(partition, |replica, _| replica.confirm(term, round));
             }
             Event::Create { partition, voters } => self.found(partition, voters),
             Event::Reshape { partition, term, goal } => {
@@ -384,6 +388,7 @@ impl Host {
     /// Acts on the events since the last call. The more there were, the more they share.
     pub fn flush(&mut self) -> Vec<Effect> {
         self.advance_touched();
+        self.advance_confirming();
         // Only now, when the answers that came with the last events have been counted.
         while let Some(&(late_at, partition)) = self.out.rounds_late_at.first()
             && late_at <= self.out.now
@@ -391,6 +396,7 @@ impl Host {
             self.out.rounds_late_at.pop_first();
             if let Some(Slot::Loaded(replica)) = self.slots.get_mut(&partition) {
                 replica.ask_the_rest(&mut self.out);
+                self.awake.insert(partition);
             }
         }
         self.start_fetches();
@@ -402,7 +408,9 @@ impl Host {
     }
 
     fn advance_touched(&mut self) {
-        while let Some(partition) = self.touched.pop_first() {
+        self.touched.sort_unstable_by_key(|&it| Reverse(it));
+        self.touched.dedup();
+        while let Some(partition) = self.touched.pop() {
             let Some(Slot::Loaded(replica)) = self.slots.get_mut(&partition) else { continue };
             replica.advance(&mut self.out);
             if replica.is_closed() {
@@ -415,6 +423,15 @@ impl Host {
             }
             while let Some((partition, members)) = self.out.removals.pop() {
                 self.deliver(partition, Input::Members(members));
+            }
+        }
+    }
+
+    fn advance_confirming(&mut self) {
+        for partition in self.confirming.drain(..) {
+            if let Some(Slot::Loaded(replica)) = self.slots.get_mut(&partition) {
+                replica.advance_rounds(&mut self.out);
+                self.awake.extend(replica.repeats_round_by_ticks(&self.out).then_some(partition));
             }
         }
     }
@@ -584,8 +601,23 @@ impl Host {
         if let Some(Slot::Loaded(replica)) = self.slots.get_mut(&partition) {
             replica.used_at = self.out.now;
             act(replica, &mut self.out);
-            self.touched.insert(partition);
+            self.touched.push(partition);
             self.awake.insert(partition);
+        }
+    }
+
+    /// Like [`Host::with`], for confirming a leader. That leaves Raft as it was, so the replica may sleep on.
+    fn with_rounds(
+        &mut self,
+        partition: PartitionId,
+        act: impl FnOnce(&mut Replica, &mut ReplicaContext),
+    ) {
+        if let Some(Slot::Loaded(replica)) = self.slots.get_mut(&partition) {
+            replica.used_at = self.out.now;
+            act(replica, &mut self.out);
+            if replica.is_serving() && self.confirming.last() != Some(&partition) {
+                self.confirming.push(partition);
+            }
         }
     }
 
@@ -683,7 +715,7 @@ impl Host {
         self.rouse_dozers();
         self.awake.retain(|partition| {
             let Some(Slot::Loaded(replica)) = self.slots.get_mut(partition) else { return false };
-            self.touched.insert(*partition);
+            self.touched.push(*partition);
             replica.tick(&mut self.out)
         });
         self.checkpoint();
@@ -698,7 +730,7 @@ impl Host {
             replica.is_dozing = replica.may_doze(&self.out);
             if replica.is_dozing {
                 replica.end_deferral();
-                self.touched.insert(partition);
+                self.touched.push(partition);
                 self.dozing.push_back((self.out.now + DOZE, partition));
             } else {
                 self.awake.insert(partition);

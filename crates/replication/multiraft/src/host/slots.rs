@@ -195,6 +195,13 @@ impl Host {
             }
             self.instantiate(partition, *record);
         }
+        if let Input::Message(
+            from,
+            message @ (ReplicaMessage::Confirm { .. } | ReplicaMessage::Confirmed { .. }),
+        ) = input
+        {
+            return self.with_rounds(partition, |replica, out| replica.receive(from, message, out));
+        }
         self.with(partition, |replica, out| match input {
             Input::Message(from, message) => replica.receive(from, message, out),
             Input::Want => replica.want_leader(out),

@@ -65,7 +65,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn advance_rounds(&mut self, out: &mut ReplicaContext) {
+    pub fn advance_rounds(&mut self, out: &mut ReplicaContext) {
         let members = &self.raft.store().record.members;
         let Some(leadership) = self.leadership.as_deref_mut() else { return };
         let (rounds, mut unsent) = (&mut leadership.rounds, false);
@@ -83,6 +83,12 @@ impl Replica {
         if unsent && rounds.is_in_flight() {
             self.ask_the_quickest(out);
         }
+    }
+
+    /// Whether a round is in flight for which no deadline is left to wake the replica.
+    pub fn repeats_round_by_ticks(&self, out: &ReplicaContext) -> bool {
+        let rounds = self.leadership.as_deref().map(|it| &it.rounds);
+        rounds.is_some_and(|it| it.is_in_flight() && it.late_at <= out.now)
     }
 
     fn ask_the_quickest(&mut self, out: &mut ReplicaContext) {
@@ -107,7 +113,7 @@ impl Replica {
             }
         }
         if !suffices {
-            rounds.ask_all_at = now + ASK_ALL_INTERVAL;
+            (rounds.ask_all_at, rounds.late_at) = (now + ASK_ALL_INTERVAL, now);
             self.ask_all(out);
             return;
         }

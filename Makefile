@@ -6,7 +6,8 @@ export PATH := /usr/lib/ccache:$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
 # The binary that is shipped and measured, target/release/rookery, and the programs that measure it.
 build: prerequisites
-	cargo build --release --workspace
+	cargo build --release --workspace --lib --bin rookery-bench --bin rookery-sim
+	scripts/build
 
 # The same programs in target/quick, for daily work.
 quick: prerequisites
@@ -20,9 +21,11 @@ lint: prerequisites
 
 # What a change must pass: the lints, and all tests. Those from end to end drive the shipped binary.
 test: prerequisites
-	cargo build --release --workspace --bin rookery
-	$(MAKE) --jobs 2 --output-sync lint test-programs
+	$(MAKE) --jobs 3 --output-sync server lint test-programs
 	export ROOKERY_BIN="$(CURDIR)/target/release/rookery"; cargo test --profile quick --workspace && tests/known-issues/run
+
+server:
+	scripts/build
 
 test-programs:
 	cargo build --profile quick --workspace --all-targets

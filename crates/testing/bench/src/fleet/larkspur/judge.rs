@@ -53,17 +53,22 @@ pub struct Verdict {
     pub lasting: Tally,
     pub waking: Tally,
     pub lag_p99_micros: u32,
+    /// It tells a stall from a load that is too high throughout.
+    pub late_by_second: Vec<usize>,
 }
 
 impl Verdict {
     /// Of the transactions that were due in those seconds.
     pub fn of(tenants: &[Tenant], samples: &[Vec<Sample>], seconds: Range<u16>) -> Verdict {
-        let mut verdict = Verdict::default();
+        let mut verdict = Verdict { late_by_second: vec![0; seconds.len()], ..Verdict::default() };
         let [mut all, mut lasting, mut waking, mut lags] = [const { Vec::new() }; 4];
         for (tenant, samples) in tenants.iter().zip(samples) {
             let samples = samples.iter().filter(|it| seconds.contains(&it.second));
             let micros = Vec::from_iter(samples.clone().map(|it| it.micros));
             verdict.done += samples.clone().filter(|it| it.is_done).count();
+            for late in samples.clone().filter(|it| it.micros > LIMIT_MICROS) {
+                verdict.late_by_second[usize::from(late.second - seconds.start)] += 1;
+            }
             lags.extend(samples.map(|it| it.lag_micros));
             all.extend(&micros);
             if micros.len() < JUDGED_ALONE_FROM {

@@ -385,6 +385,9 @@ impl fmt::Display for Outcome {
         let ([clients, network], lag) = (self.spare_busy_percent, millis(verdict.lag_p99_micros));
         write!(f, "\n      network {network:.0}% busy, round trip {p50:.2} ms, p99 {p99:.2}; ")?;
         write!(f, "clients {clients:.0}% busy, lag p99 {lag:.1} ms")?;
+        if !verdict.passes() {
+            write!(f, "\n      late in each second: {:?}", verdict.late_by_second)?;
+        }
         self.void.iter().try_for_each(|why| write!(f, "\n      VOID: {why}"))
     }
 }

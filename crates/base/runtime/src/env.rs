@@ -31,6 +31,11 @@ pub trait Env: Send + Sync + 'static {
     /// Runs a job that may block, such as a disk write, where it holds up no task.
     fn offload_boxed(&self, job: Box<dyn FnOnce() + Send>);
 
+    /// The same, after the lane's earlier jobs.
+    fn offload_boxed_to(&self, _: Lane, job: Box<dyn FnOnce() + Send>) {
+        self.offload_boxed(job);
+    }
+
     /// The task that is being polled is about to yield, and may then wait for all ordinary tasks.
     fn lower_priority(&self) {}
 
@@ -50,6 +55,23 @@ use crate::panic::{Panicked, contain};
 
 pub type SharedEnv = Arc<dyn Env>;
 
+/// A thread with a priority of its own. Each caller has one job there at a time.
+#[derive(Clone, Copy)]
+pub enum Lane {
+    /// For the writes that every commit waits for.
+    Log,
+    /// For long computations that no client waits for.
+    Background,
+}
+
+async fn result_of_job<T>(result: oneshot::Receiver<T>) -> T {
+    match result.await {
+        Ok(result) => result,
+        // A job is dropped unrun only when its node stops, which ends this task too.
+        Err(_) => pending().await,
+    }
+}
+
 impl dyn Env {
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.spawn_boxed(Box::pin(task));
@@ -63,13 +85,17 @@ impl dyn Env {
     {
         let (sender, receiver) = oneshot::channel();
         self.offload_boxed(Box::new(move || drop(sender.send(job()))));
-        async move {
-            match receiver.await {
-                Ok(result) => result,
-                // A job is dropped unrun only when its node stops, which ends this task too.
-                Err(_) => pending().await,
-            }
-        }
+        result_of_job(receiver)
+    }
+
+    /// Runs `job` in [`Lane::Background`].
+    pub async fn in_background<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.offload_boxed_to(Lane::Background, Box::new(move || drop(sender.send(job()))));
+        result_of_job(receiver).await
     }
 
     /// Drops `future` if it takes longer than `limit`. A future that is ready sets no timer.

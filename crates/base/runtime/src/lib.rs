@@ -15,7 +15,7 @@ mod network;
 pub mod panic;
 
 pub use cluster_id::ClusterId;
-pub use env::{Elapsed, Env, Moment, SharedEnv, UnixMicros};
+pub use env::{Elapsed, Env, Lane, Moment, SharedEnv, UnixMicros};
 pub use network::{
     CallError, Caller, CellId, FAR_IDLE_MAX, Link, MESSAGE_BYTES_MAX, Network, NodeId, NodeInfo,
     Service, ServiceId, SharedNetwork, heartbeat_interval,

@@ -8,7 +8,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rookery_packer::CpuUse;
+use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity};
+
+use crate::priority;
 
 pub struct CpuMeter {
     cores: usize,
@@ -94,6 +97,10 @@ impl Ticks {
 fn waited_nanos() -> BTreeMap<OsString, u64> {
     let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
     let waited = threads.filter_map(|thread| {
+        let id = Pid::from_raw(thread.file_name().to_str()?.parse().ok()?)?;
+        if priority::is_demoted(id) {
+            return None;
+        }
         let text = fs::read_to_string(thread.path().join("schedstat")).ok()?;
         Some((thread.file_name(), text.split(' ').nth(1)?.parse().ok()?))
     });

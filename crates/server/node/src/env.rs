@@ -1,25 +1,45 @@
 //! The [`Env`] of a server: the scheduler's threads, tokio's timers, and the machine's clocks.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-
+use std::sync::mpsc;
 use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{io, thread};
 
 use futures::future::{BoxFuture, poll_fn};
 use rand::RngCore;
 use rookery_budget::{Budget, uninterruptible};
-use rookery_runtime::{Env, Moment, UnixMicros};
+use rookery_runtime::{Env, Lane, Moment, UnixMicros};
 
+use crate::priority;
 use crate::scheduler::Scheduler;
+
+type Job = Box<dyn FnOnce() + Send>;
 
 pub struct ServerEnv {
     scheduler: &'static Scheduler,
+    log: mpsc::Sender<Job>,
+    background: mpsc::Sender<Job>,
 }
 
 impl ServerEnv {
-    pub fn start(cores: usize) -> std::io::Result<ServerEnv> {
-        Ok(ServerEnv { scheduler: Scheduler::start(cores)? })
+    pub fn start(cores: usize) -> io::Result<ServerEnv> {
+        let demote = || priority::demote(rustix::thread::gettid(), priority::DEMOTED_NICENESS);
+        Ok(ServerEnv {
+            scheduler: Scheduler::start(cores)?,
+            log: start_lane("rookery-log", priority::wake_promptly)?,
+            background: start_lane("rookery-plan", demote)?,
+        })
     }
+}
+
+fn start_lane(name: &str, set_priority: fn()) -> io::Result<mpsc::Sender<Job>> {
+    let (lane, jobs) = mpsc::channel();
+    thread::Builder::new().name(name.into()).spawn(move || {
+        set_priority();
+        jobs.into_iter().for_each(vital);
+    })?;
+    Ok(lane)
 }
 
 impl Env for ServerEnv {
@@ -50,6 +70,13 @@ impl Env for ServerEnv {
             Some(budget) => budget.charge(|| vital(job)),
             None => vital(job),
         });
+    }
+
+    fn offload_boxed_to(&self, lane: Lane, job: Job) {
+        _ = match lane {
+            Lane::Log => self.log.send(job),
+            Lane::Background => self.background.send(job),
+        };
     }
 
     fn lower_priority(&self) {

@@ -24,6 +24,7 @@ mod memory_limit;
 mod network;
 mod node;
 mod port;
+mod priority;
 mod process;
 mod proof;
 mod scheduler;

@@ -40,8 +40,8 @@ use tokio::task::coop::has_budget_remaining;
 
 use crate::batching::{Batching, LoadMeter};
 use crate::spares::Spares;
-use crate::thread_clock;
 use crate::watchdog::{Thread, Watchdog};
+use crate::{priority, thread_clock};
 
 /// Several times what it costs to wake a thread.
 const ROUND_MAX: Duration = Duration::from_micros(300);
@@ -223,6 +223,7 @@ impl Scheduler {
     }
 
     fn keep_watch(&'static self, spares: &Spares<WorkerLocal>) {
+        priority::wake_promptly();
         let mut watchdog = Watchdog::new(self.desks.len());
         let mut load = LoadMeter::default();
         loop {

@@ -17,6 +17,7 @@ use std::time::Duration;
 use rookery_budget::{Observer, Overrun};
 use rustix::process::Pid;
 
+use crate::priority::{self, DEMOTED_NICENESS};
 use crate::thread_clock;
 
 /// Of processor time, so that a busy machine takes nobody's place. A statement's turn is shorter.
@@ -27,13 +28,8 @@ const REPEATED_POLL_CPU_MAX: Duration = Duration::from_millis(1);
 const POLL_TIME_MAX: Duration = Duration::from_millis(20);
 /// A lone one not at once, since it may be about to finish, and take a lock that others wait for.
 const DEMOTED_AFTER_CPU: Duration = Duration::from_millis(10);
-/// A tenth of a worker's weight. At less, it would hold such a lock for too long.
-const DEMOTED_NICENESS: i32 = 10;
 /// Three more halve a thread's weight, so that many together weigh no more than a few.
 const NICENESS_PER_DOUBLING: i32 = 3;
-/// Since Linux 6.12, a thread that wakes takes the core at once only from one with a longer time
-/// slice. The usual slice is at most 3 ms.
-const DEMOTED_SLICE: Duration = Duration::from_millis(4);
 const NICENESS_MAX: i32 = 19;
 const TURN: Duration = Duration::from_millis(5);
 const OVERRUN_CPU_MAX: Duration = Duration::from_secs(10);
@@ -59,19 +55,6 @@ impl Thread {
 
     fn cpu_time(&self) -> Duration {
         thread_clock::of_thread(self.id)
-    }
-
-    /// If that is not allowed, the thread only competes on equal terms.
-    #[allow(unsafe_code)]
-    fn demote(&self, niceness: i32) {
-        // SAFETY: all its fields are numbers.
-        let mut attributes: libc::sched_attr = unsafe { std::mem::zeroed() };
-        attributes.size = size_of_val(&attributes) as u32;
-        (attributes.sched_policy, attributes.sched_nice) = (libc::SCHED_OTHER as u32, niceness);
-        attributes.sched_runtime = DEMOTED_SLICE.as_nanos() as u64;
-        let id = self.id.as_raw_nonzero().get();
-        // SAFETY: it only reads `attributes`, as far as their size says.
-        unsafe { libc::syscall(libc::SYS_sched_setattr, id, &raw const attributes, 0) };
     }
 }
 
@@ -164,7 +147,7 @@ impl Watchdog {
             it.is_stopping = it.overrun.attend(now, cpu_time >= OVERRUN_CPU_MAX, has_turn);
             if cpu_time >= grace && it.niceness < demoted {
                 it.niceness = demoted;
-                it.thread.demote(demoted);
+                priority::demote(it.thread.id, demoted);
             }
         }
     }

@@ -10,7 +10,7 @@ use rookery_layout::PartitionId;
 use rookery_multiraft::{
     DiskOrigin, Effect, Envelope, Event, Host, Job, Purpose, StartupScan, TICK,
 };
-use rookery_runtime::{Caller, Moment, NodeId, Service, ServiceId, format};
+use rookery_runtime::{Caller, Lane, Moment, NodeId, Service, ServiceId, format};
 use rookery_storage::{Log, Store};
 use rookery_transaction::Leader;
 use tokio::sync::mpsc;
@@ -172,13 +172,17 @@ impl Cluster {
 
     fn run(self: &Arc<Self>, job: Job, disk: Disk) {
         let (cluster, began) = (self.clone(), job.writes_log().then(|| self.env.now()));
-        self.env.offload_boxed(Box::new(move || match job.run(&*disk.log, &*disk.store) {
+        let work = Box::new(move || match job.run(&*disk.log, &*disk.store) {
             Ok(done) => {
                 began.inspect(|&began| cluster.delays.log_writes.count(cluster.env.now() - began));
                 cluster.tell(Event::Done(done));
             }
             Err(error) => cluster.fail(error),
-        }));
+        });
+        match began {
+            Some(_) => self.env.offload_boxed_to(Lane::Log, work),
+            None => self.env.offload_boxed(work),
+        }
     }
 
     fn run_paced(self: &Arc<Self>, job: Job, bytes: usize, purpose: Purpose, disk: Disk) {

@@ -159,7 +159,7 @@ impl DirectoryLeader {
             let fleet = packer::Fleet { nodes, partitions, is_calm, nodes_min };
             Picture { plan: packer::plan(&fleet), fleet, owners }
         };
-        self.cluster().env().offload(draw).await
+        self.cluster().env().in_background(draw).await
     }
 
     fn partitions_to_pack(&self) -> (Vec<packer::Partition>, Vec<Arc<TenantRecord>>) {

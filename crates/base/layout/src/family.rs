@@ -28,6 +28,8 @@ pub enum Rule {
     Buckets(Vec<Slot>),
     /// Each slot has the families from its bound up to the next. The first bound is empty.
     Ranges(Vec<(ByteBuf, Slot)>),
+    /// From format 6, and only in a scheme's last map: the buckets of its hashed indexes.
+    KeyBuckets(Vec<Slot>),
 }
 
 /// Families that are placed by name, at a little over three bytes each.
@@ -59,7 +61,7 @@ const FAMILIES_PER_BUCKET_MAX: usize = 128;
 impl FamilyMap {
     pub fn slot(&self, family: &[u8]) -> Slot {
         self.table.get(family).unwrap_or_else(|| match &self.rule {
-            Rule::Buckets(slots) => slots[spread(family, slots.len())],
+            Rule::Buckets(slots) | Rule::KeyBuckets(slots) => slots[spread(family, slots.len())],
             Rule::Ranges(ranges) => ranges[ranges.partition_point(|it| **it.0 <= *family) - 1].1,
         })
     }
@@ -69,7 +71,9 @@ impl FamilyMap {
         let valid = |slot: &Slot| usize::from(slot.0) < slots;
         self.table.slots.iter().all(valid)
             && match &self.rule {
-                Rule::Buckets(buckets) => !buckets.is_empty() && buckets.iter().all(valid),
+                Rule::Buckets(buckets) | Rule::KeyBuckets(buckets) => {
+                    !buckets.is_empty() && buckets.iter().all(valid)
+                }
                 Rule::Ranges(ranges) => {
                     ranges.first().is_some_and(|(bound, _)| bound.is_empty())
                         && ranges.is_sorted_by(|one, next| one.0 < next.0)

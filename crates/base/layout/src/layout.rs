@@ -6,7 +6,6 @@ use rookery_kv::{IndexId, KeyRange, cells};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use crate::family::spread;
 use crate::placement::{family_of_key, family_of_range, key_of_row};
 use crate::{FamilyMap, PartitionId, Placement, Slot};
 
@@ -187,6 +186,7 @@ impl Scheme {
                 Placement::ByKey { map, .. } | Placement::ByColumns { map, .. } => {
                     self.maps[*map] == other.maps[*map]
                 }
+                Placement::Hashed => self.key_buckets() == other.key_buckets(),
                 _ => placement.follows().is_none_or(|parent| self.places_alike(other, parent)),
             }
     }
@@ -232,7 +232,7 @@ impl Scheme {
     fn slot_of_key(&self, index: IndexId, key: &[u8]) -> Option<Slot> {
         match self.placement(index) {
             Placement::Whole(slot) => Some(*slot),
-            Placement::Hashed => Some(Slot(spread(key, self.partitions.len()) as u8)),
+            Placement::Hashed => Some(self.hashed_slot(key)),
             Placement::ByKey { fields, family, map } => {
                 // A key that is not of the expected shape still needs exactly one owner.
                 let family = family_of_key(fields, family, key).map(|(family, _)| family);

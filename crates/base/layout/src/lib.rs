@@ -12,8 +12,9 @@
 //!   asks until it finds the row, and has missed only when it has missed everywhere. An index may
 //!   also be *under* a floating parent, and then whoever has found the parent knows where to ask.
 //!
-//! A [`Transition`] says how to build one scheme from another.
+//! A [`Transition`] says which rows must move to get from one scheme to another.
 
+mod buckets;
 mod declaration;
 mod family;
 mod layout;

@@ -1,15 +1,14 @@
-//! What it takes to get from one scheme to another: which indexes are rebuilt, where, from what,
-//! and in which order.
+//! What it takes to get from one scheme to another: which rows change partitions, and in which order.
 //!
-//! An index whose placement changes is rebuilt whole, as a *shadow* at each of its *targets*, also
-//! where rows stay. So the handover only swaps indexes, and no reader has to tell one row from another.
+//! An index that changes gets a *shadow* at each of its *sources* and *targets*, with only the rows that
+//! leave or arrive there. A floating row whose placement is as before moves only when its parent does.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rookery_kv::IndexId;
 use serde::{Deserialize, Serialize};
 
-use crate::family::spread;
+use crate::placement::family_of_key;
 use crate::{Destination, Owners, PartitionId, Placement, Scheme};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,7 +17,7 @@ pub struct Transition {
     pub to: Scheme,
     /// See [`Transition::rank`].
     ranks: BTreeMap<IndexId, usize>,
-    /// A floating parent is looked for in its shadow, so floating indexes are rebuilt all or none.
+    /// A child must hear of its parent's changes, so floating indexes have shadows all or none.
     rebuilds_floating: bool,
 }
 
@@ -50,7 +49,27 @@ impl Transition {
         is_alike || [&self.from, &self.to].iter().all(|it| holds_all(it, partition, index))
     }
 
-    /// The partitions that build a shadow of the index.
+    /// Whether the partition may have rows of the index: before, and after.
+    pub fn holds(&self, partition: PartitionId, index: IndexId) -> [bool; 2] {
+        [&self.from, &self.to].map(|scheme| holders(scheme, index).any(|it| it == partition))
+    }
+
+    /// Whether every partition has all of the index: before, and after.
+    pub fn is_copied(&self, index: IndexId) -> [bool; 2] {
+        [&self.from, &self.to].map(|scheme| *scheme.placement(index) == Placement::Copied)
+    }
+
+    /// Whether the partition has a row that was found at `source`.
+    pub fn has_row(&self, partition: PartitionId, index: IndexId, source: PartitionId) -> bool {
+        partition == source || self.is_copied(index)[0] && self.from.partitions.contains(&partition)
+    }
+
+    /// The index's sources and targets.
+    pub fn shadowed_at(&self, index: IndexId) -> Owners {
+        sorted(self.sources(index).into_iter().chain(self.targets(index)))
+    }
+
+    /// The partitions that are to have rows of the index, and not just those that they have now.
     pub fn targets(&self, index: IndexId) -> Owners {
         sorted(holders(&self.to, index).filter(|&it| !self.keeps(it, index)))
     }
@@ -71,7 +90,7 @@ impl Transition {
         self.from.placement(index).floats() && self.from.partitions.len() > 1
     }
 
-    /// Rows go beside those of indexes with a lower rank, which are therefore rebuilt first.
+    /// Rows go beside those of indexes with a lower rank, which therefore move first.
     pub fn rank(&self, index: IndexId) -> usize {
         self.ranks.get(&index).copied().unwrap_or(0)
     }
@@ -89,8 +108,31 @@ impl Transition {
         indexes
     }
 
-    /// Where a row goes. It is [`Destination::Beside`] only a floating row of a lower rank.
-    pub fn destination(&self, index: IndexId, key: &[u8], row: &[u8]) -> Destination {
+    /// Whether the index's rows at `source` follow the same parents as before, and may stay there.
+    pub fn floats_as_before(&self, index: IndexId, source: PartitionId) -> bool {
+        let placement = self.to.placement(index);
+        placement.follows().is_some_and(|parent| self.is_copied(parent) == [false; 2])
+            && placement == self.from.placement(index)
+            && self.to.partitions.contains(&source)
+    }
+
+    /// How many of its bytes a key has in common with others that surely go where it goes.
+    pub fn family_bytes(&self, index: IndexId, key: &[u8]) -> Option<usize> {
+        match self.to.placement(index) {
+            _ if self.to.partitions.len() == 1 => Some(0),
+            Placement::Whole(_) => Some(0),
+            Placement::ByKey { fields, family, .. } => Some(family_of_key(fields, family, key)?.1),
+            placement => Some(placement.parent_of_key(key)?.1.len()),
+        }
+    }
+
+    /// Where a row of `source` goes. It is [`Destination::Beside`] only a floating row of a lower rank.
+    pub fn destination(
+        &self,
+        (index, key): (IndexId, &[u8]),
+        row: &[u8],
+        source: PartitionId,
+    ) -> Destination {
         if let [only] = self.to.partitions[..] {
             return Destination::Partition(only);
         }
@@ -99,15 +141,20 @@ impl Transition {
                 if !self.to.placement(parent).floats() || self.rank(parent) >= self.rank(index) =>
             {
                 let owner = self.to.owner_of_key(parent, &parent_key);
-                Destination::Partition(owner.unwrap_or_else(|| self.place_orphan(key)))
+                Destination::Partition(
+                    owner.unwrap_or_else(|| self.place_orphan((index, key), source)),
+                )
             }
             destination => destination,
         }
     }
 
     /// Where a row goes whose parent is nowhere.
-    pub fn place_orphan(&self, key: &[u8]) -> PartitionId {
-        self.to.partitions[spread(key, self.to.partitions.len())]
+    pub fn place_orphan(&self, (index, key): (IndexId, &[u8]), source: PartitionId) -> PartitionId {
+        match self.floats_as_before(index, source) {
+            true => source,
+            false => self.to.partitions[usize::from(self.to.hashed_slot(key).0)],
+        }
     }
 }
 
@@ -148,7 +195,7 @@ mod tests {
     }
 
     #[test]
-    fn an_index_is_rebuilt_only_where_it_changes() {
+    fn an_index_has_targets_only_where_it_changes() {
         use Placement::{Copied, Hashed, Whole};
         assert_eq!(targets(scheme(1, Hashed), scheme(3, Hashed)), [1, 2, 3]);
         assert_eq!(targets(scheme(3, Hashed), scheme(3, Hashed)), [0; 0]);

@@ -47,15 +47,14 @@ struct Assignment<'a> {
     bytes: Vec<f64>,
 }
 
-pub(crate) fn hashing(partitions: usize) -> FamilyMap {
-    let buckets = (0..partitions).map(|slot| Slot(slot as u8)).collect();
-    FamilyMap { table: Table::default(), rule: Rule::Buckets(buckets) }
-}
-
 impl Assigner<'_> {
+    fn hashing(&self) -> FamilyMap {
+        self.present.scheme().next_even_map(self.partitions)
+    }
+
     pub fn deal(&self, method: Method) -> Option<Vec<FamilyMap>> {
         match method {
-            Method::Hash => Some(vec![hashing(self.partitions); self.maps.len()]),
+            Method::Hash => Some(vec![self.hashing(); self.maps.len()]),
             Method::Load => Some(self.by_load()),
             Method::Ranges => Some(self.by_ranges()),
             Method::Metis => {
@@ -81,7 +80,7 @@ impl Assigner<'_> {
 
     /// Where the present maps put each family.
     fn unchanged(&self) -> Vec<usize> {
-        let rule = hashing(self.partitions);
+        let rule = self.hashing();
         let part = |it: &Family| self.maps[it.map].unwrap_or(&rule).slot(&it.name).0.into();
         self.graph.families.iter().map(part).collect()
     }
@@ -96,7 +95,7 @@ impl Assigner<'_> {
     }
 
     fn by_load(&self) -> Vec<FamilyMap> {
-        let (families, rule) = (&self.graph.families, hashing(self.partitions));
+        let (families, rule) = (&self.graph.families, self.hashing());
         let hashed = (0..families.len()).map(|it| rule.slot(self.name(it)).0.into());
         let mut hands = self.hands(hashed.collect());
         let is_notable = |&it: &usize| families[it].load * self.partitions as f64 > NOTABLE_SHARE;
@@ -134,7 +133,7 @@ impl Assigner<'_> {
                 passed += families[member].load;
             }
         }
-        let (parts, mut maps) = (self.relabelled(parts), vec![hashing(count); self.maps.len()]);
+        let (parts, mut maps) = (self.relabelled(parts), vec![self.hashing(); self.maps.len()]);
         for members in by_map() {
             let runs = members.chunk_by(|&one, &next| parts[one] == parts[next]);
             let bound = |first| (ByteBuf::from(self.name(first)), Slot(parts[first] as u8));
@@ -167,13 +166,13 @@ impl Assigner<'_> {
 
     /// Hashing, which also spreads the families that are yet to be seen, and a list of exceptions.
     fn listing(&self, parts: &[usize]) -> Vec<FamilyMap> {
-        let rule = hashing(self.partitions);
+        let rule = self.hashing();
         (0..self.maps.len()).map(|map| self.listed(map, &rule.rule, parts)).collect()
     }
 
     /// The present maps with more exceptions, so that families which were not traced stay put.
     fn amending(&self, parts: &[usize]) -> Vec<FamilyMap> {
-        let hashing = hashing(self.partitions);
+        let hashing = self.hashing();
         let amended = |(map, present): (usize, &Option<&FamilyMap>)| {
             let FamilyMap { table, rule } = present.unwrap_or(&hashing);
             match table.amended(&self.exceptions(map, present.unwrap_or(&hashing), parts)) {

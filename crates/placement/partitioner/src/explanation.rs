@@ -113,9 +113,11 @@ fn placement(schema: &Schema, scheme: &Scheme, table: &Table) -> String {
 
 fn rule(map: &FamilyMap) -> String {
     match (map.table.families(), &map.rule) {
-        (0, Rule::Buckets(_)) => "hashed".into(),
+        (0, Rule::Buckets(_) | Rule::KeyBuckets(_)) => "hashed".into(),
         (0, Rule::Ranges(ranges)) => format!("in {} ranges", ranges.len()),
-        (listed, Rule::Buckets(_)) => format!("{listed} listed, the rest hashed"),
+        (listed, Rule::Buckets(_) | Rule::KeyBuckets(_)) => {
+            format!("{listed} listed, the rest hashed")
+        }
         (listed, Rule::Ranges(_)) => format!("{listed} listed, the rest in ranges"),
     }
 }

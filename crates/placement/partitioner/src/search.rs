@@ -2,7 +2,7 @@
 
 use rookery_layout::{FamilyMap, Placement, Scheme};
 
-use crate::deal::{Assigner, Method, hashing};
+use crate::deal::{Assigner, Method};
 use crate::evidence::{Evidence, Transaction};
 use crate::explanation::{self, Explanation, Rival};
 use crate::graph::Graph;
@@ -166,7 +166,7 @@ fn guess(request: &Request, partitions: usize, transactions: usize) -> Cut {
     let (scheme, plan, outcome) = if keeps {
         (present, None, "The layout was left as it was.")
     } else {
-        let maps = vec![hashing(partitions); plan.maps];
+        let maps = vec![present.next_even_map(partitions); plan.maps];
         let scheme = plan.scheme(&request.schema, maps, partitions);
         (scheme, Some(&plan), "Rows go by a hash of leading key columns and foreign keys.")
     };
@@ -199,7 +199,8 @@ impl<'a> Search<'a> {
                 let plan = Plan::grow(evidence, kin, Some((table, &columns)), floating);
                 by_keys.extend((written == Some(table) && starts_key).then(|| plan.clone()));
                 if !plans.iter().any(|known| known.1.seats_alike(&plan)) {
-                    let maps = vec![hashing(self.partitions); plan.maps];
+                    let maps =
+                        vec![self.present.scheme().next_even_map(self.partitions); plan.maps];
                     plans.push((self.judge(&plan, maps).figures(&screened).cost(), plan));
                 }
             }

@@ -19,6 +19,7 @@ use rookery_layout::PartitionId;
 use rookery_storage::{self as storage, Entry, Order, Reach, Store, StoreBatch, StoreWrite};
 use rustc_hash::FxBuildHasher;
 
+use crate::overlay::write_through;
 use crate::state::{Prefix, decode};
 use crate::{Change, Command, Commit, Position, RunId, State};
 
@@ -63,6 +64,7 @@ impl Applier<'_> {
         match command {
             Command::Commit(commit) => self.commit(&commit)?,
             Command::Checksum(_) => {}
+            Command::Fold { index, end } => self.fold(index, end.map(|end| &end[..]))?,
             Command::Stage { run, writes } => {
                 self.state.staged.insert(run, false);
                 let mut buffer = Vec::new();
@@ -77,15 +79,23 @@ impl Applier<'_> {
         Ok(())
     }
 
+    /// Gives the store all earlier entries, for one that has to read it.
+    pub fn write_out(&mut self) -> storage::Result<()> {
+        self.state.write(self.partition, self.batch);
+        self.store.write(std::mem::take(self.batch))
+    }
+
     fn commit(&mut self, commit: &Commit<'_>) -> storage::Result<()> {
         if !commit.runs.is_empty() {
-            self.state.write(self.partition, self.batch);
-            self.store.write(std::mem::take(self.batch))?;
+            self.write_out()?;
             commit.runs.iter().try_for_each(|&run| self.publish(run))?;
         }
         for write in &commit.writes {
             let prefix = self.state.prefix(self.partition, write.index);
             push(self.batch, &prefix, write.key, write.change);
+            if let Some(overlay) = self.overlay(write.index) {
+                write_through(self.batch, &overlay, write.key, write.change);
+            }
         }
         self.note_writes(&commit.writes);
         for &(index, growth) in &commit.growth {
@@ -110,9 +120,13 @@ impl Applier<'_> {
 
     pub fn discard(&mut self, index: IndexId) {
         let prefix = self.state.prefix(self.partition, index);
-        let holds_rows = self.state.sizes.remove(&index).is_some_and(|size| size.rows != 0);
+        // A shadow counts what arrives less what leaves, and rows that have left lie under an overlay.
+        let size = self.state.sizes.remove(&index);
+        let holds_rows =
+            self.erase_overlay(index) || size.is_some_and(|it| it.rows != 0 || index.is_shadow());
+        let was_adopted = !index.is_shadow() && self.state.adopted.remove(&index).is_some();
         // Range tombstones slow every read, so an index that is empty gets none.
-        if self.state.adopted.remove(&index).is_some() || holds_rows {
+        if was_adopted || holds_rows {
             prefix.erase(self.batch);
         }
     }
@@ -126,12 +140,12 @@ impl Applier<'_> {
             let index = IndexId(u32::from_be_bytes(*id));
             let (staged, committed) =
                 (whole.clone().index(index), self.state.prefix(self.partition, index));
-            if !index.is_shadow() && self.first_key(committed.bytes(), &committed.end())?.is_none()
-            {
+            let may_adopt = !index.is_shadow() && self.overlay(index).is_none(); // OVERLAY-4
+            if may_adopt && self.first_key(committed.bytes(), &committed.end())?.is_none() {
                 self.state.adopted.insert(index, run);
                 self.note_replacement(index);
             } else {
-                self.copy(&staged, &committed, self.changed_keys(index))?;
+                self.copy(&staged, &committed, index)?;
                 staged.erase(self.batch);
             }
             rest = staged.end();
@@ -149,18 +163,16 @@ impl Applier<'_> {
         Ok(first)
     }
 
-    fn copy(
-        &self,
-        staged: &Prefix,
-        committed: &Prefix,
-        changed: Option<Prefix>,
-    ) -> storage::Result<()> {
+    fn copy(&self, staged: &Prefix, committed: &Prefix, index: IndexId) -> storage::Result<()> {
+        let (changed, overlay) = (self.changed_keys(index), self.overlay(index));
         let (mut batch, mut written) = (StoreBatch::default(), Ok(()));
         let keys = staged.bytes()..&staged.end();
         self.store.snapshot().scan(keys, Order::Ascending, Reach::Disk, &mut |key, value| {
             let key = &key[staged.bytes().len()..];
-            push(&mut batch, committed, key, Change::from_staged(value));
-            changed.iter().for_each(|changed| push(&mut batch, changed, key, Change::Put(&[])));
+            let change = Change::from_staged(value);
+            push(&mut batch, committed, key, change);
+            changed.iter().for_each(|changed| push(&mut batch, changed, key, self.note(change)));
+            overlay.iter().for_each(|overlay| write_through(&mut batch, overlay, key, change));
             if batch.size_bytes() >= PUBLISH_BATCH_BYTES {
                 written = self.store.write(std::mem::take(&mut batch));
             }

@@ -21,19 +21,31 @@ pub enum Command<'a> {
     /// From format 5. It changes nothing. Each replica keeps its view at this entry under this id,
     /// so that their checksums can be compared.
     Checksum(u64),
+    /// From format 6. Folds an index's overlay in, up to this key or to its end. It changes no content.
+    Fold {
+        index: IndexId,
+        end: Option<&'a serde_bytes::Bytes>,
+    },
 }
+
+/// What an encoded [`Command::Fold`] starts with.
+const FOLD_VARIANT: u32 = 3;
 
 impl Command<'_> {
     pub fn writes(&self) -> &[Write<'_>] {
         match self {
             Command::Commit(Commit { writes, .. }) | Command::Stage { writes, .. } => writes,
-            Command::Checksum(_) => &[],
+            Command::Checksum(_) | Command::Fold { .. } => &[],
         }
     }
 
     /// Whether an encoded command publishes staged runs, which may take long however small it is.
     pub(crate) fn publishes(bytes: &[u8]) -> bool {
         Command::head(bytes).is_some_and(|(runs, _)| !runs.is_empty())
+    }
+
+    pub(crate) fn folds(bytes: &[u8]) -> bool {
+        format::decode::<u32>(bytes).is_ok_and(|variant| variant == FOLD_VARIANT)
     }
 
     pub(crate) fn part(bytes: &[u8]) -> Part {
@@ -165,7 +177,7 @@ pub enum Change<'a> {
 /// no such cell, so the store's ordinary merge folds it into whatever was staged before it.
 const MARK: ColumnId = ColumnId(u16::MAX);
 const PUT_MARK: &[u8] = &[0xff, 0xff, 0x03, 0x01];
-const DELETE_MARK: &[u8] = &[0xff, 0xff, 0x03, 0x00];
+pub(crate) const DELETE_MARK: &[u8] = &[0xff, 0xff, 0x03, 0x00];
 
 impl<'a> Change<'a> {
     /// Reads a value from a staged run.
@@ -203,6 +215,11 @@ mod tests {
             Change::Put(value) | Change::Patch(value) => value.to_vec(),
             Change::Delete => panic!("a staged delete is a value"),
         }
+    }
+
+    #[test]
+    fn a_fold_is_known_by_its_start() {
+        assert!(Command::folds(&format::encode(&Command::Fold { index: IndexId(16), end: None })));
     }
 
     #[test]

@@ -31,6 +31,7 @@ mod members;
 mod message;
 mod outbox;
 mod outside;
+mod overlay;
 mod peers;
 mod quarantines;
 mod record;

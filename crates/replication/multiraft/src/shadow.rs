@@ -1,7 +1,8 @@
 //! What a replica keeps while its tenant's next layout is built: shadows, and a record of changes.
 //!
-//! A *shadow* is an index like any other, which only the move reads and writes. All of a move's
-//! shadows lie in one run, so that indexes can adopt them where they lie, or one tombstone erase them.
+//! A *shadow* says how an index here differs under the next layout: it has the rows that arrive, and a
+//! *mark* for each that leaves. Only the move reads and writes it. All of a move's shadows lie in one run,
+//! so that one tombstone erases them, and they take effect where they lie (`overlay`).
 //!
 //! SHADOW-1. From [`ShadowStep::Begin`] on, whatever changes a row of the tenant notes its key in the
 //!           *open* round, in the same write to the store. Where an index changes wholesale, the
@@ -11,6 +12,9 @@
 //!           It takes effect after the commit's other writes.
 //! SHADOW-4. Each replica's notes are complete, but not the same as another's. One that adopts a run
 //!           notes the index as replaced, and one that copies the run notes its keys (APPLY-2).
+//! SHADOW-5. A note says whether its key was only patched, and so neither came nor went.
+//! SHADOW-6. Before format 6 a shadow held all of an index's next rows. Such a move's entries apply as they
+//!           did, but nobody adds to its shadows: it can only be abandoned.
 //!
 //! ```text
 //! round (4) | index (4)            the index was replaced
@@ -22,8 +26,15 @@ use rookery_storage as storage;
 use serde::{Deserialize, Serialize};
 
 use crate::apply::{Applier, push};
+use crate::command::DELETE_MARK;
 use crate::state::{Prefix, decode};
 use crate::{Change, RunId, Write};
+
+/// In the run of a move whose shadows hold only differences (SHADOW-6).
+const INCREMENTAL: u64 = 1 << 62;
+/// SHADOW-5. A row with a NULL in its first column, and a patch with one in its second.
+const CAME_OR_WENT: &[u8] = &[0, 0];
+const PATCHED: &[u8] = &[1, 0];
 
 /// How far a move has come. It is the same at all of the tenant's partitions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +52,15 @@ pub enum ShadowStep {
     /// Gives each of these indexes the rows of its shadow, or none, and ends the move.
     Promote(Vec<IndexId>),
     Abandon,
+    /// From format 6. It ends the move.
+    HandOver {
+        /// These had no rows here, and get those of their shadows.
+        gained: Vec<IndexId>,
+        /// These are left with none.
+        lost: Vec<IndexId>,
+        /// Their shadows are laid over these.
+        overlaid: Vec<IndexId>,
+    },
 }
 
 impl Shadowing {
@@ -49,10 +69,30 @@ impl Shadowing {
     /// These two end with the move. They are in place of shadows that are never built.
     pub const CHANGES: IndexId = IndexId(1).shadow();
     pub const CURSORS: IndexId = IndexId(2).shadow();
+    /// What a mark ends with.
+    pub const MARK: &[u8] = DELETE_MARK;
 
     /// `id` is a unique id of the tenant's home. With the top bit, it is no run of any partition.
     pub fn new(id: u64) -> Shadowing {
-        Shadowing { run: RunId(1 << 63 | id), open_round: 1 }
+        Shadowing { run: RunId(1 << 63 | INCREMENTAL | id), open_round: 1 }
+    }
+
+    /// SHADOW-6.
+    pub fn is_incremental(self) -> bool {
+        self.run.0 & INCREMENTAL != 0
+    }
+
+    pub fn is_same_move(self, other: Shadowing) -> bool {
+        self.run == other.run
+    }
+
+    pub fn is_mark(entry: &[u8]) -> bool {
+        Change::from_staged(entry) == Change::Delete
+    }
+
+    /// SHADOW-5.
+    pub fn is_only_patched(note: &[u8]) -> bool {
+        note == PATCHED
     }
 
     pub fn closed_round(self) -> u32 {
@@ -81,8 +121,18 @@ impl Applier<'_> {
     pub fn note_writes(&mut self, writes: &[Write<'_>]) {
         for write in writes.iter().take_while(|_| self.state.shadowing.is_some()) {
             if let Some(changed) = self.changed_keys(write.index) {
-                push(self.batch, &changed, write.key, Change::Put(&[]));
+                let note = self.note(write.change);
+                push(self.batch, &changed, write.key, note);
             }
+        }
+    }
+
+    /// SHADOW-5.
+    pub fn note(&self, change: Change<'_>) -> Change<'static> {
+        match change {
+            _ if !self.state.shadowing.is_some_and(Shadowing::is_incremental) => Change::Put(&[]),
+            Change::Patch(_) => Change::Patch(PATCHED),
+            Change::Put(_) | Change::Delete => Change::Put(CAME_OR_WENT),
         }
     }
 
@@ -126,6 +176,13 @@ impl Applier<'_> {
             }
             ShadowStep::Promote(indexes) => self.promote(&indexes),
             ShadowStep::Abandon => self.abandon(),
+            ShadowStep::HandOver { gained, lost, overlaid } => {
+                self.lay_shadows_over(&overlaid);
+                for index in lost.iter().flat_map(|&index| [index, index.overflow()]) {
+                    self.discard(index.shadow());
+                }
+                self.promote(&[gained, lost].concat());
+            }
         }
         Ok(())
     }

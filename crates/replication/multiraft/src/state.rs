@@ -34,6 +34,7 @@ pub struct State {
     /// The runs that are staged, and whether each is pinned.
     pub(crate) staged: BTreeMap<RunId, bool>,
     /// Indexes that were empty when a run was published to them, and so simply took it over.
+    /// From format 6 it also lists overlays: see [`State::overlay`].
     pub(crate) adopted: BTreeMap<IndexId, RunId>,
     pub(crate) generation: Generation,
     /// It comes last, and older records end before it: see [`State::read`].

@@ -8,11 +8,16 @@ use rookery_kv::{Direction, IndexId, KeyRange, Pair};
 use rookery_layout::PartitionId;
 use rookery_storage::{self as storage, Order, Reach, Snapshot, Store};
 
+use crate::overlay::lay_over;
 use crate::state::Prefix;
-use crate::{Change, RunId, State};
+use crate::{Change, RunId, Shadowing, State};
 
 /// A scan returns at most this much at once, plus one row.
 const SCAN_BYTES_MAX: usize = 256 << 10;
+/// A shadow is read ahead of its index by this many entries at first, and then by ever more.
+const ENTRIES_AHEAD_MIN: usize = 8;
+/// A scan that must not block gives up once it has passed this many rows that have left.
+const MARKS_PASSED_MAX: usize = 2048;
 
 /// A consistent, durable state: it holds the commits up to `state.applied`, whole, and no others.
 pub struct View {
@@ -29,6 +34,8 @@ pub enum Space {
     /// Its values are read with [`crate::Change::from_staged`].
     Staged(RunId, IndexId),
 }
+
+type VisitBoth<'a> = dyn FnMut(&[u8], Option<&[u8]>, Option<&[u8]>) -> ControlFlow<()> + 'a;
 
 impl Clone for View {
     fn clone(&self) -> View {
@@ -64,6 +71,23 @@ impl View {
     }
 
     pub fn get(&self, space: Space, key: &[u8], reach: Reach) -> storage::Result<Option<Vec<u8>>> {
+        let Some(overlay) = self.overlay(space) else { return self.get_beneath(space, key, reach) };
+        Ok(match self.get_beneath(overlay, key, reach)? {
+            None => self.get_beneath(space, key, reach)?,
+            Some(entry) if Shadowing::is_mark(&entry) => None,
+            Some(entry) => {
+                lay_over(self.get_beneath(space, key, reach)?.as_deref(), &entry).map(Vec::from)
+            }
+        })
+    }
+
+    /// It heeds no overlay.
+    pub(crate) fn get_beneath(
+        &self,
+        space: Space,
+        key: &[u8],
+        reach: Reach,
+    ) -> storage::Result<Option<Vec<u8>>> {
         let value =
             self.snapshot.read_recursive().get(self.prefix(space).then(key).bytes(), reach)?;
         Ok(if self.is_adopted(space) {
@@ -102,6 +126,96 @@ impl View {
         reach: Reach,
         mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> storage::Result<()> {
+        let Some(overlay) = self.overlay(space) else {
+            return self.visit_beneath(space, range, direction, reach, visit);
+        };
+        let mut marks_left = if reach == Reach::Memory { MARKS_PASSED_MAX } else { usize::MAX };
+        self.visit_both([space, overlay], range, direction, reach, &mut |key, row, entry| {
+            if let Some(row) = entry.map_or(row.map(Into::into), |entry| lay_over(row, entry)) {
+                return visit(key, &row);
+            }
+            marks_left -= 1;
+            if marks_left > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        if marks_left > 0 { Ok(()) } else { Err(storage::Error::NotInMemory) }
+    }
+
+    /// Shows `visit` each key that an index or its shadow has, with its row and its entry. It blocks.
+    pub fn visit_with_shadow(
+        &self,
+        index: IndexId,
+        range: &KeyRange,
+        mut visit: impl FnMut(&[u8], Option<&[u8]>, Option<&[u8]>) -> ControlFlow<()>,
+    ) -> storage::Result<()> {
+        assert!(self.state.overlay(index).is_none(), "OVERLAY-4: a move reads an unfolded index");
+        let spaces = [index, index.shadow()].map(Space::Committed);
+        self.visit_both(spaces, range, Direction::Forward, Reach::Disk, &mut visit)
+    }
+
+    /// A merge join. A scan cannot be paused, so the entries are read ahead, a page at a time.
+    fn visit_both(
+        &self,
+        [rows, entries]: [Space; 2],
+        range: &KeyRange,
+        direction: Direction,
+        reach: Reach,
+        visit: &mut VisitBoth<'_>,
+    ) -> storage::Result<()> {
+        let (mut rest, mut ahead) = (range.clone(), ENTRIES_AHEAD_MIN);
+        let (mut bytes, mut ends) = (Vec::new(), Vec::new());
+        while !rest.is_empty() {
+            let mut through = None;
+            self.visit_beneath(entries, &rest, direction, reach, |key, entry| {
+                let start = bytes.len();
+                bytes.extend_from_slice(key);
+                bytes.extend_from_slice(entry);
+                ends.push((start, start + key.len(), bytes.len()));
+                if ends.len() < ahead && bytes.len() < SCAN_BYTES_MAX {
+                    return ControlFlow::Continue(());
+                }
+                through = Some(key.to_vec());
+                ControlFlow::Break(())
+            })?;
+            let covered = match through {
+                Some(through) => rest.take_through(&through, direction),
+                None => std::mem::replace(&mut rest, KeyRange::EMPTY),
+            };
+            let mut page =
+                ends.iter().map(|it| (&bytes[it.0..it.1], &bytes[it.1..it.2])).peekable();
+            let mut visit_row = |key: &[u8], row: &[u8]| {
+                let is_before = |next: &(&[u8], _)| match direction {
+                    Direction::Forward => next.0 < key,
+                    Direction::Backward => next.0 > key,
+                };
+                while let Some((key, entry)) = page.next_if(is_before) {
+                    visit(key, None, Some(entry))?;
+                }
+                visit(key, Some(row), page.next_if(|next| next.0 == key).map(|next| next.1))
+            };
+            let mut flow = ControlFlow::Continue(());
+            self.visit_beneath(rows, &covered, direction, reach, |key, row| {
+                flow = visit_row(key, row);
+                flow
+            })?;
+            if flow.is_break() || page.any(|(key, entry)| visit(key, None, Some(entry)).is_break())
+            {
+                break;
+            }
+            bytes.clear();
+            ends.clear();
+            ahead = ahead.saturating_mul(4);
+        }
+        Ok(())
+    }
+
+    fn visit_beneath(
+        &self,
+        space: Space,
+        range: &KeyRange,
+        direction: Direction,
+        reach: Reach,
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> storage::Result<()> {
         let (prefix, adopted) = (self.prefix(space), self.is_adopted(space));
         let start = prefix.clone().then(&range.start);
         let end =
@@ -125,7 +239,8 @@ impl View {
     pub fn next_index(&self, from: IndexId) -> storage::Result<Option<IndexId>> {
         let stored =
             self.first_stored(Prefix::rows(self.partition, self.state.generation), from)?;
-        Ok(self.state.adopted.range(from..).map(|it| *it.0).take(1).chain(stored).min())
+        let listed = self.state.adopted.keys().map(|it| it.live()).filter(|&it| it >= from);
+        Ok(listed.chain(stored).min())
     }
 
     /// The same, of the indexes whose shadows may have rows.
@@ -145,6 +260,11 @@ impl View {
             ControlFlow::Break(())
         })?;
         Ok(first.map(|id| IndexId(u32::from_be_bytes(id))))
+    }
+
+    fn overlay(&self, space: Space) -> Option<Space> {
+        let Space::Committed(index) = space else { return None };
+        self.state.overlay(index).map(|run| Space::Staged(run, index))
     }
 
     fn is_adopted(&self, space: Space) -> bool {

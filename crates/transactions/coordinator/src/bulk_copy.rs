@@ -1,12 +1,11 @@
-//! Copying whole indexes into their shadows, straight from each source to the targets.
+//! Copying the rows of an index that change partitions, straight from each source to the targets.
 //!
-//! The home's leader only says which *stream* is next. Its source reads ahead, finds the rows'
-//! destinations, and sends each target its share of a batch, which that commits by itself. After a
-//! failure the stream goes on from the earliest of its targets' cursors (COPY-1).
+//! The home's leader only says which *stream* is next. Its source reads ahead, finds the rows that leave,
+//! marks them, and sends each target its share of a batch, which that commits by itself. After a
+//! failure the stream goes on from the earliest of its targets' cursors (COPY-1, COPY-3).
 //!
-//! BULK-1. A row that has not changed gets the same destination at every attempt, or it could be
-//!         sent to two targets or to none. So an index is begun only when all of a lower rank are
-//!         complete, and a parent that several targets have counts as being at the first.
+//! BULK-1. An index is begun only when all of a lower rank are complete. A row then goes where its parent's
+//!         mark says, and only if its source lacks the parent are the other partitions asked.
 //! BULK-2. A batch has at least one row, and a row may have 120 MiB. Each target fetches its pieces
 //!         (OVERFLOW-5), but holds some megabytes of them. A node therefore has one *large* batch at
 //!         a time, from before it is read until it is delivered, to one target after another.
@@ -15,20 +14,20 @@
 //!
 //! A row that has changed may end up anywhere, or twice. The next round's catch-up mends that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use futures::{FutureExt, TryFutureExt};
-use rookery_kv::{self as kv, IndexId, KeyRange, PackedRows, Pair};
+use rookery_kv::{self as kv, IndexId, KeyRange, PackedRows};
 use rookery_layout::{Destination, PartitionId, Transition};
-use rookery_runtime::panic::Mutex;
 use rookery_runtime::{MESSAGE_BYTES_MAX, NodeId, ServiceId, format};
-use rookery_transaction::{CopyBatch, CopyStream, IndexKey, Shadowing, whole_bytes};
-use rustc_hash::FxHashMap;
+use rookery_transaction::{
+    CopyBatch, CopyStream, Cursor, IndexKey, Shadowing, Stretch, mark, whole_bytes,
+};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tokio::sync::{SemaphorePermit, mpsc};
@@ -37,18 +36,14 @@ use crate::participant::Request;
 use crate::site::CoordinatorState;
 use crate::{Coordinator, Progress, SEARCH_MAX, decode_reply};
 
-/// With the limits on batches and holders, this bounds the memory that copies take at a source.
+/// With the limits on batches, this bounds the memory that copies take at a source.
 pub(crate) const STREAMS_PER_NODE_MAX: usize = 4;
-/// Batches of one stream that are on their way to being sent.
-const BATCHES_AHEAD_MAX: usize = 3;
 /// More than a batch of ordinary rows has.
 pub(crate) const LARGE_BYTES: usize = 4 << 20;
 /// It leaves room for the rest of a batch.
 const SENDABLE_BYTES_MAX: usize = MESSAGE_BYTES_MAX - LARGE_BYTES;
 /// What a batch of a few rows has besides them, mostly the keys of its range.
 const FRAMING_BYTES: usize = 4 * kv::KEY_BYTES_MAX;
-const HOLDERS_BYTES_MAX: usize = 16 << 20;
-const HOLDER_OVERHEAD_BYTES: usize = 80;
 /// A source reports after this long, and is then told to go on.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -59,32 +54,33 @@ pub(crate) struct Copied {
     is_complete: bool,
 }
 
-/// A stretch of an index, dealt out.
-struct Shares {
+/// A range of an index on its way through the stages of a stream.
+struct Batch<'a, Rows> {
     range: KeyRange,
-    /// In the order of the index's targets.
-    rows: Vec<PackedRows>,
-    /// Instead of those, if the index is copied to every target.
+    rows: Rows,
+    /// The source reports after it.
+    is_last: bool,
+    /// BULK-2.
+    large_turn: Option<SemaphorePermit<'a>>,
+}
+
+/// The entries that a batch gives each partition's shadow.
+#[derive(Default)]
+struct Shares {
+    entries: BTreeMap<PartitionId, PackedRows>,
+    /// Instead of those of the targets, if the index is copied to them all.
     common: Option<PackedRows>,
-    rows_read: u64,
     cost_bytes: usize,
 }
 
-/// Comes with a batch that is large (BULK-2).
-type LargeTurn<'a> = Option<SemaphorePermit<'a>>;
-
-/// Where a stream has lately found parents. That does not change while it lasts (BULK-1).
-#[derive(Default)]
-struct Holders {
-    partitions: FxHashMap<IndexKey, PartitionId>,
-    bytes: usize,
-}
-
-/// Rows whose floating parents have yet to be found.
-struct Unplaced {
-    rows: Vec<(Pair, Destination)>,
-    /// In order, and each once.
-    parents: Vec<IndexKey>,
+/// One stream's work at its source between two reports. Its stages run side by side.
+struct Pipeline<'a> {
+    coordinator: &'a Coordinator,
+    site: &'a CoordinatorState,
+    stream: CopyStream,
+    transition: Arc<Transition>,
+    /// The source's own cursor when it began (COPY-3).
+    decided: Cursor,
 }
 
 impl Coordinator {
@@ -161,97 +157,25 @@ impl Coordinator {
         end: Vec<u8>,
     ) -> kv::Result<Copied> {
         let _turn = self.streams.acquire().await;
-        let (targets, request) = (transition.targets(stream.index), Request::CopyCursor(stream));
-        let cursors = targets.iter().map(|&it| self.ask::<Option<Vec<u8>>>(it, &request));
-        let Some(start) = try_join_all(cursors).await?.into_iter().flatten().min() else {
+        let (mut asked, request) = (transition.targets(stream.index), Request::CopyCursor(stream));
+        asked.retain(|target| *target != stream.source);
+        let cursors =
+            try_join_all(asked.iter().map(|&it| self.ask::<Cursor>(it, &request))).await?;
+        let decided = site.leader.copy_cursor(stream).await?;
+        let Some(start) = cursors.iter().chain([&decided]).flatten().min().cloned() else {
             return Ok(Copied { rows: 0, is_complete: true });
         };
-        let report_at = self.env.now() + REPORT_INTERVAL;
-        // Even if nothing is left, one batch must tell the targets so.
-        let read = async |rest: Option<KeyRange>| {
-            let Some(mut rest) = rest else { return Ok(None) };
-            let limits =
-                (self.batch_rows_max.load(Ordering::Relaxed), self.cluster.pace().burst_bytes());
-            let start = rest.start.clone();
-            let mut turn = match site.leader.has_large_rows(stream.index) {
-                true => self.large_batch.acquire().await.ok(),
-                false => None,
-            };
-            let rows = site.leader.read_for_copy(stream, &mut rest, limits).await?;
-            rows.iter().try_for_each(|(_, row)| check_sendable(row))?;
-            turn.take_if(|_| rows.iter().all(|(_, row)| whole_bytes(row) < LARGE_BYTES));
-            let range = KeyRange { start, end: (!rest.is_empty()).then(|| rest.start.clone()) };
-            let goes_on = !rest.is_empty() && self.env.now() < report_at;
-            Ok(Some(((range, rows, turn), goes_on.then_some(rest))))
-        };
-        let ((ready, batches), known) = (mpsc::channel(1), Arc::default());
-        let prepare = stream::try_unfold(Some(KeyRange { start, end: Some(end) }), read)
-            .map_ok(|(range, rows, turn)| {
-                let dealt = self.deal(stream, transition.clone(), &known, range, rows);
-                dealt.map_ok(|shares| (shares, turn))
-            })
-            .try_buffered(BATCHES_AHEAD_MAX)
-            .try_for_each(move |shares| {
-                let ready = ready.clone();
-                async move { ready.send(shares).await.map_err(|_| kv::Error::Interrupted) }
-            });
-        let deliver = self.deliver(stream, &transition, batches);
-        Ok(futures::try_join!(prepare.boxed(), deliver)?.1)
-    }
-
-    async fn deal(
-        &self,
-        stream: CopyStream,
-        transition: Arc<Transition>,
-        known: &Arc<Mutex<Holders>>,
-        range: KeyRange,
-        rows: Vec<Pair>,
-    ) -> kv::Result<Shares> {
-        let (index, targets) = (stream.index, transition.targets(stream.index));
-        let (shared, known_before) = (transition.clone(), known.clone());
-        let sort = move || Unplaced::new(&shared, index, rows, &known_before);
-        let unplaced = self.env.offload(sort).await;
-        let mut holders = vec![None; unplaced.parents.len()];
-        if !holders.is_empty() {
-            let request = Request::ShadowsHave(stream.shadowing, unplaced.parents.clone());
-            let answers = targets.iter().map(|&it| self.ask::<Vec<bool>>(it, &request));
-            for (&target, has) in targets.iter().zip(try_join_all(answers).await?) {
-                let found = holders.iter_mut().zip(has).filter(|it| it.1);
-                found.for_each(|(holder, _)| _ = holder.get_or_insert(target)); // BULK-1
-            }
-        }
-        let known = known.clone();
-        let deal = move || {
-            known.lock().remember(&unplaced.parents, &holders);
-            unplaced.deal(&transition, index, &holders, range)
-        };
-        Ok(self.env.offload(deal).await)
-    }
-
-    async fn deliver(
-        &self,
-        stream: CopyStream,
-        transition: &Transition,
-        mut batches: mpsc::Receiver<(Shares, LargeTurn<'_>)>,
-    ) -> kv::Result<Copied> {
-        let (targets, mut copied) =
-            (transition.targets(stream.index), Copied { rows: 0, is_complete: false });
-        let may_repeat_keys = transition.may_repeat_keys(stream.index);
-        while let Some((shares, turn)) = batches.recv().await {
-            let Shares { range, rows, common, rows_read, cost_bytes } = shares;
-            let began = self.env.now();
-            let send = async |(target, rows): (PartitionId, PackedRows)| {
-                let rows = common.clone().unwrap_or(rows);
-                self.send(target, CopyBatch { stream, range: range.clone(), rows, may_repeat_keys })
-                    .await
-            };
-            let sends = stream::iter(Vec::from_iter(targets.iter().copied().zip(rows).map(send)));
-            let at_once = if turn.is_some() { 1 } else { targets.len().max(1) };
-            sends.buffer_unordered(at_once).try_collect::<()>().await?;
-            copied = Copied { rows: copied.rows + rows_read, is_complete: range.end.is_none() };
-            self.cluster.rest_after_copying(began, cost_bytes).await;
-        }
-        Ok(copied)
+        let rows_read = || site.leader.read_by_copy(stream.index).rows as u64;
+        let (pipeline, rows_before) =
+            (Pipeline { coordinator: self, site, stream, transition, decided }, rows_read());
+        let (read, dealt, marked) = (mpsc::channel(1), mpsc::channel(1), mpsc::channel(1));
+        let (.., is_complete) = futures::try_join!(
+            pipeline.read(KeyRange { start: start.clone(), end: Some(end) }, read.0).boxed(),
+            pipeline.deal(read.1, dealt.0).boxed(),
+            pipeline.mark(dealt.1, marked.0).boxed(),
+            pipeline.deliver(marked.1, &asked, start).boxed(),
+        )?;
+        Ok(Copied { rows: rows_read().saturating_sub(rows_before), is_complete })
     }
 
     /// A batch may be one very wide row, so it is kept only as encoded, in a buffer that need not grow.
@@ -293,78 +217,183 @@ pub(crate) fn check_sendable(row: &[u8]) -> kv::Result<()> {
     Err(kv::Error::TooLarge(format!("a row of {bytes} bytes is past the limit of {limit}")))
 }
 
-impl Holders {
-    fn remember(&mut self, parents: &[IndexKey], holders: &[Option<PartitionId>]) {
-        if self.bytes >= HOLDERS_BYTES_MAX {
-            *self = Holders::default();
+impl<'a> Pipeline<'a> {
+    /// Even if nothing is left, one batch must tell the targets so.
+    async fn read(
+        &self,
+        mut rest: KeyRange,
+        next: mpsc::Sender<Batch<'a, Stretch>>,
+    ) -> kv::Result<()> {
+        let Pipeline { coordinator, site, stream, .. } = *self;
+        let (env, cluster) = (&coordinator.env, &coordinator.cluster);
+        let (mut start, report_at) = (rest.start.clone(), env.now() + REPORT_INTERVAL);
+        loop {
+            let mut large_turn = match site.leader.has_large_rows(stream.index) {
+                true => coordinator.large_batch.acquire().await.ok(),
+                false => None,
+            };
+            let limits =
+                (coordinator.batch_rows_max.load(Ordering::Relaxed), cluster.pace().burst_bytes());
+            let (began, decided) = (env.now(), self.decided.clone());
+            let rows = site.leader.read_for_copy(stream, &mut rest, decided, limits).await?;
+            rows.rows.iter().try_for_each(|(_, row)| check_sendable(row))?;
+            large_turn.take_if(|_| rows.rows.iter().all(|(_, row)| whole_bytes(row) < LARGE_BYTES));
+            let (is_last, cost_bytes) =
+                (rest.is_empty() || env.now() >= report_at, rows.passed_cost_bytes);
+            if is_last || !rows.destinations.is_empty() {
+                let end = (!rest.is_empty()).then(|| rest.start.clone());
+                let range =
+                    KeyRange { start: std::mem::replace(&mut start, rest.start.clone()), end };
+                pass_on(&next, Batch { range, rows, is_last, large_turn }).await?;
+            }
+            if is_last {
+                return Ok(());
+            }
+            cluster.rest_after_copying(began, cost_bytes).await;
         }
-        for (parent, &holder) in parents.iter().zip(holders) {
-            self.partitions.extend(holder.map(|holder| (parent.clone(), holder)));
-            self.bytes += parent.1.len() + HOLDER_OVERHEAD_BYTES;
+    }
+
+    async fn deal(
+        &self,
+        mut batches: mpsc::Receiver<Batch<'a, Stretch>>,
+        next: mpsc::Sender<Batch<'a, Shares>>,
+    ) -> kv::Result<()> {
+        while let Some(Batch { range, rows, is_last, large_turn }) = batches.recv().await {
+            let parents = self.find_parents(&rows.destinations).await?;
+            let (transition, stream) = (self.transition.clone(), self.stream);
+            let deal = move || Shares::new(&transition, stream, rows, &parents);
+            let rows = self.coordinator.env.offload(deal).await;
+            pass_on(&next, Batch { range, rows, is_last, large_turn }).await?;
         }
+        Ok(())
+    }
+
+    /// BULK-1.
+    async fn find_parents(
+        &self,
+        destinations: &[Destination],
+    ) -> kv::Result<BTreeMap<IndexKey, PartitionId>> {
+        let parents = BTreeSet::from_iter(destinations.iter().filter_map(parent_of));
+        let (parents, mut found) = (Vec::from_iter(parents), BTreeMap::new());
+        if !parents.is_empty() {
+            let (all, request) = (
+                &self.transition.to.partitions,
+                Request::ShadowsHave(self.stream.shadowing, parents.clone()),
+            );
+            let answers = all.iter().map(|&it| self.coordinator.ask::<Vec<bool>>(it, &request));
+            for (&partition, has) in all.iter().zip(try_join_all(answers).await?) {
+                found.extend(
+                    parents.iter().zip(has).filter(|it| it.1).map(|it| (it.0.clone(), partition)),
+                );
+            }
+        }
+        Ok(found)
+    }
+
+    /// COPY-3, ENTRY-4.
+    async fn mark(
+        &self,
+        mut batches: mpsc::Receiver<Batch<'a, Shares>>,
+        next: mpsc::Sender<Batch<'a, Shares>>,
+    ) -> kv::Result<()> {
+        while let Some(mut batch) = batches.recv().await {
+            // A leader that is handing over needs a lull.
+            if self.site.leader.is_draining() {
+                return Err(kv::Error::LeaderLost);
+            }
+            let marks = batch.rows.entries.remove(&self.stream.source).unwrap_or_default();
+            let undecided = self.decided.as_ref().map(|decided| decided.max(&batch.range.start));
+            if let Some(expected) = undecided.filter(|it| batch.range.contains(it)) {
+                let marks = self.batch(batch.range.clone(), marks);
+                self.site.leader.mark_for_copy(marks, expected).await?;
+            }
+            pass_on(&next, batch).await?;
+        }
+        Ok(())
+    }
+
+    /// Says whether the stream is complete. A target that has no share hears with its next one.
+    async fn deliver(
+        &self,
+        mut batches: mpsc::Receiver<Batch<'a, Shares>>,
+        targets: &[PartitionId],
+        start: Vec<u8>,
+    ) -> kv::Result<bool> {
+        let (mut starts, mut is_complete) = (vec![start; targets.len()], false);
+        while let Some(Batch { range, mut rows, is_last, large_turn }) = batches.recv().await {
+            let (began, mut sends) = (self.coordinator.env.now(), Vec::new());
+            for (&target, start) in targets.iter().zip(&mut starts) {
+                let (share, common) = (rows.entries.remove(&target), &rows.common);
+                if is_last || share.is_some() || common.is_some() {
+                    let start = std::mem::replace(start, range.end.clone().unwrap_or_default());
+                    let range = KeyRange { start, end: range.end.clone() };
+                    sends.push(async move {
+                        let share = common.clone().or(share).unwrap_or_default();
+                        self.coordinator.send(target, self.batch(range, share)).await
+                    });
+                }
+            }
+            let at_once = if large_turn.is_some() { 1 } else { targets.len().max(1) };
+            stream::iter(sends).buffer_unordered(at_once).try_collect::<()>().await?;
+            is_complete = range.end.is_none();
+            self.coordinator.cluster.rest_after_copying(began, rows.cost_bytes).await;
+        }
+        Ok(is_complete)
+    }
+
+    fn batch(&self, range: KeyRange, rows: PackedRows) -> CopyBatch {
+        let may_repeat_keys = self.transition.may_repeat_keys(self.stream.index);
+        CopyBatch { stream: self.stream, range, rows, may_repeat_keys }
     }
 }
 
-impl Unplaced {
+async fn pass_on<T>(next: &mpsc::Sender<T>, batch: T) -> kv::Result<()> {
+    next.send(batch).await.map_err(|_| kv::Error::Interrupted)
+}
+
+pub(crate) fn parent_of(destination: &Destination) -> Option<IndexKey> {
+    let Destination::Beside(parent, key) = destination else { return None };
+    Some((*parent, key.clone().into()))
+}
+
+impl Shares {
     fn new(
         transition: &Transition,
-        index: IndexId,
-        rows: Vec<Pair>,
-        known: &Mutex<Holders>,
-    ) -> Unplaced {
-        let mut parents = Vec::<IndexKey>::new();
-        let place = |(key, row): Pair| {
-            let mut destination = transition.destination(index, &key, &row);
-            if let Destination::Beside(parent, key) = &destination {
-                let parent = (parent.shadow(), key.clone().into());
-                match known.lock().partitions.get(&parent) {
-                    Some(&holder) => destination = Destination::Partition(holder),
-                    None => parents.push(parent),
-                }
-            }
-            ((key, row), destination)
-        };
-        let rows = rows.into_iter().map(place).collect();
-        parents.sort_unstable();
-        parents.dedup();
-        Unplaced { rows, parents }
-    }
-
-    /// `holders` says where each of the parents is.
-    fn deal(
-        self,
-        transition: &Transition,
-        index: IndexId,
-        holders: &[Option<PartitionId>],
-        range: KeyRange,
+        CopyStream { index, source, .. }: CopyStream,
+        Stretch { rows, destinations, .. }: Stretch,
+        parents: &BTreeMap<IndexKey, PartitionId>,
     ) -> Shares {
-        let (targets, rows_read) = (transition.targets(index), self.rows.len() as u64);
-        let rows = vec![PackedRows::default(); targets.len()];
-        let mut shares = Shares { range, rows, common: None, rows_read, cost_bytes: 0 };
-        for ((key, row), destination) in self.rows {
-            let only = match destination {
+        let (mut shares, mut holders) = (Shares::default(), transition.shadowed_at(index));
+        holders.retain(|it| transition.has_row(*it, index, source));
+        let targets = transition.targets(index).len();
+        for ((key, row), destination) in rows.iter().zip(destinations) {
+            let to = match destination {
                 Destination::Everywhere => {
-                    shares.common.get_or_insert_default().push(&key, &row);
-                    shares.cost_bytes += targets.len() * CopyBatch::cost_bytes(&key, &row);
+                    shares.common.get_or_insert_default().push(key, row);
+                    shares.cost_bytes += targets * CopyBatch::cost_bytes(key, row);
+                    if !transition.to.partitions.contains(&source) {
+                        shares.add(source, key, &mark(Some(row), transition.to.partitions[0]));
+                    }
                     continue;
                 }
                 Destination::Partition(partition) => partition,
                 Destination::Beside(parent, parent_key) => {
-                    let at = self.parents.binary_search(&(parent.shadow(), parent_key.into()));
-                    let holder = holders[at.expect("it was listed")];
-                    holder.unwrap_or_else(|| transition.place_orphan(&key))
+                    let found = parents.get(&(parent, parent_key.into())).copied();
+                    found.unwrap_or_else(|| transition.place_orphan((index, key), source))
                 }
             };
-            for (&target, rows) in targets.iter().zip(&mut shares.rows) {
-                if only == target {
-                    rows.push(&key, &row);
-                    shares.cost_bytes += CopyBatch::cost_bytes(&key, &row);
-                }
+            for &holder in holders.iter().filter(|&&it| it != to) {
+                shares.add(holder, key, &mark(Some(row), to));
             }
+            if !holders.contains(&to) {
+                shares.add(to, key, row);
+            }
+            shares.cost_bytes += CopyBatch::cost_bytes(key, row);
         }
-        let is_dealt = |rows: &PackedRows| rows.iter().next().is_some();
-        let is_mixed = shares.common.is_some() && shares.rows.iter().any(is_dealt);
-        assert!(!is_mixed, "BULK-1: some rows of an index go everywhere, and others do not");
         shares
+    }
+
+    fn add(&mut self, partition: PartitionId, key: &[u8], entry: &[u8]) {
+        self.entries.entry(partition).or_default().push(key, entry);
     }
 }

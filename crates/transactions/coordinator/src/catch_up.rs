@@ -1,12 +1,14 @@
 //! Bringing shadows up to date with the keys that were written in one round, a batch at a time.
 //!
-//! A batch does not replay changes. For each key it reads the row wherever the old layout may have
-//! it, and makes the shadows hold that row at its destination and nowhere else. So it does no harm
+//! All partitions sift their notes side by side, and name only the keys that move (NOTES-1). A batch does
+//! not replay their changes. For each it reads the row wherever the old layout may have it, and gives every
+//! shadow the entry that takes the row to its destination and nowhere else (ENTRY-1). So it does no harm
 //! to do a key twice, and it does not matter how often or in what order the row had changed.
 //!
-//! CATCH-UP-1. After each batch, all that is under a parent in the shadows is in that parent's
-//!             partition, as [`rookery_layout::Placement::UnderParent`] promises. An entry goes where
-//!             its parent is, and a parent that arrives at a partition gathers its entries.
+//! CATCH-UP-1. All that is under a parent ends up in that parent's partition, as
+//!             [`rookery_layout::Placement::UnderParent`] promises. An entry goes where its parent is to be.
+//!             A parent gathers its entries if it is to be elsewhere now, or if it has come or gone, since
+//!             they may have been placed while it was away.
 //! CATCH-UP-2. A row on its way between two sources may be read at both. A key that stays at both is
 //!             two rows, of which a shadow could hold only one, so the move fails until one is deleted.
 //! CATCH-UP-3. One key may bring a large row, or any number of entries. While the tenant waits, a batch
@@ -21,14 +23,14 @@ use std::sync::Arc;
 use rookery_kv::{self as kv, IndexId, IndexSize};
 use rookery_layout::{Destination, Owners, PartitionId, Placement, Scheme, Transition};
 use rookery_transaction::{
-    Changes, IndexKey, LocalTransaction, PIECES_AT_ONCE, ShadowStep, Shadowing, piece_keys,
-    whole_bytes,
+    Changes, IndexKey, LocalTransaction, PIECES_AT_ONCE, Presence, ShadowStep, Shadowing, mark,
+    piece_keys, whole_bytes,
 };
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::branches::Branches;
-use crate::bulk_copy::{LARGE_BYTES, check_sendable};
+use crate::bulk_copy::{LARGE_BYTES, check_sendable, parent_of};
 use crate::op::{Answer, Op};
 
 /// The last batch is done while the tenant waits.
@@ -83,19 +85,30 @@ pub(crate) enum Ask {
         keys_max: usize,
     },
     CountChangedKeys(u32, Vec<IndexId>),
+    /// These two ask how much the bulk copy has read there.
     CountShadowRows(Vec<IndexId>),
     CountShadowBytes(Vec<IndexId>),
     /// With whether the first of them may have a large row. Only the first of a batch may, or the
     /// home would be sent one by each source.
     Rows(Vec<IndexKey>, bool),
+    /// Only builds of formats 4 and 5 ask this.
     Has(Vec<IndexKey>),
-    /// The same, once the commits that are prepared there have been decided.
+    /// Which of these keys have rows, once the commits that are prepared there have been decided.
     StillHas(Vec<IndexKey>),
     Assign(Vec<IndexKey>, Vec<SharedRow>),
-    /// With the last key that was taken there.
+    /// Only builds of formats 4 and 5 ask this.
     TakePrefixed(Vec<IndexKey>, Option<IndexKey>),
     Pieces(Vec<IndexKey>),
     AssignPieces(Vec<IndexKey>, Vec<Option<ByteBuf>>),
+    /// From format 6, as are the rest.
+    Begin(Shadowing, Arc<Transition>),
+    /// With a round, and how many of the first keys it is asked of whether they came or went in that.
+    Presences(Vec<IndexKey>, u32, usize),
+    KeysUnder {
+        round: u32,
+        prefixes: Vec<IndexKey>,
+        after: Option<IndexKey>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -109,13 +122,19 @@ pub(crate) enum Reply {
     Counts(Vec<usize>),
     Rows(Vec<Option<ByteBuf>>),
     Has(Vec<bool>),
+    /// Only builds of formats 4 and 5 say this.
     Taken(Vec<(IndexKey, ByteBuf)>),
+    Presences(Vec<Presence>, Vec<bool>),
+    /// Like `Keys`, with how many notes were looked at.
+    Sifted(Vec<IndexKey>, bool, usize),
 }
 
 /// A key that was written, and its row now, with the source that has that.
 type Change = (IndexKey, Option<(ByteBuf, PartitionId)>);
-/// The partitions whose shadows have a floating key.
-type Holders = BTreeMap<IndexKey, Owners>;
+/// Where parents are to be, if anywhere.
+type Places = BTreeMap<IndexKey, Option<PartitionId>>;
+/// Where the keys with each of some prefixes belong.
+type Gatherings = BTreeMap<IndexKey, PartitionId>;
 /// A copied row is in memory once, however many partitions it is for.
 type SharedRow = Option<Arc<ByteBuf>>;
 type Assignments = BTreeMap<PartitionId, (Vec<IndexKey>, Vec<SharedRow>)>;
@@ -176,14 +195,14 @@ impl Branches {
         }
         // Its rows are not counted.
         sum.rows.insert(IndexId::CATALOG, 1);
-        let is_rebuilt = |index: &IndexId| !transition.targets(*index).is_empty();
+        let is_moved = |index: &IndexId| !transition.targets(*index).is_empty();
         let rows = |index: &IndexId| sum.rows.get(index).copied().unwrap_or(0);
-        sum.replaced.retain(is_rebuilt);
+        sum.replaced.retain(is_moved);
         // An index that was dropped has no rows for others to be beside.
         let filled = sum.replaced.iter().copied().filter(|it| rows(it) > 0);
         sum.replaced.append(&mut transition.with_followers(filled.collect()));
         let mut written = Vec::from_iter(sum.written.difference(&sum.replaced).copied());
-        written.retain(is_rebuilt);
+        written.retain(is_moved);
         written.sort_by_key(|&index| transition.rank(index));
         let to_copy = sum.replaced.iter().map(|it| (*it, rows(it))).filter(|it| it.1 > 0).collect();
         let backlog = Backlog { written, start: Vec::new(), to_copy };
@@ -209,20 +228,20 @@ impl Branches {
         self.count(&transition.from, indexes, Ask::CountChangedKeys(round, indexes.to_vec())).await
     }
 
-    pub async fn count_shadow_rows(
+    pub async fn count_rows_read(
         &mut self,
         transition: &Transition,
         indexes: &[IndexId],
     ) -> kv::Result<Vec<usize>> {
-        self.count(&transition.to, indexes, Ask::CountShadowRows(indexes.to_vec())).await
+        self.count(&transition.from, indexes, Ask::CountShadowRows(indexes.to_vec())).await
     }
 
-    pub async fn count_shadow_bytes(
+    pub async fn count_bytes_read(
         &mut self,
         transition: &Transition,
         indexes: &[IndexId],
     ) -> kv::Result<Vec<usize>> {
-        self.count(&transition.to, indexes, Ask::CountShadowBytes(indexes.to_vec())).await
+        self.count(&transition.from, indexes, Ask::CountShadowBytes(indexes.to_vec())).await
     }
 
     /// For each index, over a scheme's partitions. Copies count once.
@@ -264,7 +283,7 @@ impl Branches {
         effort: Effort,
     ) -> kv::Result<Option<Batch>> {
         let keys_max = keys_max.min(BATCH_KEYS_MAX);
-        let (keys, is_all) = self.changed_keys(transition, round, backlog, keys_max).await?;
+        let (keys, is_all, notes) = self.changed_keys(transition, round, backlog, keys_max).await?;
         let count = keys.len();
         let changes = self.read_changes(transition, keys, effort).await?;
         if changes.is_empty() && count > 0 {
@@ -277,31 +296,43 @@ impl Branches {
             }
             None => backlog.written.clear(),
         }
-        let (keys, bytes) = (changes.len(), changes.iter().map(size_bytes).sum::<usize>());
-        let gathered_bytes = self.apply_changes(transition, changes, effort).await?;
+        let keys = (notes * changes.len()).checked_div(count).unwrap_or(notes);
+        let (bytes, done) = (changes.iter().map(size_bytes).sum::<usize>(), changes.iter());
+        let is_under = |key: &&IndexKey| transition.to.placement(key.0).parent().is_some();
+        let done = done.map(|it| &it.0).filter(is_under).cloned().collect();
+        let mut gatherings = self.apply_changes(transition, round, changes).await?;
+        // Their shadows must stay empty until they are copied.
+        gatherings.retain(|(index, _), _| !backlog.to_copy.contains_key(index));
+        let gathered_bytes = self.gather(transition, round, gatherings, &done, effort).await?;
         Ok(gathered_bytes.map(|it| Batch { keys, bytes: bytes + it }))
     }
 
-    /// The next keys of all sources, in order, and whether they are the last.
+    /// The next keys of all sources, in order, whether they are the last, and about how many notes they
+    /// were sifted from.
     async fn changed_keys(
         &mut self,
         transition: &Transition,
         round: u32,
         backlog: &Backlog,
         keys_max: usize,
-    ) -> kv::Result<(Vec<IndexKey>, bool)> {
+    ) -> kv::Result<(Vec<IndexKey>, bool, usize)> {
         let (indexes, start) = (backlog.written.clone(), backlog.start.clone());
         let ask = Ask::ChangedKeys { round, indexes, start, keys_max };
         let ranked = |(index, key): IndexKey| (transition.rank(index), index, key);
-        let (mut keys, mut ends) = (BTreeSet::new(), BTreeSet::new());
+        let (mut keys, mut ends, mut notes) = (BTreeSet::new(), BTreeSet::new(), 0);
         for reply in self.ask_all(&transition.partitions(), ask).await? {
-            let Reply::Keys(some, is_all) = reply else { unreachable!("they were asked for") };
+            let Reply::Sifted(some, is_all, own) = reply else {
+                unreachable!("they were asked for")
+            };
+            notes += own;
             ends.extend(some.last().filter(|_| !is_all).cloned().map(ranked));
             keys.extend(some.into_iter().map(ranked));
         }
-        let is_all = ends.is_empty() && keys.len() <= keys_max;
+        let (is_all, told) = (ends.is_empty() && keys.len() <= keys_max, keys.len());
         let keys = keys.into_iter().take_while(|key| ends.first().is_none_or(|end| key <= end));
-        Ok((keys.take(keys_max).map(|(_, index, key)| (index, key)).collect(), is_all))
+        let keys = Vec::from_iter(keys.take(keys_max).map(|(_, index, key)| (index, key)));
+        let notes = (notes * keys.len()).checked_div(told).unwrap_or(notes);
+        Ok((keys, is_all, notes))
     }
 
     /// The first of the keys, with their rows.
@@ -369,135 +400,150 @@ impl Branches {
         Err(kv::Error::Interrupted)
     }
 
-    /// Returns what [`Branches::gather_in_shadows`] does.
+    /// Gives the shadows their entries for these keys, and says what must be gathered (CATCH-UP-1).
     async fn apply_changes(
         &mut self,
         transition: &Transition,
+        round: u32,
         changes: Vec<Change>,
-        effort: Effort,
-    ) -> kv::Result<Option<usize>> {
-        let destination = |((index, key), row): &Change| {
-            row.as_ref().map(|(row, _)| transition.destination(*index, key, row))
+    ) -> kv::Result<Gatherings> {
+        let destination = |((index, key), found): &Change| {
+            found.as_ref().map(|(row, source)| transition.destination((*index, key), row, *source))
         };
         let destinations = Vec::from_iter(changes.iter().map(destination));
-        let own = changes
-            .iter()
-            .map(|it| it.0.clone())
-            .filter(|it| transition.to.placement(it.0).floats());
-        let parents = destinations.iter().filter_map(|destination| match destination {
-            Some(Destination::Beside(parent, key)) => Some((*parent, key.clone().into())),
-            _ => None,
-        });
-        let mut holders = self.holders(transition, own.chain(parents).collect()).await?;
-        let (mut assignments, mut arrivals) = (Assignments::new(), Vec::new());
-        let mut large_rows = Vec::new();
+        let has_entries =
+            |it: &&Change| it.1.is_some() && transition.to.under(it.0.0).next().is_some();
+        let own = Vec::from_iter(changes.iter().filter(has_entries).map(|it| it.0.clone()));
+        let mut parents = BTreeSet::from_iter(destinations.iter().flatten().filter_map(parent_of));
+        // These come before their children.
+        let in_batch = changes.iter().filter_map(|it| Some((parents.take(&it.0)?, None)));
+        let mut places = Places::from_iter(in_batch);
+        places.extend(self.places(transition, round, own, parents).await?);
+        let (mut assignments, mut gatherings) = (Assignments::new(), Gatherings::new());
+        let (mut large_rows, mut shadowed) = (Vec::new(), BTreeMap::new());
         for ((change, found), destination) in changes.into_iter().zip(destinations) {
             let (index, key) = (change.0, &change.1);
-            let (row, source) = found.map(|(row, source)| (Arc::new(row), source)).unzip();
-            let wanted = match destination {
+            let found = found.map(|(row, source)| (Arc::new(row), source));
+            let wanted = match destination.zip(found.as_ref()) {
                 None => Owners::new(),
-                Some(Destination::Everywhere) => transition.targets(index),
-                Some(Destination::Partition(partition)) => [partition][..].into(),
-                Some(Destination::Beside(parent, parent_key)) => {
-                    let holder = holders[&(parent, parent_key.into())].first().copied();
-                    [holder.unwrap_or_else(|| transition.place_orphan(key))][..].into()
+                Some((Destination::Everywhere, _)) => transition.to.partitions[..].into(),
+                Some((Destination::Partition(partition), _)) => only(partition),
+                Some((Destination::Beside(parent, parent_key), &(_, source))) => {
+                    let place = places[&(parent, parent_key.into())];
+                    only(place.unwrap_or_else(|| transition.place_orphan((index, key), source)))
                 }
             };
-            let former = match holders.get_mut(&change) {
-                Some(holders) => std::mem::replace(holders, wanted.clone()),
-                None => transition
-                    .to
-                    .owner_of_key(index, key)
-                    .map_or_else(|| transition.targets(index), only),
-            };
-            for &partition in former.iter().filter(|it| !wanted.contains(it)) {
-                assign(&mut assignments, partition, (index.shadow(), key.clone()), None);
+            let owners = [&transition.from, &transition.to].map(|it| it.owner_of_key(index, key));
+            let may_have_entry =
+                |it: &&PartitionId| owners.contains(&None) || owners.contains(&Some(**it));
+            let all = shadowed.entry(index).or_insert_with(|| transition.shadowed_at(index));
+            let mut takers = Owners::new();
+            for &partition in all.iter().filter(may_have_entry) {
+                let entry = found.as_ref().and_then(|(row, source)| {
+                    match (
+                        transition.has_row(partition, index, *source),
+                        wanted.contains(&partition),
+                    ) {
+                        (true, false) => Some(Arc::new(mark(None, wanted[0]).into())),
+                        (false, true) => {
+                            takers.push(partition);
+                            Some(row.clone())
+                        }
+                        _ => None,
+                    }
+                });
+                assign(&mut assignments, partition, (index.shadow(), key.clone()), entry);
             }
-            for &partition in &wanted {
-                assign(&mut assignments, partition, (index.shadow(), key.clone()), row.clone());
+            if let Some((row, source)) = found.filter(|_| !takers.is_empty()) {
+                large_rows.extend(LargeRow::new((index, key), &row, source, &takers));
             }
-            if let Some((row, source)) = row.zip(source) {
-                large_rows.extend(LargeRow::new((index, key), &row, source, &wanted));
-            }
-            if let (&[partition], true) = (&wanted[..], former != wanted) {
-                arrivals.extend(
-                    transition.to.under(index).map(|it| ((it.shadow(), key.clone()), partition)),
-                );
+            let place = wanted.first().copied();
+            let former =
+                places.get_mut(&change).and_then(|former| std::mem::replace(former, place));
+            if let Some(place) = place.filter(|_| former != place) {
+                gatherings.extend(transition.to.under(index).map(|it| ((it, key.clone()), place)));
             }
         }
         self.assign(assignments).await?;
         for row in &large_rows {
             self.copy_pieces(row).await?;
         }
-        self.gather_in_shadows(transition, arrivals.into_iter().collect(), effort).await
+        Ok(gatherings)
     }
 
-    async fn holders(
+    /// Where some parents are to be, as the shadows have it. One of the `changed` that came or went in
+    /// `round` counts as nowhere.
+    async fn places(
         &mut self,
         transition: &Transition,
-        keys: BTreeSet<IndexKey>,
-    ) -> kv::Result<Holders> {
-        let mut holders = Holders::from_iter(keys.into_iter().map(|key| (key, Owners::new())));
-        if let Some((index, _)) = holders.keys().next() {
-            let shadows = holders.keys().map(|(index, key)| (index.shadow(), key.clone()));
-            let targets = transition.targets(*index);
-            let replies = self.ask_all(&targets, Ask::Has(shadows.collect())).await?;
-            for (partition, reply) in targets.into_iter().zip(replies) {
-                let Reply::Has(has) = reply else { unreachable!("it was asked for") };
-                holders.values_mut().zip(has).filter(|it| it.1).for_each(|it| it.0.push(partition));
-            }
+        round: u32,
+        changed: Vec<IndexKey>,
+        others: BTreeSet<IndexKey>,
+    ) -> kv::Result<Places> {
+        let (count, keys) = (changed.len(), Vec::from_iter(changed.into_iter().chain(others)));
+        if keys.is_empty() {
+            return Ok(Places::new());
         }
-        Ok(holders)
-    }
-
-    /// CATCH-UP-1. `arrivals` says where the keys with each of some prefixes now belong. Returns what
-    /// it has carried, in bytes, unless it has given up (CATCH-UP-3).
-    async fn gather_in_shadows(
-        &mut self,
-        transition: &Transition,
-        arrivals: BTreeMap<IndexKey, PartitionId>,
-        effort: Effort,
-    ) -> kv::Result<Option<usize>> {
-        let (mut partitions, mut bytes) = (transition.partitions(), 0);
-        partitions.retain(|it| transition.to.partitions.contains(it));
-        let mut last_taken = BTreeMap::<PartitionId, IndexKey>::new();
-        while !arrivals.is_empty() && !partitions.is_empty() {
-            let ask = |&partition: &PartitionId| {
-                let elsewhere = arrivals.iter().filter(|it| *it.1 != partition);
-                let prefixes = elsewhere.map(|it| it.0.clone()).collect();
-                (partition, Ask::TakePrefixed(prefixes, last_taken.get(&partition).cloned()))
+        let (all, mut best) = (transition.partitions(), vec![None; keys.len()]);
+        let replies = self.ask_all(&all, Ask::Presences(keys.clone(), round, count)).await?;
+        let mut has_been_away = vec![false; keys.len()];
+        for (partition, reply) in all.into_iter().zip(replies) {
+            let Reply::Presences(presences, away) = reply else {
+                unreachable!("they were asked for")
             };
-            let (mut assignments, mut unfinished) = (Assignments::new(), Owners::new());
-            let mut large_rows = Vec::new();
-            let replies = self.ask_each(partitions.iter().map(ask).collect()).await?;
-            for (partition, reply) in partitions.into_iter().zip(replies) {
-                let Reply::Taken(rows) = reply else { unreachable!("they were asked for") };
-                unfinished.extend((!rows.is_empty()).then_some(partition));
-                last_taken.extend(rows.last().map(|(key, _)| (partition, key.clone())));
-                for (key, row) in rows {
-                    bytes += key.1.len() + whole_bytes(&row) + GATHERED_OVERHEAD_BYTES;
-                    // No key of a parent starts with another's.
-                    let parent =
-                        arrivals.range(..=key.clone()).next_back().expect("it has a prefix");
-                    large_rows.extend(LargeRow::new(
-                        (key.0, &key.1),
-                        &row,
-                        partition,
-                        &[*parent.1],
-                    ));
-                    assign(&mut assignments, *parent.1, key, Some(row.into()));
+            has_been_away.iter_mut().zip(away).for_each(|(any, here)| *any |= here);
+            for (best, presence) in best.iter_mut().zip(presences) {
+                if matches!(presence, Presence::Stays | Presence::Arrives)
+                    && transition.to.partitions.contains(&partition)
+                {
+                    *best = Some((presence, partition)).max(*best);
                 }
             }
-            if effort == Effort::Brief && bytes > BATCH_BYTES {
-                return Ok(None);
+        }
+        let places = best.into_iter().zip(has_been_away).map(|(best, away)| best.filter(|_| !away));
+        Ok(keys.into_iter().zip(places.map(|best| best.map(|it| it.1))).collect())
+    }
+
+    /// CATCH-UP-1. Catches up with the keys that are not where they belong, unless they are `done`.
+    /// Returns what it has carried, in bytes, unless it has given up (CATCH-UP-3).
+    async fn gather(
+        &mut self,
+        transition: &Transition,
+        round: u32,
+        gatherings: Gatherings,
+        done: &BTreeSet<IndexKey>,
+        effort: Effort,
+    ) -> kv::Result<Option<usize>> {
+        let mut unfinished =
+            BTreeMap::from_iter(transition.to.partitions.iter().map(|&it| (it, None)));
+        let mut bytes = 0;
+        while !gatherings.is_empty() && !unfinished.is_empty() {
+            let ask = |(&partition, after): (&PartitionId, &Option<IndexKey>)| {
+                let elsewhere = gatherings.iter().filter(|it| *it.1 != partition);
+                let prefixes = elsewhere.map(|it| it.0.clone()).collect();
+                (partition, Ask::KeysUnder { round, prefixes, after: after.clone() })
+            };
+            let replies = self.ask_each(unfinished.iter().map(ask).collect()).await?;
+            let mut strays = BTreeSet::new();
+            for (partition, reply) in std::mem::take(&mut unfinished).into_keys().zip(replies) {
+                let Reply::Keys(keys, is_all) = reply else { unreachable!("they were asked for") };
+                unfinished.extend((!is_all).then(|| (partition, keys.last().cloned())));
+                strays.extend(keys.into_iter().filter(|key| !done.contains(key)));
             }
-            self.assign(assignments).await?;
-            for row in large_rows {
-                self.copy_pieces(&row).await?;
-                let none = vec![None; row.pieces.len()];
-                self.ask_all(&[row.source], Ask::AssignPieces(row.pieces, none)).await?;
+            let mut strays = Vec::from_iter(strays);
+            bytes += strays.len() * GATHERED_OVERHEAD_BYTES;
+            while !strays.is_empty() {
+                if effort == Effort::Brief && bytes > BATCH_BYTES {
+                    return Ok(None);
+                }
+                let changes = self.read_changes(transition, strays.clone(), effort).await?;
+                if changes.is_empty() {
+                    return Ok(None);
+                }
+                strays.drain(..changes.len());
+                bytes += changes.iter().map(size_bytes).sum::<usize>();
+                self.apply_changes(transition, round, changes).await?;
             }
-            partitions = unfinished;
         }
         Ok(Some(bytes))
     }
@@ -548,33 +594,51 @@ impl From<Ask> for Op {
 
 impl Ask {
     pub async fn answer(self, at: &mut LocalTransaction) -> kv::Result<Reply> {
+        // SHADOW-6.
+        let state = at.leader().state();
+        let is_allowed = match self {
+            Ask::Enter | Ask::Step(ShadowStep::Abandon) => true,
+            Ask::Begin(..) => !state.is_folding(), // OVERLAY-4
+            _ => state.shadowing.is_some_and(Shadowing::is_incremental),
+        };
         Ok(match self {
+            _ if !is_allowed => return Err(kv::Error::StaleLayout),
+            Ask::Has(_) | Ask::TakePrefixed(..) => return Err(kv::Error::StaleLayout),
+            Ask::Begin(shadowing, transition) => {
+                at.set_shadow_step(&ShadowStep::Begin(shadowing));
+                at.set_transition(&transition);
+                Reply::Done
+            }
             Ask::Enter => {
                 Reply::Entered(at.enter_move().await?, at.leader().state().applied.salvages())
             }
             Ask::Step(step) => {
-                let goes_on = matches!(step, ShadowStep::NextRound | ShadowStep::Promote(_));
-                let has_begun = at.leader().state().shadowing.is_some();
-                assert!(has_begun || !goes_on, "SHADOW-3: a step is for a move that is not here");
                 at.set_shadow_step(&step);
                 Reply::Done
             }
             Ask::Changes(round) => Reply::Changes(Box::new(at.changes(round).await?)),
             Ask::ChangedKeys { round, indexes, start, keys_max } => {
-                let (keys, is_all) = at.changed_keys(round, indexes, start, keys_max).await?;
-                Reply::Keys(keys, is_all)
+                let (mut keys, is_all) = at.changed_keys(round, indexes, start, keys_max).await?;
+                // The last says how far it has looked.
+                let (notes, last) = (keys.len(), keys.pop_if(|_| !is_all));
+                let keys = at.sift(&keys, round).await?.into_iter().chain(last);
+                Reply::Sifted(keys.collect(), is_all, notes)
             }
             Ask::CountChangedKeys(round, indexes) => {
                 Reply::Counts(at.count_changed_keys(round, indexes).await?)
             }
-            Ask::CountShadowRows(indexes) => measure_shadows(at, &indexes, |size| size.rows),
-            Ask::CountShadowBytes(indexes) => measure_shadows(at, &indexes, |size| size.bytes),
+            Ask::CountShadowRows(indexes) => measure_read(at, &indexes, |size| size.rows),
+            Ask::CountShadowBytes(indexes) => measure_read(at, &indexes, |size| size.bytes),
             Ask::Rows(keys, may_be_large) => {
                 let rows = at.read_rows(&keys, may_be_large).await?;
                 rows.iter().flatten().try_for_each(|row| check_sendable(row))?;
                 Reply::Rows(rows.into_iter().map(|row| row.map(ByteBuf::from)).collect())
             }
-            Ask::Has(keys) => Reply::Has(at.has_rows(&keys).await?),
+            Ask::Presences(mut keys, round, count) => {
+                let presences = at.presences(&keys).await?;
+                keys.truncate(count);
+                Reply::Presences(presences, at.came_or_went(round, keys).await?)
+            }
             Ask::StillHas(keys) => {
                 at.leader().await_rows().await?;
                 Reply::Has(at.has_rows(&keys).await?)
@@ -583,8 +647,9 @@ impl Ask {
                 let rows = rows.into_iter().map(|row| row.map(Arc::unwrap_or_clone));
                 at.assign(&keys, rows.collect()).await.map(|()| Reply::Done)?
             }
-            Ask::TakePrefixed(prefixes, after) => {
-                Reply::Taken(at.take_prefixed(&prefixes, after, BATCH_KEYS_MAX).await?)
+            Ask::KeysUnder { round, prefixes, after } => {
+                let (keys, is_all) = at.keys_under(round, prefixes, after, BATCH_KEYS_MAX).await?;
+                Reply::Keys(keys, is_all)
             }
             Ask::Pieces(keys) => Reply::Rows(at.read_pieces(&keys).await?),
             Ask::AssignPieces(keys, pieces) => {
@@ -594,14 +659,14 @@ impl Ask {
     }
 }
 
-fn measure_shadows(
+fn measure_read(
     at: &LocalTransaction,
     indexes: &[IndexId],
     measure: fn(&IndexSize) -> i64,
 ) -> Reply {
-    let state = at.leader().state();
-    let amount = |index: &IndexId| state.sizes.get(&index.shadow()).map_or(0, measure);
-    Reply::Counts(indexes.iter().map(|it| amount(it).max(0) as usize).collect())
+    Reply::Counts(
+        indexes.iter().map(|&it| measure(&at.leader().read_by_copy(it)) as usize).collect(),
+    )
 }
 
 fn assign(all: &mut Assignments, partition: PartitionId, key: IndexKey, row: SharedRow) {

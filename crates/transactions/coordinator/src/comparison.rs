@@ -3,23 +3,26 @@
 //! It needs only that nothing writes the shadows meanwhile, and that they are meant to agree with their
 //! sources but for the keys that were written in the open round. It knows nothing of how they were filled.
 //!
-//! COMPARE-1. The stores say which indexes there are, and each partition sends a hash of every row.
-//!            Each row must be in the shadows of just the partitions that are to have it, and no other row.
+//! COMPARE-1. The stores say which indexes there are. A row that leaves must arrive unchanged at just one
+//!            partition, which may have it, and no other row may arrive. No row may stay where nobody
+//!            would look for it. The handover changes no other row, so none is hashed.
 //! COMPARE-2. A key is excused if the view that its source was read in has it noted in the open round.
 //!            So a note that was lost shows as a difference, and no view is held for more than a page.
 //!
 //! Left out: what is written to a key after it was compared.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::try_join_all;
 use rookery_kv::{self as kv, IndexId};
-use rookery_layout::{PartitionId, Placement, Transition};
-use rookery_transaction::{HashPage, IndexKey, Leader, Shadowing};
+use rookery_layout::{PartitionId, Transition};
+use rookery_runtime::Moment;
+use rookery_transaction::{HashPage, IndexKey, Leader, Presence, Shadowing};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -31,15 +34,26 @@ const TURN: Duration = Duration::from_secs(5);
 /// What a round trip counts for, in rows.
 const ROUND_TRIP_ROWS: usize = 256;
 /// Reading a byte costs a node much less than copying it.
-const READ_BYTES_PER_COPIED_BYTE: usize = 4;
+const READ_BYTES_PER_COPIED_BYTE: usize = 8;
+const INDEXES_AT_ONCE: usize = 4;
 
 /// How far the comparison of one move has come.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Comparison {
     alike: BTreeSet<IndexId>,
-    /// The index that is under way, and its next key.
+    /// One index that is under way, and its next key.
     next: Option<IndexKey>,
     pub differs: Option<IndexId>,
+    /// The others, which the next leader begins again.
+    #[serde(skip)]
+    others: BTreeMap<IndexId, ByteBuf>,
+}
+
+/// How a turn has left one index.
+enum Outcome {
+    Alike,
+    Differs,
+    GoesOnAt(ByteBuf),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,7 +63,7 @@ pub(crate) enum Ask {
     Page(Shadowing, IndexKey, usize),
 }
 
-/// The rows of an index, or of its shadow, at one partition.
+/// The rows of an index and of its shadow, at one partition.
 struct Stream {
     partition: PartitionId,
     index: IndexId,
@@ -61,8 +75,7 @@ struct Stream {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Found {
     Written,
-    Source(u64),
-    Shadow(PartitionId, u64),
+    Row(Presence, PartitionId, u64),
 }
 
 impl Comparison {
@@ -87,41 +100,55 @@ impl Coordinator {
         let stored = all.iter().map(|&it| self.ask::<BTreeSet<IndexId>>(it, &request));
         let mut left = BTreeSet::from_iter(try_join_all(stored).await?.into_iter().flatten());
         left.retain(|&it| !comparison.alike.contains(&it) && !transition.targets(it).is_empty());
-        let until = self.env.now() + TURN;
-        loop {
-            let first = || left.first().map(|&index| (index, ByteBuf::new()));
-            let Some((index, start)) = comparison.next.clone().or_else(first) else {
-                return Ok(true);
-            };
-            let mut streams = streams(transition, index, &start);
-            let mut rows_max = self.batch_rows_max.load(Ordering::Relaxed);
-            loop {
-                *work += ROUND_TRIP_ROWS + self.refill(&mut streams, shadowing, rows_max).await?;
-                rows_max = rows_max.saturating_mul(2);
-                if streams.iter().any(|it| it.page.is_replaced) {
-                    break;
-                }
-                let end = streams.iter().filter_map(|it| it.page.next.clone()).min();
-                let found =
-                    Vec::from_iter(streams.iter_mut().flat_map(|it| it.take_before(end.as_ref())));
-                let transition = transition.clone();
-                if !self.env.offload(move || are_alike(&transition, index, found)).await {
-                    comparison.differs = Some(index);
-                    return Ok(true);
-                }
-                let Some(end) = end else { break };
-                comparison.next = Some((index, end));
-                if self.env.now() >= until {
-                    return Ok(false);
-                }
-            }
-            left.remove(&index);
-            comparison.alike.insert(index);
-            comparison.next = None;
-            if self.env.now() >= until {
-                return Ok(left.is_empty());
+        let (until, mut starts) = (self.env.now() + TURN, comparison.others.clone());
+        starts.extend(comparison.next.clone());
+        let turns = left.iter().map(|&index| {
+            let start = starts.remove(&index).unwrap_or_default();
+            self.compare_index(transition, shadowing, (index, start), until)
+        });
+        let mut turns =
+            futures::stream::iter(Vec::from_iter(turns)).buffer_unordered(INDEXES_AT_ONCE);
+        let mut unfinished = BTreeMap::new();
+        while let Some(turn) = turns.next().await {
+            let (index, outcome, rows) = turn?;
+            *work += rows;
+            match outcome {
+                Outcome::Alike => _ = comparison.alike.insert(index),
+                Outcome::Differs => comparison.differs = Some(index),
+                Outcome::GoesOnAt(next) => _ = unfinished.insert(index, next),
             }
         }
+        (comparison.next, comparison.others) = (unfinished.pop_first(), unfinished);
+        Ok(comparison.next.is_none() || comparison.differs.is_some())
+    }
+
+    /// Also says about how many rows it has read.
+    async fn compare_index(
+        &self,
+        transition: &Arc<Transition>,
+        shadowing: Shadowing,
+        (index, mut start): IndexKey,
+        until: Moment,
+    ) -> kv::Result<(IndexId, Outcome, usize)> {
+        let mut streams = streams(transition, index, &start);
+        let (mut rows_max, mut rows) = (self.batch_rows_max.load(Ordering::Relaxed), 0);
+        while self.env.now() < until {
+            rows += ROUND_TRIP_ROWS + self.refill(&mut streams, shadowing, rows_max).await?;
+            rows_max = rows_max.saturating_mul(2);
+            if streams.iter().any(|it| it.page.is_replaced) {
+                return Ok((index, Outcome::Alike, rows));
+            }
+            let end = streams.iter().filter_map(|it| it.page.next.clone()).min();
+            let found =
+                Vec::from_iter(streams.iter_mut().flat_map(|it| it.take_before(end.as_ref())));
+            let transition = transition.clone();
+            match (self.env.offload(move || are_alike(&transition, index, found)).await, end) {
+                (false, _) => return Ok((index, Outcome::Differs, rows)),
+                (true, None) => return Ok((index, Outcome::Alike, rows)),
+                (true, Some(end)) => start = end,
+            }
+        }
+        Ok((index, Outcome::GoesOnAt(start), rows))
     }
 
     /// Fetches the next page of each stream that has run out, and says how many rows they have.
@@ -160,23 +187,21 @@ impl Ask {
 }
 
 fn streams(transition: &Transition, index: IndexId, start: &ByteBuf) -> Vec<Stream> {
-    let sources = transition.sources(index).into_iter().map(|it| (it, index));
-    let rebuilt = transition.to.partitions.iter().filter(|&&it| !transition.keeps(it, index));
-    let stream = |(partition, index)| Stream {
+    let stream = |partition| Stream {
         partition,
         index,
         page: HashPage { next: Some(start.clone()), ..HashPage::default() },
     };
-    sources.chain(rebuilt.map(|&it| (it, index.shadow()))).map(stream).collect()
+    transition.shadowed_at(index).into_iter().map(stream).collect()
 }
 
 impl Stream {
     fn take_before(&mut self, end: Option<&ByteBuf>) -> Vec<(ByteBuf, Found)> {
         let (HashPage { rows, written, .. }, is_before) =
             (&mut self.page, |key: &ByteBuf| end.is_none_or(|end| key < end));
-        let found = |(key, hash)| match self.index.is_shadow() {
-            true => (key, Found::Shadow(self.partition, hash)),
-            false => (key, Found::Source(hash)),
+        let found = |(key, packed)| {
+            let (presence, hash) = HashPage::unpack(packed);
+            (key, Found::Row(presence, self.partition, hash))
         };
         let counts =
             (rows.partition_point(|it| is_before(&it.0)), written.partition_point(is_before));
@@ -187,18 +212,27 @@ impl Stream {
 
 /// COMPARE-1, COMPARE-2.
 fn are_alike(transition: &Transition, index: IndexId, mut found: Vec<(ByteBuf, Found)>) -> bool {
-    let (targets, is_copied) =
-        (transition.targets(index), *transition.to.placement(index) == Placement::Copied);
+    let (all, copied) = (transition.shadowed_at(index), transition.is_copied(index));
+    let holders = [0, 1]
+        .map(|when| Vec::from_iter(all.iter().filter(|&&it| transition.holds(it, index)[when])));
+    let copies = [0, 1].map(|when| if copied[when] { holders[when].len() } else { 1 });
     found.sort();
-    found.chunk_by(|one, next| one.0 == next.0).all(|of_key| match of_key {
-        [(_, Found::Written), ..] => true,
-        [(_, Found::Source(hash)), shadows @ ..] if is_copied => {
-            shadows.iter().map(|it| it.1).eq(targets.iter().map(|&it| Found::Shadow(it, *hash)))
-        }
-        [(key, Found::Source(hash)), (_, Found::Shadow(holder, copied))] => {
-            copied == hash && transition.to.owner_of_key(index, key).is_none_or(|it| it == *holder)
-        }
-        _ => false,
+    found.chunk_by(|one, next| one.0 == next.0).all(|of_key| {
+        let (key, Found::Row(_, _, first_hash)) = &of_key[0] else { return true };
+        let (owner, mut counts) = (transition.to.owner_of_key(index, key), [0, 0]);
+        let is_right = of_key.iter().all(|&(_, found)| {
+            let Found::Row(presence, at, hash) = found else { unreachable!("a note sorts first") };
+            let (before, after) = (presence != Presence::Arrives, presence != Presence::Leaves);
+            counts = [counts[0] + usize::from(before), counts[1] + usize::from(after)];
+            let may_be_told = match presence {
+                Presence::Absent => false,
+                Presence::Stays => copied != [false; 2],
+                Presence::Leaves | Presence::Arrives => true,
+            };
+            let may_have_it = holders[1].contains(&&at) && owner.is_none_or(|it| it == at);
+            may_be_told && hash == *first_hash && (may_have_it || !after)
+        });
+        is_right && counts == copies
     })
 }
 
@@ -210,28 +244,33 @@ mod tests {
 
     #[test]
     fn a_row_must_be_where_it_belongs_and_nowhere_else() {
-        use Found::{Shadow, Source, Written};
+        use Found::{Row, Written};
+        use Presence::{Absent, Arrives, Leaves, Stays};
         let (table, key, all) =
-            (IndexId::FIRST_USER, ByteBuf::from("key"), [1, 2, 3].map(PartitionId));
+            (IndexId::FIRST_USER, ByteBuf::from("key"), [1, 2, 3, 4].map(PartitionId));
         let transition =
-            Transition::new(Scheme::hashed(all[..1].into()), Scheme::hashed(all.into()));
+            Transition::new(Scheme::hashed(all[..3].into()), Scheme::hashed(all.into()));
         let agree = |index, found: &[Found]| {
             are_alike(&transition, index, found.iter().map(|&it| (key.clone(), it)).collect())
         };
         let owner = transition.to.owner_of_key(table, &key).unwrap();
         let other = all.into_iter().find(|&it| it != owner).unwrap();
-        assert!(agree(table, &[Shadow(owner, 7), Source(7)]));
+        let (leaves, arrives) = (Row(Leaves, other, 7), Row(Arrives, owner, 7));
+        assert!(agree(table, &[arrives, leaves]));
         for wrong in [
-            &[Source(7)][..],
-            &[Shadow(owner, 7)],
-            &[Source(7), Shadow(owner, 8)],
-            &[Source(7), Shadow(other, 7)],
-            &[Source(7), Shadow(owner, 7), Shadow(other, 7)],
-            &[Source(7), Source(7), Shadow(owner, 7)],
+            &[leaves][..],
+            &[arrives],
+            &[Row(Stays, other, 7)],
+            &[Row(Stays, other, 7), arrives],
+            &[Row(Absent, owner, 7)],
+            &[leaves, Row(Arrives, owner, 8)],
+            &[leaves, Row(Arrives, other, 7)],
+            &[leaves, arrives, Row(Arrives, other, 7)],
+            &[leaves, leaves, arrives],
         ] {
             assert!(!agree(table, wrong) && agree(table, &[wrong, &[Written]].concat()));
         }
-        assert!(agree(IndexId::CATALOG, &[Source(7), Shadow(all[1], 7), Shadow(all[2], 7)]));
-        assert!(!agree(IndexId::CATALOG, &[Source(7), Shadow(all[1], 7)]));
+        assert!(agree(IndexId::CATALOG, &[Row(Stays, all[0], 7), Row(Arrives, all[3], 7)]));
+        assert!(!agree(IndexId::CATALOG, &[Row(Stays, all[0], 7)]));
     }
 }

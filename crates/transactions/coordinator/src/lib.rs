@@ -13,7 +13,7 @@
 //! Rows that are keyed by surrogate ids float, and would need every partition for an insert or for a
 //! look at their children. They are spared that by `fresh` and `parents`.
 //!
-//! A new layout is built beside the old one and then handed over to (`relayout`, `bulk_copy`, `catch_up`, `comparison`).
+//! Rows that change partitions are copied, and then handed over (`relayout`, `bulk_copy`, `catch_up`, `comparison`, `folding`).
 //!
 //! Left out: a transaction keeps the anchor of its first row that is no copy, so a later statement
 //! whose rows lie elsewhere pays a round trip for each read. And only the anchor borrows hot rows.
@@ -26,6 +26,7 @@ mod comparison;
 mod contention;
 mod deadlock;
 mod export;
+mod folding;
 mod fresh;
 mod glance;
 mod member;

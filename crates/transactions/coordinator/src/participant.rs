@@ -76,6 +76,8 @@ pub(crate) enum Request {
     Compare(comparison::Ask),
     /// To any partition, from format 5 on: at most so many runs of its rows.
     Sample(IndexId, u32),
+    /// From format 6: from the home to the partitions of a move.
+    IsFolding,
 }
 
 impl Request {
@@ -225,7 +227,28 @@ impl Services {
                 leader.throttle(delay);
                 reply(Ok(()))
             }
+            Request::IsFolding => {
+                reply(leader.await_rows().await.map(|()| leader.state().is_folding()))
+            }
             Request::Abandon(order) => reply(coordinator.abandon(&site, order).await),
+            Request::CopyEnd(_)
+            | Request::CopyPieces(..)
+            | Request::Copy(..)
+            | Request::CopyCursor(_)
+            | Request::ShadowsHave(..)
+            | Request::AcceptCopy(_)
+            | Request::Compare(_) => Box::pin(self.serve_copy(&site, caller, request)).await,
+        }
+    }
+
+    async fn serve_copy(
+        &self,
+        site: &Arc<CoordinatorState>,
+        caller: Caller,
+        request: Request,
+    ) -> Bytes {
+        let (coordinator, leader) = (&self.0, &site.leader);
+        match request {
             // A leader that is handing over needs a lull.
             Request::AcceptCopy(_) | Request::ShadowsHave(..) | Request::Compare(_)
                 if leader.is_draining() =>
@@ -235,14 +258,15 @@ impl Services {
             Request::CopyEnd(stream) => reply(leader.copy_end(stream).await.map(ByteBuf::from)),
             Request::CopyPieces(at, keys) => reply(leader.read_pieces_for_copy(at, keys).await),
             Request::Copy(stream, transition, end) => {
-                reply(Box::pin(coordinator.copy(&site, stream, transition, end.into_vec())).await)
+                reply(Box::pin(coordinator.copy(site, stream, transition, end.into_vec())).await)
             }
-            Request::Compare(ask) => Box::pin(ask.answer(coordinator, &leader)).await,
+            Request::Compare(ask) => Box::pin(ask.answer(coordinator, leader)).await,
             Request::CopyCursor(stream) => reply(leader.copy_cursor(stream).await),
             Request::ShadowsHave(at, keys) => reply(leader.shadows_have(at, &keys).await),
             Request::AcceptCopy(batch) => {
-                reply(Box::pin(coordinator.accept_copy(&site, batch, caller.node)).await)
+                reply(Box::pin(coordinator.accept_copy(site, batch, caller.node)).await)
             }
+            _ => unreachable!("it is about a copy"),
         }
     }
 }

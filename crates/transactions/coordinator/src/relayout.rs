@@ -1,10 +1,11 @@
 //! Taking a tenant from any layout to any other, while it is in use.
 //!
-//! The old layout serves undisturbed, while each index that changes is built again as a *shadow* at
-//! the partitions of the new one. The home's leader drives that in *rounds*. A round brings the shadows
-//! up to date with the keys that were written during the last (`catch_up`), and copies in bulk the
-//! indexes that were replaced, which in the first round is all (`bulk_copy`). Once a round is short,
-//! one transaction raises every fence, catches up for the last time, and *hands over*.
+//! The old layout serves undisturbed. Each index that changes gets *shadows*, which hold only differences:
+//! a row that changes partitions is marked where it is, and copied to where it goes. The home's leader drives
+//! that in *rounds*. A round brings the shadows up to date with the keys that were written during the last
+//! (`catch_up`), and goes in bulk through the indexes that were replaced, which in the first round is all
+//! (`bulk_copy`). Once a round is short, one transaction raises every fence, catches up for the last time, and
+//! *hands over*: the shadows are laid over their indexes. Each partition then folds them in (`folding`).
 //!
 //! MOVE-1. Every change after the move has begun is noted, durably, with the change itself (SHADOW-1).
 //!         A row is read for its shadow only after its note's round has closed, so a later change is
@@ -31,9 +32,21 @@
 //! MOVE-10. Once a round is short, the shadows are compared with their sources (`comparison`), and so is
 //!          any that is filled again. No fence is up for that. A move in which they differ never hands
 //!          over: it is called off, and the home records the difference for an alert (CHECK-2).
+//! MOVE-11. A move begins only when its partitions have folded the last (OVERLAY-4), and is done when they
+//!          have folded this one. It needs format 6, and one that an earlier build began starts again.
 //!
-//! Left out: an index is rebuilt whole, even if few of its rows change partitions. And there must be
-//! room for it twice.
+//! What leans on a layout, and why a move leaves it standing:
+//!
+//! - *Locks and prepared commits.* Nothing is anchored or in doubt under the fence (MOVE-3), so no lock has
+//!   to follow its row. A prepared write is noted when it is decided.
+//! - *Readers that gave way, and backups.* A view has its own state, and so its own overlays or none.
+//! - *Fresh keys.* A ceiling is for one layout, and is surveyed through views under the next (FRESH-5).
+//! - *Sequences, outcomes and idempotency keys* are at the home, and never move.
+//! - *Children under their parents:* CATCH-UP-1. Any other floating row is right wherever it is.
+//! - *DDL.* The catalog is an index like the rest. One that is dropped or filled anew is noted as
+//!   replaced (SHADOW-1), and takes its overlay with it.
+//! - *Large rows.* Pieces leave and arrive with their row (ENTRY-1, OVERFLOW-5).
+//! - *Sizes* change at the handover, by those of the shadows (ENTRY-3).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -123,6 +136,8 @@ pub(crate) struct RepartitionJob {
     pub progress: Progress,
     /// With the order that it stands in the way of, until that has been told.
     obstacle: Option<(u64, String)>,
+    /// The latest order whose shadows are known to have been folded.
+    folded: u64,
 }
 
 /// What the home stores of its tenant's latest move.
@@ -271,6 +286,7 @@ impl Coordinator {
         if layout.half_moved_from.is_some() {
             return Err(kv::Error::Disk(Layout::HALF_MOVED.into()));
         }
+        let (target, may_move) = (target.following(&layout.scheme), self.format() >= Format::SIX);
         let mut pursuit = site.pursuit.lock();
         let latest = pursuit.order.max(layout.order);
         if order < latest || order == layout.order && layout.scheme != target {
@@ -280,8 +296,9 @@ impl Coordinator {
         if let Some((_, obstacle)) = pursuit.obstacle.take().filter(|it| it.0 == order) {
             return Ok(Progress { obstacle: Some(obstacle), ..Progress::default() });
         }
-        let done = !pursuit.running && layout.order == order;
-        if !done && !std::mem::replace(&mut pursuit.running, true) {
+        let done =
+            !pursuit.running && layout.order == order && (pursuit.folded == order || !may_move);
+        if !done && may_move && !std::mem::replace(&mut pursuit.running, true) {
             let mut mover = Mover::new(self.clone(), site.clone(), order, target);
             self.env.spawn(async move {
                 let home = mover.site.leader.partition();
@@ -420,8 +437,10 @@ impl Mover {
 
     async fn run(&mut self) -> kv::Result<()> {
         let (coordinator, site) = (self.coordinator.clone(), self.site.clone());
+        self.await_folding().await?;
         while self.obstacle.is_none()
             && site.pursuit.lock().order == self.order
+            && site.leader.layout().order < self.order
             && !site.leader.is_deposed()
         {
             // A leader that is draining would wait for one transaction after another.
@@ -435,7 +454,7 @@ impl Mover {
             let is_comparing = self.compared.as_ref().is_some_and(|it| !it.has_ended);
             let (began, delay) = (coordinator.env.now(), self.delay * u32::from(!is_comparing));
             match coordinator.while_throttling(&site, delay, Box::pin(self.take_turn())).await? {
-                Then::Stop => break,
+                Then::Stop => return self.await_folding().await,
                 Then::GoOn => {}
                 Then::Pause(pause) => {
                     let pause = coordinator.env.sleep(pause);
@@ -462,6 +481,16 @@ impl Mover {
                     self.obstacle = Some(DIFFERS.into());
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// MOVE-11.
+    async fn await_folding(&self) -> kv::Result<()> {
+        let (_, layout) = self.site.leader.settled_state().await?;
+        if self.site.pursuit.lock().folded != layout.order {
+            self.coordinator.await_folding(&self.site.leader, &layout.partitions()).await?;
+            self.site.pursuit.lock().folded = layout.order;
         }
         Ok(())
     }
@@ -523,8 +552,8 @@ impl Mover {
         }
         let cell = self.coordinator.own_party(&self.site).await?.enrol();
         let mut branches = cell.branches.lock().await;
-        let rows = branches.count_shadow_rows(transition, indexes).await?;
-        let bytes = branches.count_shadow_bytes(transition, indexes).await?;
+        let rows = branches.count_rows_read(transition, indexes).await?;
+        let bytes = branches.count_bytes_read(transition, indexes).await?;
         let written =
             branches.count_changed_keys(transition, shadowing.open_round, indexes).await?;
         let sample = |at: usize| CopySample {
@@ -548,7 +577,8 @@ impl Mover {
         let all = transition.partitions();
         // A partition that was salvaged may have lost rows of its shadows. The move then starts again.
         let (entered, salvages) = branches.enter_move(&all).await?;
-        let entered = entered.filter(|_| salvages == record.salvages);
+        let entered =
+            entered.filter(|it| it.is_incremental()).filter(|_| salvages == record.salvages);
         let resumed =
             entered.filter(|&it| (record.order, record.shadowing) == (self.order, Some(it)));
         let then = match resumed {
@@ -557,7 +587,7 @@ impl Mover {
                 tracing::info!(home = %branches.anchor(), order = self.order, "a move begins");
                 branches.abandon_move(&record, &all).await?;
                 let shadowing = Shadowing::new(branches.terms.owner.id);
-                branches.take_step(&all, ShadowStep::Begin(shadowing)).await?;
+                branches.broadcast(&all, Ask::Begin(shadowing, transition.into()).into()).await?;
                 (record.order, record.partitions) = (self.order, all.to_vec());
                 (record.shadowing, record.backlog, record.salvages) =
                     (Some(shadowing), None, salvages);
@@ -661,9 +691,6 @@ impl Mover {
             Some(Compared { comparison, has_ended, .. }) => {
                 home.set_move_comparison(&comparison);
                 (comparison, has_ended)
-            }
-            None if recorded.is_none() && self.coordinator.cluster.format() < Format::FIVE => {
-                return Ok(None);
             }
             None => (recorded.unwrap_or_default(), false),
         };
@@ -799,7 +826,7 @@ impl Branches {
         self.take_step(&partitions, ShadowStep::Abandon).await
     }
 
-    /// Has the commit put the shadows in place of `indexes`, and change the layout.
+    /// Has the commit give `indexes` what their shadows say, and change the layout.
     async fn promote(
         &mut self,
         transition: &Transition,
@@ -813,8 +840,16 @@ impl Branches {
         let reports = retiring.map(|&it| coordinator.ask::<PartitionReport>(it, &Request::Report));
         try_join_all(reports).await?.into_iter().for_each(|report| self.tally += report.tally);
         for &partition in &all {
-            let replaced = indexes.iter().copied().filter(|&it| !transition.keeps(partition, it));
-            self.post(partition, Ask::Step(ShadowStep::Promote(replaced.collect())).into()).await?;
+            let [mut gained, mut lost, mut overlaid] = [const { Vec::new() }; 3];
+            for &index in indexes.iter().filter(|&&it| !transition.keeps(partition, it)) {
+                match transition.holds(partition, index) {
+                    [_, false] => lost.push(index),
+                    [false, true] => gained.push(index),
+                    [true, true] => overlaid.push(index),
+                }
+            }
+            let step = ShadowStep::HandOver { gained, lost, overlaid };
+            self.post(partition, Ask::Step(step).into()).await?;
         }
         let version = LayoutVersion(self.layout.version.0 + 1);
         let layout =

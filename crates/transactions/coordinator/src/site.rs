@@ -47,6 +47,7 @@ pub(crate) struct CoordinatorState {
     pub anchoring: AtomicBool,
     ids: Mutex<Range<u64>>,
     pub pursuit: Mutex<crate::relayout::RepartitionJob>,
+    pub is_folding: AtomicBool,
     pub ceilings: crate::fresh::Ceilings,
 }
 
@@ -168,6 +169,7 @@ impl Coordinator {
             anchoring,
             ids,
             pursuit,
+            is_folding: AtomicBool::new(false),
             ceilings,
         });
         if let Entry::Vacant(place) = sites.entry(key) {
@@ -208,6 +210,7 @@ impl Coordinator {
         loop {
             let now = self.env.now();
             self.settle_neglected(&site);
+            self.start_folding(&site);
             self.check_guests(&site, now);
             if now >= census_at && site.anchoring.swap(false, Ordering::Relaxed) {
                 census_at = now + CENSUS_INTERVAL;

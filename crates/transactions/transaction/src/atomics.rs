@@ -24,7 +24,8 @@ pub(crate) struct LeaderAtomics {
 impl LeaderAtomics {
     /// Call it after changing any of these, before the mutex is let go.
     pub fn post(&self, shared: &Shared) {
-        let entangled = !shared.layout.is_whole() || !shared.prepared.is_empty();
+        let entangled =
+            !shared.layout.is_whole() || !shared.prepared.is_empty() || shared.state.is_folding();
         for (flag, value) in [
             (&self.deposed, shared.deposed),
             (&self.draining, shared.drain.askers > 0),

@@ -113,6 +113,7 @@ pub(crate) struct Shared {
     pub running: BTreeSet<TransactionId>,
     pub barriers: Barriers,
     pub throttle: crate::throttle::Throttle,
+    pub moving: crate::shadow::MoveMemory,
     pub prepared: BTreeMap<GlobalTxnId, Prepared>,
     pub forgotten: Vec<GlobalTxnId>,
     /// Each entry with the round that it confirms, since a majority takes it only from its leader.
@@ -192,6 +193,7 @@ impl Leader {
             running: BTreeSet::new(),
             barriers: Barriers::default(),
             throttle: Default::default(),
+            moving: Default::default(),
             prepared: BTreeMap::new(),
             forgotten: Vec::new(),
             in_flight: VecDeque::new(),

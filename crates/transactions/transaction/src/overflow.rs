@@ -66,6 +66,18 @@ pub(crate) fn has_pointers(row: &[u8]) -> bool {
     pointers(row).next().is_some()
 }
 
+/// A stored row without its cells that are in line.
+pub(crate) fn only_pointers(row: &[u8]) -> Vec<u8> {
+    let mut kept = Vec::new();
+    pointers(row).for_each(|(column, length)| push_pointer(&mut kept, column, length));
+    kept
+}
+
+fn push_pointer(row: &mut Vec<u8>, column: ColumnId, length: usize) {
+    cells::push(row, (column, None));
+    cells::push(row, (column, Some(&(length as u64).to_le_bytes())));
+}
+
 /// About how large a stored row is once it has been assembled.
 pub fn whole_bytes(row: &[u8]) -> usize {
     row.len() + pointers(row).map(|(_, length)| length).sum::<usize>()
@@ -160,8 +172,7 @@ impl LocalTransaction {
                 let piece = Pending::Put(cells::single(piece));
                 self.write_piece(index, piece_key(key, column, number), piece).await?;
             }
-            cells::push(&mut inline, (column, None));
-            cells::push(&mut inline, (column, Some(&(bytes.len() as u64).to_le_bytes())));
+            push_pointer(&mut inline, column, bytes.len());
         }
         Ok(inline)
     }

@@ -4,43 +4,66 @@
 //! all the shadows, so their rows need none. The tenant's own rows are read without locks too: one
 //! that changes afterwards is noted again (SHADOW-1). All rows here are as they are stored (OVERFLOW-5).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rookery_kv::{self as kv, Access, Direction, IndexId, IndexSize, KeyRange, Sees};
+use rookery_kv::{self as kv, Access, IndexId, IndexSize, Sees};
+use rookery_layout::Transition;
 use rookery_multiraft::{ShadowStep, Shadowing, Space, View};
 use rookery_storage::{self as storage, Reach};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::LocalTransaction;
 use crate::buffer::Pending;
 use crate::locks::LockRequest;
-use crate::overflow::{assembled_bytes, has_pointers, piece_keys, whole_bytes};
-use crate::read::{BATCH_ROWS_MAX, disk_error};
+use crate::outcome::decode;
+use crate::overflow::{has_pointers, piece_keys, whole_bytes};
+use crate::read::{Reader, disk_error};
+use crate::shadow_entry::{growth, marked_for};
+use crate::{Leader, LocalTransaction, Presence, mark};
 
 pub(crate) const STEP: &[u8] = b"";
 const PROGRESS: &[u8] = b"progress";
+/// From format 6, at every partition of a move.
+const TRANSITION: &[u8] = b"transition";
 /// No cursor has this key.
 const COMPARISON: &[u8] = b"";
 
 /// An answer with keys or rows ends once it has this much.
-const ANSWER_BYTES_MAX: usize = 1 << 20;
-const COUNTED_AT_ONCE_MAX: usize = 4096;
+pub(crate) const ANSWER_BYTES_MAX: usize = 1 << 20;
 const LOOKUP_THREADS_MAX: usize = 8;
 const LOOKUPS_PER_THREAD_MIN: usize = 512;
 
 pub type IndexKey = (IndexId, ByteBuf);
 
-/// What happened at one partition in one round.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Changes {
-    pub written: BTreeSet<IndexId>,
-    pub replaced: BTreeSet<IndexId>,
-    /// About how many rows each of the tenant's indexes has here now. One that was replaced has none
-    /// only if the store says so.
-    pub rows: BTreeMap<IndexId, u64>,
+/// What a leader has in memory of the move that it takes part in.
+#[derive(Default)]
+pub(crate) struct MoveMemory {
+    transition: Option<(Shadowing, Arc<Transition>)>,
+    /// How much of each index its latest bulk copy has read here.
+    pub read: BTreeMap<IndexId, (Shadowing, IndexSize)>,
+}
+
+impl Leader {
+    /// That of the move which is under way in `view`.
+    pub(crate) async fn transition(&self, view: &Arc<View>) -> kv::Result<Arc<Transition>> {
+        let shadowing = view.state.shadowing.filter(|it| it.is_incremental());
+        let shadowing = shadowing.ok_or(kv::Error::StaleLayout)?;
+        let known = self.shared().moving.transition.clone();
+        if let Some((_, transition)) = known.filter(|it| it.0.is_same_move(shadowing)) {
+            return Ok(transition);
+        }
+        let row = Reader::committed(self, view).get(Shadowing::RECORDS, TRANSITION).await?;
+        let transition: Arc<Transition> = decode(&row.ok_or(kv::Error::StaleLayout)?)?;
+        self.shared().moving.transition = Some((shadowing, transition.clone()));
+        Ok(transition)
+    }
+}
+
+/// Shares of some lookups, one for each thread.
+pub(crate) fn in_parts<T>(keys: &[T]) -> impl Iterator<Item = &[T]> {
+    keys.chunks(keys.len().div_ceil(LOOKUP_THREADS_MAX).max(LOOKUPS_PER_THREAD_MIN))
 }
 
 impl LocalTransaction {
@@ -73,82 +96,15 @@ impl LocalTransaction {
 
     pub fn set_shadow_step(&mut self, step: &ShadowStep) {
         self.put_record(Shadowing::RECORDS, STEP, step);
+        if matches!(step, ShadowStep::Abandon | ShadowStep::HandOver { .. }) {
+            self.buffer.statement().write(Shadowing::RECORDS, TRANSITION.into(), Pending::Delete);
+            self.leader.shared().moving = MoveMemory::default();
+        }
     }
 
-    pub async fn changes(&mut self, round: u32) -> kv::Result<Changes> {
-        let view = self.peek()?;
-        let rows = view.state.index_sizes().into_iter().map(|it| (it.0, it.1.rows.max(0) as u64));
-        let mut changes = Changes { rows: rows.collect(), ..Changes::default() };
-        let list = move || {
-            let mut rest = KeyRange::prefixed(&round.to_be_bytes());
-            while let Some(key) = changed(&view, &rest, 1)?.0.pop() {
-                let index = IndexId(u32::from_be_bytes(key[4..8].try_into().expect("four bytes")));
-                match key == Shadowing::replacement_key(round, index) {
-                    true => changes.replaced.insert(index),
-                    false => changes.written.insert(index),
-                };
-                rest.start = Shadowing::replacement_key(round, IndexId(index.0 + 1)).into();
-            }
-            for &index in &changes.replaced {
-                let (space, forward) = (Space::Committed(index), Direction::Forward);
-                if changes.rows.get(&index).is_none_or(|&rows| rows == 0)
-                    && !view.scan(space, &KeyRange::ALL, forward, 1, Reach::Disk)?.0.is_empty()
-                {
-                    changes.rows.insert(index, 1);
-                }
-            }
-            Ok(changes)
-        };
-        self.leader.env.offload(list).await.map_err(disk_error)
-    }
-
-    /// The keys that were written in a round, index by index, from `start` in the first of them.
-    /// Also says whether those are all.
-    pub async fn changed_keys(
-        &mut self,
-        round: u32,
-        indexes: Vec<IndexId>,
-        mut start: Vec<u8>,
-        keys_max: usize,
-    ) -> kv::Result<(Vec<IndexKey>, bool)> {
-        let view = self.peek()?;
-        let list = move || {
-            let (mut keys, mut bytes) = (Vec::new(), 0);
-            for index in indexes {
-                let (start, keys_max) = (std::mem::take(&mut start), keys_max - keys.len());
-                let (found, is_complete) = written(&view, (round, index), start, keys_max)?;
-                bytes += found.iter().map(Vec::len).sum::<usize>();
-                keys.extend(found.into_iter().map(|key| (index, ByteBuf::from(key))));
-                if !is_complete || bytes >= ANSWER_BYTES_MAX {
-                    return Ok((keys, false));
-                }
-            }
-            Ok((keys, true))
-        };
-        self.leader.env.offload(list).await.map_err(disk_error)
-    }
-
-    /// How many keys have been written in a round, in each of `indexes`.
-    pub async fn count_changed_keys(
-        &mut self,
-        round: u32,
-        indexes: Vec<IndexId>,
-    ) -> kv::Result<Vec<usize>> {
-        let view = self.peek()?;
-        let count = move |index| {
-            let mut rest = KeyRange::prefixed(&Shadowing::changed_keys_prefix(round, index));
-            let mut count = 0;
-            loop {
-                let (found, is_complete) = changed(&view, &rest, COUNTED_AT_ONCE_MAX)?;
-                count += found.len();
-                match found.last().filter(|_| !is_complete) {
-                    Some(last) => rest.start = KeyRange::successor(last),
-                    None => return storage::Result::Ok(count),
-                }
-            }
-        };
-        let count_all = move || indexes.into_iter().map(count).collect::<storage::Result<_>>();
-        self.leader.env.offload(count_all).await.map_err(disk_error)
+    /// It goes with [`ShadowStep::Begin`].
+    pub fn set_transition(&mut self, transition: &Transition) {
+        self.put_record(Shadowing::RECORDS, TRANSITION, transition);
     }
 
     /// The rows of the first of `keys`, as many as fit in an answer. One that is larger than an
@@ -188,15 +144,34 @@ impl LocalTransaction {
 
     /// Which of `keys` have rows.
     pub async fn has_rows(&mut self, keys: &[IndexKey]) -> kv::Result<Vec<bool>> {
-        let stored = self.look_up(keys, |_| true, |_| 0).await?;
-        let mut has = Vec::with_capacity(keys.len());
+        self.classify(keys, |_| true).await
+    }
+
+    /// How each of `keys` stands here, by its shadow and its index.
+    pub async fn presences(&mut self, keys: &[IndexKey]) -> kv::Result<Vec<Presence>> {
+        let shadows = Vec::from_iter(keys.iter().map(|(index, key)| (index.shadow(), key.clone())));
+        let of_entry = |entry: Vec<u8>| {
+            Some(if Shadowing::is_mark(&entry) { Presence::Leaves } else { Presence::Arrives })
+        };
+        let entries = self.classify(&shadows, of_entry).await?;
+        let rows = self.classify(keys, |_| Presence::Stays).await?;
+        Ok(entries.into_iter().zip(rows).map(|(entry, row)| entry.unwrap_or(row)).collect())
+    }
+
+    async fn classify<T: Default + Send + 'static>(
+        &mut self,
+        keys: &[IndexKey],
+        class: fn(Vec<u8>) -> T,
+    ) -> kv::Result<Vec<T>> {
+        let stored = self.look_up(keys, class, |_| 0).await?;
+        let mut classes = Vec::with_capacity(keys.len());
         for ((index, key), found) in keys.iter().zip(stored) {
-            has.push(match found {
+            classes.push(match found {
                 Some(found) => found,
-                None => self.get_unlocked(*index, key).await?.is_some(),
+                None => self.get_unlocked(*index, key).await?.map(class).unwrap_or_default(),
             });
         }
-        Ok(has)
+        Ok(classes)
     }
 
     /// Reads the store on other threads, until what is kept of the rows fills an answer. It gives
@@ -229,10 +204,8 @@ impl LocalTransaction {
                 storage::Result::Ok(found)
             })
         };
-        let parts =
-            keys.chunks(keys.len().div_ceil(LOOKUP_THREADS_MAX).max(LOOKUPS_PER_THREAD_MIN));
         let mut all = Vec::with_capacity(keys.len());
-        for (asked, found) in Vec::from_iter(parts.map(|part| (part.len(), look(part)))) {
+        for (asked, found) in Vec::from_iter(in_parts(keys).map(|part| (part.len(), look(part)))) {
             let found = found.await.map_err(disk_error)?;
             let is_cut_short = found.len() < asked;
             all.extend(found);
@@ -249,24 +222,54 @@ impl LocalTransaction {
         self.reader(&view, Sees::Everything).get_inline(index, key).await
     }
 
-    /// Gives each of some different keys of shadows this row, or none. It deletes the pieces of the
-    /// former rows, and those of the new ones must follow.
+    /// Gives each of some different keys of shadows this entry, or none. It deletes the pieces of the
+    /// former entries. Those of a row that arrives must follow. A mark is made anew from the row here.
     pub async fn assign(
         &mut self,
         keys: &[IndexKey],
         rows: Vec<Option<ByteBuf>>,
     ) -> kv::Result<()> {
+        let mut rows = Vec::from_iter(rows.into_iter().map(|row| row.map(ByteBuf::into_vec)));
+        self.fill_in_marks(keys, &mut rows).await?;
         let (mut rest, mut rows) = (keys, rows.into_iter());
         while !rest.is_empty() {
             for old in self.read_rows(rest, true).await? {
                 let (index, key) = rest.split_off_first().expect("it was asked for");
-                let new = rows.next().expect("each key has one").map(ByteBuf::into_vec);
+                let new = rows.next().expect("each key has one");
                 for (_, piece) in piece_keys(*index, key, old.as_deref().unwrap_or_default()) {
                     self.write_piece(*index, piece.into_vec(), Pending::Delete).await?;
+                }
+                let marked = new.as_deref().filter(|new| Shadowing::is_mark(new));
+                for (_, piece) in piece_keys(*index, key, marked.unwrap_or_default()) {
+                    let mark = Pending::Put(Shadowing::MARK.into());
+                    self.write_piece(*index, piece.into_vec(), mark).await?;
                 }
                 if old != new {
                     self.replace(*index, key, old.as_deref(), new).await?;
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// ENTRY-2, ENTRY-4.
+    async fn fill_in_marks(
+        &mut self,
+        keys: &[IndexKey],
+        entries: &mut [Option<Vec<u8>>],
+    ) -> kv::Result<()> {
+        let (mut leaving, mut marks) = (Vec::new(), Vec::new());
+        for ((shadow, key), entry) in keys.iter().zip(entries) {
+            if let Some(to) = entry.as_deref().and_then(marked_for) {
+                leaving.push((shadow.live(), key.clone()));
+                marks.push((entry, to));
+            }
+        }
+        let mut done = 0;
+        while done < leaving.len() {
+            for row in self.read_rows(&leaving[done..], true).await? {
+                *marks[done].0 = Some(mark(row.as_deref(), marks[done].1));
+                done += 1;
             }
         }
         Ok(())
@@ -296,96 +299,12 @@ impl LocalTransaction {
             // Their bytes count with the row's. This only makes the overflow index known.
             self.buffer.statement().grow(index.overflow(), IndexSize { rows: 1, bytes: 0 });
         }
-        let bytes = |row: Option<&[u8]>| {
-            row.map_or(0, |it| key.len() + assembled_bytes(it).unwrap_or(it.len())) as i64
-        };
-        let rows = i64::from(new.is_some()) - i64::from(old.is_some());
-        let growth = IndexSize { rows, bytes: bytes(new.as_deref()) - bytes(old) };
+        let size = |entry: Option<&[u8]>| entry.map(|it| growth(key, it)).unwrap_or_default();
+        let (before, after) = (size(old), size(new.as_deref()));
+        let growth =
+            IndexSize { rows: after.rows - before.rows, bytes: after.bytes - before.bytes };
         let (claim, old) =
             (LockRequest::key(index, key, Access::UNLOCKED), old.unwrap_or_default());
         self.write(claim, (key, old), new.map_or(Pending::Delete, Pending::Put), growth).await
     }
-
-    /// Deletes and returns rows of shadows whose keys start with one of `prefixes`, as many as fit
-    /// in an answer, and about `rows_max` at most. The prefixes are in order, and it goes on `after` the
-    /// last key that was taken, or each call would read through the deletes of all before it.
-    /// Their pieces stay, for the caller to read and then delete.
-    pub async fn take_prefixed(
-        &mut self,
-        prefixes: &[IndexKey],
-        after: Option<IndexKey>,
-        rows_max: usize,
-    ) -> kv::Result<Vec<(IndexKey, ByteBuf)>> {
-        let (mut taken, mut bytes) = (Vec::new(), 0);
-        for &(index, ref prefix) in prefixes {
-            let mut rest = KeyRange::prefixed(prefix);
-            match &after {
-                Some((last_index, _)) if index < *last_index => continue,
-                Some((last_index, last)) if index == *last_index => {
-                    rest.start = rest.start.max(KeyRange::successor(last));
-                }
-                _ => {}
-            }
-            while !rest.is_empty() && bytes < ANSWER_BYTES_MAX && taken.len() < rows_max {
-                self.staging.await_index(index).await?;
-                let view = self.acquire(LockRequest::key(index, prefix, Access::UNLOCKED)).await?;
-                let reader = self.reader(&view, Sees::Everything);
-                let batch =
-                    reader.scan_inline(index, &rest, Direction::Forward, BATCH_ROWS_MAX).await?;
-                batch.take_from(&mut rest, Direction::Forward);
-                for (key, row) in batch.rows {
-                    bytes += key.len() + whole_bytes(&row);
-                    self.replace(index, &key, Some(&row), None).await?;
-                    taken.push(((index, key.into()), row.into()));
-                }
-            }
-        }
-        Ok(taken)
-    }
-}
-
-/// The first keys from `start` that a round may have written, and whether they are all. It blocks.
-///
-/// SHADOW-4: the leader that the mover first asked may have noted the keys of a run that this replica
-/// adopted. They are among those of the index's rows, unless they have been noted since.
-fn written(
-    view: &Arc<View>,
-    (round, index): (u32, IndexId),
-    start: Vec<u8>,
-    keys_max: usize,
-) -> storage::Result<(Vec<Vec<u8>>, bool)> {
-    let prefix = Shadowing::changed_keys_prefix(round, index);
-    let mut range = KeyRange::prefixed(&prefix);
-    range.start.extend(&start);
-    let (mut keys, are_all_notes) = changed(view, &range, keys_max)?;
-    keys.iter_mut().for_each(|key| _ = key.drain(..prefix.len()));
-    let replacement = Shadowing::replacement_key(round, index);
-    let note = view.get(Space::Committed(Shadowing::CHANGES), &replacement, Reach::Disk)?;
-    if note.is_none() {
-        return Ok((keys, are_all_notes));
-    }
-    let end = keys.last().filter(|_| !are_all_notes).map(|last| KeyRange::successor(last));
-    let (space, range) = (Space::Committed(index), KeyRange { start, end });
-    let (rows, are_all_rows) =
-        view.scan(space, &range, Direction::Forward, keys_max, Reach::Disk)?;
-    if let Some((last, _)) = rows.last().filter(|_| !are_all_rows) {
-        keys.retain(|key| key <= last);
-    }
-    keys.extend(rows.into_iter().map(|(key, _)| key));
-    keys.sort_unstable();
-    keys.dedup();
-    let is_complete = are_all_notes && are_all_rows && keys.len() < keys_max;
-    keys.truncate(keys_max);
-    Ok((keys, is_complete))
-}
-
-/// The first keys in a range of [`Shadowing::CHANGES`], and whether they are all. It blocks.
-fn changed(
-    view: &Arc<View>,
-    range: &KeyRange,
-    keys_max: usize,
-) -> storage::Result<(Vec<Vec<u8>>, bool)> {
-    let space = Space::Committed(Shadowing::CHANGES);
-    let (rows, is_complete) = view.scan(space, range, Direction::Forward, keys_max, Reach::Disk)?;
-    Ok((rows.into_iter().map(|(key, _)| key).collect(), is_complete))
 }

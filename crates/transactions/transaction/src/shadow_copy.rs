@@ -1,19 +1,23 @@
-//! The two ends of a bulk copy into a shadow: reading an index at a source, and writing at a target.
+//! The two ends of a bulk copy into shadows: finding the rows that leave a source, and writing at a target.
 //!
-//! A source sends its rows in order of key, and each target commits its share by itself.
+//! A source goes in order of key. It commits its marks, and then each target its share, by itself.
 //!
 //! COPY-1. A target keeps a *cursor* for each stream, in the same entry as the rows: it has had its
 //!         share of all keys before that. It takes a batch only from there on, so none counts twice.
 //! COPY-2. A batch is for one round of one move, and is refused in any other. It shares the lock on
 //!         the move's record until it is applied, so no step comes in between.
+//! COPY-3. Where a parent is may change between two attempts, and its child must not be sent to two targets
+//!         or to none. So a source has a cursor too. Before it, the marks say where rows go. From it on,
+//!         one attempt decides, and any other that began from the same cursor fails before it sends.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use rookery_kv::{
-    self as kv, Access, ColumnSet, Direction, IndexId, IndexSize, KeyRange, PackedRows, Pair,
+    self as kv, Access, ColumnSet, Direction, IndexId, IndexSize, KeyRange, PackedRows,
     Transaction, cells,
 };
-use rookery_layout::PartitionId;
+use rookery_layout::{Destination, PartitionId, Placement, Transition};
 use rookery_multiraft::{Change, Command, Commit, Shadowing, Space, View, Write};
 use rookery_runtime::format;
 use rookery_storage::{self as storage, Reach};
@@ -21,18 +25,23 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::leader::{OnApply, uphold};
-use crate::locks::LockRequest;
+use crate::locks::{Key, LockRequest};
 use crate::overflow::{
     INLINE_ROW_BYTES_MAX, PIECES_AT_ONCE, has_pointers, piece_keys, whole_bytes,
 };
-use crate::read::{Batch, Reader, disk_error};
+use crate::read::{Reader, disk_error};
 use crate::shadow::{IndexKey, STEP};
-use crate::{Leader, LocalTransaction};
+use crate::shadow_entry::{Placer, ROWS_BEFORE_SEEK, Step, growth, marked_for, walk};
+use crate::{Leader, LocalTransaction, Presence};
 
 /// Other commits wait behind each entry, in the log and in the store.
-const ENTRY_COST_BYTES: usize = 256 << 10;
+pub(crate) const ENTRY_COST_BYTES: usize = 256 << 10;
 /// What a row costs to copy besides its bytes.
 const ROW_OVERHEAD_BYTES: usize = 64;
+/// Passing a row that stays costs much less than copying it.
+const PASSED_BYTES_PER_COPIED_BYTE: usize = 16;
+/// A shadow with more entries is not searched for marks.
+const ENTRIES_SEARCHED_MAX: usize = 1 << 16;
 
 /// One index, on its way from one source.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -47,6 +56,7 @@ pub struct CopyBatch {
     pub stream: CopyStream,
     /// The rows are the target's whole share of this, but for those that are noted in the open round.
     pub range: KeyRange,
+    /// As entries of the shadow.
     pub rows: PackedRows,
     /// Another source may have sent the same keys. The row that came first then stays, and the key is
     /// noted as written, so that the next round finds out whether both sources still have it.
@@ -54,7 +64,16 @@ pub struct CopyBatch {
 }
 
 /// The first key that is still to come, if any is.
-type Cursor = Option<Vec<u8>>;
+pub type Cursor = Option<Vec<u8>>;
+
+/// The rows of a range that other partitions must hear of, and where each goes.
+#[derive(Default)]
+pub struct Stretch {
+    pub rows: PackedRows,
+    pub destinations: Vec<Destination>,
+    /// What it cost to pass the others.
+    pub passed_cost_bytes: usize,
+}
 
 impl CopyStream {
     fn index_key(&self) -> [u8; 8] {
@@ -80,50 +99,79 @@ impl Leader {
             self.await_rows().await?;
         }
         let view = self.view(&mut *self.lock()?);
-        if view.state.shadowing == Some(shadowing) { Ok(view) } else { Err(kv::Error::StaleLayout) }
+        if is_under_way(&view, shadowing) { Ok(view) } else { Err(kv::Error::StaleLayout) }
     }
 
-    /// Any row that is ever here from this key on has been written in the open round.
+    /// Any row that is ever here from this key on stays, or has been written in the open round.
     pub async fn copy_end(&self, stream: CopyStream) -> kv::Result<Vec<u8>> {
         let view = self.view_for_copy(stream.shadowing).await?;
+        let (transition, seen) = (self.transition(&view).await?, view.clone());
+        let all_stay = self.env.offload(move || all_stay(&seen, &transition, stream.index));
+        if all_stay.await.map_err(disk_error)? {
+            return Ok(Vec::new());
+        }
         let reader = Reader::committed(self, &view);
         let last = reader.scan_inline(stream.index, &KeyRange::ALL, Direction::Backward, 1).await?;
         Ok(last.rows.first().map_or_else(Vec::new, |(key, _)| KeyRange::successor(key)))
     }
 
     /// Takes the first rows off `range`, as they are stored at some time in the stream's round.
+    /// `decided` is this source's own cursor (COPY-3).
     pub async fn read_for_copy(
         &self,
-        CopyStream { shadowing, index, .. }: CopyStream,
+        CopyStream { shadowing, index, source }: CopyStream,
         range: &mut KeyRange,
+        decided: Cursor,
         (rows_max, cost_bytes_max): (usize, usize),
-    ) -> kv::Result<Vec<Pair>> {
-        let (view, mut rest) = (self.view_for_copy(shadowing).await?, range.clone());
-        let rows_max = rows_max.min(cost_bytes_max / ROW_OVERHEAD_BYTES);
+    ) -> kv::Result<Stretch> {
+        let (view, rest) = (self.view_for_copy(shadowing).await?, range.clone());
+        let transition = self.transition(&view).await?;
         let read = move || {
-            let (mut rows, mut cost_bytes) = (Vec::new(), 0);
-            while !rest.is_empty() && rows.len() < rows_max && cost_bytes < cost_bytes_max {
-                let (space, wanted) = (Space::Committed(index), rows_max - rows.len());
-                let (mut page, mut is_complete) =
-                    view.scan(space, &rest, Direction::Forward, wanted, Reach::Disk)?;
-                // The scan's own limit knows nothing of pieces.
-                let fills_batch = |(key, row): &Pair| {
-                    cost_bytes += CopyBatch::cost_bytes(key, row);
-                    cost_bytes >= cost_bytes_max && has_pointers(row)
-                };
-                if let Some(last) = page.iter().position(fills_batch) {
-                    is_complete &= last + 1 == page.len();
-                    page.truncate(last + 1);
+            let (mut stretch, mut placer) = (Stretch::default(), Placer::new(&view, &transition));
+            let (mut read, mut cost_bytes) = (IndexSize::default(), 0);
+            let [was_copied, is_copied] = transition.is_copied(index);
+            let next = walk(&view, index, rest, |key, row, entry| {
+                if read.rows as usize >= rows_max
+                    || cost_bytes + stretch.passed_cost_bytes >= cost_bytes_max
+                {
+                    return Ok(Step::Stop);
                 }
-                let page = Batch::new(page, is_complete);
-                page.take_from(&mut rest, Direction::Forward);
-                rows.extend(page.rows);
-            }
-            Ok((rows, rest))
+                let own_cost_bytes = CopyBatch::cost_bytes(key, row.or(entry).unwrap_or_default());
+                stretch.passed_cost_bytes += own_cost_bytes / PASSED_BYTES_PER_COPIED_BYTE;
+                let Some(row) = row else { return Ok(Step::Next) };
+                (read.rows, read.bytes) = (read.rows + 1, read.bytes + own_cost_bytes as i64);
+                let is_decided = !is_copied && decided.as_deref().is_none_or(|next| key < next);
+                let destination = match is_decided {
+                    true => Destination::Partition(entry.and_then(marked_for).unwrap_or(source)),
+                    false => placer.place(index, key, row)?,
+                };
+                if destination == Destination::Partition(source) && !was_copied {
+                    let family = transition.family_bytes(index, key).filter(|_| !is_decided);
+                    return Ok(family.map_or(Step::Next, Step::Skip));
+                }
+                cost_bytes += own_cost_bytes;
+                stretch.rows.push(key, row);
+                stretch.destinations.push(destination);
+                Ok(Step::Next)
+            })?;
+            Ok((stretch, read, next))
         };
-        let rows;
-        (rows, *range) = self.env.offload(read).await.map_err(disk_error)?;
-        Ok(rows)
+        let (stretch, read, next) = self.env.offload(read).await.map_err(disk_error)?;
+        match next {
+            Some(next) => range.start = next,
+            None => *range = KeyRange::EMPTY,
+        }
+        let IndexSize { rows, bytes } = self.read_by_copy(index);
+        let total = IndexSize { rows: rows + read.rows, bytes: bytes + read.bytes };
+        self.shared().moving.read.insert(index, (shadowing, total));
+        Ok(stretch)
+    }
+
+    /// How much of an index this leader has read for the present round's bulk copy.
+    pub fn read_by_copy(&self, index: IndexId) -> IndexSize {
+        let shared = self.shared();
+        let read = shared.moving.read.get(&index).filter(|it| Some(it.0) == shared.state.shadowing);
+        read.map(|it| it.1).unwrap_or_default()
     }
 
     /// OVERFLOW-5.
@@ -141,19 +189,30 @@ impl Leader {
     }
 
     /// Where a stream must go on for this target, unless it has had all.
-    pub async fn copy_cursor(self: &Arc<Self>, stream: CopyStream) -> kv::Result<Option<Vec<u8>>> {
+    pub async fn copy_cursor(self: &Arc<Self>, stream: CopyStream) -> kv::Result<Cursor> {
         self.join_copy(stream.shadowing).await?.lock_cursor(stream).await
     }
 
-    /// Which of these keys the shadows here have, with every batch that was ever acknowledged.
+    /// Which of these keys would be here after a handover, with every batch that was ever acknowledged.
     pub async fn shadows_have(
         self: &Arc<Self>,
         shadowing: Shadowing,
         keys: &[IndexKey],
     ) -> kv::Result<Vec<bool>> {
         let mut transaction = self.join_copy(shadowing).await?;
-        let has = transaction.has_rows(keys).await?;
+        let has = transaction.presences(keys).await?.into_iter();
+        let has = has.map(|it| matches!(it, Presence::Stays | Presence::Arrives)).collect();
         transaction.confirm().await.map(|()| has)
+    }
+
+    /// COPY-3. Commits a source's own marks, if its cursor is still `expected`.
+    pub async fn mark_for_copy(
+        self: &Arc<Self>,
+        batch: CopyBatch,
+        expected: &[u8],
+    ) -> kv::Result<()> {
+        self.take_batch(batch, Some(expected), |_| async { unreachable!("a mark has no pieces") })
+            .await
     }
 
     /// `fetch_pieces` asks the source for [`Leader::read_pieces_for_copy`].
@@ -162,13 +221,26 @@ impl Leader {
         batch: CopyBatch,
         fetch_pieces: impl Fn(Vec<IndexKey>) -> F,
     ) -> kv::Result<()> {
+        self.take_batch(batch, None, fetch_pieces).await
+    }
+
+    async fn take_batch<F: Future<Output = kv::Result<Vec<Option<ByteBuf>>>>>(
+        self: &Arc<Self>,
+        batch: CopyBatch,
+        expected: Option<&[u8]>,
+        fetch_pieces: impl Fn(Vec<IndexKey>) -> F,
+    ) -> kv::Result<()> {
         let CopyBatch { stream, range, rows: packed, may_repeat_keys } = batch;
         self.await_store().await;
         let mut transaction = self.join_copy(stream.shadowing).await?;
         if may_repeat_keys {
             transaction.lock_record::<()>(Shadowing::CURSORS, &stream.index_key()).await?;
         }
-        let Some(cursor) = transaction.lock_cursor(stream).await? else { return Ok(()) };
+        let cursor = transaction.lock_cursor(stream).await?;
+        if expected.is_some() && expected != cursor.as_deref() {
+            return Err(kv::Error::Interrupted); // COPY-3
+        }
+        let Some(cursor) = cursor else { return Ok(()) };
         if !range.contains(&cursor) {
             return if cursor < range.start { Err(kv::Error::Interrupted) } else { Ok(()) };
         }
@@ -177,23 +249,32 @@ impl Leader {
         let is_covered = rows.last().is_none_or(|(key, _)| range.contains(key));
         assert!(is_covered, "COPY-1: a row lies beyond the cursor that goes with it");
         if may_repeat_keys {
-            let keys = Vec::from_iter(rows.iter().map(|&(key, _)| (shadow, key.to_vec().into())));
-            let mut has = transaction.has_rows(&keys).await?.into_iter();
+            let view = transaction.peek()?;
+            let keys = Vec::from_iter(rows.iter().map(|&(key, _)| Key::from_slice(key)));
+            let look = move || repeated(&view, stream, keys);
             let changed = Shadowing::changed_keys_prefix(stream.shadowing.open_round, stream.index);
-            for (key, _) in rows.extract_if(.., |_| has.next() == Some(true)) {
-                transaction.put_record(Shadowing::CHANGES, &[&changed, key].concat(), &());
+            for (key, has_entry) in self.env.offload(look).await.map_err(disk_error)? {
+                transaction.put_record(Shadowing::CHANGES, &[&changed, &key[..]].concat(), &());
+                rows.retain(|row| !has_entry || *row.0 != *key);
             }
         }
-        if !transaction.has_writes()
-            && rows.iter().all(|(_, row)| row.len() <= INLINE_ROW_BYTES_MAX && !has_pointers(row))
-        {
+        // Only a source has the rows that its marks are made from.
+        let is_ready = |entry: &[u8]| {
+            let is_small = entry.len() <= INLINE_ROW_BYTES_MAX && !has_pointers(entry);
+            is_small && (expected.is_some() || !Shadowing::is_mark(entry))
+        };
+        if !transaction.has_writes() && rows.iter().all(|(_, entry)| is_ready(entry)) {
             return transaction.commit_copy(stream, &rows, range.end).await;
         }
-        for (key, row) in rows {
-            transaction.replace(shadow, key, None, Some(row.to_vec())).await?;
-            for keys in piece_keys(stream.index, key, row).chunks(PIECES_AT_ONCE) {
-                let pieces = fetch_pieces(keys.to_vec()).await?;
-                transaction.assign_pieces(keys.iter().cloned().zip(pieces)).await?;
+        for (key, entry) in rows {
+            transaction
+                .assign(&[(shadow, key.to_vec().into())], vec![Some(entry.to_vec().into())])
+                .await?;
+            if !Shadowing::is_mark(entry) {
+                for keys in piece_keys(stream.index, key, entry).chunks(PIECES_AT_ONCE) {
+                    let pieces = fetch_pieces(keys.to_vec()).await?;
+                    transaction.assign_pieces(keys.iter().cloned().zip(pieces)).await?;
+                }
             }
         }
         transaction.put_record(Shadowing::CURSORS, &stream.cursor_key(), &range.end);
@@ -209,7 +290,7 @@ impl Leader {
         // Or it would give way to a step.
         transaction.intend_to_write().await?;
         let claim = LockRequest::key(Shadowing::RECORDS, STEP, Access::read(ColumnSet::ALL));
-        let is_current = transaction.acquire(claim).await?.state.shadowing == Some(shadowing);
+        let is_current = is_under_way(&*transaction.acquire(claim).await?, shadowing);
         if is_current { Ok(transaction) } else { Err(kv::Error::StaleLayout) }
     }
 }
@@ -258,15 +339,69 @@ impl LocalTransaction {
     }
 }
 
+/// SHADOW-6.
+fn is_under_way(view: &View, shadowing: Shadowing) -> bool {
+    view.state.shadowing == Some(shadowing) && shadowing.is_incremental()
+}
+
+/// Whether no row of an index leaves, as far as can be told without reading it. It blocks.
+fn all_stay(view: &View, transition: &Transition, index: IndexId) -> storage::Result<bool> {
+    if !transition.floats_as_before(index, view.partition) {
+        return Ok(transition.to.places_alike(&transition.from, index));
+    }
+    let placement = transition.to.placement(index);
+    let table = match *placement {
+        Placement::UnderParent { table, .. } if table != index => Some(table),
+        _ => None,
+    };
+    let (mut entries, mut may_leave) = (0, false);
+    for parent in placement.follows().into_iter().chain(table) {
+        let shadow = Space::Committed(parent.shadow());
+        view.visit(shadow, &KeyRange::ALL, Direction::Forward, Reach::Disk, |_, entry| {
+            entries += 1;
+            may_leave |= entries > ENTRIES_SEARCHED_MAX || Shadowing::is_mark(entry);
+            if may_leave { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+    }
+    Ok(!may_leave)
+}
+
+/// Those of a batch's `keys` that this partition knows from elsewhere, and whether each has an entry.
+/// They are in order. It blocks.
+fn repeated(view: &View, stream: CopyStream, keys: Vec<Key>) -> storage::Result<Vec<(Key, bool)>> {
+    let (mut rest, mut found) = (&keys[..], Vec::new());
+    while let Some((first, last)) = rest.first().zip(rest.last()) {
+        let range = KeyRange { start: first.to_vec(), end: Some(KeyRange::successor(last)) };
+        let mut passed = 0;
+        let stopped_at = walk(view, stream.index, range, |key, _, entry| {
+            let before = rest.iter().take_while(|it| it[..] < *key).count();
+            (rest, passed) = (&rest[before..], if before == 0 { passed + 1 } else { 0 });
+            if rest.first().is_some_and(|next| next[..] == *key) {
+                if entry.is_some() || stream.source != view.partition {
+                    found.push((Key::from_slice(key), entry.is_some()));
+                }
+                (rest, passed) = (&rest[1..], 0);
+            }
+            Ok(if passed < 4 * ROWS_BEFORE_SEEK { Step::Next } else { Step::Stop })
+        })?;
+        if stopped_at.is_none() {
+            break;
+        }
+    }
+    Ok(found)
+}
+
 fn encode_entry(stream: CopyStream, rows: &[(&[u8], &[u8])], cursor: Cursor) -> Vec<u8> {
     let (index, key) = (stream.index.shadow(), stream.cursor_key());
     let cursor = cells::single(&format::encode(&cursor));
     let put = |index, (key, row)| Write { index, key, change: Change::Put(row) };
     let writes = rows.iter().map(|&pair| put(index, pair));
     let writes = writes.chain([put(Shadowing::CURSORS, (&key, &cursor))]).collect();
-    let bytes = rows.iter().map(|(key, row)| (key.len() + row.len()) as i64).sum();
-    let growth =
-        (!rows.is_empty()).then_some((index, IndexSize { rows: rows.len() as i64, bytes }));
-    let growth = growth.into_iter().collect();
+    let sizes = rows.iter().map(|(key, entry)| growth(key, entry));
+    let add = |sum: IndexSize, it: IndexSize| IndexSize {
+        rows: sum.rows + it.rows,
+        bytes: sum.bytes + it.bytes,
+    };
+    let growth = Vec::from_iter(sizes.reduce(add).map(|size| (index, size)));
     format::encode(&Command::Commit(Commit { writes, growth, ..Commit::default() }))
 }

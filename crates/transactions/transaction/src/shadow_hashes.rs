@@ -1,4 +1,5 @@
-//! What a partition tells the comparison of a move's shadows with their sources: a hash for each row.
+//! What a partition tells the comparison of a move's shadows with their sources: a hash for each row that
+//! leaves or arrives, or that would be lost if it stayed. Of a copied index it tells every row.
 //!
 //! It reads the store, and believes neither the counts of rows nor the cursors of the copy.
 
@@ -7,6 +8,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, Direction, IndexId, KeyRange};
+use rookery_layout::Transition;
 use rookery_multiraft::{Shadowing, Space, View};
 use rookery_storage::{self as storage, Reach};
 use serde::{Deserialize, Serialize};
@@ -14,15 +16,18 @@ use serde_bytes::ByteBuf;
 
 use crate::overflow::hash_assembled;
 use crate::read::disk_error;
-use crate::{CopyBatch, Leader};
+use crate::shadow_entry::{Step, marked_for, walk};
+use crate::shadow_notes::{is_noted, is_replaced};
+use crate::{CopyBatch, Leader, Presence, mark};
 
 const PAGE_BYTES_MAX: usize = 256 << 10;
 /// What a key takes in a page, or in the memory of whoever asked, besides its bytes.
 const KEY_OVERHEAD_BYTES: usize = 32;
 
-/// A stretch of an index or of a shadow, all from one view.
+/// A stretch of an index and its shadow, all from one view.
 #[derive(Default, Serialize, Deserialize)]
 pub struct HashPage {
+    /// See [`HashPage::unpack`].
     pub rows: Vec<(ByteBuf, u64)>,
     /// The keys that have been written in the open round. Their shadows are not yet meant to agree.
     pub written: Vec<ByteBuf>,
@@ -30,6 +35,14 @@ pub struct HashPage {
     pub is_replaced: bool,
     /// Where the next page begins, unless this is the last.
     pub next: Option<ByteBuf>,
+}
+
+impl HashPage {
+    /// How a key stands, and its row's hash. [`Presence::Absent`] is an entry that does not fit the index.
+    pub fn unpack(packed: u64) -> (Presence, u64) {
+        use Presence::{Absent, Arrives, Leaves, Stays};
+        ([Absent, Stays, Leaves, Arrives][packed as usize & 3], packed >> 2)
+    }
 }
 
 impl Leader {
@@ -61,11 +74,11 @@ impl Leader {
         limits: (usize, usize),
     ) -> kv::Result<(HashPage, usize)> {
         let view = self.view_of_round(shadowing).await?;
+        let (transition, round) = (self.transition(&view).await?, shadowing.open_round);
         let read = move || {
-            let (mut page, cost_bytes) = read_page(&view, index, &start, limits)?;
-            if !index.is_shadow() {
-                list_written(&view, (shadowing.open_round, index), &start, &mut page)?;
-            }
+            let (mut page, cost_bytes) =
+                read_page(&view, &transition, (round, index), &start, limits)?;
+            list_written(&view, (round, index), &start, &mut page)?;
             Ok((page, cost_bytes))
         };
         self.env.offload(read).await.map_err(disk_error)
@@ -81,35 +94,54 @@ impl Leader {
 
 fn read_page(
     view: &View,
-    index: IndexId,
+    transition: &Transition,
+    (round, index): (u32, IndexId),
     start: &[u8],
     (rows_max, cost_bytes_max): (usize, usize),
 ) -> storage::Result<(HashPage, usize)> {
-    let (mut page, mut page_bytes, mut cost_bytes, mut failure) = (HashPage::default(), 0, 0, None);
-    let range = KeyRange { start: start.to_vec(), end: None };
-    view.visit(
-        Space::Committed(index),
-        &range,
-        Direction::Forward,
-        Reach::DiskInPassing,
-        |key, row| {
+    let (mut page, mut page_bytes, mut cost_bytes) = (HashPage::default(), 0, 0);
+    let (here, placement) = (view.partition, transition.to.placement(index));
+    let tells_all = transition.is_copied(index) != [false; 2] || !transition.holds(here, index)[1];
+    let may_be_anywhere = placement.can_be_parent();
+    let must_leave = |key: &[u8]| match placement.parent_of_key(key) {
+        Some((parent, key)) => {
+            let entry = view.get(Space::Committed(parent.shadow()), key, Reach::Disk)?;
+            Ok(entry.is_some_and(|it| Shadowing::is_mark(&it))
+                && !is_noted(view, round, parent, key)?)
+        }
+        None => {
+            storage::Result::Ok(transition.to.owner_of_key(index, key).is_some_and(|it| it != here))
+        }
+    };
+    let next =
+        walk(view, index, KeyRange { start: start.to_vec(), end: None }, |key, row, entry| {
             if page.rows.len() >= rows_max
                 || page_bytes >= PAGE_BYTES_MAX
                 || cost_bytes >= cost_bytes_max
             {
-                page.next = Some(key.to_vec().into());
-                return ControlFlow::Break(());
+                return Ok(Step::Stop);
             }
-            match hash_assembled(view, (index, key), row) {
-                Ok(hash) => page.rows.push((key.to_vec().into(), hash)),
-                Err(error) => failure = Some(error),
-            }
+            cost_bytes += CopyBatch::cost_bytes(key, row.or(entry).unwrap_or_default());
+            let (presence, holder, row) = match (row, entry, entry.and_then(marked_for)) {
+                (Some(row), None, _) if tells_all || must_leave(key)? => {
+                    (Presence::Stays, index, row)
+                }
+                (_, None, _) if may_be_anywhere => return Ok(Step::Skip(0)),
+                (_, None, _) => {
+                    return Ok(transition.family_bytes(index, key).map_or(Step::Next, Step::Skip));
+                }
+                (Some(row), Some(entry), Some(to)) if entry == mark(Some(row), to) => {
+                    (Presence::Leaves, index, row)
+                }
+                (None, Some(entry), None) => (Presence::Arrives, index.shadow(), entry),
+                _ => (Presence::Absent, index, &[][..]),
+            };
+            let hash = hash_assembled(view, (holder, key), row)?;
+            page.rows.push((key.to_vec().into(), hash << 2 | presence as u64));
             page_bytes += key.len() + KEY_OVERHEAD_BYTES;
-            cost_bytes += CopyBatch::cost_bytes(key, row);
-            if failure.is_none() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        },
-    )?;
-    failure.map_or(Ok((page, cost_bytes)), Err)
+            Ok(Step::Next)
+        })?;
+    Ok((HashPage { next: next.map(ByteBuf::from), ..page }, cost_bytes))
 }
 
 /// It ends the page sooner if there are too many.
@@ -120,8 +152,7 @@ fn list_written(
     page: &mut HashPage,
 ) -> storage::Result<()> {
     let space = Space::Committed(Shadowing::CHANGES);
-    page.is_replaced =
-        view.get(space, &Shadowing::replacement_key(round, index), Reach::Disk)?.is_some();
+    page.is_replaced = is_replaced(view, round, index)?;
     let prefix = Shadowing::changed_keys_prefix(round, index);
     let (mut range, mut bytes) = (KeyRange::prefixed(&prefix), 0);
     range.start.extend_from_slice(start);

@@ -115,16 +115,14 @@ impl DirectoryLeader {
 }
 
 impl Room {
-    /// `record` has the partitions of both the old scheme and the new, whose ids are `kept`. The new
-    /// one is built beside the old, so what leaves a node makes no room for it.
+    /// `record` has the partitions of both the old scheme and the new, whose ids are `kept`. Each is
+    /// taken to get what it lacks of an even share. Rows leave only after the handover, and so make no room.
     pub fn admit_split(&self, record: &TenantRecord, kept: &[PartitionId]) -> Result<()> {
         let share_bytes = self.sizes.values().sum::<u64>() / kept.len() as u64;
         let mut arriving = BTreeMap::<NodeId, u64>::new();
         for partition in record.serving().filter(|it| kept.contains(&it.id)) {
-            partition
-                .replicas
-                .iter()
-                .for_each(|&it| *arriving.entry(it).or_default() += share_bytes);
+            let bytes = share_bytes.saturating_sub(self.size(partition));
+            partition.replicas.iter().for_each(|&it| *arriving.entry(it).or_default() += bytes);
         }
         let needed = |bytes| with_slack(bytes).max(bytes + self.reserve_bytes());
         self.admit(&arriving.into_iter().map(|(node, bytes)| (node, needed(bytes))).collect())

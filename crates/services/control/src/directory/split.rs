@@ -16,6 +16,7 @@ use futures::future::try_join_all;
 use rookery_cluster::RouteError;
 use rookery_coordinator::Progress;
 use rookery_layout::{PartitionId, Scheme, TenantId};
+use rookery_runtime::format::Format;
 use rookery_transaction::MovePriority;
 
 use super::DirectoryLeader;
@@ -28,6 +29,7 @@ use crate::revocations::Withdrawer;
 use crate::{Error, Result};
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
+const NEEDS_UPGRADE: &str = "a database can be split or merged only after `rookery fleet upgrade`";
 /// More than a tenant ever has (S4).
 const ORDERS_PER_SALVAGE: u64 = 1 << 32;
 
@@ -41,6 +43,9 @@ impl DirectoryLeader {
         mut scheme: Scheme,
         provenance: &Provenance,
     ) -> Result<TenantRecord> {
+        if self.cluster().format() < Format::SIX {
+            return Err(Error::Refused(NEEDS_UPGRADE.into()));
+        }
         let room = self.room_for_tenant(name).await;
         let (mut rows, mut record) = self.lock_tenant(name, |it| it.id == id).await?;
         if record.is_restoring() {

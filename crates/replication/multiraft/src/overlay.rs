@@ -1,0 +1,140 @@
+//! Shadows that have been handed over, and lie over their indexes until they are *folded* in.
+//!
+//! It is a differential file (Severance and Lohman, 1976). A shadow holds only the rows that arrive and
+//! a mark for each that leaves, so a handover takes no longer for a million rows than for one.
+//!
+//! OVERLAY-1. A key with a mark has no row. Any other entry is a patch over the index's row, or the
+//!            whole row if the index has none. Only [`View`] reads so, and every reader has a view.
+//! OVERLAY-2. A write goes to the index as ever, and still reads nothing (APPLY-4). A put or a delete also
+//!            deletes the key's entry, and a patch is also laid over the entry.
+//! OVERLAY-3. Folding gives the index what a reader would find. So it changes no content, needs no lock,
+//!            and may be done twice. Each replica keeps its own cursor, and erases the overlay at its end.
+//! OVERLAY-4. An index has one overlay at most, and adopts no run meanwhile. A move begins only when
+//!            all is folded, so a family that returns meets none of its former rows.
+//!
+//! ```text
+//! index    a=1  b=2        d=4
+//! overlay       mark  c=3
+//! view     a=1        c=3  d=4
+//! ```
+
+use std::borrow::Cow;
+use std::ops::ControlFlow;
+
+use rookery_kv::{Direction, IndexId, KeyRange, cells};
+use rookery_storage::{self as storage, Reach, StoreBatch};
+
+use crate::apply::{Applier, push};
+use crate::state::Prefix;
+use crate::{Change, RunId, Shadowing, Space, State, View};
+
+impl State {
+    /// The run that has the index's overlay. It is listed as if the index's shadow had adopted it.
+    pub(crate) fn overlay(&self, index: IndexId) -> Option<RunId> {
+        self.adopted.get(&index.shadow()).copied().filter(|_| !index.is_shadow())
+    }
+
+    /// The indexes that are yet to be folded.
+    pub fn overlaid(&self) -> impl Iterator<Item = IndexId> {
+        let beyond = self.adopted.range(IndexId::FIRST_SHADOW..).map(|it| *it.0);
+        beyond.filter(|index| index.is_shadow()).map(IndexId::live)
+    }
+
+    pub fn is_folding(&self) -> bool {
+        self.overlaid().next().is_some()
+    }
+}
+
+/// OVERLAY-1.
+pub(crate) fn lay_over<'a>(row: Option<&'a [u8]>, entry: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+    match row {
+        _ if Shadowing::is_mark(entry) => None,
+        Some(row) => Some(cells::merge(row, entry).into()),
+        None => Some(entry.into()),
+    }
+}
+
+/// OVERLAY-2.
+pub(crate) fn write_through(batch: &mut StoreBatch, at: &Prefix, key: &[u8], change: Change<'_>) {
+    match change {
+        Change::Patch(_) => push(batch, at, key, change),
+        Change::Put(_) | Change::Delete => push(batch, at, key, Change::Delete),
+    }
+}
+
+fn cursors(run: RunId) -> Space {
+    Space::Staged(run, Shadowing::CURSORS.live())
+}
+
+impl View {
+    /// An index's overlay, and the keys of it that are yet to be folded. It blocks.
+    pub fn unfolded(&self, index: IndexId) -> storage::Result<Option<(Space, KeyRange)>> {
+        let Some(run) = self.state.overlay(index) else { return Ok(None) };
+        let cursor = self.get(cursors(run), &index.0.to_be_bytes(), Reach::Disk)?;
+        let rest = KeyRange { start: cursor.unwrap_or_default(), end: None };
+        Ok(Some((Space::Staged(run, index), rest)))
+    }
+}
+
+impl Applier<'_> {
+    /// Where an index's overlay is, if it has one.
+    pub fn overlay(&self, index: IndexId) -> Option<Prefix> {
+        self.state.overlay(index).map(|run| self.rows().run(run).index(index))
+    }
+
+    /// Makes the shadows of `indexes` their overlays.
+    pub fn lay_shadows_over(&mut self, indexes: &[IndexId]) {
+        let Some(Shadowing { run, .. }) = self.state.shadowing else { return };
+        for index in indexes.iter().flat_map(|&index| [index, index.overflow()]) {
+            // A shadow has a size from its first entry on, though that may come to nothing.
+            if let Some(growth) = self.state.sizes.remove(&index.shadow()) {
+                let size = self.state.sizes.entry(index).or_default();
+                (size.rows, size.bytes) = (size.rows + growth.rows, size.bytes + growth.bytes);
+                self.state.adopted.insert(index.shadow(), run);
+            }
+        }
+    }
+
+    /// OVERLAY-3.
+    pub fn fold(&mut self, index: IndexId, end: Option<&[u8]>) -> storage::Result<()> {
+        let Some(run) = self.state.overlay(index) else { return Ok(()) };
+        self.write_out()?;
+        let view = View::new(self.partition, self.state.clone().into(), self.store.snapshot());
+        let (overlay, rest) = view.unfolded(index)?.expect("it has an overlay");
+        let range = KeyRange { end: end.map(Vec::from), ..rest };
+        if range.is_empty() {
+            return Ok(());
+        }
+        let (rows, mut folded) = (self.state.prefix(self.partition, index), Ok(()));
+        view.visit(overlay, &range, Direction::Forward, Reach::DiskInPassing, |key, entry| {
+            let beneath = match Shadowing::is_mark(entry) {
+                true => Ok(None),
+                false => view.get_beneath(Space::Committed(index), key, Reach::Disk),
+            };
+            folded = beneath.map(|row| {
+                let row = lay_over(row.as_deref(), entry);
+                push(self.batch, &rows, key, row.as_deref().map_or(Change::Delete, Change::Put));
+            });
+            if folded.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        match end {
+            Some(end) => self.set_cursor(run, index, Change::Put(end)),
+            None => _ = self.erase_overlay(index),
+        }
+        folded
+    }
+
+    /// Says whether there was one.
+    pub fn erase_overlay(&mut self, index: IndexId) -> bool {
+        let Some(run) = self.state.overlay(index) else { return false };
+        self.state.adopted.remove(&index.shadow());
+        self.rows().run(run).index(index).erase(self.batch);
+        self.set_cursor(run, index, Change::Delete);
+        true
+    }
+
+    fn set_cursor(&mut self, run: RunId, index: IndexId, change: Change<'_>) {
+        let cursors = self.rows().run(run).index(Shadowing::CURSORS.live());
+        push(self.batch, &cursors, &index.0.to_be_bytes(), change);
+    }
+}

@@ -39,13 +39,10 @@ impl Command<'_> {
         }
     }
 
-    /// Whether an encoded command publishes staged runs, which may take long however small it is.
+    /// Whether an encoded command publishes staged runs or folds, which may take long however small it is.
     pub(crate) fn publishes(bytes: &[u8]) -> bool {
         Command::head(bytes).is_some_and(|(runs, _)| !runs.is_empty())
-    }
-
-    pub(crate) fn folds(bytes: &[u8]) -> bool {
-        format::decode::<u32>(bytes).is_ok_and(|variant| variant == FOLD_VARIANT)
+            || format::decode::<u32>(bytes).is_ok_and(|variant| variant == FOLD_VARIANT)
     }
 
     pub(crate) fn part(bytes: &[u8]) -> Part {
@@ -219,7 +216,10 @@ mod tests {
 
     #[test]
     fn a_fold_is_known_by_its_start() {
-        assert!(Command::folds(&format::encode(&Command::Fold { index: IndexId(16), end: None })));
+        assert!(Command::publishes(&format::encode(&Command::Fold {
+            index: IndexId(16),
+            end: None
+        })));
     }
 
     #[test]

@@ -89,11 +89,8 @@ pub(crate) struct Application {
 impl Application {
     /// The size of its entries, if applying them only fills a batch (APPLY-4).
     fn plain_bytes(&self) -> Option<usize> {
-        let is_plain = |it: &Entry| {
-            !Command::publishes(&it.data)
-                && !Command::folds(&it.data)
-                && Command::checksum_id(it).is_none()
-        };
+        let is_plain =
+            |it: &Entry| !Command::publishes(&it.data) && Command::checksum_id(it).is_none();
         self.entries.as_ref()?.iter().map(|it| is_plain(it).then_some(it.data.len())).sum()
     }
 }

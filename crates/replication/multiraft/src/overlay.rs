@@ -138,3 +138,159 @@ impl Applier<'_> {
         push(self.batch, &cursors, &index.0.to_be_bytes(), change);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::hash::BuildHasher;
+
+    use rookery_kv::{ColumnId, IndexSize};
+    use rookery_layout::PartitionId;
+    use rookery_runtime::format;
+    use rookery_storage::{Entry, MemoryStore, Store};
+
+    use super::*;
+    use crate::{Command, Commit, ShadowStep, Write};
+
+    const INDEX: IndexId = IndexId::FIRST_USER;
+    const KEYS: u8 = 40;
+
+    /// A replica, and the rows that it should show.
+    struct Model {
+        store: MemoryStore,
+        state: State,
+        rows: BTreeMap<Vec<u8>, Vec<u8>>,
+        seed: u64,
+    }
+
+    impl Model {
+        fn draw(&mut self, below: u8) -> u8 {
+            self.seed = rustc_hash::FxBuildHasher.hash_one(self.seed + 1) >> 1;
+            (self.seed % u64::from(below)) as u8
+        }
+
+        fn cell(&mut self) -> Vec<u8> {
+            let mut row = Vec::new();
+            cells::push(&mut row, (ColumnId(self.draw(3).into()), Some(&[self.draw(255)])));
+            row
+        }
+
+        fn apply(&mut self, command: &Command<'_>) {
+            let (index, data) = (self.state.applied.index + 1, format::encode(command).into());
+            let (partition, state, mut batch) =
+                (PartitionId(1), self.state.clone(), StoreBatch::default());
+            let mut applier = Applier { partition, state, store: &self.store, batch: &mut batch };
+            applier.apply(&[Entry { term: 1, index, data, ..Entry::default() }]).unwrap();
+            self.state = applier.state;
+            self.store.write(batch).unwrap();
+        }
+
+        /// The size that it gives says nothing, so nothing may lean on it.
+        fn write(&mut self, index: IndexId, key: &[u8], change: Change<'_>) {
+            let (writes, growth) =
+                (vec![Write { index, key, change }], vec![(index, IndexSize::default())]);
+            if index == INDEX && self.draw(4) == 0 {
+                let run = RunId(self.state.applied.index);
+                self.apply(&Command::Stage { run, writes });
+                self.apply(&Command::Commit(Commit {
+                    runs: vec![run],
+                    growth,
+                    ..Commit::default()
+                }));
+            } else {
+                self.apply(&Command::Commit(Commit { writes, growth, ..Commit::default() }));
+            }
+        }
+
+        fn step(&mut self, step: &ShadowStep) {
+            self.write(Shadowing::RECORDS, &[], Change::Put(&cells::single(&format::encode(step))));
+        }
+
+        fn write_any(&mut self) {
+            let (key, cell) = (vec![self.draw(KEYS)], self.cell());
+            let (change, row) = match (self.rows.remove(&key), self.draw(3)) {
+                (Some(_), 0) => (Change::Delete, None),
+                (Some(row), 1) => (Change::Patch(&cell), Some(cells::merge(&row, &cell))),
+                _ => (Change::Put(&cell), Some(cell.clone())),
+            };
+            self.write(INDEX, &key, change);
+            self.rows.extend(row.map(|row| (key, row)));
+        }
+
+        fn move_some(&mut self, id: u64) {
+            self.step(&ShadowStep::Begin(Shadowing::new(id)));
+            let mut next = self.rows.clone();
+            for key in 0..KEYS {
+                if self.draw(2) == 0 {
+                    let arrives = next.remove(&[key][..]).is_none().then(|| self.cell());
+                    self.write(
+                        INDEX.shadow(),
+                        &[key],
+                        Change::Put(arrives.as_deref().unwrap_or(Shadowing::MARK)),
+                    );
+                    next.extend(arrives.map(|row| (vec![key], row)));
+                }
+            }
+            self.check();
+            self.step(&ShadowStep::HandOver {
+                gained: Vec::new(),
+                lost: Vec::new(),
+                overlaid: vec![INDEX],
+            });
+            self.rows = next;
+        }
+
+        fn check(&mut self) {
+            let view = View::new(PartitionId(1), self.state.clone().into(), self.store.snapshot());
+            let (space, start) = (Space::Committed(INDEX), self.draw(KEYS / 2));
+            for key in 0..KEYS {
+                assert_eq!(
+                    view.get(space, &[key], Reach::Disk).unwrap().as_ref(),
+                    self.rows.get(&[key][..])
+                );
+            }
+            let range =
+                KeyRange { start: vec![start], end: Some(vec![start + 1 + self.draw(KEYS)]) };
+            let mut rows =
+                Vec::from_iter(self.rows.clone().into_iter().filter(|it| range.contains(&it.0)));
+            for direction in [Direction::Forward, Direction::Backward] {
+                let count = 1 + usize::from(self.draw(KEYS));
+                let found = view.scan(space, &range, direction, count, Reach::Disk).unwrap().0;
+                assert_eq!(found, rows[..count.min(rows.len())]);
+                rows.reverse();
+            }
+        }
+    }
+
+    /// OVERLAY-1 to OVERLAY-4. Keys leave and return, move after move.
+    #[test]
+    fn a_view_shows_the_same_rows_however_far_they_are_folded() {
+        for seed in 0..200 {
+            let (store, state, rows) =
+                (MemoryStore::new(cells::merge), State::default(), BTreeMap::new());
+            let mut model = Model { store, state, rows, seed };
+            for id in 0..4 {
+                model.move_some(id);
+                while model.state.is_folding() {
+                    let end = [model.draw(KEYS)];
+                    match model.draw(40) {
+                        0 => {
+                            model.apply(&Command::Commit(Commit {
+                                discards: vec![INDEX],
+                                ..Commit::default()
+                            }));
+                            model.rows.clear();
+                        }
+                        1 | 2 => model.apply(&Command::Fold { index: INDEX, end: None }),
+                        3..8 => model.apply(&Command::Fold {
+                            index: INDEX,
+                            end: Some(serde_bytes::Bytes::new(&end)),
+                        }),
+                        _ => model.write_any(),
+                    }
+                    model.check();
+                }
+            }
+        }
+    }
+}

@@ -618,6 +618,7 @@ impl Backend {
             open.leader.meter().latencies().count(now - open.began);
             open.leader.meter().count_commit(open.is_local);
             self.latencies.count(now - open.began);
+            self.pace.observe_transaction(now - open.began);
         }
         reply
     }

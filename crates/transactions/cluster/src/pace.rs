@@ -5,6 +5,9 @@
 //! that p99 is learned as the *calm* one. While something is, the rate falls by a third whenever the
 //! p99 of the last second or so is well above calm, and grows by a fifth whenever it is not.
 //!
+//! What tenants were promised is a limit, though, and not calm. So while nearly all transactions commit well
+//! within it there is *room*, and the rate grows whatever the statements' p99 does.
+//!
 //! A copy never stops altogether. If the p99 stays high at the least rate, copying is not the cause,
 //! and calm rises to meet it. A repair that lasts is a danger, so repairs go before moves, and have a
 //! higher least rate.
@@ -32,6 +35,11 @@ const WINDOW: std::ops::Range<Duration> = Duration::from_millis(250)..Duration::
 /// With fewer statements than this in a window, there is nobody to disturb.
 const IDLE_SAMPLES_MAX: u32 = 5;
 
+/// Of the limit of 50 ms, this leaves the rest to the network and to waiting for a connection.
+const TRANSACTION_WITH_ROOM_MAX: Duration = Duration::from_millis(30);
+/// There is room if no more than one in so many transactions takes longer.
+const TRANSACTIONS_PER_SLOW_ONE: u32 = 200;
+
 /// Latencies are counted by *level*. Each doubling, from a microsecond up, is this many of them.
 const LEVELS_PER_DOUBLING: u32 = 8;
 const LEVELS: usize = 24 * LEVELS_PER_DOUBLING as usize;
@@ -47,6 +55,8 @@ const PRESENT_LEARNING_RATE: f64 = 0.4;
 
 pub struct CopyThrottle {
     statements: [AtomicU32; LEVELS],
+    transactions: AtomicU32,
+    slow_transactions: AtomicU32,
     throttle: Mutex<Throttle>,
 }
 
@@ -75,6 +85,8 @@ impl Default for CopyThrottle {
         };
         CopyThrottle {
             statements: [const { AtomicU32::new(0) }; LEVELS],
+            transactions: AtomicU32::new(0),
+            slow_transactions: AtomicU32::new(0),
             throttle: throttle.into(),
         }
     }
@@ -88,6 +100,14 @@ impl CopyThrottle {
         let part = (micros >> (doublings - LEVELS_PER_DOUBLING.ilog2())) as u32;
         let level = doublings * LEVELS_PER_DOUBLING + part % LEVELS_PER_DOUBLING;
         self.statements[(level as usize).min(LEVELS - 1)].fetch_add(1, Relaxed);
+    }
+
+    /// Notes how long a transaction took, up to its commit.
+    pub fn observe_transaction(&self, latency: Duration) {
+        self.transactions.fetch_add(1, Relaxed);
+        if latency > TRANSACTION_WITH_ROOM_MAX {
+            self.slow_transactions.fetch_add(1, Relaxed);
+        }
     }
 
     /// How much a copy should take in one go. Statements may wait behind all of it.
@@ -129,19 +149,22 @@ impl CopyThrottle {
         }
         let copied = std::mem::take(&mut throttle.window_bytes) as f64 / window.as_secs_f64();
         throttle.window_began = now;
+        let [all, slow] =
+            [&self.transactions, &self.slow_transactions].map(|it| it.swap(0, Relaxed));
+        let has_room = all > slow.saturating_mul(TRANSACTIONS_PER_SLOW_ONE);
         throttle.bytes_per_second = match samples {
             ..=IDLE_SAMPLES_MAX => BYTES_PER_SECOND_MAX,
-            _ => throttle.next_rate(p99_level, copied),
+            _ => throttle.next_rate(p99_level, copied, has_room),
         };
     }
 }
 
 impl Throttle {
-    fn next_rate(&mut self, p99_level: f64, copied_per_second: f64) -> f64 {
+    fn next_rate(&mut self, p99_level: f64, copied_per_second: f64, has_room: bool) -> f64 {
         // A node that was idle, as a new leader's may have been, has yet to learn what calm is.
         let is_unchecked =
             copied_per_second > 0.0 && self.bytes_per_second > BYTES_PER_SECOND_FIRST;
-        if self.levels.is_none() && is_unchecked {
+        if self.levels.is_none() && is_unchecked && !has_room {
             return BYTES_PER_SECOND_MIN;
         }
         let (calm_level, present_level) = self.levels.get_or_insert((p99_level, p99_level));
@@ -160,6 +183,7 @@ impl Throttle {
         // A rate that the copies do not reach would have to fall a long way before they felt it.
         let rate = match is_disturbed {
             _ if copied_per_second == 0.0 => BYTES_PER_SECOND_FIRST,
+            _ if has_room => self.bytes_per_second * 1.2,
             // The average still has a spike in it, which has been answered already.
             true if has_eased => self.bytes_per_second,
             true => self.bytes_per_second.min(copied_per_second) / 1.5,
@@ -229,6 +253,20 @@ mod tests {
             node.now = node.pace.charge(node.now, 1 << 20, Purpose::Repair);
         }
         assert!(node.now - began < Duration::from_secs(11), "{:?}", node.now - began);
+    }
+
+    #[test]
+    fn a_copy_takes_the_room_that_transactions_have_under_the_limit() {
+        let (mut node, latency_ms) = (Node::default(), |mib: f64| 4.0 + mib / 8.0);
+        node.run(10, false, latency_ms);
+        let mut rates = vec![0.0];
+        for second in 0..100 {
+            node.pace
+                .observe_transaction(Duration::from_secs_f64(latency_ms(rates[second]) / 1000.0));
+            rates.push(node.run(1, true, latency_ms));
+        }
+        let rate = rates.iter().sum::<f64>() / 100.0;
+        assert!((130.0..220.0).contains(&rate), "{rate}");
     }
 
     #[test]

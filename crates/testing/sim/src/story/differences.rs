@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
-use rookery_kv::{IndexId, Transaction, cells};
+use rookery_kv::{Access, IndexId, Sees, Transaction, cells};
 use rookery_multiraft::{State, View};
 use rookery_runtime::format;
 use rookery_storage::{Order, Reach, Store, StoreBatch, StoreWrite};
@@ -24,7 +24,7 @@ const INDEX: IndexId = IndexId(99);
 const SETTLING: Duration = Duration::from_secs(5);
 const MEMOS: &str = "CREATE TABLE memos (id int PRIMARY KEY, note text);
     INSERT INTO memos SELECT id, 'plain' FROM generate_series(1, 50) id;
-    INSERT INTO memos VALUES (0, repeat('x', 600000) || 'original')";
+    INSERT INTO memos SELECT generate_series(-3, 0), repeat('x', 600000) || 'original'";
 
 fn put(fleet: &Fleet, machine: usize, key: &[u8], value: &[u8]) {
     let (store, mut batch) = (fleet.node(machine).unwrap().store, StoreBatch::default());
@@ -119,7 +119,7 @@ fn a_routine_pass_goes_on_under_the_next_leader_but_only_while_its_tenant_is_use
     });
 }
 
-/// MOVE-10. Once its last piece has been copied, a large row changes at its source without a note.
+/// MOVE-10. Once they have been copied, large rows change at their source without a note. Some of them move.
 #[test]
 fn a_move_whose_copy_differs_is_called_off() {
     once((Workload::Sql, 0), async |fleet| {
@@ -131,7 +131,9 @@ fn a_move_whose_copy_differs_is_called_off() {
                 fleet.outside.sleep(Duration::from_micros(100)).await;
             }
             let holders = home.voters().into_iter().map(Fleet::machine_named_in);
-            holders.for_each(|machine| assert!(tamper(&fleet, machine, "original", "tampered")));
+            for machine in holders.flat_map(|machine| [machine; 4]) {
+                assert!(tamper(&fleet, machine, "original", "tampered"));
+            }
             while home.state().shadowing.is_some() {
                 fleet.outside.sleep(Duration::from_millis(10)).await;
             }
@@ -140,7 +142,7 @@ fn a_move_whose_copy_differs_is_called_off() {
         assert!(home.layout().is_whole());
         assert!(matches!(alerts(&fleet, 0).await[..], [Difference::Copy { .. }]));
         let found = session.query("SELECT count(*), max(right(note, 8)) FROM memos", false).await;
-        assert_eq!(found.unwrap()[0], ["51", "tampered"].map(|it| Some(it.into())));
+        assert_eq!(found.unwrap()[0], ["54", "tampered"].map(|it| Some(it.into())));
         assert_eq!(fleet.verify(HOME).await, []);
         split(&fleet, Cut::by_row(vec![0, 1])).await;
         session.run_script("DROP TABLE memos").await.unwrap();
@@ -168,10 +170,14 @@ fn a_move_copies_an_index_whose_count_of_rows_is_zero() {
         restart_all(&fleet).await;
         assert_eq!(leader(&fleet, 0).await.state().sizes[&INDEX].rows, 0);
         split(&fleet, Cut::by_row(vec![0, 1])).await;
-        let counts = fleet.insist("count", || crate::remains::count(&fleet, 0)).await;
-        assert_eq!(counts[&INDEX], 9);
         for partition in [0, 1] {
-            let mut transaction = leader(&fleet, partition).await.begin(None).unwrap();
+            let leader = leader(&fleet, partition).await;
+            let mut transaction = leader.begin(None).unwrap();
+            for key in 0..9 {
+                let row = transaction.get(INDEX, &[key], Access::EXISTS, Sees::Everything).await;
+                let owner = leader.layout().scheme.owner_of_key(INDEX, &[key]);
+                assert_eq!(row.unwrap().is_some(), owner == Some(leader.partition()));
+            }
             transaction.discard(INDEX);
             transaction.commit(None).await.unwrap();
         }

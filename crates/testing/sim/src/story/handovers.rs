@@ -176,14 +176,14 @@ fn a_node_has_one_batch_of_large_rows_on_its_way_at_a_time() {
         for table in 0..4 {
             let fill = format!(
                 "CREATE TABLE t{table} (id int PRIMARY KEY, doc text);
-                INSERT INTO t{table} SELECT generate_series(1, 8), repeat('x', {ROW_BYTES})"
+                INSERT INTO t{table} SELECT generate_series(1, 12), repeat('x', {ROW_BYTES})"
             );
             session.run_script(&fill).await.unwrap();
         }
         let home = leader(&fleet, 0).await;
         let watching = async {
             let is_under_way = |(index, size): &(&IndexId, &IndexSize)| {
-                index.is_shadow() && size.bytes >= ROW_BYTES
+                index.is_shadow() && size.bytes <= -ROW_BYTES
             };
             while home.state().sizes.iter().filter(is_under_way).count() < 4 {
                 fleet.outside.sleep(Duration::from_millis(1)).await;

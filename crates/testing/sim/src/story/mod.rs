@@ -16,6 +16,7 @@ mod differences;
 mod followers;
 mod giving_way;
 mod handovers;
+mod increments;
 mod inside;
 mod moves;
 mod packets;

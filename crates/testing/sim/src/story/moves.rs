@@ -1,5 +1,6 @@
 //! Stories of moves that must end, whatever their tenant does, and without keeping its readers waiting.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -9,6 +10,8 @@ use futures::future::{join, join_all};
 use rookery_checker::Failure;
 use rookery_kv::{self as kv, ColumnId, IndexId, Transaction, cells};
 use rookery_layout::PartitionId;
+use rookery_multiraft::View;
+use rookery_storage::{Order, Reach, Store};
 use rookery_transaction::{GlobalTxnId, Leader};
 
 use super::handovers::leader;
@@ -113,7 +116,7 @@ async fn split_while_appending(
     let fill = format!("{create}; {}; {}", append(0, 200), append(1 << 30, outliers));
     let (mut session, home) = (connect(fleet, 3, &fill).await, leader(fleet, 0).await);
     let appending = async {
-        let is_copying = || home.state().sizes.iter().any(|it| it.0.is_shadow() && it.1.rows > 10);
+        let is_copying = || home.state().sizes.iter().any(|it| it.0.is_shadow() && it.1.rows < -10);
         await_that(fleet, is_copying).await;
         let mut rows = 200;
         while !is_enough(&home) {
@@ -168,7 +171,7 @@ fn a_bulk_copy_of_wide_rows_slows_nobody_who_appends_small_ones() {
         let (mut session, home) = (connect(&fleet, 3, DOCS).await, leader(&fleet, 0).await);
         let appending = async {
             let is_copying =
-                || home.state().sizes.iter().any(|it| it.0.is_shadow() && it.1.bytes > 200_000);
+                || home.state().sizes.iter().any(|it| it.0.is_shadow() && it.1.bytes < -200_000);
             await_that(&fleet, is_copying).await;
             let began = fleet.outside.now();
             while is_in_first_round(&home) {
@@ -218,6 +221,23 @@ fn a_bulk_copy_that_is_no_smaller_than_the_last_is_a_stall() {
     });
 }
 
+/// All that the leader's store has, wherever they lie.
+fn count_pieces(fleet: &Fleet, leader: &Leader) -> usize {
+    let machine = fleet.leader_of(leader.partition()).unwrap().0;
+    let store = fleet.node(machine).unwrap().store.snapshot();
+    let (rows, mut pieces) =
+        (View::new(leader.partition(), leader.state(), store.clone()).keys(), 0);
+    let scan =
+        store.scan(&rows.start[..]..&rows.end, Order::Ascending, Reach::Disk, &mut |key, _| {
+            let key = &key[rows.start.len()..];
+            let key = key.strip_prefix(&[0xff; 4]).map_or(key, |run| &run[8..]);
+            pieces +=
+                usize::from(IndexId(u32::from_be_bytes(*key.first_chunk().unwrap())).is_overflow());
+            ControlFlow::Continue(())
+        });
+    scan.map(|()| pieces).unwrap()
+}
+
 /// OVERFLOW-5.
 #[test]
 fn a_move_leaves_large_rows_with_just_their_pieces_though_they_keep_changing() {
@@ -236,8 +256,7 @@ fn a_move_leaves_large_rows_with_just_their_pieces_though_they_keep_changing() {
         split_and_merge_under(&fleet, &[0, 3, 5].map(rewrite)).await;
         let found = session.query(CHECK, false).await.unwrap();
         let home = leader(&fleet, 0).await;
-        let stored = fleet.moved_keys(fleet.leader_of(home.partition()).unwrap().0, &home);
-        let pieces = stored.iter().filter(|it| it.0.is_overflow()).map(|it| it.1).sum::<usize>();
+        let pieces = count_pieces(&fleet, &home);
         assert_eq!(found[0], [6, pieces].map(|it| Some(it.to_string())));
         session.run_script("DROP TABLE docs").await.unwrap();
     });
@@ -253,14 +272,12 @@ fn a_move_leaves_no_pieces_of_rows_that_shrank_after_they_were_copied() {
         session.run_script("BEGIN; UPDATE docs SET doc = 'x'").await.unwrap();
         let shrinking = async {
             let has_copy =
-                || home.state().sizes.iter().any(|it| it.0.is_shadow() && it.1.bytes > 500_000);
+                || home.state().sizes.iter().any(|it| it.0.is_shadow() && it.1.bytes < -1_000_000);
             await_that(&fleet, has_copy).await;
             session.run_script("COMMIT").await.unwrap();
         };
         join(split(&fleet, Cut::by_row(vec![0, 1])), shrinking).await;
-        let home = leader(&fleet, 0).await;
-        let stored = fleet.moved_keys(fleet.leader_of(home.partition()).unwrap().0, &home);
-        let pieces = stored.iter().filter(|it| it.0.is_overflow()).map(|it| it.1).sum::<usize>();
+        let pieces = count_pieces(&fleet, &home) + count_pieces(&fleet, &*leader(&fleet, 1).await);
         assert_eq!((session.count("docs WHERE doc = 'x'").await, pieces), (Some(12), 0));
         session.run_script("DROP TABLE docs").await.unwrap();
     });
@@ -321,12 +338,10 @@ fn a_large_family_is_carried_before_the_handover_and_not_in_it() {
         let watching = async {
             await_that(&fleet, || home.anchor(None).now_or_never().is_none()).await;
             session.run_script("COMMIT").await.unwrap();
-            let large_shadows = || {
-                let sizes = home.state().sizes.clone();
-                sizes.iter().filter(|(index, size)| index.is_shadow() && size.rows >= NOTES).count()
-            };
-            let before = large_shadows();
-            await_that(&fleet, || large_shadows() < before).await;
+            let are_marked =
+                || home.state().sizes.iter().any(|it| it.0.is_shadow() && it.1.rows <= -NOTES);
+            assert!(!are_marked());
+            await_that(&fleet, || are_marked() || home.state().shadowing.is_none()).await;
             assert!(home.state().shadowing.is_some(), "the handover has carried them");
         };
         join(split(&fleet, cut), watching).await;

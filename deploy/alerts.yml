@@ -71,6 +71,14 @@ groups:
           summary: "Node {{ $labels.node }} stays past its ceiling for {{ $labels.resource }}."
           action: See that the autopilot is on, and read its reasons with `rookery fleet autopilot`.
 
+      - alert: RookeryBackupsNotPruned
+        expr: max by (job) (rookery_fleet_backups_unpruned) > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "The older backups of {{ $value }} databases cannot be removed, so their place keeps growing."
+          action: "`rookery fleet backups` says which, and why. Allow the nodes to delete there; if the bucket has no bulk delete, set AWS_DISABLE_BULK_DELETE=true."
+
       - alert: RookeryBackupsFailing
         expr: max by (job) (rookery_fleet_backups_failing) > 0
         for: 30m

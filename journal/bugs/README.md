@@ -45,6 +45,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [After commits were given up, a changed database passed for unchanged](backup-after-lost-commits.md)
 - [After the disks were put back, each new backup was removed as soon as it was taken](backup-after-a-rollback-is-removed.md)
 - [A test bed on copied disks removed its original's backups](copy-removes-its-originals-backups.md)
+- [One slow request discarded a backup, and large ones could not be listed](one-slow-request-discards-a-backup.md)
 - [A backup that was renamed within its series was removed](renamed-backup-was-removed.md)
 - [A node that was far behind was called up](laggard-was-called-up.md)
 - [`fleet drain` took silence for emptiness](drain-ends-on-silence.md)

@@ -15,10 +15,11 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 use parking_lot::Mutex;
-use rookery_backup::{Address, BackupStore, Error, Listing, Result};
+use rookery_backup::{Address, BackupStore, Error, FILE_BYTES_MAX, Listing, Result};
 
-/// A request is tried again for about this long. Its caller has its own ways of trying again.
-const RETRY_MAX: Duration = Duration::from_secs(10);
+/// A request is tried again for at most this long, which is more than the 30 s after which one times
+/// out. Its caller has its own ways of trying again.
+const RETRY_MAX: Duration = Duration::from_secs(40);
 
 #[derive(Default)]
 pub struct ObjectVault {
@@ -63,7 +64,11 @@ impl BackupStore for ObjectVault {
     async fn get(&self, file: &Address) -> Result<Option<Bytes>> {
         let get = async {
             let (store, path) = self.open(file)?;
-            store.get(&path).await?.bytes().await
+            let found = store.get(&path).await?;
+            if found.meta.size > FILE_BYTES_MAX {
+                return Err(object_store::Error::NotSupported { source: "it is too large".into() });
+            }
+            found.bytes().await
         };
         match get.await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::Result;
 
 const ADDRESS_BYTES_MAX: usize = 1024;
+/// Enough for a manifest with the largest layout, and the chunks of the largest tenant.
+pub const FILE_BYTES_MAX: u64 = 1 << 30;
 
 /// Files in folders, which every node sees alike. A folder exists while it has something in it.
 #[async_trait]
@@ -17,6 +19,7 @@ pub trait BackupStore: Send + Sync + 'static {
     /// The file appears whole or not at all, and is durable when this returns.
     async fn put(&self, file: &Address, bytes: Bytes) -> Result<()>;
 
+    /// It fails for one of more than [`FILE_BYTES_MAX`].
     async fn get(&self, file: &Address) -> Result<Option<Bytes>>;
 
     async fn list(&self, folder: &Address) -> Result<Listing>;

@@ -43,7 +43,7 @@ use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, UnixMicros};
 use serde::{Deserialize, Serialize};
 
-pub use backup_store::{Address, BackupStore, Listing};
+pub use backup_store::{Address, BackupStore, FILE_BYTES_MAX, Listing};
 pub use branch::{Branches, Site, Writer};
 pub use hold::Hold;
 pub use manifest::Manifest;

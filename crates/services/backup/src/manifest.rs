@@ -15,12 +15,10 @@ use rookery_runtime::format::{self, Format, FormatError};
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::Chunk;
-use crate::{Address, BackupStore, Error, Listing, Result};
+use crate::{Address, BackupStore, Error, FILE_BYTES_MAX, Listing, Result};
 
 pub(crate) const NAME: &str = "manifest";
 const MAGIC: &[u8] = b"rookery backup\n";
-/// Enough for the largest layout, and the chunks of the largest tenant.
-const BYTES_MAX: u64 = 1 << 30;
 
 pub(crate) type Checksum = [u8; 32];
 
@@ -79,7 +77,7 @@ impl Manifest {
     ) -> Result<Option<(Manifest, Checksum)>> {
         let bytes = match files.get(name) {
             None => None,
-            Some(..=BYTES_MAX) => backup_store.get(&folder.join(name)).await?,
+            Some(..=FILE_BYTES_MAX) => backup_store.get(&folder.join(name)).await?,
             Some(_) => return Err(damaged(folder, "its manifest is too large")),
         };
         let Some(bytes) = bytes else { return Ok(None) };
@@ -95,7 +93,7 @@ impl Manifest {
         Ok(Some((manifest, sum)))
     }
 
-    fn unseal(bytes: &[u8], folder: &Address) -> Result<(Manifest, Checksum)> {
+    pub(crate) fn unseal(bytes: &[u8], folder: &Address) -> Result<(Manifest, Checksum)> {
         let (body, sum) = (bytes.split_last_chunk())
             .filter(|(body, sum)| body.starts_with(MAGIC) && checksum(body) == **sum)
             .ok_or_else(|| damaged(folder, "its manifest has the wrong checksum"))?;

@@ -56,7 +56,7 @@ impl Backups {
     }
 
     /// What an interrupted backup left behind goes as soon as a later one has been finished.
-    pub(crate) async fn prune(&self, series: &Series, retention: Retention) -> Result<()> {
+    pub async fn prune(&self, series: &Series, retention: Retention) -> Result<()> {
         assert!(retention.count > 0);
         let (folder, young_after) = (series.folder(), self.now().await - retention.age);
         let listing = self.backup_store.list(&folder).await?;

@@ -278,6 +278,21 @@ impl Backups {
         Ok(Some(Entry { name, address, manifest, is_renamed }))
     }
 
+    /// The same, without a look at its chunks, of which a bucket lists only a thousand at a time.
+    async fn entry_by_manifest(&self, folder: &Address, name: String) -> Result<Option<Entry>> {
+        let address = folder.join(&name);
+        let Some(bytes) = self.backup_store.get(&address.join(manifest::NAME)).await? else {
+            return Ok(None);
+        };
+        let noted = self.backup_store.get(&address.join(&format!("{name}{NAME_SUFFIX}"))).await?;
+        match Manifest::unseal(&bytes, &address) {
+            Ok((manifest, _)) if noted.is_some() => {
+                Ok(Some(Entry { name, address, manifest: Ok(manifest), is_renamed: false }))
+            }
+            _ => self.entry(folder, name).await,
+        }
+    }
+
     /// `None` if it was never finished. One that is damaged is refused.
     async fn open(&self, folder: &Address, name: &str) -> Result<Option<Found>> {
         let address = folder.join(name);
@@ -307,11 +322,19 @@ impl Backups {
         let mut search = Search::default();
         loop {
             let mut entries = Vec::<Entry>::new();
-            for name in self.names(folder, writer).await? {
+            let listing = self.backup_store.list(folder).await?;
+            let tombstones = Tombstone::all_in(&listing);
+            for name in latest_first(listing.folders, writer) {
                 if !wanted(&name) {
                     continue;
                 }
-                match self.entry(folder, name.clone()).await? {
+                // One under a tombstone is whole only while a restore holds it.
+                let entry = match Name::parse(&name).is_some_and(|it| is_covered(&it, &tombstones))
+                {
+                    true => self.entry(folder, name.clone()).await?,
+                    false => self.entry_by_manifest(folder, name.clone()).await?,
+                };
+                match entry {
                     None if entries.iter().all(|it| it.is_renamed) => search.passed_over.push(name),
                     entry => entries.extend(entry),
                 }

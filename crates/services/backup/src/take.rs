@@ -6,6 +6,7 @@
 //! there has been none since. If any is away or behind, the tenant is woken and its leaders are asked.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,10 +23,13 @@ use crate::chunk::{CHUNK_BYTES, Chunk, Page};
 use crate::manifest::{self, Manifest};
 use crate::series::{NAME_SUFFIX, OWNER};
 use crate::service::{Question, Task};
-use crate::{Address, Backups, Error, Placed, Result, Retention, Series};
+use crate::{Address, Backups, Error, Placed, Result, Series};
 
 /// In [`id_after`]. Far fewer than a term has, since a restore skips all terms up to its backup's id.
 const IDS_PER_TERM: u64 = 1 << 24;
+/// A backup that has begun waits this long for one file to be written. Its snapshot stays open meanwhile.
+const OUTAGE_MAX: Duration = Duration::from_secs(15 * 60);
+const RETRY_PAUSES: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(5);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Order {
@@ -66,25 +70,13 @@ impl Need {
 
 impl Backups {
     /// Returns once a backup that meets the need is durable. `partitions` begin with the home.
-    /// It then removes those beyond the order's `keep` that are older than `age_min`.
-    pub async fn back_up(
-        &self,
-        order: &Order,
-        partitions: &[Placed],
-        age_min: Duration,
-    ) -> Result<Outcome> {
+    pub async fn back_up(&self, order: &Order, partitions: &[Placed]) -> Result<Outcome> {
         let (_, latest) = self.candidate(order).await?;
-        let outcome = match order.need.not_due(latest.as_ref(), self.now().await) {
+        Ok(match order.need.not_due(latest.as_ref(), self.now().await) {
             Some(not_due) => not_due,
             None if self.rests_as_in(latest, partitions).await => Outcome::Unchanged,
             None => self.assign(&partitions[0], &Task::Take(order.clone())).await?,
-        };
-        let retention = Retention { count: order.keep, age: age_min };
-        // A bucket may well forbid removing, and the backup is no worse for that.
-        if let Err(error) = self.prune(&order.series, retention).await {
-            tracing::warn!(tenant = %order.series.tenant, %error, "older backups stay for now");
-        }
-        Ok(outcome)
+        })
     }
 
     /// The id of the latest backup, and its manifest if that might make another needless.
@@ -154,10 +146,24 @@ impl Backups {
             _ = self.discard(&folder).await;
             return Err(manifest::damaged(&folder, "its layout makes no sense"));
         }
-        self.backup_store.put(&folder.join(manifest::NAME), manifest.seal()).await?; // K1
+        self.put_patiently(&folder.join(manifest::NAME), manifest.seal()).await?; // K1
         let (tenant, bytes) = (order.series.tenant, manifest.stored_bytes());
         tracing::info!(%tenant, bytes, "a backup is durable");
         Ok(Outcome::Taken)
+    }
+
+    /// For a place that has just taken a file, and so is set up as it should be.
+    async fn put_patiently(&self, file: &Address, bytes: Bytes) -> Result<()> {
+        let env = self.cluster.env();
+        let (deadline, mut pause) = (env.now() + OUTAGE_MAX, RETRY_PAUSES.start);
+        loop {
+            match self.backup_store.put(file, bytes.clone()).await {
+                Err(error) if env.now() < deadline => tracing::info!(%error, "a backup waits"),
+                outcome => return outcome,
+            }
+            env.sleep(pause).await;
+            pause = RETRY_PAUSES.end.min(2 * pause);
+        }
     }
 
     async fn copy(
@@ -173,7 +179,7 @@ impl Backups {
             let store = async {
                 let (chunk, bytes) =
                     self.cluster.env().offload(move || Chunk::pack(part, pages)).await;
-                self.backup_store.put(&file, bytes).await.map(|()| chunk)
+                self.put_patiently(&file, bytes).await.map(|()| chunk)
             };
             let chunk;
             (chunk, next) = try_join(store, reader.next_chunk()).await?;

@@ -87,6 +87,8 @@ pub enum BackupJob {
     },
     /// From format 5 on.
     RestoreSetAside(Vec<SetAsidePart>),
+    /// Why its older backups could not be removed. From format 6 on.
+    FailedPruning(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -206,9 +208,12 @@ impl TenantRecord {
 
     /// Whether it lacks some of its rows, and so must not be served.
     pub fn is_restoring(&self) -> bool {
-        self.backup_job
-            .as_deref()
-            .is_some_and(|it| !matches!(it, BackupJob::Backup { .. } | BackupJob::FailedBackup(_)))
+        self.backup_job.as_deref().is_some_and(|it| {
+            !matches!(
+                it,
+                BackupJob::Backup { .. } | BackupJob::FailedBackup(_) | BackupJob::FailedPruning(_)
+            )
+        })
     }
 
     /// The one that its restore has on a backup.
@@ -220,13 +225,21 @@ impl TenantRecord {
     }
 
     pub fn has_chore_to_do(&self) -> bool {
-        self.backup_job.is_some() && self.failure().is_none()
+        self.backup_job.is_some() && self.failure().is_none() && self.pruning_failure().is_none()
+    }
+
+    pub fn pruning_failure(&self) -> Option<&str> {
+        match self.backup_job.as_deref()? {
+            BackupJob::FailedPruning(reason) => Some(reason),
+            _ => None,
+        }
     }
 
     pub fn failure(&self) -> Option<&str> {
         match self.backup_job.as_deref()? {
             BackupJob::FailedBackup(reason) | BackupJob::FailedRestore(reason) => Some(reason),
             BackupJob::Backup { .. }
+            | BackupJob::FailedPruning(_)
             | BackupJob::UnheldRestore { .. }
             | BackupJob::Restore { .. }
             | BackupJob::RestoreSetAside(_) => None,

@@ -18,6 +18,7 @@ use rookery_transaction::{Difference, Latencies, WaitCount};
 
 use crate::Control;
 use crate::api::{Fullness, NodePacking, Overview};
+use crate::directory::unpruned;
 
 /// In seconds. Each is the edge of one of [`Latencies`]' own buckets, so none is counted wrongly.
 const LATENCY_BOUNDS: [f64; 12] = [
@@ -51,6 +52,8 @@ impl Control {
             measure_packing(&overview.nodes, &mut page);
             self.measure_roster(&mut page);
             self.measure_zones(&mut page);
+            let help = "Databases whose older backups cannot be removed";
+            page.count("fleet_backups_unpruned", help, unpruned(&self.mirror).len());
         }
         let mut encoded = String::new();
         text::encode(&mut encoded, &page.0).expect("a string can be written to");

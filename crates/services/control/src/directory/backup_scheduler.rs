@@ -19,13 +19,16 @@ use rookery_backend::discard_leftovers;
 use rookery_backup::{self as backup, Hold, Need, Order, Outcome, Placed, Series, Site, Writer};
 use rookery_layout::TenantId;
 use rookery_runtime::Moment;
+use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use super::reconciler::Task;
 use super::rows::{Rows, SHARED};
 use super::{DirectoryLeader, reply};
-use crate::mirror::State;
+use crate::api::Database;
+use crate::calls::summary;
+use crate::mirror::{Mirror, State};
 use crate::record::{BackupJob, BackupPolicy, Change, TenantRecord};
 use crate::{Error, Result};
 
@@ -49,6 +52,8 @@ pub enum ArchiveRequest {
     NeedsHold { name: String, hold: Hold },
     /// `()`, once the cell has begun a branch if it has to.
     CheckSites,
+    /// `Vec<Database>`: those whose older backups cannot be removed, with that as their failure. From format 6 on.
+    Unpruned,
 }
 
 pub struct Calendar {
@@ -83,6 +88,14 @@ impl Archive {
     }
 }
 
+pub fn unpruned(mirror: &Mirror) -> Vec<Database> {
+    let describe = |record: Arc<TenantRecord>| {
+        let failure = format!("its older backups cannot be removed: {}", record.pruning_failure()?);
+        Some(Database { failure: Some(failure), ..summary(&record) })
+    };
+    mirror.served().into_iter().filter_map(describe).collect()
+}
+
 fn placed(record: &TenantRecord) -> Vec<Placed> {
     record.serving().map(|it| (it.id, it.holders().collect())).collect()
 }
@@ -99,6 +112,7 @@ impl DirectoryLeader {
             }
             ArchiveRequest::NeedsHold { name, hold } => reply(self.needs_hold(&name, hold).await),
             ArchiveRequest::CheckSites => reply(self.check_sites().await),
+            ArchiveRequest::Unpruned => reply(Ok(unpruned(&self.agent().mirror))),
         }
     }
 
@@ -131,7 +145,8 @@ impl DirectoryLeader {
                 let need = if is_fresh { Need::Fresh } else { Need::Current };
                 match self.back_up(&seen, need).await {
                     Err(error @ backup::Error::Interrupted(_)) => Err(error.into()),
-                    outcome => self.conclude_chore(&seen, outcome.err().map(failed_backup)).await,
+                    Err(error) => self.conclude_chore(&seen, Some(failed_backup(error))).await,
+                    Ok((_, unpruned)) => self.conclude_chore(&seen, unpruned).await,
                 }
             }
             Some(
@@ -154,7 +169,12 @@ impl DirectoryLeader {
         }
     }
 
-    async fn back_up(&self, record: &TenantRecord, need: Need) -> backup::Result<Outcome> {
+    /// It then removes older backups, and also returns what to record if it cannot.
+    async fn back_up(
+        &self,
+        record: &TenantRecord,
+        need: Need,
+    ) -> backup::Result<(Outcome, Option<BackupJob>)> {
         self.check_sites().await.map_err(|it| backup::Error::Interrupted(it.to_string()))?;
         let archive = Archive::of(&self.agent().mirror.read());
         let archive =
@@ -163,10 +183,15 @@ impl DirectoryLeader {
             (archive.series(record), record.customer.as_deref().map(Into::into));
         let order =
             Order { series, customer, quota: record.quota, need, keep: archive.policy.keep };
-        self.directory
-            .backups
-            .back_up(&order, &placed(record), archive.policy.retention().age)
-            .await
+        let backups = &self.directory.backups;
+        let outcome = backups.back_up(&order, &placed(record)).await?;
+        // A bucket may well forbid removing, and the backup is no worse for that.
+        let Err(error) = backups.prune(&order.series, archive.policy.retention()).await else {
+            return Ok((outcome, None));
+        };
+        tracing::warn!(tenant = %record.id, %error, "older backups stay for now");
+        let can_record = self.cluster().format() >= Format::SIX;
+        Ok((outcome, can_record.then(|| BackupJob::FailedPruning(error.to_string()))))
     }
 
     /// The tenant's record, locked, unless its chore is no longer the one that was seen.
@@ -295,7 +320,7 @@ impl DirectoryLeader {
         let (began, due) = (self.cluster().env().now(), &self.directory.calendar.due);
         let policy = due.lock().0.clone();
         let outcome = self.back_up(seen, Need::Within(period)).await;
-        if let (Ok(outcome), (current, due)) = (&outcome, &mut *due.lock())
+        if let (Ok((outcome, _)), (current, due)) = (&outcome, &mut *due.lock())
             && *current == policy
         {
             due.insert(
@@ -304,10 +329,15 @@ impl DirectoryLeader {
             );
         }
         match (outcome, seen.backup_job.as_deref()) {
-            (Err(error), None) => self.conclude_chore(seen, Some(failed_backup(error))).await,
-            (Ok(Outcome::Taken | Outcome::Unchanged), Some(BackupJob::FailedBackup(_))) => {
-                self.conclude_chore(seen, None).await
+            (Err(error), None | Some(BackupJob::FailedPruning(_))) => {
+                self.conclude_chore(seen, Some(failed_backup(error))).await
             }
+            (
+                Ok((Outcome::Taken | Outcome::Unchanged, unpruned)),
+                Some(BackupJob::FailedBackup(_)),
+            )
+            | (Ok((_, unpruned @ None)), Some(BackupJob::FailedPruning(_)))
+            | (Ok((_, unpruned @ Some(_))), None) => self.conclude_chore(seen, unpruned).await,
             (outcome, _) => Ok(outcome.map(drop)?),
         }
     }

@@ -47,7 +47,7 @@ use rookery_transaction::Leader;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use backup_scheduler::{Archive, ArchiveRequest};
+pub use backup_scheduler::{Archive, ArchiveRequest, unpruned};
 pub use dropped::{DropRequest, DroppedTenant};
 pub use fates::{Fate, Stranger, Verdicts};
 pub use feed::{NEWS_WAIT, Page};
@@ -246,7 +246,8 @@ impl Request {
             | Request::Archive(
                 ArchiveRequest::BeginBranch(_)
                 | ArchiveRequest::NeedsHold { .. }
-                | ArchiveRequest::CheckSites,
+                | ArchiveRequest::CheckSites
+                | ArchiveRequest::Unpruned,
             )
             | Request::Suspension(_)
             | Request::Order { .. } => false,

@@ -40,9 +40,12 @@ pub struct Files {
     pub withholds_rows: AtomicBool,
     /// The same, for whoever would remove a file.
     pub withholds_removals: AtomicBool,
-    /// The next to list this folder sets `withholds_listing`, and waits until that is cleared.
+    /// The next to look into this folder sets `withholds_listing`, and waits until that is cleared.
     pub folder_to_withhold: Mutex<Option<String>>,
     pub withholds_listing: AtomicBool,
+    pub forbids_removals: AtomicBool,
+    /// The folders that have been listed.
+    pub listed: Mutex<BTreeSet<String>>,
 }
 
 /// One node's way there.
@@ -62,6 +65,15 @@ impl SimulatedVault {
         match self.0.random_u64().checked_rem(self.1.failure_odds.load(Relaxed).into()) {
             Some(0) => Err(Error::BackupStore("the vault is out of order".into())),
             _ => Ok(()),
+        }
+    }
+
+    async fn enter(&self, folder: &Address) {
+        if self.1.folder_to_withhold.lock().take_if(|it| *it == folder.to_string()).is_some() {
+            self.1.withholds_listing.store(true, Relaxed);
+            while self.1.withholds_listing.load(Relaxed) {
+                self.0.sleep(STALL_POLL).await;
+            }
         }
     }
 
@@ -85,6 +97,7 @@ impl BackupStore for SimulatedVault {
     }
 
     async fn get(&self, file: &Address) -> Result<Option<Bytes>> {
+        self.enter(&file.parent().expect("a file is in a folder")).await;
         while self.1.withholds_rows.load(Relaxed) && file.to_string().ends_with(".rows") {
             self.0.sleep(STALL_POLL).await;
         }
@@ -92,12 +105,8 @@ impl BackupStore for SimulatedVault {
     }
 
     async fn list(&self, folder: &Address) -> Result<Listing> {
-        if self.1.folder_to_withhold.lock().take_if(|it| *it == folder.to_string()).is_some() {
-            self.1.withholds_listing.store(true, Relaxed);
-            while self.1.withholds_listing.load(Relaxed) {
-                self.0.sleep(STALL_POLL).await;
-            }
-        }
+        self.enter(folder).await;
+        self.1.listed.lock().insert(folder.to_string());
         self.read(|all| {
             let (prefix, mut folders, mut files) =
                 (format!("{folder}/"), BTreeSet::new(), BTreeMap::new());
@@ -114,6 +123,9 @@ impl BackupStore for SimulatedVault {
     }
 
     async fn remove(&self, file: &Address) -> Result<()> {
+        if self.1.forbids_removals.load(Relaxed) {
+            return Err(Error::BackupStore("access is denied".into()));
+        }
         while self.1.withholds_removals.load(Relaxed) {
             self.0.sleep(STALL_POLL).await;
         }

@@ -955,3 +955,52 @@ fn a_hold_that_is_written_again_after_its_restore_keeps_no_backup() {
     };
     play(0, story, |_, _| {});
 }
+
+#[test]
+fn a_backup_outlasts_minutes_in_which_its_place_fails() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(2).await;
+        bank.set_speed(SLOW);
+        let folder = join(bank.await_chunks(1), bank.order_backup(true)).await.0;
+        bank.stack.listing.files.failure_odds.store(1, Relaxed);
+        bank.fleet.outside.sleep(Duration::from_secs(300)).await;
+        bank.stack.listing.files.failure_odds.store(0, Relaxed);
+        assert_eq!(bank.await_backup().await, None);
+        bank.audit(1, bank.restore(1, &folder).await, 0).await;
+    };
+    play(0, story, |_, _| {});
+}
+
+#[test]
+fn backups_are_listed_without_listing_their_chunks() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(1).await;
+        let (backup, listed) = (bank.back_up_anew().await, &bank.stack.listing.files.listed);
+        listed.lock().clear();
+        assert_eq!(bank.listed().await[0].address, backup);
+        assert!(!listed.lock().contains(&backup));
+    };
+    play(0, story, |_, _| {});
+}
+
+#[test]
+fn backups_that_cannot_be_removed_are_reported_until_they_can() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(1).await;
+        let oldest = bank.back_up_anew().await;
+        bank.age_backups().await;
+        for is_forbidden in [true, false] {
+            bank.stack.listing.files.forbids_removals.store(is_forbidden, Relaxed);
+            for _ in 0..KEEP {
+                bank.back_up_anew().await;
+            }
+            let show =
+                |it: Arc<Control>| async move { it.schedule_backups(Default::default()).await };
+            let failing = bank.call("show the schedule", show).await.outcome.failing;
+            let is_reported =
+                failing.iter().flat_map(|it| &it.failure).any(|it| it.contains("denied"));
+            assert_eq!((bank.has(&oldest), is_reported), (is_forbidden, is_forbidden));
+        }
+    };
+    play(0, story, |_, _| {});
+}

@@ -47,6 +47,12 @@ pub enum Destination {
     Beside(IndexId, Vec<u8>),
 }
 
+impl Destination {
+    pub fn parent(&self) -> Option<(IndexId, &[u8])> {
+        if let Destination::Beside(index, key) = self { Some((*index, key)) } else { None }
+    }
+}
+
 impl Layout {
     pub const HALF_MOVED: &str = "an earlier build of Rookery had begun to move this database's \
         rows, and this build cannot finish that; let the earlier build finish it first";

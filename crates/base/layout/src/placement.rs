@@ -98,6 +98,14 @@ impl Placement {
         self.parent_of_key(&range.start).filter(|it| KeyRange::prefixed(it.1).covers(range))
     }
 
+    /// Whether a row has a NULL in place of its parent's key.
+    pub fn lacks_parent(&self, row: &[u8]) -> bool {
+        let Placement::WithParent { columns, .. } = self else { return false };
+        let is_given =
+            |it: &KeyColumn| cells::iter(row).any(|cell| cell.0 == it.column && cell.1.is_some());
+        !columns.iter().all(is_given)
+    }
+
     /// Whether a patch may give a row another family.
     pub fn is_moved_by(&self, patch: &[u8]) -> bool {
         let (Placement::ByColumns { columns, .. } | Placement::WithParent { columns, .. }) = self

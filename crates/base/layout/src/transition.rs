@@ -116,6 +116,11 @@ impl Transition {
             && self.to.partitions.contains(&source)
     }
 
+    /// Whether the index's rows at `source` are taken to have their parents there, without a look.
+    pub fn is_beside_parents(&self, index: IndexId, source: PartitionId) -> bool {
+        self.from.partitions.len() == 1 || self.floats_as_before(index, source)
+    }
+
     /// How many of its bytes a key has in common with others that surely go where it goes.
     pub fn family_bytes(&self, index: IndexId, key: &[u8]) -> Option<usize> {
         match self.to.placement(index) {

@@ -149,13 +149,14 @@ impl Branches {
     pub async fn post(&mut self, partition: PartitionId, op: Op) -> kv::Result<()> {
         self.intend_to_write().await?;
         let member = self.member(partition);
-        if matches!(member.place, Place::Here(_)) || member.queue_bytes >= QUEUE_BYTES_MAX {
+        if matches!(member.place, Place::Here(_)) {
             return self.call(partition, op).await.map(drop);
         }
         member.note(&op);
         member.queue_bytes += op.size_bytes();
         member.queue.push(op);
-        Ok(())
+        // All members get theirs, so that a load runs at all partitions at once.
+        if member.queue_bytes >= QUEUE_BYTES_MAX { Box::pin(self.flush()).await } else { Ok(()) }
     }
 
     pub async fn call(&mut self, partition: PartitionId, mut op: Op) -> kv::Result<Answer> {

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
-use futures::stream::{self, StreamExt, TryStreamExt};
+use futures::stream::{self, FuturesOrdered, StreamExt, TryStreamExt};
 use rookery_kv::{self as kv, IndexId, KeyRange, PackedRows};
 use rookery_layout::{Destination, PartitionId, Transition};
 use rookery_runtime::{MESSAGE_BYTES_MAX, NodeId, ServiceId, format};
@@ -38,6 +38,8 @@ use crate::{Coordinator, Progress, SEARCH_MAX, decode_reply};
 
 /// With the limits on batches, this bounds the memory that copies take at a source.
 pub(crate) const STREAMS_PER_NODE_MAX: usize = 4;
+/// Looking for parents is the slowest stage of a stream.
+const BATCHES_DEALT_AT_ONCE_MAX: usize = 3;
 /// More than a batch of ordinary rows has.
 pub(crate) const LARGE_BYTES: usize = 4 << 20;
 /// It leaves room for the rest of a batch.
@@ -258,14 +260,29 @@ impl<'a> Pipeline<'a> {
         mut batches: mpsc::Receiver<Batch<'a, Stretch>>,
         next: mpsc::Sender<Batch<'a, Shares>>,
     ) -> kv::Result<()> {
-        while let Some(Batch { range, rows, is_last, large_turn }) = batches.recv().await {
-            let parents = self.find_parents(&rows.destinations).await?;
-            let (transition, stream) = (self.transition.clone(), self.stream);
-            let deal = move || Shares::new(&transition, stream, rows, &parents);
-            let rows = self.coordinator.env.offload(deal).await;
-            pass_on(&next, Batch { range, rows, is_last, large_turn }).await?;
+        let deal = |Batch { range, rows, is_last, large_turn }: Batch<'a, Stretch>| {
+            async move {
+                let rows = self.site.leader.place_for_copy(self.stream, rows).await?;
+                let parents = self.find_parents(&rows.destinations).await?;
+                let (transition, stream) = (self.transition.clone(), self.stream);
+                let deal = move || Shares::new(&transition, stream, rows, &parents);
+                let rows = self.coordinator.env.offload(deal).await;
+                kv::Result::Ok(Batch { range, rows, is_last, large_turn })
+            }
+            .boxed()
+        };
+        let (mut dealing, mut is_read) = (FuturesOrdered::new(), false);
+        loop {
+            tokio::select! {
+                biased;
+                batch = batches.recv(), if !is_read && dealing.len() < BATCHES_DEALT_AT_ONCE_MAX => {
+                    is_read = batch.is_none();
+                    dealing.extend(batch.map(deal));
+                }
+                Some(dealt) = dealing.next() => pass_on(&next, dealt?).await?,
+                else => return Ok(()),
+            }
         }
-        Ok(())
     }
 
     /// BULK-1.
@@ -352,8 +369,7 @@ async fn pass_on<T>(next: &mpsc::Sender<T>, batch: T) -> kv::Result<()> {
 }
 
 pub(crate) fn parent_of(destination: &Destination) -> Option<IndexKey> {
-    let Destination::Beside(parent, key) = destination else { return None };
-    Some((*parent, key.clone().into()))
+    destination.parent().map(|(index, key)| (index, key.to_vec().into()))
 }
 
 impl Shares {

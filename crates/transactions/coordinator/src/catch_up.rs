@@ -23,8 +23,8 @@ use std::sync::Arc;
 use rookery_kv::{self as kv, IndexId, IndexSize};
 use rookery_layout::{Destination, Owners, PartitionId, Placement, Scheme, Transition};
 use rookery_transaction::{
-    Changes, IndexKey, LocalTransaction, PIECES_AT_ONCE, Presence, ShadowStep, Shadowing, mark,
-    piece_keys, whole_bytes,
+    Changes, HashPage, IndexKey, LocalTransaction, PIECES_AT_ONCE, Presence, ShadowStep, Shadowing,
+    mark, piece_keys, whole_bytes,
 };
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -70,6 +70,8 @@ pub(crate) enum Effort {
 pub(crate) struct Batch {
     pub keys: usize,
     pub bytes: usize,
+    /// Those of the keys that were not sifted out.
+    pub done: BTreeSet<IndexKey>,
 }
 
 /// What a move's transaction asks of one partition.
@@ -109,6 +111,7 @@ pub(crate) enum Ask {
         prefixes: Vec<IndexKey>,
         after: Option<IndexKey>,
     },
+    Hashes(u32, Vec<IndexKey>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -127,6 +130,7 @@ pub(crate) enum Reply {
     Presences(Vec<Presence>, Vec<bool>),
     /// Like `Keys`, with how many notes were looked at.
     Sifted(Vec<IndexKey>, bool, usize),
+    Hashes(Vec<HashPage>),
 }
 
 /// A key that was written, and its row now, with the source that has that.
@@ -297,14 +301,13 @@ impl Branches {
             None => backlog.written.clear(),
         }
         let keys = (notes * changes.len()).checked_div(count).unwrap_or(notes);
-        let (bytes, done) = (changes.iter().map(size_bytes).sum::<usize>(), changes.iter());
-        let is_under = |key: &&IndexKey| transition.to.placement(key.0).parent().is_some();
-        let done = done.map(|it| &it.0).filter(is_under).cloned().collect();
+        let bytes = changes.iter().map(size_bytes).sum::<usize>();
+        let done = changes.iter().map(|it| it.0.clone()).collect();
         let mut gatherings = self.apply_changes(transition, round, changes).await?;
         // Their shadows must stay empty until they are copied.
         gatherings.retain(|(index, _), _| !backlog.to_copy.contains_key(index));
         let gathered_bytes = self.gather(transition, round, gatherings, &done, effort).await?;
-        Ok(gathered_bytes.map(|it| Batch { keys, bytes: bytes + it }))
+        Ok(gathered_bytes.map(|it| Batch { keys, bytes: bytes + it, done }))
     }
 
     /// The next keys of all sources, in order, whether they are the last, and about how many notes they
@@ -572,7 +575,11 @@ impl Branches {
         Ok(())
     }
 
-    async fn ask_all(&mut self, partitions: &[PartitionId], ask: Ask) -> kv::Result<Vec<Reply>> {
+    pub async fn ask_all(
+        &mut self,
+        partitions: &[PartitionId],
+        ask: Ask,
+    ) -> kv::Result<Vec<Reply>> {
         self.ask_each(partitions.iter().map(|&it| (it, ask.clone())).collect()).await
     }
 
@@ -651,6 +658,7 @@ impl Ask {
                 let (keys, is_all) = at.keys_under(round, prefixes, after, BATCH_KEYS_MAX).await?;
                 Reply::Keys(keys, is_all)
             }
+            Ask::Hashes(round, keys) => Reply::Hashes(at.hash_keys(round, keys).await?),
             Ask::Pieces(keys) => Reply::Rows(at.read_pieces(&keys).await?),
             Ask::AssignPieces(keys, pieces) => {
                 at.assign_pieces(keys.into_iter().zip(pieces)).await.map(|()| Reply::Done)?

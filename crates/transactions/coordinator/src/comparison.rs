@@ -8,8 +8,11 @@
 //!            would look for it. The handover changes no other row, so none is hashed.
 //! COMPARE-2. A key is excused if the view that its source was read in has it noted in the open round.
 //!            So a note that was lost shows as a difference, and no view is held for more than a page.
+//! COMPARE-3. Once the comparison has begun, the keys of each batch of catch-up are compared again, from
+//!            the stores, when it has committed.
 //!
-//! Left out: what is written to a key after it was compared.
+//! Left out: the handover's own catch-up, and a write that comes after its key was compared and is never
+//! caught up with, as one whose note is lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,6 +30,8 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::Coordinator;
+use crate::branches::Branches;
+use crate::catch_up::{self, Reply};
 use crate::participant::{Request, reply};
 
 /// One call compares for about this long, so that its caller can record how far it has come.
@@ -166,6 +171,33 @@ impl Coordinator {
             kv::Result::Ok(stream.page.rows.len())
         };
         Ok(try_join_all(streams.iter_mut().map(&refill)).await?.into_iter().sum())
+    }
+}
+
+impl Branches {
+    /// COMPARE-3. Returns an index that differs, if any does. The keys of an index come together.
+    pub async fn compare_keys(
+        &mut self,
+        transition: &Transition,
+        round: u32,
+        keys: Vec<IndexKey>,
+    ) -> kv::Result<Option<IndexId>> {
+        let mut found = Vec::from_iter(
+            keys.chunk_by(|one, next| one.0 == next.0).map(|it| (it[0].0, Vec::new())),
+        );
+        let all = transition.partitions();
+        let replies = self.ask_all(&all, catch_up::Ask::Hashes(round, keys)).await?;
+        for (partition, reply) in all.into_iter().zip(replies) {
+            let Reply::Hashes(pages) = reply else { unreachable!("they were asked for") };
+            for (&mut (index, ref mut found), page) in found.iter_mut().zip(pages) {
+                if transition.shadowed_at(index).contains(&partition) {
+                    found.extend(Stream { partition, index, page }.take_before(None));
+                }
+            }
+        }
+        Ok(found
+            .into_iter()
+            .find_map(|(index, found)| (!are_alike(transition, index, found)).then_some(index)))
     }
 }
 

@@ -61,7 +61,7 @@ use rookery_kv::{self as kv, IndexId, Savepoint};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Scheme, Transition};
 use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
-use rookery_transaction::{Difference, Leader, MovePriority, ShadowStep, Shadowing};
+use rookery_transaction::{Difference, IndexKey, Leader, MovePriority, ShadowStep, Shadowing};
 use serde::{Deserialize, Serialize};
 
 use crate::branches::Branches;
@@ -182,6 +182,8 @@ struct Mover {
     /// In this round.
     rows_compared: usize,
     has_compared_long: bool,
+    /// The last batch's round and keys (COMPARE-3).
+    to_compare: Option<(u32, Vec<IndexKey>)>,
 }
 
 /// How one turn of a comparison left it.
@@ -426,6 +428,7 @@ impl Mover {
             compared: None,
             rows_compared: 0,
             has_compared_long: false,
+            to_compare: None,
         }
     }
 
@@ -581,6 +584,11 @@ impl Mover {
             entered.filter(|it| it.is_incremental()).filter(|_| salvages == record.salvages);
         let resumed =
             entered.filter(|&it| (record.order, record.shadowing) == (self.order, Some(it)));
+        if let Some(batch) = self.to_compare.take().filter(|_| resumed.is_some())
+            && let Some(index) = branches.compare_again(&transition, batch).await?
+        {
+            return branches.record(&record).map(|()| Then::CallOff(Difference::Copy { index }));
+        }
         let then = match resumed {
             Some(shadowing) => self.advance(branches, transition, shadowing, &mut record).await?,
             None => {
@@ -623,9 +631,10 @@ impl Mover {
         if backlog.has_keys() {
             let batch =
                 branches.catch_up(&transition, round, backlog, self.keys_max(), Effort::Any);
-            let Batch { keys, bytes } = batch.await?.expect("only a brief effort gives up");
+            let Batch { keys, bytes, done } = batch.await?.expect("only a brief effort gives up");
             (self.batches, self.bytes) = (self.batches + 1, self.bytes + bytes);
             self.keys += keys;
+            self.to_compare = (!done.is_empty()).then(|| (round, Vec::from_iter(done)));
             if backlog.has_keys() {
                 self.sample_round(branches, &transition, shadowing).await?;
                 return Ok(if self.has_stalled { Then::GoOn } else { Then::KeepPace(bytes) });
@@ -802,6 +811,23 @@ impl Branches {
         // The home takes part in the commit even if nothing else was written there.
         self.members.entry(self.anchor()).and_modify(|home| home.wrote = true);
         Ok(())
+    }
+
+    /// COMPARE-3. A difference is recorded, so that no later leader hands over.
+    async fn compare_again(
+        &mut self,
+        transition: &Transition,
+        (round, keys): (u32, Vec<IndexKey>),
+    ) -> kv::Result<Option<IndexId>> {
+        let Some(mut comparison) = self.here()?.move_comparison::<Comparison>().await? else {
+            return Ok(None);
+        };
+        let differs = self.compare_keys(transition, round, keys).await?;
+        if differs.is_some() {
+            comparison.differs = differs;
+            self.here()?.set_move_comparison(&comparison);
+        }
+        Ok(differs)
     }
 
     /// MOVE-10.

@@ -130,6 +130,7 @@ impl Leader {
             let (mut stretch, mut placer) = (Stretch::default(), Placer::new(&view, &transition));
             let (mut read, mut cost_bytes) = (IndexSize::default(), 0);
             let [was_copied, is_copied] = transition.is_copied(index);
+            let is_in_order_of_parents = transition.to.placement(index).parent().is_some();
             let next = walk(&view, index, rest, |key, row, entry| {
                 if read.rows as usize >= rows_max
                     || cost_bytes + stretch.passed_cost_bytes >= cost_bytes_max
@@ -143,7 +144,8 @@ impl Leader {
                 let is_decided = !is_copied && decided.as_deref().is_none_or(|next| key < next);
                 let destination = match is_decided {
                     true => Destination::Partition(entry.and_then(marked_for).unwrap_or(source)),
-                    false => placer.place(index, key, row)?,
+                    false if is_in_order_of_parents => placer.place(index, key, row)?,
+                    false => transition.destination((index, key), row, source),
                 };
                 if destination == Destination::Partition(source) && !was_copied {
                     let family = transition.family_bytes(index, key).filter(|_| !is_decided);
@@ -165,6 +167,27 @@ impl Leader {
         let total = IndexSize { rows: rows + read.rows, bytes: bytes + read.bytes };
         self.shared().moving.read.insert(index, (shadowing, total));
         Ok(stretch)
+    }
+
+    /// Looks here for the parents that a stretch still lacks. Several stretches may be at that at once.
+    pub async fn place_for_copy(
+        &self,
+        stream: CopyStream,
+        mut stretch: Stretch,
+    ) -> kv::Result<Stretch> {
+        let view = self.view_for_copy(stream.shadowing).await?;
+        let transition = self.transition(&view).await?;
+        let place = move || {
+            let mut placer = Placer::new(&view, &transition);
+            let rows = stretch.rows.iter().zip(&mut stretch.destinations);
+            let mut rows = Vec::from_iter(rows.filter(|it| it.1.parent().is_some()));
+            rows.sort_by(|one, other| one.1.parent().cmp(&other.1.parent()));
+            for ((key, row), destination) in rows {
+                *destination = placer.place(stream.index, key, row)?;
+            }
+            Ok(stretch)
+        };
+        self.env.offload(place).await.map_err(disk_error)
     }
 
     /// How much of an index this leader has read for the present round's bulk copy.

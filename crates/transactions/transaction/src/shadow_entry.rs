@@ -99,14 +99,16 @@ impl<'a> Placer<'a> {
         let (transition, here) = (self.transition, self.view.partition);
         let destination = transition.destination((index, key), row, here);
         let Destination::Beside(parent, parent_key) = &destination else { return Ok(destination) };
-        let follows_as_before = transition.floats_as_before(index, here);
+        if transition.to.placement(index).lacks_parent(row) {
+            return Ok(Destination::Partition(transition.place_orphan((index, key), here)));
+        }
         let found = match &self.last {
             Some((last, key, found)) if (*last, key) == ([index, *parent], parent_key) => *found,
             _ => {
                 let get = |index| self.view.get(Space::Committed(index), parent_key, Reach::Disk);
                 let found = match get(parent.shadow())? {
                     Some(entry) => Some(marked_for(&entry).unwrap_or(here)),
-                    None if follows_as_before => Some(here),
+                    None if transition.is_beside_parents(index, here) => Some(here),
                     None if !transition.to.partitions.contains(&here) => None,
                     None => get(*parent)?.map(|_| here),
                 };
@@ -114,9 +116,7 @@ impl<'a> Placer<'a> {
                 found
             }
         };
-        let is_orphan = transition.from.partitions.len() == 1;
-        let orphan = || is_orphan.then(|| transition.place_orphan((index, key), here));
-        Ok(found.or_else(orphan).map_or(destination, Destination::Partition))
+        Ok(found.map_or(destination, Destination::Partition))
     }
 }
 

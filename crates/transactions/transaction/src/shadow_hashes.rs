@@ -18,14 +18,14 @@ use crate::overflow::hash_assembled;
 use crate::read::disk_error;
 use crate::shadow_entry::{Step, marked_for, walk};
 use crate::shadow_notes::{is_noted, is_replaced};
-use crate::{CopyBatch, Leader, Presence, mark};
+use crate::{CopyBatch, IndexKey, Leader, LocalTransaction, Presence, mark};
 
 const PAGE_BYTES_MAX: usize = 256 << 10;
 /// What a key takes in a page, or in the memory of whoever asked, besides its bytes.
 const KEY_OVERHEAD_BYTES: usize = 32;
 
 /// A stretch of an index and its shadow, all from one view.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct HashPage {
     /// See [`HashPage::unpack`].
     pub rows: Vec<(ByteBuf, u64)>,
@@ -76,8 +76,8 @@ impl Leader {
         let view = self.view_of_round(shadowing).await?;
         let (transition, round) = (self.transition(&view).await?, shadowing.open_round);
         let read = move || {
-            let (mut page, cost_bytes) =
-                read_page(&view, &transition, (round, index), &start, limits)?;
+            let teller = Teller { view: &view, transition: &transition, since: round, index };
+            let (mut page, cost_bytes) = read_page(teller, start.clone(), limits)?;
             list_written(&view, (round, index), &start, &mut page)?;
             Ok((page, cost_bytes))
         };
@@ -92,55 +92,108 @@ impl Leader {
     }
 }
 
+impl LocalTransaction {
+    /// A page for each index, of just these keys, which have been caught up with for `round`.
+    pub async fn hash_keys(
+        &mut self,
+        round: u32,
+        keys: Vec<IndexKey>,
+    ) -> kv::Result<Vec<HashPage>> {
+        let view = self.peek()?;
+        let transition = self.leader.transition(&view).await?;
+        let page = move |keys: &[IndexKey]| {
+            let mut page = HashPage::default();
+            for &(index, ref key) in keys {
+                let get = |index| view.get(Space::Committed(index), key, Reach::Disk);
+                let (row, entry) = (get(index)?, get(index.shadow())?);
+                let teller =
+                    Teller { view: &view, transition: &transition, since: round + 1, index };
+                page.rows.extend(
+                    teller.tell(key, row.as_deref(), entry.as_deref())?.map(|it| (key.clone(), it)),
+                );
+                page.written.extend(teller.is_noted(index, key)?.then(|| key.clone()));
+            }
+            Ok(page)
+        };
+        let read = move || {
+            keys.chunk_by(|one, next| one.0 == next.0).map(page).collect::<storage::Result<_>>()
+        };
+        self.leader.env.offload(read).await.map_err(disk_error)
+    }
+}
+
+/// Says how the keys of one index stand. It blocks.
+#[derive(Clone, Copy)]
+struct Teller<'a> {
+    view: &'a View,
+    transition: &'a Transition,
+    /// The first round that may not have been caught up with.
+    since: u32,
+    index: IndexId,
+}
+
+impl Teller<'_> {
+    /// `None` if the key has nothing to do with the move.
+    fn tell(
+        &self,
+        key: &[u8],
+        row: Option<&[u8]>,
+        entry: Option<&[u8]>,
+    ) -> storage::Result<Option<u64>> {
+        let index = self.index;
+        let (presence, holder, row) = match (row, entry, entry.and_then(marked_for)) {
+            (Some(row), None, _) if self.tells_of_staying(key)? => (Presence::Stays, index, row),
+            (_, None, _) => return Ok(None),
+            (Some(row), Some(entry), Some(to)) if entry == mark(Some(row), to) => {
+                (Presence::Leaves, index, row)
+            }
+            (None, Some(entry), None) => (Presence::Arrives, index.shadow(), entry),
+            _ => (Presence::Absent, index, &[][..]),
+        };
+        Ok(Some(hash_assembled(self.view, (holder, key), row)? << 2 | presence as u64))
+    }
+
+    fn tells_of_staying(&self, key: &[u8]) -> storage::Result<bool> {
+        let (Teller { view, transition, index, .. }, here) = (*self, self.view.partition);
+        if transition.is_copied(index) != [false; 2] || !transition.holds(here, index)[1] {
+            return Ok(true);
+        }
+        let Some((parent, key)) = transition.to.placement(index).parent_of_key(key) else {
+            return Ok(transition.to.owner_of_key(index, key).is_some_and(|owner| owner != here));
+        };
+        let entry = view.get(Space::Committed(parent.shadow()), key, Reach::Disk)?;
+        Ok(entry.is_some_and(|it| Shadowing::is_mark(&it)) && !self.is_noted(parent, key)?)
+    }
+
+    fn is_noted(&self, index: IndexId, key: &[u8]) -> storage::Result<bool> {
+        let mut rounds = self.since..=self.view.state.shadowing.map_or(0, |it| it.open_round);
+        rounds.try_fold(false, |any, round| Ok(any || is_noted(self.view, round, index, key)?))
+    }
+}
+
 fn read_page(
-    view: &View,
-    transition: &Transition,
-    (round, index): (u32, IndexId),
-    start: &[u8],
+    teller @ Teller { view, transition, index, .. }: Teller<'_>,
+    start: Vec<u8>,
     (rows_max, cost_bytes_max): (usize, usize),
 ) -> storage::Result<(HashPage, usize)> {
     let (mut page, mut page_bytes, mut cost_bytes) = (HashPage::default(), 0, 0);
-    let (here, placement) = (view.partition, transition.to.placement(index));
-    let tells_all = transition.is_copied(index) != [false; 2] || !transition.holds(here, index)[1];
-    let may_be_anywhere = placement.can_be_parent();
-    let must_leave = |key: &[u8]| match placement.parent_of_key(key) {
-        Some((parent, key)) => {
-            let entry = view.get(Space::Committed(parent.shadow()), key, Reach::Disk)?;
-            Ok(entry.is_some_and(|it| Shadowing::is_mark(&it))
-                && !is_noted(view, round, parent, key)?)
+    let may_be_anywhere = transition.to.placement(index).can_be_parent();
+    let next = walk(view, index, KeyRange { start, end: None }, |key, row, entry| {
+        if page.rows.len() >= rows_max
+            || page_bytes >= PAGE_BYTES_MAX
+            || cost_bytes >= cost_bytes_max
+        {
+            return Ok(Step::Stop);
         }
-        None => {
-            storage::Result::Ok(transition.to.owner_of_key(index, key).is_some_and(|it| it != here))
-        }
-    };
-    let next =
-        walk(view, index, KeyRange { start: start.to_vec(), end: None }, |key, row, entry| {
-            if page.rows.len() >= rows_max
-                || page_bytes >= PAGE_BYTES_MAX
-                || cost_bytes >= cost_bytes_max
-            {
-                return Ok(Step::Stop);
-            }
-            cost_bytes += CopyBatch::cost_bytes(key, row.or(entry).unwrap_or_default());
-            let (presence, holder, row) = match (row, entry, entry.and_then(marked_for)) {
-                (Some(row), None, _) if tells_all || must_leave(key)? => {
-                    (Presence::Stays, index, row)
-                }
-                (_, None, _) if may_be_anywhere => return Ok(Step::Skip(0)),
-                (_, None, _) => {
-                    return Ok(transition.family_bytes(index, key).map_or(Step::Next, Step::Skip));
-                }
-                (Some(row), Some(entry), Some(to)) if entry == mark(Some(row), to) => {
-                    (Presence::Leaves, index, row)
-                }
-                (None, Some(entry), None) => (Presence::Arrives, index.shadow(), entry),
-                _ => (Presence::Absent, index, &[][..]),
-            };
-            let hash = hash_assembled(view, (holder, key), row)?;
-            page.rows.push((key.to_vec().into(), hash << 2 | presence as u64));
-            page_bytes += key.len() + KEY_OVERHEAD_BYTES;
-            Ok(Step::Next)
-        })?;
+        cost_bytes += CopyBatch::cost_bytes(key, row.or(entry).unwrap_or_default());
+        let Some(told) = teller.tell(key, row, entry)? else {
+            let alike = if may_be_anywhere { Some(0) } else { transition.family_bytes(index, key) };
+            return Ok(alike.map_or(Step::Next, Step::Skip));
+        };
+        page.rows.push((key.to_vec().into(), told));
+        page_bytes += key.len() + KEY_OVERHEAD_BYTES;
+        Ok(Step::Next)
+    })?;
     Ok((HashPage { next: next.map(ByteBuf::from), ..page }, cost_bytes))
 }
 

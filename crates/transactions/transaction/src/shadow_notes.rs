@@ -199,8 +199,7 @@ fn is_settled(
         return Ok(false);
     }
     for under in transition.to.under(index) {
-        let are_here =
-            transition.from.partitions.len() == 1 || transition.floats_as_before(under, here);
+        let are_here = transition.is_beside_parents(under, here);
         let (shadow, range) = (Space::Committed(under.shadow()), KeyRange::prefixed(key));
         if came_or_went(view, round, noted)?
             && !(are_here

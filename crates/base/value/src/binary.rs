@@ -25,6 +25,21 @@ pub fn parse(mut bytes: &[u8], ty: Type) -> Result<Value> {
     if bytes.is_empty() { Ok(value) } else { Err(invalid("incorrect binary data format")) }
 }
 
+/// The fields of a row, which must be of these types.
+pub fn parse_fields(mut bytes: &[u8], types: &[Type]) -> Result<Vec<Value>> {
+    let mismatch =
+        |what| Error::new(SqlState::DATATYPE_MISMATCH, format!("wrong {what} in a binary row"));
+    if take_i32(&mut bytes)? as usize != types.len() {
+        return Err(mismatch("number of columns"));
+    }
+    let field = |&ty: &Type| match take_i32(&mut bytes)? as u32 == ty.oid() {
+        true => take_framed(&mut bytes, |field| parse(field, ty)),
+        false => Err(mismatch("data type")),
+    };
+    let fields = types.iter().map(field).collect::<Result<_>>()?;
+    if bytes.is_empty() { Ok(fields) } else { Err(invalid("incorrect binary data format")) }
+}
+
 /// Appends the value, without the length that frames it. NULL appends nothing.
 pub fn write(value: &Value, ty: Type, out: &mut Vec<u8>) {
     checkpoint();
@@ -138,7 +153,8 @@ fn take_value(bytes: &mut &[u8], ty: Type) -> Result<Value> {
         Type::Float8 => f64::from_be_bytes(take(bytes)?).into(),
         Type::Numeric => take_numeric(bytes)?.into(),
         Type::Char => char_value(u8::from_be_bytes(take(bytes)?)),
-        Type::Bytea => std::mem::take(bytes).into(),
+        // Whoever has the catalog reads a row from its bytes, with `parse_fields`.
+        Type::Bytea | Type::Row(_) => std::mem::take(bytes).into(),
         Type::Inet | Type::Cidr => Network::from_wire(std::mem::take(bytes), ty)
             .ok_or_else(|| invalid(format!("invalid external \"{ty}\" value")))?,
         Type::Uuid => Value::Uuid(take(bytes)?),

@@ -11,6 +11,9 @@ use crate::{Date, Error, Numeric, Result, SqlState, Time, Timestamp, Type, Value
 /// In place of a numeric's scale: the wire format follows, rather than a coefficient.
 const WIDE_NUMERIC: u8 = u8::MAX;
 
+/// In place of a field's type: its name comes first. So a row is read without the catalog.
+const FIELD_NAME: [u8; 4] = [0; 4];
+
 /// NULL is the row's to record, and appends nothing.
 pub fn encode(value: &Value, out: &mut Vec<u8>) {
     match value {
@@ -50,9 +53,12 @@ pub fn encode(value: &Value, out: &mut Vec<u8>) {
                 write_framed(item, out, |out| encode(item, out));
             }
         }
-        Value::Record(fields, _) => {
-            for (ty, field) in fields.iter() {
-                out.extend(ty.oid().to_be_bytes());
+        Value::Record(fields, names) => {
+            for (at, (ty, field)) in fields.iter().enumerate() {
+                if let Some(name) = names.as_ref().and_then(|names| names.get(at)) {
+                    out.extend(FIELD_NAME.iter().chain(name.as_bytes()).chain(&[0]));
+                }
+                out.extend(u32::from(*ty).to_be_bytes());
                 write_framed(field, out, |out| encode(field, out));
             }
         }
@@ -105,13 +111,18 @@ fn read(mut bytes: &[u8], ty: Type) -> Option<Value> {
             }
             Value::array_from(i32::from_be_bytes(lower_bound), element, items)
         }
-        Type::Record => {
-            let mut fields = Vec::new();
+        Type::Record | Type::Row(_) => {
+            let (mut fields, mut names) = (Vec::new(), Vec::new());
             while !bytes.is_empty() {
-                let ty = Type::from_oid(u32::from_be_bytes(take(&mut bytes).ok()?))?;
+                if let Some(rest) = bytes.strip_prefix(&FIELD_NAME) {
+                    let name = std::ffi::CStr::from_bytes_until_nul(rest).ok()?.to_str().ok()?;
+                    bytes = &rest[name.len() + 1..];
+                    names.push(name.into());
+                }
+                let ty = Type::try_from(u32::from_be_bytes(take(&mut bytes).ok()?)).ok()?;
                 fields.push((ty, take_framed(&mut bytes, |field| decode(field, ty)).ok()?));
             }
-            Value::Record(fields.into(), None)
+            Value::Record(fields.into(), (!names.is_empty()).then(|| names.into()))
         }
     })
 }

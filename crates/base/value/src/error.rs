@@ -184,10 +184,14 @@ pub struct Notice {
     pub report: Report,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Severity {
     Notice,
     Warning,
+    // Only RAISE gives these, and so only from format 6 on.
+    Info,
+    Log,
+    Debug,
 }
 
 impl Severity {
@@ -195,6 +199,9 @@ impl Severity {
         match self {
             Severity::Notice => "NOTICE",
             Severity::Warning => "WARNING",
+            Severity::Info => "INFO",
+            Severity::Log => "LOG",
+            Severity::Debug => "DEBUG",
         }
     }
 }

@@ -71,7 +71,7 @@ pub fn skip(bytes: &mut &[u8], ty: Type, order: Order) -> Result<()> {
 pub fn is_lossless(ty: Type) -> bool {
     use Type::*;
     let ty = ty.element().unwrap_or(ty);
-    !matches!(ty, Float4 | Float8 | Numeric | Bpchar | Interval | Jsonb | Record | Enum(_))
+    !matches!(ty, Float4 | Float8 | Numeric | Bpchar | Interval | Jsonb | Record | Row(_) | Enum(_))
 }
 
 fn inverted_if(invert: bool, out: &mut Vec<u8>, body: impl FnOnce(&mut Vec<u8>)) {
@@ -254,7 +254,7 @@ impl<'b> Reader<'_, 'b> {
                 }
                 Value::array_from(self.int()?.try_into().ok()?, element, items)
             }
-            Type::Record => return None,
+            Type::Record | Type::Row(_) => return None,
         })
     }
 

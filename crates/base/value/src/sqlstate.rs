@@ -8,6 +8,19 @@ use serde::{Deserialize, Serialize};
 pub struct SqlState([u8; 5]);
 
 impl SqlState {
+    /// Any five digits and capital letters.
+    pub fn parse(code: &str) -> Option<SqlState> {
+        let code: [u8; 5] = code.as_bytes().try_into().ok()?;
+        code.iter()
+            .all(|it| it.is_ascii_digit() || it.is_ascii_uppercase())
+            .then_some(SqlState(code))
+    }
+
+    /// The first two characters.
+    pub fn class(&self) -> &str {
+        self.as_str().get(..2).unwrap_or("XX")
+    }
+
     pub fn as_str(&self) -> &str {
         str::from_utf8(&self.0).unwrap_or("XX000")
     }
@@ -50,11 +63,14 @@ states! {
     FEATURE_NOT_SUPPORTED = b"0A000",
     INVALID_TRANSACTION_INITIATION = b"0B000",
     INVALID_GRANT_OPERATION = b"0LP01",
+    STACKED_DIAGNOSTICS_ACCESSED_WITHOUT_ACTIVE_HANDLER = b"0Z002",
+    CASE_NOT_FOUND = b"20000",
     CARDINALITY_VIOLATION = b"21000",
     DATA_EXCEPTION = b"22000",
     STRING_DATA_RIGHT_TRUNCATION = b"22001",
     NUMERIC_VALUE_OUT_OF_RANGE = b"22003",
     NULL_VALUE_NOT_ALLOWED = b"22004",
+    ERROR_IN_ASSIGNMENT = b"22005",
     INVALID_DATETIME_FORMAT = b"22007",
     DATETIME_FIELD_OVERFLOW = b"22008",
     INVALID_TIME_ZONE_DISPLACEMENT_VALUE = b"22009",
@@ -110,6 +126,7 @@ states! {
     INVALID_PASSWORD = b"28P01",
     DEPENDENT_OBJECTS_STILL_EXIST = b"2BP01",
     INVALID_TRANSACTION_TERMINATION = b"2D000",
+    FUNCTION_EXECUTED_NO_RETURN_STATEMENT = b"2F005",
     INVALID_CURSOR_NAME = b"34000",
     SAVEPOINT_EXCEPTION = b"3B000",
     INVALID_SAVEPOINT_SPECIFICATION = b"3B001",
@@ -188,6 +205,9 @@ states! {
     SYSTEM_ERROR = b"58000",
     IO_ERROR = b"58030",
     RAISE_EXCEPTION = b"P0001",
+    NO_DATA_FOUND = b"P0002",
+    TOO_MANY_ROWS = b"P0003",
+    ASSERT_FAILURE = b"P0004",
     ALREADY_COMMITTED = b"RK001",
     INTERNAL_ERROR = b"XX000",
     DATA_CORRUPTED = b"XX001",

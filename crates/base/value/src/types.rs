@@ -1,7 +1,9 @@
 //! The table of types. A new type is a line here, and an arm in each format that it differs in.
 //!
 //! A type is serialized as its OID, so the order of the table is free to change. A tenant's enum is
-//! known here by its OID alone, which is even; the next one is that of its arrays.
+//! known here by its OID alone, which is even; the next one is that of its arrays. The rows of a
+//! relation have the relation's OID, which does not tell them from an enum, so they are serialized
+//! with [`ROW_BIT`].
 
 use std::fmt;
 
@@ -13,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub enum Category {
     Array = b'A',
     Boolean = b'B',
+    Composite = b'C',
     DateTime = b'D',
     Enum = b'E',
     Network = b'I',
@@ -54,6 +57,18 @@ const ENUM: Entry = Entry {
     sql_name: "anyenum",
 };
 
+/// Set in the serialized form of a row type.
+const ROW_BIT: u32 = 1 << 31;
+const ROW: Entry = Entry {
+    oid: 2249,
+    array_oid: 2287,
+    length: -1,
+    category: Category::Composite,
+    name: "record",
+    array_name: "_record",
+    sql_name: "record",
+};
+
 macro_rules! types {
     ($($ty:ident $oid:literal $array_oid:literal, $length:literal $category:ident
        $name:literal $sql_name:literal;)*) => {
@@ -62,6 +77,8 @@ macro_rules! types {
         pub enum Type {
             $($ty,)*
             Enum(u32),
+            /// The rows of a table or a view, or a composite type, by the OID of that relation.
+            Row(u32),
             Array(Element),
         }
 
@@ -70,6 +87,8 @@ macro_rules! types {
         pub enum Element {
             $($ty,)*
             Enum(u32),
+            /// The rows of a table or a view, or a composite type, by the OID of that relation.
+            Row(u32),
         }
 
         /// The places in `ENTRIES`.
@@ -82,6 +101,7 @@ macro_rules! types {
                 match self {
                     $(Element::$ty => Type::$ty,)*
                     Element::Enum(oid) => Type::Enum(oid),
+                    Element::Row(oid) => Type::Row(oid),
                 }
             }
 
@@ -89,6 +109,7 @@ macro_rules! types {
                 match self {
                     $(Element::$ty => &ENTRIES[Place::$ty as usize],)*
                     Element::Enum(_) => &ENUM,
+                    Element::Row(_) => &ROW,
                 }
             }
         }
@@ -100,6 +121,7 @@ macro_rules! types {
                 match self {
                     $(Type::$ty => Element::$ty,)*
                     Type::Enum(oid) => Element::Enum(oid),
+                    Type::Row(oid) => Element::Row(oid),
                     Type::Array(element) => element,
                 }
             }
@@ -190,8 +212,10 @@ const ALIASES: &[(&str, Type)] = &[
 ];
 
 impl Type {
-    /// An enum is displayed as its OID within this schema, a name that no renaming changes.
+    /// An enum or a row type is displayed as its OID within this schema, a name that no renaming changes.
     pub const ENUM_SCHEMA: &str = "pg_enum";
+    /// Set in the OID of an array of rows. Every OID that is drawn is less.
+    pub const ROW_ARRAY_BIT: u32 = 1 << 30;
 
     const fn entry(self) -> &'static Entry {
         self.base().entry()
@@ -220,11 +244,28 @@ impl Type {
     }
 
     pub const fn oid(self) -> u32 {
-        match self.enumeration() {
-            Some(oid) => oid + self.is_array() as u32,
-            None if self.is_array() => self.entry().array_oid,
-            None => self.entry().oid,
+        match (self.base(), self.is_array()) {
+            (Element::Enum(oid), is_array) => oid + is_array as u32,
+            (Element::Row(oid), true) => oid | Type::ROW_ARRAY_BIT,
+            (Element::Row(oid), false) => oid,
+            (_, true) => self.entry().array_oid,
+            (_, false) => self.entry().oid,
         }
+    }
+
+    /// The relation whose rows it is, or is an array of.
+    pub const fn relation(self) -> Option<u32> {
+        if let Element::Row(oid) = self.base() { Some(oid) } else { None }
+    }
+
+    /// The entry of the tenant's catalog that defines it: an enum or a relation.
+    pub const fn definition(self) -> Option<u32> {
+        if let Element::Enum(oid) | Element::Row(oid) = self.base() { Some(oid) } else { None }
+    }
+
+    /// Whether its values have fields.
+    pub const fn is_row(self) -> bool {
+        matches!(self, Type::Record | Type::Row(_))
     }
 
     /// The enum that it is, or is an array of.
@@ -299,7 +340,7 @@ impl Type {
 
 impl fmt::Display for Type {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.enumeration() {
+        match self.definition() {
             Some(oid) => write!(f, "{}.\"{oid}\"", Type::ENUM_SCHEMA)?,
             None => f.write_str(self.entry().sql_name)?,
         }
@@ -309,7 +350,7 @@ impl fmt::Display for Type {
 
 impl From<Type> for u32 {
     fn from(ty: Type) -> u32 {
-        ty.oid()
+        ty.relation().map_or(ty.oid(), |oid| ROW_BIT | oid << 1 | u32::from(ty.is_array()))
     }
 }
 
@@ -317,6 +358,10 @@ impl TryFrom<u32> for Type {
     type Error = crate::Error;
 
     fn try_from(oid: u32) -> crate::Result<Type> {
+        if oid & ROW_BIT != 0 {
+            let row = Element::Row((oid & !ROW_BIT) >> 1);
+            return Ok(if oid & 1 == 0 { row.ty() } else { Type::Array(row) });
+        }
         Type::from_oid(oid).ok_or_else(|| crate::Error::unsupported(format!("type OID {oid}")))
     }
 }

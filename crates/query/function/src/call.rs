@@ -126,7 +126,7 @@ impl Call {
 
 impl From<Choice<'static, Function>> for Call {
     fn from(choice: Choice<'static, Function>) -> Call {
-        let Choice { overload: function, arguments, result, positions } = choice;
+        let Choice { overload: function, arguments, result, positions, .. } = choice;
         let signature = &function.signature;
         let in_order =
             signature.variadic || positions.iter().copied().eq(0..signature.parameters.len());

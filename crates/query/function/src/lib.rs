@@ -18,6 +18,7 @@ mod argument;
 mod call;
 mod context;
 mod effort;
+pub mod extension;
 mod library;
 mod limit;
 mod overload;
@@ -29,8 +30,9 @@ pub use call::{Call, Rows, resolve_function, resolve_named, resolve_operator};
 pub use context::Context;
 pub use effort::Effort;
 pub use library::{is_ordered_set, quote_identifier};
-pub use overload::{Choice, choose};
+pub use overload::{Choice, choose, choose_named, instantiate};
 pub use registry::{
-    Comparison, Kind, Volatility, is_aggregate, is_set_returning, signatures, variadic_parameters,
+    Comparison, Kind, Volatility, is_aggregate, is_set_returning, signatures, signatures_named,
+    variadic_parameters,
 };
-pub use signature::Signature;
+pub use signature::{Pattern, Signature};

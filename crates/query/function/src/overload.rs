@@ -16,7 +16,9 @@ pub struct Choice<'a, T> {
     pub arguments: Vec<Type>,
     pub result: Type,
     /// The parameter that each argument is given for.
-    pub(crate) positions: Vec<usize>,
+    pub positions: Vec<usize>,
+    /// What `anyelement` stands for.
+    pub element: Type,
 }
 
 /// How a call was written.
@@ -40,6 +42,16 @@ pub fn choose<'a, T: AsRef<Signature>>(
     given: &[Type],
 ) -> Result<Choice<'a, T>> {
     choose_written(name, Notation::Function(&[]), overloads, given)
+}
+
+/// The same, where the last arguments have these `names`.
+pub fn choose_named<'a, T: AsRef<Signature>>(
+    name: &str,
+    overloads: impl IntoIterator<Item = &'a T>,
+    given: &[Type],
+    names: &[&str],
+) -> Result<Choice<'a, T>> {
+    choose_written(name, Notation::Function(names), overloads, given)
 }
 
 pub(crate) fn choose_written<'a, T: AsRef<Signature>>(
@@ -81,7 +93,7 @@ pub(crate) fn choose_written<'a, T: AsRef<Signature>>(
     let arguments = patterns.iter().zip(given).map(|(&p, &given)| instantiate(p, given, element));
     let arguments = arguments.collect::<Result<_>>()?;
     let result = instantiate(overload.as_ref().result, Type::Unknown, element)?;
-    Ok(Choice { overload, arguments, result, positions })
+    Ok(Choice { overload, arguments, result, positions, element })
 }
 
 pub(crate) fn accepts(patterns: &[Pattern], given: &[Type]) -> bool {
@@ -119,7 +131,8 @@ fn element_type(patterns: &[Pattern], given: &[Type]) -> Option<Type> {
     elements.iter().all(|&ty| ty == first).then_some(first)
 }
 
-fn instantiate(pattern: Pattern, given: Type, element: Type) -> Result<Type> {
+/// The type that `pattern` stands for, where it is `given` one or unknown.
+pub fn instantiate(pattern: Pattern, given: Type, element: Type) -> Result<Type> {
     match pattern {
         Pattern::Exactly(ty) => Ok(ty),
         Pattern::Any => Ok(if given == Type::Unknown { Type::Text } else { given }),

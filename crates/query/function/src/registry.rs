@@ -15,7 +15,7 @@ static REGISTRY: Lazy<Registry> = Lazy::new(|| {
     registry
 });
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Volatility {
     /// Depends on its arguments alone, so it may be folded into a plan or stand in an index.
     Immutable,
@@ -160,4 +160,8 @@ pub fn signatures() -> impl Iterator<Item = &'static Signature> {
     let mut names: Vec<_> = REGISTRY.0.keys().collect();
     names.sort();
     names.into_iter().flat_map(|name| overloads(name)).map(AsRef::as_ref)
+}
+
+pub fn signatures_named(name: &str) -> impl Iterator<Item = &'static Signature> + use<> {
+    overloads(name).iter().map(AsRef::as_ref)
 }

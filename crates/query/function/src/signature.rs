@@ -21,14 +21,14 @@ pub struct Signature {
 
 #[derive(Debug)]
 pub(crate) struct Parameter {
-    pub name: Option<&'static str>,
+    pub name: Option<Box<str>>,
     pub pattern: Pattern,
     pub default: Option<Value>,
 }
 
 /// A type, or one of PostgreSQL's pseudo-types that stand for many.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Pattern {
+pub enum Pattern {
     Exactly(Type),
     /// Any type, whatever the other arguments are.
     Any,
@@ -64,6 +64,35 @@ impl Signature {
         Signature { name, parameters, variadic, result, columns }
     }
 
+    /// That of a tenant's own function. Each parameter comes with its name, and whether it has a default.
+    pub fn declared<'a>(
+        parameters: impl Iterator<Item = (&'a str, Pattern, bool)>,
+        variadic: bool,
+        result: Pattern,
+    ) -> Signature {
+        let parameters = parameters.map(|(name, pattern, has_default)| Parameter {
+            name: Some(name.into()),
+            pattern,
+            default: has_default.then_some(Value::Null),
+        });
+        Signature {
+            name: "",
+            parameters: parameters.collect(),
+            variadic,
+            result,
+            columns: Vec::new(),
+        }
+    }
+
+    pub fn takes_the_same(&self, other: &Signature) -> bool {
+        self.variadic == other.variadic
+            && self
+                .parameters
+                .iter()
+                .map(|it| it.pattern)
+                .eq(other.parameters.iter().map(|it| it.pattern))
+    }
+
     /// The type of each parameter, or `None` for a polymorphic one.
     pub fn parameter_types(&self) -> impl Iterator<Item = Option<Type>> {
         self.parameters.iter().map(|parameter| match parameter.pattern {
@@ -87,7 +116,7 @@ impl Signature {
         let last = self.parameters.len().saturating_sub(1);
         let mut positions: Vec<_> = (0..unnamed).map(|index| index.min(last)).collect();
         for &name in names {
-            let position = self.parameters.iter().position(|p| p.name == Some(name));
+            let position = self.parameters.iter().position(|p| p.name.as_deref() == Some(name));
             positions.push(position.filter(|position| !positions.contains(position))?);
         }
         let mut parameters = self.parameters.iter().enumerate();
@@ -119,7 +148,7 @@ impl Parameter {
             }
             _ => panic!("{item} is polymorphic, so it cannot have a default"),
         });
-        Parameter { name, pattern, default }
+        Parameter { name: name.map(Box::from), pattern, default }
     }
 }
 

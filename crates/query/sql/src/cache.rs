@@ -7,16 +7,18 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use rookery_kv::{IndexId, SchemaVersion};
-use rookery_value::{Result, Type};
+use rookery_syntax::plpgsql::Program;
+use rookery_value::Result;
 use rustc_hash::FxHashMap;
 
 use crate::Prepared;
-use crate::catalog::{Catalog, Oid};
+use crate::catalog::{Catalog, Oid, Routine};
 use crate::statistics::Statistics;
 use crate::write::TableWriter;
 
 const SAMPLED_TABLES_MAX: usize = 512;
 const WRITERS_MAX: usize = 1024;
+const PROGRAMS_MAX: usize = 256;
 const PLANS_MAX: usize = 1024;
 /// A plan's size goes with the length of its text.
 const PLAN_TEXT_BYTES_MAX: usize = 512 << 10;
@@ -36,7 +38,11 @@ pub(crate) struct Generation {
     pub catalog: Arc<Catalog>,
     plans: RwLock<Plans>,
     writers: RwLock<FxHashMap<Oid, Arc<TableWriter>>>,
+    programs: RwLock<FxHashMap<Oid, Compiled>>,
 }
+
+/// A statement that is running may still call a function that has since been replaced.
+type Compiled = (Arc<Routine>, Arc<Program>);
 
 #[derive(Default)]
 struct Plans {
@@ -93,18 +99,13 @@ impl Cache {
 
 impl Generation {
     pub fn new(version: SchemaVersion, catalog: Catalog) -> Arc<Generation> {
-        let (plans, writers) = Default::default();
-        Arc::new(Generation { version, catalog: Arc::new(catalog), plans, writers })
+        let (plans, writers, programs) = Default::default();
+        Arc::new(Generation { version, catalog: Arc::new(catalog), plans, writers, programs })
     }
 
-    pub fn plan(
-        &self,
-        text: &str,
-        declared: &[Option<Type>],
-        search_path: &[String],
-    ) -> Option<Arc<Prepared>> {
+    pub fn plan(&self, text: &str, suits: impl Fn(&Prepared) -> bool) -> Option<Arc<Prepared>> {
         let plans = self.plans.read();
-        plans.by_text.get(text)?.iter().find(|plan| plan.answers(declared, search_path)).cloned()
+        plans.by_text.get(text)?.iter().find(|plan| suits(plan)).cloned()
     }
 
     /// A full cache starts afresh: plans are cheap to remake, and a hit then has nothing to record.
@@ -122,6 +123,21 @@ impl Generation {
     /// It is kept within its statement's first plan, and goes with that.
     pub fn count_variant(&self, plan: &Prepared) {
         self.plans.write().make_room(plan.text());
+    }
+
+    pub fn program(&self, routine: &Arc<Routine>) -> Result<Arc<Program>> {
+        let is_current = |it: &&Compiled| Arc::ptr_eq(&it.0, routine);
+        if let Some((_, program)) = self.programs.read().get(&routine.oid).filter(is_current) {
+            return Ok(program.clone());
+        }
+        let program = Arc::new(crate::routine::compile(routine)?);
+        let mut programs = self.programs.write();
+        if rookery_budget::is_memory_tight() || programs.len() == PROGRAMS_MAX {
+            programs.clear();
+        } else {
+            programs.insert(routine.oid, (routine.clone(), program.clone()));
+        }
+        Ok(program)
     }
 
     pub fn writer(&self, table: Oid) -> Result<Arc<TableWriter>> {

@@ -26,6 +26,7 @@ use crate::catalog::{
 };
 use crate::error::KvResult;
 use crate::execute::{Searches, Snapshots};
+use crate::routine::Nesting;
 use crate::system::Names;
 use crate::write::DeferredChecks;
 use crate::{AdvisoryLock, Cache, Session};
@@ -58,6 +59,11 @@ pub struct TransactionState {
     pub(crate) snapshots: Snapshots,
     /// Whether any statement has set out to write rows.
     pub(crate) has_written: bool,
+    /// How many have, nested ones too.
+    pub(crate) writing_statements: u64,
+    pub(crate) nesting: Nesting,
+    /// What the outermost function that is running has done so far.
+    pub(crate) routine_work: u64,
     /// Each with how many it had taken before.
     pub(crate) advisory: BTreeMap<AdvisoryLock, usize>,
     /// Set when it asks for an advisory lock, for the caller to take and then confirm the leader.
@@ -122,6 +128,7 @@ pub struct Savepoint {
     private: Option<Private>,
     duties: Arc<DeferredChecks>,
     advisory_locks: usize,
+    nesting: Nesting,
 }
 
 impl Savepoint {
@@ -155,6 +162,7 @@ impl Context<'_> {
             private: private.clone(),
             duties: duties.clone(),
             advisory_locks: self.state.advisory.len(),
+            nesting: self.state.nesting.clone(),
         };
         (0..count).map(savepoint).collect()
     }
@@ -167,6 +175,7 @@ impl Context<'_> {
         }
         self.state.private.clone_from(&savepoint.private);
         self.state.duties.clone_from(&savepoint.duties);
+        self.state.nesting.clone_from(&savepoint.nesting);
         // Any that are left are those of a statement that was cancelled.
         self.state.lookups.take();
     }
@@ -231,7 +240,9 @@ impl Context<'_> {
     /// entries that the statement has locked are the same in every later catalog.
     pub(crate) async fn refresh(&mut self) -> Result<()> {
         let version = self.kv.schema_version().sql()?;
-        if self.state.committed.is_some() && self.generation().version == version {
+        if self.state.committed.is_some() && self.generation().version == version
+            || self.state.nesting.never_waits
+        {
             return Ok(());
         }
         let committed = match self.cache.get(version) {
@@ -265,6 +276,9 @@ impl Context<'_> {
 
     /// C1 for `entries`, and C4 for `reads`.
     pub(crate) async fn rely_on_both(&mut self, entries: &[Oid], reads: &Reads) -> Result<()> {
+        if self.state.nesting.never_waits {
+            return Ok(());
+        }
         for &oid in entries {
             self.lock_entry(oid).await?;
         }
@@ -335,7 +349,9 @@ impl Context<'_> {
     #[inline]
     pub(crate) async fn take_turns(&mut self, steps: usize) {
         let effort = self.session.effort();
-        if effort.spend(steps).is_err() || effort.is_turn_over() {
+        if (effort.spend(steps).is_err() || effort.is_turn_over())
+            && !self.state.nesting.never_waits
+        {
             *effort = Effort::default();
             self.kv.yield_now().await;
         }

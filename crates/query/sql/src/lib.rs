@@ -24,6 +24,7 @@ mod expr;
 mod outcome;
 mod plan;
 mod prepared;
+mod routine;
 mod scheme;
 mod sequence;
 mod session;

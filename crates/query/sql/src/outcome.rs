@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rookery_value::{Result, Value};
 
-use crate::execute::{Cursor, Frame};
+use crate::execute::{Cursor, Footprint, Frame};
 use crate::plan::Query;
 use crate::{Context, CopyIn, CopyOut, OutputColumn, Prepared};
 
@@ -81,8 +81,17 @@ impl Portal {
     pub fn make_cursor(&mut self, prepared: &Prepared, context: &mut Context<'_>) {
         let Rows::Running { query, cursor, frame } = &mut self.rows else { return };
         frame.catalog = Some(Box::new(context.keep_catalog()));
-        if prepared.minds_reading_ahead() {
-            frame.snapshot = Some(context.state.snapshots.take(prepared.indexes()));
+        // A fetch from an earlier cursor may call a function that writes.
+        let may_be_overtaken =
+            context.state.snapshots.any_is_open() && context.catalog().routines().next().is_some();
+        if prepared.minds_reading_ahead() || prepared.is_lazy() && may_be_overtaken {
+            let indexes = prepared.indexes().collect();
+            let footprint = Footprint {
+                indexes,
+                has_all_indexes: prepared.calls_routines(),
+                ..Footprint::default()
+            };
+            frame.snapshot.get_or_insert_with(|| context.state.snapshots.take(&footprint));
             if prepared.locks_rows() {
                 (*cursor, frame.rows_to_fetch) = (query.plan.open_for_fetches(), Some(1));
             }
@@ -130,7 +139,7 @@ impl Portal {
         frame.snapshot.as_ref().map_or(Ok(()), |snapshot| snapshot.check())?;
         let found = cursor.next(context, frame).await?;
         // The query's WITH may have written. A cursor's has not, and what is due may be a COPY's.
-        if frame.snapshot.is_none() {
+        if frame.has_writes {
             context.settle().await?;
         }
         if !found {
@@ -149,7 +158,7 @@ impl Portal {
             Rows::Running { query, cursor, frame } if query.postpones() => {
                 frame.snapshot.as_ref().map_or(Ok(()), |snapshot| snapshot.check())?;
                 let found = cursor.next(context, frame).await?;
-                if frame.snapshot.is_none() {
+                if frame.has_writes {
                     context.settle().await?;
                 }
                 if found { query.partial_row(context, frame).await.map(Some) } else { Ok(None) }
@@ -172,7 +181,7 @@ impl Portal {
     pub fn tag(&self, rows_sent: u64) -> Tag {
         Tag {
             command: self.command,
-            rows: (!matches!(self.command, "EXPLAIN" | "UPDATE 0")).then_some(rows_sent),
+            rows: (!matches!(self.command, "EXPLAIN" | "UPDATE 0" | "CALL")).then_some(rows_sent),
         }
     }
 }

@@ -11,16 +11,17 @@ use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
-use crate::bind::{Binder, Bound};
-use crate::catalog::{Catalog, Entry, Lookups, Oid, Reads, Table};
+use crate::bind::{Binder, Bound, Variables};
+use crate::catalog::{Catalog, Entry, Lookups, Oid, Reads, Routine, Table};
 use crate::error::KvResult;
 use crate::execute::Frame;
 use crate::explain::Explain;
-use crate::plan::{Doubts, Evidence, Feedback, Output, Query};
-use crate::system::{Names, is_named};
+use crate::expr::Expr;
+use crate::plan::{Doubts, Evidence, Feedback, Output, Query, Step};
+use crate::system::{Field, Names, is_named};
 use crate::variants::Variants;
 use crate::write::{self, Write};
-use crate::{Context, Outcome, Portal, Tag, copy, ddl, tree};
+use crate::{Context, Outcome, Portal, Tag, copy, ddl, routine, tree};
 
 /// A plan is remade once one of its tables has grown or shrunk by this factor,
 const DRIFT_FACTOR: i64 = 4;
@@ -36,6 +37,8 @@ pub struct Prepared {
     outline: Option<u64>,
     basis: Option<u64>,
     declared: Vec<Option<Type>>,
+    /// Only a statement within a function has them.
+    variables: Option<Arc<Variables>>,
     search_path: Arc<[String]>,
     catalog: Arc<Catalog>,
     /// The rows that each table had when it was planned.
@@ -56,6 +59,8 @@ enum Action {
     Write(Write),
     /// `UPDATE pg_settings`, as the query that calls `set_config`.
     Configure(Arc<Query>),
+    /// Of a procedure.
+    Call(Expr),
     CopyIn(Arc<copy::Load>),
     CopyOut(copy::Dump),
     Explain(Box<Explain>),
@@ -71,6 +76,48 @@ pub struct OutputColumn {
     /// The oid and attribute number of the table column that it shows, or zeros.
     pub table: u32,
     pub attribute: i16,
+}
+
+impl Action {
+    fn bind(binder: &mut Binder<'_>, statement: &Statement, is_nested: bool) -> Result<Action> {
+        Ok(match tree::given(statement.tree.as_ref())? {
+            NodeEnum::SelectStmt(select) if ddl::destination(select).is_none() => {
+                Action::Query(Arc::new(binder.query(select, &[])?))
+            }
+            NodeEnum::UpdateStmt(update)
+                if let Some(query) = binder.update_of_settings(update)? =>
+            {
+                Action::Configure(Arc::new(query))
+            }
+            tree @ (NodeEnum::InsertStmt(_)
+            | NodeEnum::UpdateStmt(_)
+            | NodeEnum::DeleteStmt(_)
+            | NodeEnum::MergeStmt(_)) => Action::Write(write::bind(binder, tree)?),
+            NodeEnum::CallStmt(call) => Action::Call(binder.procedure_call(call)?),
+            NodeEnum::VariableShowStmt(show) => {
+                let text = format!(
+                    "SELECT pg_catalog.current_setting({})",
+                    ddl::formula::quoted(&show.name)
+                );
+                let query =
+                    binder.query(ddl::formula::select_in(&*rookery_syntax::parse(&text)?)?, &[])?;
+                Action::Query(Arc::new(query))
+            }
+            NodeEnum::CopyStmt(copy) if copy.is_from => {
+                Action::CopyIn(Arc::new(copy::Load::bind(binder, copy)?))
+            }
+            NodeEnum::CopyStmt(copy) => Action::CopyOut(copy::Dump::bind(binder, copy)?),
+            NodeEnum::ExplainStmt(explain) => {
+                Action::Explain(Box::new(Explain::bind(binder, explain)?))
+            }
+            tree => {
+                if statement.parameter_count > 0 && !is_nested {
+                    ddl::type_parameters(binder, tree)?;
+                }
+                Action::Utility
+            }
+        })
+    }
 }
 
 impl Prepared {
@@ -163,8 +210,30 @@ impl Prepared {
         &self.statement.text
     }
 
-    pub(crate) fn answers(&self, declared: &[Option<Type>], search_path: &[String]) -> bool {
-        self.declared == declared && *self.search_path == *search_path
+    pub(crate) fn statement(&self) -> &Statement {
+        &self.statement
+    }
+
+    pub(crate) fn calls_routines(&self) -> bool {
+        self.bound.relations.iter().any(|&oid| self.catalog.routine(oid).is_some())
+    }
+
+    /// The one that it calls, if it is a CALL.
+    pub(crate) fn procedure(&self) -> Option<&Arc<Routine>> {
+        let Action::Call(call) = &self.action else { return None };
+        Some(&call.as_invocation()?.routine)
+    }
+
+    /// If it only selects one value, which is computed from its parameters without waiting.
+    pub(crate) fn as_expression(&self) -> Option<&Expr> {
+        let Action::Query(query) = &self.action else { return None };
+        let is_bare = matches!(&query.plan.step, Step::Values(values) if values.rows.len() == 1)
+            && self.bound.shape.slots == 0
+            && self.bound.literals.is_empty();
+        match &query.outputs[..] {
+            [only] if is_bare && only.expr.is_pure() => Some(&only.expr),
+            _ => None,
+        }
     }
 
     /// What a read-only transaction calls it, if it writes or locks rows.
@@ -175,7 +244,7 @@ impl Prepared {
             Action::CopyOut(dump) => dump.write().map(Write::command),
             Action::Explain(explain) if !explain.analyze => return None,
             Action::Explain(explain) => explain.write().map(Write::command),
-            Action::Query(_) | Action::Configure(_) | Action::Utility => None,
+            Action::Query(_) | Action::Configure(_) | Action::Call(_) | Action::Utility => None,
         };
         own.or(self.bound.writes.then_some("SELECT FOR UPDATE"))
     }
@@ -199,8 +268,35 @@ impl Context<'_> {
         declared: &[Option<Type>],
     ) -> Result<Option<Arc<Prepared>>> {
         self.refresh().await?;
-        let cached = self.generation().plan(text, declared, self.session.search_path());
-        Ok(cached.filter(|prepared| !prepared.has_drifted(self.kv)))
+        Ok(self.cached(text, |plan| plan.declared == declared && plan.variables.is_none()))
+    }
+
+    fn cached(&self, text: &str, suits: impl Fn(&Prepared) -> bool) -> Option<Arc<Prepared>> {
+        let path = self.session.search_path();
+        let cached = self.generation().plan(text, |plan| suits(plan) && plan.search_path == *path);
+        cached.filter(|prepared| prepared.sizes.is_empty() || !prepared.has_drifted(self.kv))
+    }
+
+    /// [`Context::recall`], for a statement within a function.
+    pub(crate) fn recall_nested(
+        &self,
+        text: &str,
+        suits: impl Fn(&Variables) -> bool,
+    ) -> Option<Arc<Prepared>> {
+        self.cached(text, |plan| plan.variables.as_deref().is_some_and(&suits))
+    }
+
+    pub(crate) async fn prepare_nested(
+        &mut self,
+        statement: &Arc<Statement>,
+        variables: Arc<Variables>,
+    ) -> Result<Arc<Prepared>> {
+        if let Some(prepared) = self.recall_nested(&statement.text, |known| *known == *variables) {
+            return Ok(prepared);
+        }
+        let prepared = Arc::new(self.plan(statement, &[], Some(variables)).await?);
+        self.generation().keep(&prepared);
+        Ok(prepared)
     }
 
     pub(crate) async fn prepare(
@@ -222,7 +318,7 @@ impl Context<'_> {
         declared: &[Option<Type>],
     ) -> Result<Arc<Prepared>> {
         self.refresh().await?;
-        let prepared = Arc::new(self.plan(statement, declared).await?);
+        let prepared = Arc::new(self.plan(statement, declared, None).await?);
         if !matches!(prepared.action, Action::Utility) {
             self.generation().keep(&prepared);
         }
@@ -236,7 +332,8 @@ impl Context<'_> {
         }
         let lookups = Lookups::default();
         let names = Names { lookups: &lookups, ..self.names() };
-        self.bind(names, &general.statement, &general.declared, evidence).ok()
+        self.bind(names, &general.statement, &general.declared, general.variables.clone(), evidence)
+            .ok()
     }
 
     /// Runs a statement with values of the types that [`Prepared::parameters`] gave. One whose type
@@ -251,10 +348,7 @@ impl Context<'_> {
             let message = format!("{given} parameters were given, but the statement has {needed}");
             return Err(Error::new(SqlState::PROTOCOL_VIOLATION, message));
         }
-        if !prepared.stale.is_empty() {
-            Box::pin(self.rebuild_stale(prepared)).await?;
-        }
-        self.kv.begin_statement();
+        self.begin(prepared).await?;
         let replanned = self.secure(prepared).await?;
         let prepared = replanned.as_ref().unwrap_or(prepared);
         if !self.state.searches.is_empty() {
@@ -269,6 +363,8 @@ impl Context<'_> {
             }
             self.refuse_if_read_only(command)?;
             self.state.has_written = true;
+            self.state.writing_statements += 1;
+            self.state.nesting.statement = self.state.writing_statements;
         }
         for &rows in &prepared.bound.searched {
             Box::pin(self.prepare_search(rows)).await?;
@@ -282,7 +378,8 @@ impl Context<'_> {
         }
         self.resolve_names(prepared, &mut parameters).await?;
         if let Action::Utility = prepared.action {
-            let arguments = ddl::Arguments { types: prepared.parameters(), values: parameters };
+            let (types, variables) = (prepared.parameters(), prepared.variables.clone());
+            let arguments = ddl::Arguments { types, variables, values: parameters };
             let done = Box::pin(ddl::run(self, &prepared.statement, arguments)).await;
             return done.map(Outcome::Done).map_err(|error| self.polish(error, prepared.text()));
         }
@@ -310,18 +407,40 @@ impl Context<'_> {
                 }
             }
             Action::Configure(query) => Box::pin(configure(query, self, frame)).await?,
-            Action::CopyIn(load) => Outcome::CopyIn(load.start(frame)),
+            Action::Call(call) => Box::pin(call_procedure(call, prepared, self, frame)).await?,
+            Action::CopyIn(load) => Outcome::CopyIn(Box::pin(load.start(self, frame)).await?),
             Action::CopyOut(dump) => Outcome::CopyOut(Box::pin(dump.start(self, frame)).await?),
             Action::Explain(_) | Action::Utility => unreachable!("it was run above"),
         })
+    }
+
+    /// Beneath a function that is not VOLATILE no statement begins, and none may write (NEST-2).
+    async fn begin(&mut self, prepared: &Prepared) -> Result<()> {
+        if !self.state.nesting.is_read_only {
+            if !prepared.stale.is_empty() {
+                Box::pin(self.rebuild_stale(prepared)).await?;
+            }
+            self.kv.begin_statement();
+        } else if self.state.nesting.never_waits && !prepared.sizes.is_empty() {
+            return Err(routine::cannot_wait());
+        } else if prepared.writing_command().is_some() || matches!(prepared.action, Action::Utility)
+        {
+            let command = prepared
+                .writing_command()
+                .map_or_else(|| ddl::leading_words(prepared.text()), String::from);
+            let message = format!("{command} is not allowed in a non-volatile function");
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+        }
+        Ok(())
     }
 
     async fn resolve_names(&mut self, prepared: &Prepared, parameters: &mut [Value]) -> Result<()> {
         for (value, &ty) in parameters.iter_mut().zip(prepared.parameters()) {
             if let (true, Some(text)) = (is_named(ty), value.as_str()) {
                 *value = Box::pin(self.read_names(text, ty)).await?;
-            } else if ty.enumeration().is_some() {
-                *value = self.catalog().ranked(std::mem::take(value), ty)?;
+            } else if ty.definition().is_some() {
+                *value =
+                    self.catalog().complete(std::mem::take(value), ty, self.session.settings())?;
             }
         }
         Ok(())
@@ -378,14 +497,19 @@ impl Context<'_> {
             }
             // The values are already of these types.
             let types: Vec<_> = original.parameters().iter().copied().map(Some).collect();
-            let again = Box::pin(self.prepare(&original.statement, &types)).await;
-            self.state.has_failed_to_plan = again.is_err();
+            let again = match original.variables.clone() {
+                Some(variables) => {
+                    Box::pin(self.prepare_nested(&original.statement, variables)).await
+                }
+                None => Box::pin(self.prepare(&original.statement, &types)).await,
+            };
+            self.state.has_failed_to_plan = again.is_err() && original.variables.is_none();
             replanned = Some(again?);
         }
     }
 
     /// Makes an error fit for the client that sent `text`.
-    fn polish(&self, mut error: Error, text: &str) -> Error {
+    pub(crate) fn polish(&self, mut error: Error, text: &str) -> Error {
         let (report, names) = (&mut *error, self.names());
         for words in
             [&mut report.message].into_iter().chain(&mut report.detail).chain(&mut report.hint)
@@ -400,11 +524,13 @@ impl Context<'_> {
         &mut self,
         statement: &Arc<Statement>,
         declared: &[Option<Type>],
+        variables: Option<Arc<Variables>>,
     ) -> Result<Prepared> {
         loop {
             let (catalog, mut lookups) = (self.catalog().clone(), Lookups::default());
             let names = Names { lookups: &lookups, ..self.names() };
-            let planned = self.bind(names, statement, declared, Evidence::default());
+            let planned =
+                self.bind(names, statement, declared, variables.clone(), Evidence::default());
             let mut reads = lookups.take();
             let error = match planned {
                 Ok(prepared) => {
@@ -427,45 +553,31 @@ impl Context<'_> {
         names: Names<'_, '_>,
         statement: &Arc<Statement>,
         declared: &[Option<Type>],
+        variables: Option<Arc<Variables>>,
         evidence: Evidence,
     ) -> Result<Prepared> {
         let (catalog, search_path) = (self.catalog(), self.session.search_path());
         let parameter_count = declared.len().max(statement.parameter_count);
         let binder = Binder::new(names, declared).knowing(&*self.kv, self.cache).given(evidence);
-        let mut binder = binder.with_literals_after(parameter_count);
-        let action = match tree::given(statement.tree.as_ref())? {
-            NodeEnum::SelectStmt(select) if ddl::destination(select).is_none() => {
-                Action::Query(Arc::new(binder.query(select, &[])?))
-            }
-            NodeEnum::UpdateStmt(update)
-                if let Some(query) = binder.update_of_settings(update)? =>
-            {
-                Action::Configure(Arc::new(query))
-            }
-            tree @ (NodeEnum::InsertStmt(_)
-            | NodeEnum::UpdateStmt(_)
-            | NodeEnum::DeleteStmt(_)
-            | NodeEnum::MergeStmt(_)) => Action::Write(write::bind(&mut binder, tree)?),
-            NodeEnum::CopyStmt(copy) if copy.is_from => {
-                Action::CopyIn(Arc::new(copy::Load::bind(&mut binder, copy)?))
-            }
-            NodeEnum::CopyStmt(copy) => Action::CopyOut(copy::Dump::bind(&mut binder, copy)?),
-            NodeEnum::ExplainStmt(explain) => {
-                Action::Explain(Box::new(Explain::bind(&mut binder, explain)?))
-            }
-            tree => {
-                if statement.parameter_count > 0 {
-                    ddl::type_parameters(&mut binder, tree)?;
-                }
-                Action::Utility
-            }
-        };
+        let mut binder =
+            binder.with_literals_after(parameter_count).with_variables(variables.clone());
+        let action = Action::bind(&mut binder, statement, variables.is_some())?;
         let bound = binder.finish()?;
         bound.require_populated()?;
         let columns = match &action {
             Action::Query(query) => Some(describe(&query.outputs)),
             Action::Write(write) if !write.outputs().is_empty() => Some(describe(write.outputs())),
             Action::Explain(_) => Some(describe(&[Explain::output()])),
+            Action::Call(call) => {
+                call.as_invocation().and_then(|it| it.fields.as_ref()).map(|fields| {
+                    let output = |it: &Field| Output {
+                        name: it.name.to_string(),
+                        expr: Expr::null(it.ty),
+                        origin: None,
+                    };
+                    describe(&Vec::from_iter(fields.iter().map(output)))
+                })
+            }
             _ => None,
         };
         let sizes =
@@ -488,6 +600,7 @@ impl Context<'_> {
             id: QueryId(rookery_syntax::normalize(&statement.text).id),
             outline,
             declared: declared.to_vec(),
+            variables,
             search_path: search_path.clone(),
             catalog: catalog.clone(),
             sizes: sizes.collect(),
@@ -524,6 +637,23 @@ fn basis(catalog: &Catalog, bound: &Bound, search_path: &[String]) -> u64 {
     let used = bound.relations.iter().filter_map(|&oid| catalog.entry(oid));
     let used = Vec::from_iter(used.filter(|entry| entry.relations().next().is_some()));
     xxhash_rust::xxh3::xxh3_64(&rookery_runtime::format::encode(&(schemas, searched, used)))
+}
+
+/// Its outputs, if it has any, are one row.
+async fn call_procedure(
+    call: &Expr,
+    prepared: &Prepared,
+    context: &mut Context<'_>,
+    mut frame: Frame,
+) -> Result<Outcome> {
+    Ok(match (call.value(context, &mut frame).await?, prepared.columns.clone()) {
+        (_, None) => Outcome::Done(Tag { command: "CALL", rows: None }),
+        (Value::Record(outputs, _), Some(columns)) => {
+            let row = outputs.iter().map(|output| output.1.clone()).collect();
+            Outcome::Rows(Portal::ready("CALL", columns, vec![row]))
+        }
+        _ => return Err(Error::new(SqlState::DATA_EXCEPTION, "procedure returned null record")),
+    })
 }
 
 /// As in PostgreSQL, it gives the new values as rows, and says that it has updated none.

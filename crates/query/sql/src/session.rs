@@ -1,6 +1,7 @@
 //! What a statement knows of its connection. The connection is at a gateway and the statement at
 //! a leader that may change, so all of this travels with each request.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +28,14 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
     fn literal_settings(&mut self, basis: u64) -> Result<Settings>;
 
     fn is_read_only(&self) -> bool;
+
+    /// The one value that `SET name TO a, b` means, if the setting can have it.
+    fn setting_value(&self, name: &str, values: &[String]) -> Result<String>;
+
+    /// For undoing what `set_config` does from here on, within this statement.
+    fn save_settings(&self) -> Box<dyn Any + Send>;
+
+    fn restore_settings(&mut self, saved: Box<dyn Any + Send>);
 
     /// The one in force in the cluster. Nothing that needs a later one may be stored.
     fn format(&self) -> Format;

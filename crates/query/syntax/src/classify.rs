@@ -75,6 +75,10 @@ pub(crate) fn classify(tree: &NodeEnum, text: &str) -> Class {
         {
             Class::CreateTemporary
         }
+        NodeEnum::CreateFunctionStmt(create) if matches!(&create.funcname[..], [ast::Node { node: Some(NodeEnum::String(schema)) }, _] if schema.sval == "pg_temp") => {
+            Class::CreateTemporary
+        }
+        NodeEnum::DoStmt(_) if text.to_ascii_lowercase().contains("temp") => Class::CreateTemporary,
         _ => Class::Run,
     }
 }
@@ -127,7 +131,8 @@ fn modes(options: &[ast::Node]) -> TransactionModes {
     modes
 }
 
-fn set(statement: &ast::VariableSetStmt) -> Class {
+/// For a statement, or for the clause of a function.
+pub fn set(statement: &ast::VariableSetStmt) -> Class {
     use ast::VariableSetKind::*;
     let name = statement.name.to_ascii_lowercase();
     let setting = match (statement.kind(), name.as_str()) {
@@ -148,7 +153,7 @@ fn set(statement: &ast::VariableSetStmt) -> Class {
     Class::Set { setting, local: statement.is_local }
 }
 
-fn constant(node: &ast::Node) -> Option<String> {
+pub(crate) fn constant(node: &ast::Node) -> Option<String> {
     match node.node.as_ref()? {
         NodeEnum::AConst(constant) => match constant.val.as_ref()? {
             a_const::Val::Ival(integer) => Some(integer.ival.to_string()),

@@ -59,6 +59,10 @@ impl<'a> Iterator for Lexer<'a> {
                 }
                 (b'/', Some(b'*')) if self.block_comment() => continue,
                 (b'/', Some(b'*')) => Kind::Other,
+                (b'.', Some(b'.')) => {
+                    self.at += 2;
+                    Kind::Other
+                }
                 (b'0'..=b'9', _) | (b'.', Some(b'0'..=b'9')) => self.number(),
                 (b'\'', _) => self.string(false),
                 (b'e' | b'E', Some(b'\'')) => {
@@ -132,7 +136,7 @@ impl<'a> Lexer<'a> {
     fn number(&mut self) -> Kind {
         let digit = |byte: u8| byte.is_ascii_digit();
         self.skip_while(digit);
-        if self.peek(0) == Some(b'.') {
+        if self.peek(0) == Some(b'.') && self.peek(1) != Some(b'.') {
             self.at += 1;
             self.skip_while(digit);
         }

@@ -16,15 +16,17 @@ mod guard;
 mod lexer;
 mod lift;
 mod normalize;
+pub mod plpgsql;
 mod script;
 mod statement;
 
 pub use class::{
     Class, Direction, Discard, Excerpt, Isolation, Setting, TransactionControl, TransactionModes,
 };
+pub use classify::set as classify_set;
 pub use lift::{Literal, LiteralKind};
 pub use normalize::{COMPARED_BYTES_MAX, Normalized, normalize};
-pub use script::{Piece, parse_script};
+pub use script::{Piece, parse_script, split, unquoted_body};
 pub use statement::{Statement, parse};
 
 /// Drops from the caches what has not been used since the last call. A tree is a hundred times the

@@ -83,6 +83,31 @@ pub fn parse_script(script: &str) -> Result<Vec<Piece<'_>>> {
     Ok(pieces)
 }
 
+/// The statements of a script, as they were written.
+pub fn split(script: &str) -> impl Iterator<Item = &str> {
+    let mut tokens = Lexer::new(script);
+    std::iter::from_fn(move || {
+        Span::next(&mut tokens, script.len()).map(|it| &script[it.start..it.end])
+    })
+}
+
+/// The body of a CREATE FUNCTION that ends in `RETURN x` or `BEGIN ATOMIC ... END`, as a script.
+pub fn unquoted_body(create: &str) -> Option<String> {
+    let tokens = Vec::from_iter(Lexer::new(create));
+    let last = tokens.iter().rfind(|token| token.kind != Kind::Semicolon)?;
+    let mut brackets = 0;
+    tokens.windows(2).find_map(|pair| {
+        brackets += i32::from(pair[0].kind == Kind::Open) - i32::from(pair[0].kind == Kind::Close);
+        if brackets == 0 && pair[0].is_word("return") {
+            Some(format!("SELECT {}", create.get(pair[1].start..last.end())?))
+        } else if pair[0].is_word("begin") && pair[1].is_word("atomic") {
+            create.get(pair[1].end()..last.start).map(String::from)
+        } else {
+            None
+        }
+    })
+}
+
 /// Where a statement lies, with its semicolon, which a syntax error may need to point at.
 struct Span<'a> {
     start: usize,

@@ -277,10 +277,13 @@ impl Session {
     }
 
     pub fn notice(&mut self, notice: &Notice) {
-        let wanted = match self.settings.current().explicit("client_min_messages") {
-            Some("error") => false,
-            Some("warning") => notice.severity == Severity::Warning,
-            _ => true,
+        let least = self.settings.current().explicit("client_min_messages").unwrap_or("notice");
+        let wanted = match notice.severity {
+            Severity::Info => true,
+            Severity::Warning => least != "error",
+            Severity::Notice => !matches!(least, "error" | "warning"),
+            Severity::Log => least == "log" || least.starts_with("debug"),
+            Severity::Debug => least.starts_with("debug"),
         };
         if wanted {
             self.client.output.notice(notice);

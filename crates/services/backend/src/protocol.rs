@@ -342,7 +342,7 @@ pub struct Finished {
 }
 
 /// A call of `set_config`.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Change {
     pub name: String,
     pub value: Option<String>,

@@ -1,5 +1,6 @@
 //! The session as SQL sees it during one step, read in place from the request.
 
+use std::any::Any;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -45,6 +46,13 @@ pub(crate) struct Session<'a, 'k> {
     /// To be claimed before the step ends.
     pub idempotency_key: Option<String>,
     pub effects: Effects,
+}
+
+struct SavedSettings {
+    changed: Option<Settings>,
+    search_path: Option<Arc<[String]>>,
+    for_values: value::Settings,
+    changes: Vec<Change>,
 }
 
 impl<'a, 'k> Session<'a, 'k> {
@@ -190,6 +198,26 @@ impl rookery_sql::Session for Session<'_, '_> {
             None => {}
         }
         Ok(self.for_values.clone())
+    }
+
+    fn setting_value(&self, name: &str, values: &[String]) -> Result<String> {
+        let value = settings::join(name, values)?;
+        Ok(settings::check(name, Some(&value), self.view.user)?.unwrap_or(value))
+    }
+
+    fn save_settings(&self) -> Box<dyn Any + Send> {
+        Box::new(SavedSettings {
+            changed: self.changed.clone(),
+            search_path: self.search_path.clone(),
+            for_values: self.for_values.clone(),
+            changes: self.effects.settings.clone(),
+        })
+    }
+
+    fn restore_settings(&mut self, saved: Box<dyn Any + Send>) {
+        let saved: SavedSettings = *saved.downcast().expect("`save_settings` made it");
+        (self.changed, self.search_path) = (saved.changed, saved.search_path);
+        (self.for_values, self.effects.settings) = (saved.for_values, saved.changes);
     }
 
     fn is_read_only(&self) -> bool {

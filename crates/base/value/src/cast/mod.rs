@@ -39,7 +39,7 @@ pub fn context(from: Type, to: Type) -> Option<CastContext> {
     }
     Some(match (from, to) {
         _ if from == to => Implicit,
-        (Unknown, _) => Implicit,
+        (Unknown, _) | (Record, Row(_)) | (Row(_), Record) => Implicit,
         (Int2 | Int4 | Int8 | Oid, _) if is_oid(to) => Implicit,
         (_, Oid) if is_oid(from) => Implicit,
         (Regproc, Regprocedure) | (Regprocedure, Regproc) => Implicit,
@@ -76,6 +76,7 @@ pub fn is_relabel(from: Type, to: Type) -> bool {
                 | (Int4, Int8)
                 | (Float4, Float8)
                 | (Cidr, Inet)
+                | (Row(_), Record)
                 | (Unknown | Text | Varchar | Name, Text | Varchar)
         )
 }
@@ -89,7 +90,7 @@ pub fn is_immutable(from: Type, to: Type) -> bool {
         matches!(ty.category(), Category::DateTime | Category::Timespan)
             || ty.is_oid_alias()
             || ty == Record
-            || ty.enumeration().is_some()
+            || ty.definition().is_some()
     };
     match (from, to) {
         _ if from == to => true,
@@ -104,6 +105,9 @@ pub fn common_type(construct: &str, types: impl IntoIterator<Item = Type>) -> Re
     let implicit = |from, to| allowed(from, to, CastContext::Implicit);
     let types: Vec<Type> = types.into_iter().filter(|&ty| ty != Type::Unknown).collect();
     let mut common = types.first().copied().unwrap_or(Type::Text);
+    if types.iter().all(|ty| ty.is_row()) && types.contains(&Type::Record) {
+        return Ok(types.iter().copied().find(|&ty| ty != Type::Record).unwrap_or(common));
+    }
     for &ty in &types {
         if ty.category() != common.category() {
             let message = format!("{construct} types {common} and {ty} cannot be matched");

@@ -96,6 +96,40 @@ fn take_item(scanner: &mut Scanner) -> Result<Option<String>, Option<char>> {
     Ok((literal_bytes > 0 || !item.eq_ignore_ascii_case("null")).then_some(item))
 }
 
+/// The text of each field of a record, which must have `count`. `None` is NULL.
+pub fn split_record(text: &str, count: usize) -> Result<Vec<Option<String>>> {
+    let malformed = |detail: &str| {
+        let message = format!("malformed record literal: \"{text}\"");
+        Error::new(SqlState::INVALID_TEXT_REPRESENTATION, message).with_detail(detail)
+    };
+    let mut scanner = Scanner::new(crate::scan::trim(text));
+    if !scanner.eat(b'(') {
+        return Err(malformed("Missing left parenthesis."));
+    }
+    let mut fields = Vec::new();
+    while fields.len() < count {
+        if !fields.is_empty() && !scanner.eat(b',') {
+            return Err(malformed("Too few columns."));
+        }
+        let (mut field, mut quoted) = (None::<String>, false);
+        while quoted || !matches!(scanner.peek(), Some(b',' | b')')) {
+            let field = field.get_or_insert_default();
+            match scanner.take_char().ok_or_else(|| malformed("Unexpected end of input."))? {
+                '\\' => field.extend(scanner.take_char()),
+                '"' if quoted && scanner.eat(b'"') => field.push('"'),
+                '"' => quoted = !quoted,
+                plain => field.push(plain),
+            }
+        }
+        fields.push(field);
+    }
+    match scanner.eat(b')') {
+        false => Err(malformed("Too many columns.")),
+        true if scanner.is_done() => Ok(fields),
+        true => Err(malformed("Junk after right parenthesis.")),
+    }
+}
+
 pub(super) fn parse_vector(text: &str, element: Type, settings: &Settings) -> Result<Value> {
     let items = text.split_ascii_whitespace().map(|item| parse(item, element, settings));
     Array::gather(0, element, items)

@@ -16,6 +16,8 @@ use crate::types::oid_alias;
 use crate::{Category, Network};
 use crate::{Error, Interval, Json, Result, Settings, SqlState, Text, Type, Typmod, Value, cast};
 
+pub use composite::split_record;
+
 const NAME_BYTES_MAX: usize = 63;
 
 /// Checks bytes that came from a client. NUL is refused too, since text cannot hold it.
@@ -36,11 +38,14 @@ pub fn utf8(bytes: &[u8]) -> Result<&str> {
 }
 
 /// The aliases of oid are read as numbers alone; whoever has the catalog resolves names first.
-/// An enum is read as the text of its label, which whoever has the catalog must then rank.
+/// An enum is read as the text of its label, which whoever has the catalog must then rank. A row too
+/// stays text, for [`split_record`].
 pub fn parse(text: &str, ty: Type, settings: &Settings) -> Result<Value> {
     checkpoint();
     Ok(match ty {
-        Type::Unknown | Type::Text | Type::Varchar | Type::Enum(_) => Value::text(text),
+        Type::Unknown | Type::Text | Type::Varchar | Type::Enum(_) | Type::Row(_) => {
+            Value::text(text)
+        }
         Type::Bpchar => Value::Bpchar(text.into()),
         Type::Name => Value::text(as_name(text)),
         Type::Char => char_value(parse_char(text)),

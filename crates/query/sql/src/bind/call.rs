@@ -12,20 +12,33 @@ use super::coerce::fit;
 use super::scope::Scope;
 use super::select::{comparable, sort_key};
 use super::{Binder, Clause, Located, fault};
+use crate::catalog::Routine;
 use crate::expr::{self, Collation, Effect, Expr, Op, SlotSet};
 use crate::plan::{AggregateCall, Expansion, Relation, SetCall, Stage};
+use crate::system::Field;
 use crate::tree::{self, each};
 
 impl Binder<'_> {
     pub(super) fn call(&mut self, node: &FuncCall) -> Result<Expr> {
         self.names().refuse_other_database(&tree::names(&node.funcname))?;
+        if let Some(call) = self.routine_call(node, false)? {
+            return match call.as_invocation().is_some_and(|it| it.routine.returns_set) {
+                true => self.set_call(unnest(call.ty)?, vec![call]),
+                false => Ok(call),
+            };
+        }
         if let Some(cast) = self.cast_to_enum(node)? {
             return Ok(cast);
         }
-        if let [schema, _] = tree::names(&node.funcname)[..] {
+        if let [schema, _] = tree::names(&node.funcname)[..]
+            && !schema.starts_with(Routine::PINNED_SCHEMA)
+        {
             self.names().require_schema(schema)?;
         }
-        let name = function_name(node)?;
+        let name = self.function_name(node)?;
+        if super::record::makes_records(name) {
+            return self.record(name, node);
+        }
         if let Some(window) = &node.over {
             return self.window_call(name, node, window);
         }
@@ -55,7 +68,7 @@ impl Binder<'_> {
                 || rookery_function::signatures().any(|it| it.name == name)
         };
         let names = self.all_names();
-        if names.type_at(&path).is_none() || function_name(node).is_ok_and(is_function) {
+        if names.type_at(&path).is_none() || matches!(path[..], [name] if is_function(name)) {
             return Ok(None);
         }
         let ty = tree::given(self.own_type(&path, node.location))?;
@@ -86,7 +99,9 @@ impl Binder<'_> {
         let function = match (resolve_named(name, &types, names), Type::from_name(name), &types[..])
         {
             // `name(row)` is another way to write `row.name`.
-            (Err(error), _, [Type::Record]) if error.state == SqlState::UNDEFINED_FUNCTION => {
+            (Err(error), _, [Type::Record | Type::Row(_)])
+                if error.state == SqlState::UNDEFINED_FUNCTION =>
+            {
                 return self.field(arguments.remove(0), name).map_err(|_| error);
             }
             (Err(_), Some(to), &[from]) if cast::allowed(from, to, CastContext::Explicit) => {
@@ -135,7 +150,7 @@ impl Binder<'_> {
     ) -> Result<(Call, Vec<Expr>)> {
         let (arguments, names) = self.arguments(arguments)?;
         let types: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
-        let function = resolve_named(function_name(node)?, &types, &names).at(node.location)?;
+        let function = resolve_named(self.function_name(node)?, &types, &names).at(node.location)?;
         self.fitted(function, arguments)
     }
 
@@ -146,7 +161,7 @@ impl Binder<'_> {
     }
 
     /// The arguments, and the names of the last of them.
-    fn arguments<'n>(&mut self, nodes: &'n [Node]) -> Result<(Vec<Expr>, Vec<&'n str>)> {
+    pub(super) fn arguments<'n>(&mut self, nodes: &'n [Node]) -> Result<(Vec<Expr>, Vec<&'n str>)> {
         let (mut arguments, mut names) = (Vec::new(), Vec::new());
         for node in nodes {
             arguments.push(match &node.node {
@@ -186,7 +201,7 @@ impl Binder<'_> {
         Ok(fit(self.coerce(call, ty, CastContext::Explicit)?, typmod, CastContext::Explicit))
     }
 
-    fn set_call(&mut self, function: Call, arguments: Vec<Expr>) -> Result<Expr> {
+    pub(super) fn set_call(&mut self, function: Call, arguments: Vec<Expr>) -> Result<Expr> {
         let (clause, ty) = (self.scope().clause, function.result);
         if !matches!(clause, Clause::Select | Clause::OrderBy | Clause::GroupBy) {
             let message = format!("set-returning functions are not allowed in {}", clause.name());
@@ -200,7 +215,13 @@ impl Binder<'_> {
         }
         self.count_join()?;
         let slot = self.new_slot();
-        self.fields.insert(slot, function.columns());
+        let columns = function.columns().iter().map(|&(name, ty)| Field::new(name, ty));
+        let own =
+            arguments.first().and_then(Expr::as_invocation).filter(|it| it.routine.returns_set);
+        self.fields.insert(
+            slot,
+            own.and_then(|it| it.fields.clone()).unwrap_or_else(|| columns.collect()),
+        );
         self.scope_mut().sets.push(SetCall { function, arguments, slots: vec![slot] });
         Ok(Expr::slot(slot, ty))
     }
@@ -313,7 +334,7 @@ fn spread(name: &str, arguments: &mut Vec<Expr>) -> Result<()> {
 
 /// An ordered-set aggregate takes what it is ordered by as its first argument.
 fn aggregated(node: &FuncCall) -> Result<Vec<Node>> {
-    let name = function_name(node)?;
+    let name = tree::given(tree::names(&node.funcname).pop())?;
     let message = match (is_ordered_set(name), node.agg_within_group) {
         (false, false) => return Ok(node.args.clone()),
         (true, true) => {
@@ -328,16 +349,11 @@ fn aggregated(node: &FuncCall) -> Result<Vec<Node>> {
     Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message))
 }
 
-fn function_name(node: &FuncCall) -> Result<&str> {
-    match tree::names(&node.funcname)[..] {
-        [name] | ["pg_catalog", name] | [_, "pg_catalog", name] => Ok(name),
-        ["information_schema", name] if name.starts_with("_pg_") => Ok(name),
-        ref names => fault(
-            SqlState::UNDEFINED_FUNCTION,
-            -1,
-            format!("function {} does not exist", names.join(".")),
-        ),
-    }
+/// Gives the items of an array, which may be of any type, even one that has no arrays in SQL.
+pub(super) fn unnest(item: Type) -> Result<Call> {
+    let mut call = resolve_named("unnest", Type::Text.array().as_slice(), &[])?;
+    call.result = item;
+    Ok(call)
 }
 
 pub(super) fn refuse_aggregate_syntax(name: &str, node: &FuncCall) -> Result<()> {

@@ -24,6 +24,12 @@ impl Binder<'_> {
             ""
         };
         let ty = match Type::from_name(own).or_else(|| self.own_type(&names, name.location)) {
+            Some(ty)
+                if ty.relation().is_some()
+                    && let Err(error) = self.all_names().require_upgrade("a row type") =>
+            {
+                return Err(error);
+            }
             _ if name.setof || name.pct_type => return Err(Error::unsupported("SETOF or %TYPE")),
             Some(ty) if name.array_bounds.is_empty() || ty.is_array() => ty,
             Some(ty) => array_of(ty).at(name.location)?,
@@ -45,19 +51,8 @@ impl Binder<'_> {
             return Error::unsupported(format!("the type {name}"));
         }
         let names = self.all_names();
-        let (schema, last) = match *path {
-            [.., schema, last] => (schema, last),
-            _ => ("", &*name),
-        };
-        match names.resolve(schema, last) {
-            Ok(class) if class.has_row_type() => {
-                Error::unsupported(format!("using the rows of {name} as a type"))
-            }
-            _ if !schema.is_empty()
-                && let Err(error) = names.require_schema(schema) =>
-            {
-                error
-            }
+        match *path {
+            [.., schema, _] if let Err(error) = names.require_schema(schema) => error,
             _ => Error::new(
                 SqlState::UNDEFINED_OBJECT,
                 format!("type \"{}\" does not exist", path.join(".")),
@@ -65,19 +60,20 @@ impl Binder<'_> {
         }
     }
 
-    /// An enum, or an array of one.
+    /// An enum or a row type, or an array of one.
     pub(super) fn own_type(&mut self, path: &[&str], location: i32) -> Option<Type> {
-        let ty = self.all_names().type_at(path)?;
+        let names = self.all_names();
+        let ty = names.type_at(path).or_else(|| names.rows_at(path))?;
         self.rely_on_type(ty);
         self.note_relative(location, Expr::null(ty));
         Some(ty)
     }
 
     pub(super) fn rely_on_type(&mut self, ty: Type) {
-        self.rely_on(ty.enumeration().map(Oid));
+        self.rely_on(ty.definition().map(Oid));
     }
 
-    fn note_relative(&mut self, location: i32, literal: Expr) {
+    pub(super) fn note_relative(&mut self, location: i32, literal: Expr) {
         if self.view.is_none() || self.mentions.is_some() {
             self.relative_literals.push((location, literal));
         }
@@ -220,13 +216,13 @@ impl Binder<'_> {
             Kind::Constant(Value::Null) => Expr::null(to),
             Kind::Constant(Value::Text(text)) if from == Type::Unknown => {
                 let literal = self.literal(text, to).at(location)?;
-                if is_named(to) || to.enumeration().is_some() || literal.as_apply().is_some() {
+                if is_named(to) || to.definition().is_some() || literal.as_apply().is_some() {
                     self.note_relative(location, literal.clone());
                 }
                 literal
             }
             _ if cast::is_relabel(from, to) => Expr::new(expr.kind, to),
-            _ if to.enumeration().is_some() => self.cast_names(expr, to),
+            _ if to.definition().is_some() => self.cast_names(expr, to),
             _ if is_named(from) && is_textual(to) || is_textual(from) && is_named(to) => {
                 self.cast_names(expr, to)
             }
@@ -249,6 +245,11 @@ impl Binder<'_> {
             return self.named_literal(literal, to);
         }
         let value = text::parse(literal, to, &Settings::default())?;
+        if to.relation().is_some() {
+            // A field may depend on the session, so it is only checked now.
+            self.catalog.complete(value, to, &Settings::default())?;
+            return Ok(self.cast_names(Expr::constant(Value::text(literal), Type::Text), to));
+        }
         if to.enumeration().is_some() {
             self.rely_on_type(to);
             return Ok(Expr::constant(self.catalog.ranked(value, to)?, to));

@@ -13,6 +13,7 @@ use super::select::comparable;
 use super::{Binder, Clause, Located, PARAMETERS_MAX, Taken, WORK_MAX, fault, too_complex};
 use crate::expr::{Collation, Comparison, Expr, Kind, Op};
 use crate::plan::Output;
+use crate::system::Field;
 use crate::tree::{self, each};
 
 impl Binder<'_> {
@@ -58,10 +59,25 @@ impl Binder<'_> {
                     exprs.extend(columns.into_iter().map(|column| column.expr));
                     refuse_if_too_wide(exprs.len())?;
                 }
+                Some(NodeEnum::AIndirection(path))
+                    if let [Node { node: Some(NodeEnum::AStar(_)) }] = path.indirection[..] =>
+                {
+                    let row = self.child(&path.arg)?;
+                    for field in self.mention_selection(&path.arg, |it| it.fields_of(&row, "*"))? {
+                        self.note_use(field.origin);
+                        exprs.push(field.expr);
+                    }
+                    refuse_if_too_wide(exprs.len())?;
+                }
                 _ => exprs.push(self.bind(node)?),
             }
         }
         Ok(exprs)
+    }
+
+    /// One item of VALUES, which is several if it ends in `.*`.
+    pub fn listed(&mut self, node: &Node) -> Result<Vec<Expr>> {
+        self.in_clause(Clause::Values, |binder| binder.bind_all(std::slice::from_ref(node)))
     }
 
     pub(super) fn child(&mut self, node: &Option<Box<Node>>) -> Result<Expr> {
@@ -121,7 +137,15 @@ impl Binder<'_> {
 
     fn parameter(&mut self, number: i32) -> Result<Expr> {
         let number = usize::try_from(number).unwrap_or(0);
-        if !(1..=PARAMETERS_MAX).contains(&number) || self.scope().clause.is_stored() {
+        if let Some(variable) =
+            self.variables.as_ref().and_then(|_| self.variable(None, &format!("${number}")))
+        {
+            return Ok(variable);
+        }
+        if !(1..=PARAMETERS_MAX).contains(&number)
+            || self.variables.is_some()
+            || self.scope().clause.is_stored()
+        {
             return Err(Error::new(
                 SqlState::UNDEFINED_PARAMETER,
                 format!("there is no parameter ${number}"),
@@ -152,7 +176,7 @@ impl Binder<'_> {
     fn null_test(&mut self, test: &ast::NullTest) -> Result<Expr> {
         let (tested, null) = (self.child(&test.arg)?, test.nulltesttype() == NullTestType::IsNull);
         let op = match tested.ty {
-            Type::Record => Op::FieldsAre { null },
+            Type::Record | Type::Row(_) => Op::FieldsAre { null },
             _ if null => Op::IsNull,
             _ => Op::IsNotNull,
         };
@@ -213,7 +237,8 @@ impl Binder<'_> {
         value: Expr,
         build: impl FnOnce(&mut Self, Expr) -> Result<Expr>,
     ) -> Result<Expr> {
-        if !value.is_volatile() {
+        // A check has no slots.
+        if !value.is_volatile() || self.scope().clause == Clause::Check {
             return build(self, value);
         }
         let slot = self.new_slot();
@@ -277,7 +302,9 @@ impl Binder<'_> {
 
     fn indirection(&mut self, path: &ast::AIndirection) -> Result<Expr> {
         let mut expr = self.child(&path.arg)?;
-        if expr.ty.element().is_some() && path.indirection.len() > 1 {
+        if expr.ty.element().is_some()
+            && each!(AIndices in path.indirection.get(1..2).unwrap_or_default()).next().is_some()
+        {
             return Err(Error::unsupported("an array of several dimensions"));
         }
         for step in &path.indirection {
@@ -303,12 +330,24 @@ impl Binder<'_> {
         )
     }
 
-    /// The fields of a table's whole row, or of what a set-returning function gave, for `.asked`.
+    /// The fields of a row that is not put together in this statement, if they are known.
+    pub(super) fn declared_fields(&mut self, row: &Expr) -> Result<Option<Vec<Field>>> {
+        self.rely_on_type(row.ty);
+        let of_set = || self.fields.get(&row.as_slot()?).filter(|it| !it.is_empty()).cloned();
+        let of_call = || row.as_invocation()?.fields.clone();
+        Ok(self
+            .fields_of_variable(row)?
+            .or_else(|| self.catalog.fields(row.ty))
+            .or_else(of_call)
+            .or_else(of_set))
+    }
+
+    /// The fields of a row, for `.asked`.
     pub(super) fn fields_of(&mut self, row: &Expr, asked: &str) -> Result<Vec<Output>> {
         self.mention_fields(row.location);
         let field = |name: &str, expr| Output { name: name.to_owned(), expr, origin: None };
-        match (row.as_apply(), row.as_slot().and_then(|slot| self.fields.get(&slot).copied())) {
-            _ if row.ty != Type::Record => {
+        match (row.as_apply(), self.declared_fields(row)?) {
+            _ if !row.ty.is_row() => {
                 let message = format!(
                     "column notation .{asked} applied to type {}, which is not a composite type",
                     row.ty
@@ -338,13 +377,14 @@ impl Binder<'_> {
                 .zip(operands)
                 .map(|(name, expr)| field(name, expr.clone()))
                 .collect()),
-            (_, Some(fields)) if !fields.is_empty() => {
-                let of_row = |at, ty| Expr::apply(Op::Field(at), vec![row.clone()], ty);
-                Ok(fields
-                    .iter()
-                    .enumerate()
-                    .map(|(at, &(name, ty))| field(name, of_row(at, ty)))
-                    .collect())
+            (_, Some(fields)) => {
+                let of_row = |(at, it): (usize, Field)| {
+                    field(
+                        &it.name,
+                        Expr::apply(Op::Field(at), vec![row.clone()], it.ty).with_typmod(it.typmod),
+                    )
+                };
+                Ok(fields.into_iter().enumerate().map(of_row).collect())
             }
             _ => Err(Error::unsupported("selecting a field of this row")),
         }

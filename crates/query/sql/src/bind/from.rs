@@ -2,18 +2,15 @@
 
 use std::ops::Range;
 
-use rookery_function::is_set_returning;
-use rookery_syntax::ast::{self, Alias, JoinExpr, JoinType, Node, NodeEnum, RangeFunction};
+use rookery_syntax::ast::{Alias, JoinExpr, JoinType, Node, NodeEnum};
 use rookery_value::{Error, Result, SqlState, Type};
 
-use super::output::name_of;
-use super::record::makes_records;
-use super::scope::{Item, Lockable, RowType, only};
+use super::scope::{Item, Lockable, only};
 use super::select::Select;
 use super::{Binder, Clause, fault};
-use crate::expr::{Collation, Expr, Op};
-use crate::plan::{Expansion, JoinKind, Output, Relation, SetCall, Stage};
-use crate::tree::{self, each};
+use crate::expr::{Expr, Op};
+use crate::plan::{JoinKind, Output, Relation};
+use crate::tree;
 
 impl Binder<'_> {
     pub(super) fn bind_from_list(&mut self, nodes: &[Node]) -> Result<Option<Relation>> {
@@ -197,82 +194,6 @@ impl Binder<'_> {
         columns.extend(rest.cloned());
         Ok((columns, on, names.len()))
     }
-
-    fn functions(&mut self, range: &RangeFunction) -> Result<(Relation, Item)> {
-        let nodes: Vec<_> =
-            each!(List in range.functions).filter_map(|list| list.items.first()).collect();
-        if let [node @ Node { node: Some(NodeEnum::FuncCall(call)) }] = nodes[..]
-            && makes_records(name_of(node))
-        {
-            return self.records(name_of(node), call, range);
-        }
-        let declares_columns = |list: &ast::List| each!(List in list.items).next().is_some();
-        if !range.coldeflist.is_empty() || each!(List in range.functions).any(declares_columns) {
-            return Err(Error::unsupported("a column definition list"));
-        }
-        let name = name_of(tree::given(nodes.first())?).to_owned();
-        let alias = range.alias.as_ref().filter(|_| nodes.len() == 1).map(|alias| &alias.aliasname);
-        let (mut calls, mut columns, mut computed) = (Vec::new(), Vec::new(), Vec::new());
-        for &node in &nodes {
-            match &node.node {
-                Some(NodeEnum::FuncCall(call)) if is_set_returning(name_of(node)) => {
-                    self.table_function(call, alias, &mut calls, &mut columns)?;
-                }
-                _ if nodes.len() > 1 => return Err(Error::unsupported("a scalar in ROWS FROM")),
-                _ => {
-                    let (expr, slot) = (self.typed(node)?, self.new_slot());
-                    columns.push(named_column(alias.unwrap_or(&name), expr.in_slot(slot)));
-                    computed.push((slot, expr));
-                }
-            }
-        }
-        let ordinality = range.ordinality.then(|| self.new_slot());
-        columns.extend(
-            ordinality.map(|slot| named_column("ordinality", Expr::slot(slot, Type::Int8))),
-        );
-        let relation = if calls.is_empty() {
-            computed.extend(ordinality.map(|slot| (slot, Expr::constant(1.into(), Type::Int8))));
-            Relation::unit().compute(computed)
-        } else {
-            Relation::unit().then(Stage::Expand(Expansion { calls, ordinality }))
-        };
-        let is_scalar = matches!(&columns[..], [only] if only.expr.ty != Type::Record);
-        let row_type = if is_scalar { RowType::Scalar } else { RowType::Record };
-        Ok((relation, Item { name, columns, row_type, ..Item::default() }))
-    }
-
-    fn table_function(
-        &mut self,
-        call: &ast::FuncCall,
-        alias: Option<&String>,
-        calls: &mut Vec<SetCall>,
-        columns: &mut Vec<Output>,
-    ) -> Result<()> {
-        // Here alone, `unnest(a, b)` means `unnest(a)` beside `unnest(b)`.
-        let is_split = tree::names(&call.funcname) == ["unnest"] && call.args.len() > 1;
-        let lists: Vec<_> = if is_split { call.args.chunks(1).collect() } else { vec![&call.args] };
-        for list in lists {
-            let (function, arguments) = self.resolve(call, list)?;
-            let written = function.name().trim_start_matches("_pg_ascii_");
-            let name = alias.filter(|_| !is_split).map_or(written, String::as_str);
-            let lone = [(name, function.result)];
-            let mut slots = Vec::new();
-            for &(name, ty) in
-                if function.columns().is_empty() { &lone } else { function.columns() }
-            {
-                let slot = self.new_slot();
-                slots.push(slot);
-                let column = Expr::slot(slot, ty).collated(Collation::of(&arguments));
-                columns.push(named_column(name, column));
-            }
-            calls.push(SetCall { function, arguments, slots });
-        }
-        Ok(())
-    }
-}
-
-fn named_column(name: &str, expr: Expr) -> Output {
-    Output { name: name.to_owned(), expr, origin: None }
 }
 
 fn shared_column<'a>(columns: &'a [Output], name: &str, side: &str) -> Result<&'a Output> {

@@ -23,13 +23,16 @@ mod locking;
 mod mention;
 mod output;
 mod record;
+mod routine;
 mod scope;
 mod select;
 mod set;
 mod settings;
 mod subquery;
 mod table;
+mod table_function;
 mod target;
+mod variable;
 mod window;
 mod with;
 
@@ -37,6 +40,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rookery_kv::{Access, ColumnId, ColumnSet, Transaction};
+use rookery_runtime::format::Format;
 use rookery_syntax::ast::{Node, NodeEnum, SelectStmt};
 use rookery_value::{Error, Result, SqlState, Type};
 use rustc_hash::FxHashMap;
@@ -46,15 +50,16 @@ pub use literal::Literal;
 pub use mention::{Mention, Spread, Taken};
 pub use scope::{Clause, is_star};
 pub use target::Target;
+pub use variable::{Variable, Variables};
 
 use crate::Cache;
 use crate::catalog::{Catalog, Lookups, Oid, ViewSource};
-use crate::execute::Shape;
+use crate::execute::{Footprint, Shape};
 use crate::expr::{Expr, Slot, SlotSet};
 use crate::plan::{
     CacheId, Claim, Contention, JoinKind, Plan, Planner, Query, Relation, Stage, TableRow,
 };
-use crate::system::Names;
+use crate::system::{Field, Names};
 use crate::tree;
 use scope::{Referent, Scope};
 
@@ -95,7 +100,10 @@ pub struct Binder<'a> {
     /// The writing WITH queries that have been mentioned.
     writes_read: Vec<CacheId>,
     /// The fields of the rows that set-returning functions leave in slots.
-    fields: BTreeMap<Slot, &'static [(&'static str, Type)]>,
+    fields: BTreeMap<Slot, Vec<Field>>,
+    variables: Option<Arc<Variables>>,
+    nests: Nests,
+    format: Format,
     writes: bool,
     declines_to_wait: bool,
     effects: bool,
@@ -108,6 +116,17 @@ pub struct Binder<'a> {
     deepest: usize,
     joins: usize,
     work: usize,
+}
+
+/// What other statements may do within this one, and what they must not disturb.
+#[derive(Default)]
+struct Nests {
+    /// Functions or triggers may write before it has read all its rows.
+    may_write: bool,
+    /// A STABLE function may read any table, and must see what this statement does.
+    may_read: bool,
+    has_triggers: bool,
+    tables_read: BTreeSet<Oid>,
 }
 
 /// The schema as it was when a stored query was written.
@@ -130,7 +149,7 @@ pub struct Bound {
     /// The columns that its own text names. Those of a view are numbered from one.
     pub columns: Vec<(Oid, ColumnId)>,
     /// The quoted literals whose meaning depends on the session or the catalog, by location.
-    /// A NULL among them stands for the name of an enum.
+    /// A NULL among them stands for the name of a type, and an oid of type `void` for that of a function.
     pub relative_literals: Vec<(i32, Expr)>,
     /// Whether a query in it takes write locks, or writes.
     pub writes: bool,
@@ -142,6 +161,8 @@ pub struct Bound {
     pub is_volatile: bool,
     /// Whether it calls `nextval` or `setval`.
     pub moves_sequences: bool,
+    /// Whether it reads or writes the rows of any.
+    pub uses_tables: bool,
     pub doubts: crate::plan::Doubts,
     pub feedback: Arc<crate::plan::Feedback>,
     /// The rows of the tables that it searches with SKIP LOCKED.
@@ -163,7 +184,10 @@ pub struct Sources(Option<Relation>);
 impl<'a> Binder<'a> {
     /// `parameters` has the types that the client declared, and may stop short.
     pub fn new(names: Names<'a, 'a>, parameters: &[Option<Type>]) -> Binder<'a> {
-        let Names { catalog, search_path, lookups, database } = names;
+        let Names { catalog, search_path, lookups, database, format } = names;
+        // A client declares a row type by an oid that could be an enum's.
+        let meant =
+            |ty: Type| ty.enumeration().and_then(|_| names.type_of(Oid(ty.oid()))).unwrap_or(ty);
         Binder {
             catalog,
             search_path,
@@ -174,7 +198,10 @@ impl<'a> Binder<'a> {
             referents: None,
             planner: Planner::new(None),
             scopes: vec![Scope::default()],
-            parameters: parameters.iter().map(|ty| ty.filter(|&ty| ty != Type::Unknown)).collect(),
+            parameters: parameters
+                .iter()
+                .map(|ty| ty.filter(|&ty| ty != Type::Unknown).map(meant))
+                .collect(),
             first_literal: None,
             literals: FxHashMap::default(),
             shape: Shape::default(),
@@ -184,6 +211,9 @@ impl<'a> Binder<'a> {
             relative_literals: Vec::new(),
             writes_read: Vec::new(),
             fields: BTreeMap::new(),
+            variables: None,
+            nests: Nests::default(),
+            format,
             writes: false,
             declines_to_wait: false,
             effects: false,
@@ -214,6 +244,28 @@ impl<'a> Binder<'a> {
     /// Notes that one more part of the statement writes `table`.
     pub fn note_target(&mut self, table: Oid) {
         self.shape.targets.push(table);
+        for trigger in &self.catalog.table(table).triggers {
+            self.nests.has_triggers = true;
+            self.nests.may_write |= trigger.is_before || trigger.uses().count() > 1;
+        }
+    }
+
+    pub fn note_read(&mut self, table: Oid) {
+        self.nests.tables_read.insert(table);
+    }
+
+    /// NEST-1 and NEST-5, in `crate::routine`.
+    fn footprint(&self) -> Option<Footprint> {
+        let Nests { may_write, may_read, has_triggers, tables_read } = &self.nests;
+        // The AFTER triggers of a query's WITH, and of its cascades, fire before the query has ended.
+        let may_write =
+            *may_write || self.catalog.may_have_triggers && !self.shape.writes.is_empty();
+        let read = tables_read.iter().filter(|_| may_write);
+        (may_write || *has_triggers).then(|| Footprint {
+            tables: tables_read.iter().chain(&self.shape.targets).copied().collect(),
+            indexes: read.flat_map(|&table| self.catalog.table(table).stores()).collect(),
+            has_all_indexes: may_write && *may_read,
+        })
     }
 
     /// How many of the WITH queries that write have been mentioned so far.
@@ -279,6 +331,15 @@ impl<'a> Binder<'a> {
 
     /// Binds an expression that the catalog keeps as text, in a scope of `row` alone.
     pub fn formula(&mut self, sql: &str, row: &TableRow, clause: Clause) -> Result<Expr> {
+        self.stored_expression(sql, Some(row), clause)
+    }
+
+    fn stored_expression(
+        &mut self,
+        sql: &str,
+        row: Option<&TableRow>,
+        clause: Clause,
+    ) -> Result<Expr> {
         let statement = rookery_syntax::parse(&format!("SELECT {sql}"))?;
         let Some(NodeEnum::SelectStmt(select)) = &statement.tree else { return tree::given(None) };
         let target = tree::given(tree::each!(ResTarget in select.target_list).next())?;
@@ -286,16 +347,18 @@ impl<'a> Binder<'a> {
         let named = std::mem::take(&mut self.columns);
         let literals = std::mem::take(&mut self.relative_literals);
         let (database, first_literal) = (self.database.take(), self.first_literal.take());
-        self.show_table(row, None);
+        let variables = self.variables.take();
+        row.inspect(|row| self.show_table(row, None));
         let node = tree::given(target.val.as_deref())?;
         let expr = self.unmentioned(|binder| binder.expr(node, clause));
         (self.scopes, self.columns, self.relative_literals) = (outer, named, literals);
-        (self.database, self.first_literal) = (database, first_literal);
+        (self.database, self.first_literal, self.variables) = (database, first_literal, variables);
         Ok(expr.map_err(unplaced)?.at(-1))
     }
 
     pub fn finish(mut self) -> Result<Bound> {
         self.rely_on_catalog_if(self.planner.reads_catalog);
+        self.shape.footprint = self.footprint();
         self.shape.has_plain_subqueries =
             !(self.shape.targets.is_empty() || self.writes || self.effects);
         self.parameters.clone().into_iter().flatten().for_each(|ty| self.rely_on_type(ty));
@@ -309,6 +372,7 @@ impl<'a> Binder<'a> {
         let literals =
             BTreeMap::from_iter(self.literals.into_iter().map(|(it, place)| (place, it)));
         Ok(Bound {
+            uses_tables: !(self.nests.tables_read.is_empty() && self.shape.targets.is_empty()),
             literals: literals.into_values().collect(),
             parameters: self.parameters.iter().enumerate().map(typed).collect::<Result<_>>()?,
             shape: self.shape,
@@ -341,7 +405,13 @@ impl<'a> Binder<'a> {
     fn all_names(&self) -> Names<'_, '_> {
         let search_path = self.view.as_deref().map_or(self.search_path, |view| &view.search_path);
         let database = self.database.filter(|_| self.view.is_none());
-        Names { catalog: self.catalog, search_path, lookups: self.lookups, database }
+        Names {
+            catalog: self.catalog,
+            search_path,
+            lookups: self.lookups,
+            database,
+            format: self.format,
+        }
     }
 
     /// They count as looked up too, for if binding fails and there is no [`Bound`] to list them.

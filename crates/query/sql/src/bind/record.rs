@@ -1,76 +1,57 @@
 //! JSON objects as rows: `json_to_record`, `json_populate_record`, and their forms for jsonb and for
-//! sets. They stand only in FROM, where the text says what their columns are.
+//! sets. The first stands only in FROM, where the text says what its columns are.
 
-use rookery_function::resolve_function;
+use rookery_function::{Call, resolve_function};
 use rookery_syntax::ast::{FuncCall, Node, NodeEnum, RangeFunction};
 use rookery_value::cast::CastContext;
-use rookery_value::{Error, Result, SqlState, Type, Typmod};
+use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use super::coerce::fit;
 use super::scope::Item;
 use super::{Binder, fault};
-use crate::expr::Expr;
+use crate::expr::{Expr, Kind, Op};
 use crate::plan::{Expansion, Output, Relation, SetCall, Stage};
+use crate::system::Field;
 use crate::tree::{self, each};
-
-type Column = (String, Type, Typmod);
 
 pub(super) fn makes_records(name: &str) -> bool {
     let rest = name.strip_prefix("jsonb_").or(name.strip_prefix("json_"));
     matches!(rest.map(|rest| rest.trim_end_matches("set")), Some("to_record" | "populate_record"))
 }
 
+fn array_elements(ty: Type) -> Result<Call> {
+    resolve_function(&format!("{ty}_array_elements"), &[ty])
+}
+
 impl Binder<'_> {
+    /// In FROM.
     pub(super) fn records(
         &mut self,
         name: &str,
         call: &FuncCall,
         range: &RangeFunction,
     ) -> Result<(Relation, Item)> {
-        let (columns, document) = match (name.contains("populate"), &call.args[..]) {
-            (false, [document]) => {
-                (self.declared_columns(&range.coldeflist, call.location)?, document)
-            }
-            (true, [model, document]) => (self.columns_like(model)?, document),
-            _ => {
-                return fault(
-                    SqlState::UNDEFINED_FUNCTION,
-                    call.location,
-                    format!("function {name} takes other arguments"),
-                );
-            }
-        };
-        let ty = if name.starts_with("jsonb") { Type::Jsonb } else { Type::Json };
-        let (document, slot) = (self.bind(document)?, self.new_slot());
-        let document = self.demand(document, ty, name)?;
+        let (model, columns, document) = self.record_arguments(name, call, &range.coldeflist)?;
+        let (ty, slot) = (document.ty, self.new_slot());
         let ordinality = range.ordinality.then(|| self.new_slot());
         let objects = if name.ends_with("set") {
-            let function = resolve_function(&format!("{ty}_array_elements"), &[ty])?;
-            let calls = vec![SetCall { function, arguments: vec![document], slots: vec![slot] }];
+            let (function, arguments) = (array_elements(ty)?, vec![document]);
+            let calls = vec![SetCall { function, arguments, slots: vec![slot] }];
             Relation::unit().then(Stage::Expand(Expansion { calls, ordinality }))
         } else {
             let first = ordinality.map(|slot| (slot, Expr::constant(1.into(), Type::Int8)));
             Relation::unit().compute(first.into_iter().chain([(slot, document)]).collect())
         };
         let (mut computed, mut outputs) = (Vec::new(), Vec::new());
-        for (name, wanted, typmod) in columns {
-            let constants = [
-                Expr::constant((&*name).into(), Type::Text),
-                Expr::constant(wanted.oid().into(), Type::Oid),
-            ];
-            let arguments = [Expr::slot(slot, ty)].into_iter().chain(constants).collect();
-            let text = self.function("_pg_json_column", arguments, &[])?;
-            let value = match wanted.element().unwrap_or(wanted) {
-                Type::Interval => {
-                    let reader = if wanted.is_array() { "_pg_intervals" } else { "_pg_interval" };
-                    let fields = Expr::constant(typmod.0.into(), Type::Int4);
-                    self.function(reader, vec![text, fields], &[])?
-                }
-                _ => self.coerce(text, wanted, CastContext::Explicit)?,
-            };
-            let value = fit(value, typmod, CastContext::Assignment);
+        for (value, column) in
+            self.populate(&model, &columns, &Expr::slot(slot, ty))?.into_iter().zip(columns)
+        {
             let own = self.new_slot();
-            outputs.push(Output { name, expr: value.in_slot(own), origin: None });
+            outputs.push(Output {
+                name: column.name.into(),
+                expr: value.in_slot(own),
+                origin: None,
+            });
             computed.push((own, value));
         }
         let counted = |slot| Output {
@@ -85,7 +66,119 @@ impl Binder<'_> {
         ))
     }
 
-    fn declared_columns(&mut self, list: &[Node], location: i32) -> Result<Vec<Column>> {
+    /// In an expression.
+    pub(super) fn record(&mut self, name: &str, call: &FuncCall) -> Result<Expr> {
+        if !name.contains("populate") {
+            return Err(Error::unsupported(format!("{name} outside FROM")));
+        }
+        let (model, columns, mut object) = self.record_arguments(name, call, &[])?;
+        if name.ends_with("set") {
+            object = self.set_call(array_elements(object.ty)?, vec![object])?;
+        }
+        self.computed_once(model, |binder, model| {
+            binder.computed_once(object, |binder, object| {
+                binder.populated_row(model, &columns, object)
+            })
+        })
+    }
+
+    /// The row that has the values which the document lacks, its columns, and the document.
+    fn record_arguments(
+        &mut self,
+        name: &str,
+        call: &FuncCall,
+        declared: &[Node],
+    ) -> Result<(Expr, Vec<Field>, Expr)> {
+        let (model, document) = match (name.contains("populate"), &call.args[..]) {
+            (false, [document]) => (Expr::null(Type::Record), document),
+            (true, [model, document]) => (self.model(model)?, document),
+            _ => {
+                let message = format!("function {name} takes other arguments");
+                return fault(SqlState::UNDEFINED_FUNCTION, call.location, message);
+            }
+        };
+        let columns = if model.ty == Type::Record && matches!(model.kind, Kind::Constant(_)) {
+            self.declared_columns(declared, call.location)?
+        } else {
+            let field =
+                |it: Output| Field { name: it.name.into(), ty: it.expr.ty, typmod: it.expr.typmod };
+            self.fields_of(&model, "*")?.into_iter().map(field).collect()
+        };
+        let (document, ty) = (
+            self.bind(document)?,
+            if name.starts_with("jsonb") { Type::Jsonb } else { Type::Json },
+        );
+        Ok((model, columns, self.demand(document, ty, name)?))
+    }
+
+    /// `NULL::purchase` makes no value of a row type, and so needs no upgrade of the cluster.
+    fn model(&mut self, node: &Node) -> Result<Expr> {
+        match &node.node {
+            Some(NodeEnum::TypeCast(cast))
+                if self.first_literal.is_some()
+                    && matches!(tree::inner(&cast.arg), Some(NodeEnum::AConst(null)) if null.isnull)
+                    && let Some(name) =
+                        cast.type_name.as_ref().filter(|it| it.array_bounds.is_empty())
+                    && let Some(ty) = self.own_type(&tree::names(&name.names), name.location) =>
+            {
+                Ok(Expr::null(ty))
+            }
+            _ => self.bind(node),
+        }
+    }
+
+    fn populated_row(&mut self, model: Expr, columns: &[Field], object: Expr) -> Result<Expr> {
+        let (names, ty) = (Vec::from_iter(columns.iter().map(|it| it.name.clone())), model.ty);
+        let row = Expr::named_row(self.populate(&model, columns, &object)?, Some(names.into()));
+        let row = self.coerce(row, ty, CastContext::Explicit)?;
+        Ok(Expr::apply(
+            Op::Case,
+            vec![Expr::apply(Op::IsNull, vec![object], Type::Bool), model, row],
+            ty,
+        ))
+    }
+
+    /// The value of each column.
+    fn populate(&mut self, model: &Expr, columns: &[Field], object: &Expr) -> Result<Vec<Expr>> {
+        let mut values = Vec::new();
+        for (position, column) in columns.iter().enumerate() {
+            let key = Expr::constant(column.name.clone().into(), Type::Text);
+            let mut value = self.nested(1, 1, |binder| binder.json_column(object, &key, column))?;
+            if !matches!(model.kind, Kind::Constant(Value::Null)) {
+                let given = self.operator("->", vec![object.clone(), key], -1)?;
+                let former = Expr::apply(Op::Field(position), vec![model.clone()], column.ty);
+                let operands =
+                    vec![Expr::apply(Op::IsNull, vec![given], Type::Bool), former, value];
+                value = Expr::apply(Op::Case, operands, column.ty).with_typmod(column.typmod);
+            }
+            values.push(value);
+        }
+        Ok(values)
+    }
+
+    fn json_column(&mut self, object: &Expr, key: &Expr, column: &Field) -> Result<Expr> {
+        let (&Field { ty, typmod, .. }, mut arguments) =
+            (column, vec![object.clone(), key.clone()]);
+        if let Some(fields) = self.catalog.fields(ty) {
+            let inner = self.operator("->", arguments.clone(), -1)?;
+            let inner = inner.unless_null(self.operator("->>", arguments, -1)?);
+            return self.populated_row(Expr::null(ty), &fields, inner);
+        }
+        arguments.push(Expr::constant(ty.oid().into(), Type::Oid));
+        let text = self.function("_pg_json_column", arguments, &[])?;
+        let value = match ty.element().unwrap_or(ty) {
+            Type::Row(_) => return Err(Error::unsupported("filling an array of rows from JSON")),
+            Type::Interval => {
+                let reader = if ty.is_array() { "_pg_intervals" } else { "_pg_interval" };
+                let fields = Expr::constant(typmod.0.into(), Type::Int4);
+                self.function(reader, vec![text, fields], &[])?
+            }
+            _ => self.coerce(text, ty, CastContext::Explicit)?,
+        };
+        Ok(fit(value, typmod, CastContext::Assignment))
+    }
+
+    pub(super) fn declared_columns(&mut self, list: &[Node], location: i32) -> Result<Vec<Field>> {
         if list.is_empty() {
             let message = "a column definition list is required for functions returning \"record\"";
             return fault(SqlState::SYNTAX_ERROR, location, message);
@@ -94,30 +187,8 @@ impl Binder<'_> {
         let mut columns = Vec::new();
         for definition in each!(ColumnDef in list) {
             let (ty, typmod) = self.type_name(tree::given(definition.type_name.as_ref())?)?;
-            columns.push((definition.colname.clone(), ty, typmod));
+            columns.push(Field { name: (&*definition.colname).into(), ty, typmod });
         }
         Ok(columns)
-    }
-
-    /// Those of the table in `NULL::purchase`.
-    fn columns_like(&mut self, model: &Node) -> Result<Vec<Column>> {
-        match &model.node {
-            Some(NodeEnum::TypeCast(cast))
-                if self.view.is_none()
-                    && matches!(tree::inner(&cast.arg), Some(NodeEnum::AConst(null)) if null.isnull) =>
-            {
-                let path = tree::names(&tree::given(cast.type_name.as_ref())?.names);
-                let table =
-                    self.table(&tree::range_var(&path)?).map_err(|_| self.no_such_type(&path))?;
-                Ok(table
-                    .columns
-                    .iter()
-                    .map(|column| (column.name.clone(), column.ty, column.typmod))
-                    .collect())
-            }
-            _ => Err(Error::unsupported(
-                "populating a record in a view, or one other than NULL::table,",
-            )),
-        }
     }
 }

@@ -243,8 +243,20 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// A column, or a whole row, as an output that is named after it.
+    /// A column, a whole row or a variable, as an output that is named after it.
     pub(super) fn column(&mut self, reference: &ColumnRef) -> Result<Output> {
+        let column = self.table_column(reference);
+        if self.variables.is_none() {
+            return column;
+        }
+        let names = tree::names(&reference.fields);
+        if is_star(reference) && self.row_variable(&names).is_none() {
+            return column;
+        }
+        self.variable_or(&names, column)
+    }
+
+    fn table_column(&mut self, reference: &ColumnRef) -> Result<Output> {
         let (names, location) = (tree::names(&reference.fields), reference.location);
         if self.scope().clause == Clause::Default {
             let message = "cannot use column reference in DEFAULT expression";
@@ -318,6 +330,9 @@ impl Binder<'_> {
 
     /// The columns that `*` or `table.*` stands for.
     pub(super) fn spread_star(&mut self, reference: &ColumnRef) -> Result<Vec<Output>> {
+        if let Some(row) = self.row_variable(&tree::names(&reference.fields)) {
+            return self.fields_of(&row, "*");
+        }
         self.mention_star(reference);
         self.star(&tree::names(&reference.fields))
     }

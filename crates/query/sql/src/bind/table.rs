@@ -61,6 +61,19 @@ impl Binder<'_> {
         self.scope_mut().items.last_mut().into_iter().for_each(|item| item.hidden.push(ctid(row)));
     }
 
+    /// The same for the `xmax` of an INSERT's rows, which is zero unless ON CONFLICT has updated the row.
+    /// That is all that clients want of it. An INSERT has no other use for the slot.
+    pub fn show_xmax(&mut self, row: &TableRow) {
+        let xmax = Output {
+            name: "xmax".to_owned(),
+            expr: Expr::slot(row.stored(), Type::Oid),
+            origin: None,
+        };
+        if let Some(item) = self.scope_mut().items.last_mut().filter(|item| item.table.is_some()) {
+            item.hidden.push(xmax);
+        }
+    }
+
     pub(super) fn show_table(&mut self, row: &TableRow, alias: Option<&str>) {
         let name = alias.unwrap_or(&row.table.name).to_owned();
         let schema = Some(row.table.schema).filter(|_| name == row.table.name);
@@ -73,6 +86,9 @@ impl Binder<'_> {
             && let Some(select) = self.cte(&name.relname).at(name.location)?
         {
             return self.derived(Select { lockable: Lockable::default(), ..select });
+        }
+        if let Some(rows) = self.transition_table(name) {
+            return self.rows_of_array(rows);
         }
         self.refuse_other_database(name)?;
         let (relation, item) = match self.system_table(name) {
@@ -124,7 +140,7 @@ impl Binder<'_> {
                 let select = self.computed(sequence, &columns);
                 self.derived(select)
             }
-            Entry::Schema(_) | Entry::Enumeration(_) => tree::given(None),
+            _ => tree::given(None),
         }
     }
 
@@ -186,6 +202,10 @@ impl Binder<'_> {
             catalog::Relation::Table(table) => Entry::Table(table.clone()),
             catalog::Relation::View(view) => Entry::View(view.clone()),
             catalog::Relation::Sequence(sequence) => Entry::Sequence(sequence.clone()),
+            catalog::Relation::Composite(_) => {
+                let message = format!("\"{}\" is a composite type", name.relname);
+                return fault(SqlState::WRONG_OBJECT_TYPE, name.location, message);
+            }
             catalog::Relation::Index(..) => {
                 let message = format!("\"{}\" is an index", name.relname);
                 return fault(SqlState::WRONG_OBJECT_TYPE, name.location, message);
@@ -200,6 +220,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn table_relation(&mut self, row: &TableRow) -> Result<Relation> {
+        self.note_read(row.table.oid);
         let indexes = row
             .table
             .indexes

@@ -170,7 +170,30 @@ impl Binder<'_> {
         }
     }
 
-    /// The new value of a column that was `whole`, after `SET column[..] = item`.
+    fn assign_field(
+        &mut self,
+        whole: Expr,
+        column: &Column,
+        name: &str,
+        rest: &[Node],
+        item: Expr,
+    ) -> Result<Expr> {
+        let old = self.field(whole.clone(), name)?;
+        let part = Column { ty: old.ty, typmod: old.typmod, ..column.clone() };
+        let new = match rest {
+            [] => self.assign(item, &part)?,
+            _ => self.nested(1, 1, |binder| binder.assign_item(old, &part, rest, item))?,
+        };
+        // Each field reads the whole, which may itself be the result of an assignment.
+        let slot = self.new_slot();
+        let fields = self.fields_of(&whole.in_slot(slot), "*")?.into_iter();
+        let row = Expr::row(
+            fields.map(|it| if it.name == name { new.clone() } else { it.expr }).collect(),
+        );
+        Ok(Expr::apply(Op::Let(slot), vec![whole, self.assign(row, column)?], column.ty))
+    }
+
+    /// The new value of a column that was `whole`, after `SET column[..] = item` or `SET column.field = item`.
     pub fn assign_item(
         &mut self,
         whole: Expr,
@@ -178,6 +201,9 @@ impl Binder<'_> {
         path: &[Node],
         item: Expr,
     ) -> Result<Expr> {
+        if let (Some(name), true) = (each!(String in path[..1]).next(), column.ty.is_row()) {
+            return self.assign_field(whole, column, &name.sval, &path[1..], item);
+        }
         let step = each!(AIndices in path[..1]).next().filter(|step| !step.is_slice);
         let key = match (step, column.ty.element()) {
             (Some(step), element)

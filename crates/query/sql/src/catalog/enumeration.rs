@@ -7,7 +7,7 @@
 use rookery_value::{Error, Result, SqlState, Text, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Entry, Oid};
+use super::{Catalog, Entry, Oid, Routine};
 
 const FIRST_RANK: u32 = 1 << 28;
 /// Between a new first or last label and its neighbour.
@@ -81,10 +81,13 @@ impl Enumeration {
     }
 }
 
-/// The enums that stored SQL uses, where each is spelled by its oid.
-pub(super) fn named_in(sql: &str) -> impl Iterator<Item = Oid> {
+/// The tenant's own types and functions that stored SQL uses, where each is spelled by its oid.
+pub fn named_in(sql: &str) -> impl Iterator<Item = Oid> {
     let oid = |rest: &str| rest.strip_prefix(".\"")?.split_once('"')?.0.parse().ok().map(Oid);
-    sql.split(Type::ENUM_SCHEMA).skip(1).filter_map(oid).filter(|&oid| oid >= Oid::FIRST_USER)
+    let called = |rest: &str| rest.split_once('.')?.0.parse().ok().map(Oid);
+    let types = sql.split(Type::ENUM_SCHEMA).skip(1).filter_map(oid);
+    let functions = sql.split(Routine::PINNED_SCHEMA).skip(1).filter_map(called);
+    types.chain(functions).filter(|&oid| oid >= Oid::FIRST_USER)
 }
 
 impl Catalog {

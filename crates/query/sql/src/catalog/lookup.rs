@@ -5,11 +5,12 @@
 //! itself. `crate::context` locks them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rookery_value::{Error, Result, SqlState, Type};
 
-use super::{Catalog, Oid, Relation, unaliased};
+use super::{Catalog, InstalledExtension, Oid, Relation, Routine, unaliased};
 
 /// Past this many missed names, the whole catalog counts as read instead.
 pub(crate) const MISSED_NAMES_MAX: usize = 1024;
@@ -128,6 +129,26 @@ impl Catalog {
         found.map(|oid| Type::Enum(oid.0))
     }
 
+    /// It reads the name even if it finds some, since the name may come to have one more.
+    pub fn routines_in(&self, schema: Oid, name: &str, lookups: &Lookups) -> Vec<&Arc<Routine>> {
+        lookups.note(self, (schema, name), None);
+        let found = self.routines.get(&(schema, name.to_owned())).into_iter().flatten();
+        found
+            .inspect(|&&oid| lookups.note_entry(self, oid))
+            .filter_map(|&oid| self.routine(oid))
+            .collect()
+    }
+
+    pub fn extension_named(
+        &self,
+        name: &str,
+        lookups: &Lookups,
+    ) -> Option<&Arc<InstalledExtension>> {
+        let found = self.extensions.get(name).copied();
+        lookups.note(self, (Oid::HEAD, name), found);
+        self.extension(found?)
+    }
+
     /// Looks a name up in `schema`, or along the search path if `schema` is empty.
     pub fn resolve(
         &self,
@@ -149,12 +170,15 @@ impl Catalog {
         })
     }
 
-    /// The entries that have this name as a schema, as a relation and as a type.
-    fn holders_of(&self, Name(schema, name): &Name) -> [Option<&Oid>; 3] {
-        [
+    /// The entries that have this name, of whatever kind.
+    fn holders_of(&self, Name(schema, name): &Name) -> Vec<&Oid> {
+        let routines = self.routines.get(&(*schema, name.clone())).into_iter().flatten();
+        let others = [
+            self.extensions.get(name).filter(|_| *schema == Oid::HEAD),
             self.schemas.get(name).filter(|_| *schema == Oid::HEAD),
             self.names.get(schema).and_then(|names| names.get(name)),
             self.types.get(&(*schema, name.clone())),
-        ]
+        ];
+        others.into_iter().flatten().chain(routines).collect()
     }
 }

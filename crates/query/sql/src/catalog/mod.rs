@@ -1,6 +1,6 @@
 //! A tenant's schema: what exists, what it is called, and how rows are laid out.
 //!
-//! Each schema, table, sequence, view and enum is one [`Entry`], kept as one row of
+//! Each schema, relation, type, function and extension is one [`Entry`], kept as one row of
 //! [`IndexId::CATALOG`] under its oid, so a statement locks exactly what it uses. One more row,
 //! the *head*, is written by every change of the schema as it commits, so whoever reads the whole
 //! catalog need only lock that.
@@ -11,6 +11,7 @@ mod enumeration;
 mod lookup;
 mod record;
 mod relation;
+mod routine;
 pub mod row;
 mod stale;
 mod table;
@@ -26,9 +27,14 @@ use rookery_value::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 pub use enumeration::Enumeration;
+pub(crate) use enumeration::named_in;
 pub use lookup::{Lookups, UNRECORDED};
 pub(crate) use lookup::{MISSED_NAMES_MAX, Name, Reads};
-pub use relation::{Entry, Relation, Schema, Sequence, View, ViewColumn, ViewSource};
+pub use relation::{Composite, Entry, Relation, Schema, Sequence, View, ViewColumn, ViewSource};
+pub use routine::{
+    DeclaredType, InstalledExtension, Language, ParameterMode, Routine, RoutineParameter, Trigger,
+    TriggerEvent,
+};
 pub use table::{
     Action, Check, Column, ColumnDefault, Constraint, ForeignKey, Formula, Index, IndexPart,
     KeyConstraint, Materialized, Method, OnCommit, PartSource, Table, Timing, Tuning,
@@ -70,6 +76,9 @@ pub struct Catalog {
     names: BTreeMap<Oid, BTreeMap<String, Oid>>,
     /// The enums, by schema and name.
     types: BTreeMap<(Oid, String), Oid>,
+    /// The overloads of each name in a schema.
+    routines: BTreeMap<(Oid, String), BTreeSet<Oid>>,
+    extensions: BTreeMap<String, Oid>,
     /// The table that holds each index and each constraint.
     holders: BTreeMap<Oid, Oid>,
     /// For new oids and index ids alike: the next, unless its block is used up,
@@ -82,6 +91,7 @@ pub struct Catalog {
     pub(crate) stored_bytes: usize,
     /// Spares all other tenants the search for one.
     may_have_stale_index: bool,
+    pub(crate) may_have_triggers: bool,
 }
 
 impl Catalog {
@@ -142,6 +152,9 @@ impl Catalog {
             changes: 0,
             stored_bytes: 0,
             may_have_stale_index: false,
+            may_have_triggers: false,
+            routines: BTreeMap::new(),
+            extensions: BTreeMap::new(),
         }
     }
 
@@ -307,11 +320,18 @@ impl Catalog {
         if let Entry::Enumeration(own) = &entry {
             self.types.insert((own.schema, own.name.clone()), oid);
         }
+        if let Entry::Routine(own) = &entry {
+            self.routines.entry((own.schema, own.name.clone())).or_default().insert(oid);
+        }
+        if let Entry::Extension(own) = &entry {
+            self.extensions.insert(own.name.clone(), oid);
+        }
         for relation in entry.relations() {
             self.names.entry(relation.schema()).or_default().insert(relation.name().into(), oid);
         }
         if let Entry::Table(table) = &entry {
             self.may_have_stale_index |= table.has_stale_index();
+            self.may_have_triggers |= !table.triggers.is_empty();
             self.holders.extend(table.part_oids().map(|part| (part, oid)));
         }
         self.entries.insert(oid, entry);
@@ -324,6 +344,12 @@ impl Catalog {
         }
         if let Entry::Enumeration(own) = &entry {
             self.types.remove(&(own.schema, own.name.clone()));
+        }
+        if let Entry::Routine(own) = &entry {
+            self.routines.entry((own.schema, own.name.clone())).or_default().remove(&oid);
+        }
+        if let Entry::Extension(own) = &entry {
+            self.extensions.remove(&own.name);
         }
         if let Entry::Table(table) = &entry {
             table.part_oids().for_each(|part| _ = self.holders.remove(&part));

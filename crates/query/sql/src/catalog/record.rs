@@ -9,7 +9,7 @@ use rookery_kv::ColumnId;
 use rookery_runtime::format::{self, Format, FormatError};
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, Oid, Table, Tuning, stale};
+use super::{Entry, Oid, Table, Trigger, Tuning, stale};
 
 /// The value of a field that the entry's own encoding skips. Append new variants.
 #[derive(Serialize, Deserialize)]
@@ -17,6 +17,8 @@ enum Extension {
     StaleIndex(Oid),
     AbandonedIndex(Oid),
     ColumnTuning(ColumnId, Tuning),
+    /// From format 6 on.
+    Trigger(Box<Trigger>),
 }
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
@@ -33,6 +35,7 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
                 Extension::StaleIndex(oid) => table.index_mut(oid).is_stale = true,
                 Extension::AbandonedIndex(oid) => table.index_mut(oid).is_abandoned = true,
                 Extension::ColumnTuning(id, tuning) => table.column_mut(id).tuning = tuning,
+                Extension::Trigger(trigger) => table.triggers.push(*trigger),
             }
         }
     }
@@ -40,14 +43,21 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
 }
 
 pub(super) fn encode(entry: &Entry) -> Vec<u8> {
-    let Entry::Table(table) = entry else { return format::encode(entry) };
+    let table = match entry {
+        Entry::Table(table) => table,
+        Entry::Composite(_) | Entry::Routine(_) | Entry::Extension(_) => {
+            return format::encode_in(Format::SIX, &(entry, Vec::<Extension>::new()));
+        }
+        _ => return format::encode(entry),
+    };
     let mut extensions = extensions_of(table);
     if extensions.is_empty() {
         return format::encode_in(stale::format_of(table), entry);
     }
     let stale = table.indexes.iter().filter(|index| index.is_stale);
     extensions.extend(stale.map(|index| Extension::StaleIndex(index.oid)));
-    format::encode_in(Format::FIVE, &(entry, extensions))
+    let format = if table.triggers.is_empty() { Format::FIVE } else { Format::SIX };
+    format::encode_in(format, &(entry, extensions))
 }
 
 /// Those that no earlier format can express. Nothing sets them until format 5 is in force.
@@ -56,6 +66,7 @@ fn extensions_of(table: &Table) -> Vec<Extension> {
     let tuned = table.columns.iter().filter(|column| column.tuning != Tuning::default());
     (abandoned.map(|index| Extension::AbandonedIndex(index.oid)))
         .chain(tuned.map(|column| Extension::ColumnTuning(column.id, column.tuning.clone())))
+        .chain(table.triggers.iter().map(|trigger| Extension::Trigger(Box::new(trigger.clone()))))
         .collect()
 }
 
@@ -84,6 +95,7 @@ mod tests {
                 on_commit: OnCommit::PreserveRows,
                 options: Vec::new(),
                 materialized: None,
+                triggers: Vec::new(),
             }));
             let bytes = encode(&entry);
             assert_eq!(decode(&bytes), Ok(entry));

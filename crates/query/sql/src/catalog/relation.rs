@@ -6,7 +6,9 @@ use rookery_kv::{ColumnId, SequenceId, SequenceRule};
 use rookery_value::{Error, SqlState, Type, Typmod};
 use serde::{Deserialize, Serialize};
 
-use super::{Enumeration, Formula, Index, Oid, Table, enumeration};
+use super::{
+    Enumeration, Formula, Index, InstalledExtension, Oid, Routine, Table, Trigger, enumeration,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {
@@ -50,6 +52,16 @@ pub struct ViewColumn {
     pub comment: Option<String>,
 }
 
+/// What CREATE TYPE AS makes: a relation that has a row type, and no rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Composite {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    pub columns: Vec<ViewColumn>,
+    pub comment: Option<String>,
+}
+
 /// A relation that a view's query names, and what it was called when the view was made.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ViewSource {
@@ -70,6 +82,10 @@ pub enum Entry {
     Sequence(Arc<Sequence>),
     View(Arc<View>),
     Enumeration(Arc<Enumeration>),
+    // From format 6 on.
+    Composite(Arc<Composite>),
+    Routine(Arc<Routine>),
+    Extension(Arc<InstalledExtension>),
 }
 
 /// Whatever has a name within a schema.
@@ -79,6 +95,7 @@ pub enum Relation<'a> {
     Index(&'a Arc<Table>, &'a Index),
     Sequence(&'a Arc<Sequence>),
     View(&'a Arc<View>),
+    Composite(&'a Arc<Composite>),
 }
 
 impl View {
@@ -119,7 +136,7 @@ impl ViewSource {
             Entry::Sequence(sequence) => {
                 Entry::Sequence(Arc::new(Sequence { schema, name, ..Sequence::clone(sequence) }))
             }
-            Entry::Schema(_) | Entry::Enumeration(_) => entry.clone(),
+            _ => entry.clone(),
         }
     }
 }
@@ -128,13 +145,19 @@ impl Entry {
     /// The entries that must go on existing, as they are, for this one to be valid.
     pub fn supports(&self) -> Vec<Oid> {
         let of_view = |view: &View| {
-            let types = view.columns.iter().filter_map(|column| column.ty.enumeration()).map(Oid);
+            let types = view.columns.iter().filter_map(|column| column.ty.definition()).map(Oid);
             let types = types.chain(view.enumerations());
             view.sources.iter().map(|source| source.oid).chain(types).chain([view.schema]).collect()
         };
         match self {
             Entry::Schema(_) => Vec::new(),
             Entry::Enumeration(it) => vec![it.schema],
+            Entry::Extension(it) => vec![it.schema],
+            Entry::Routine(it) => it.uses().chain([it.schema]).collect(),
+            Entry::Composite(it) => {
+                let types = it.columns.iter().filter_map(|column| column.ty.definition());
+                types.map(Oid).chain([it.schema]).collect()
+            }
             Entry::Sequence(it) => {
                 it.owner.iter().map(|owner| owner.0).chain([it.schema]).collect()
             }
@@ -144,10 +167,11 @@ impl Entry {
                 let mut all = own.map_or(vec![table.schema], |own| of_view(&own.view));
                 for column in &table.columns {
                     all.extend(
-                        column.sequences().iter().copied().chain(column.ty.enumeration().map(Oid)),
+                        column.sequences().iter().copied().chain(column.ty.definition().map(Oid)),
                     );
                 }
                 all.extend(table.formulas().flat_map(Formula::enumerations));
+                all.extend(table.triggers.iter().flat_map(Trigger::uses));
                 all
             }
         }
@@ -158,6 +182,8 @@ impl Entry {
         match self {
             Entry::Schema(schema) => vec![(Oid::HEAD, &schema.name)],
             Entry::Enumeration(it) => vec![(it.schema, &it.name)],
+            Entry::Routine(it) => vec![(it.schema, &it.name)],
+            Entry::Extension(it) => vec![(Oid::HEAD, &it.name)],
             _ => self.relations().map(|it| (it.schema(), it.name())).collect(),
         }
     }
@@ -169,13 +195,19 @@ impl Entry {
             Entry::Sequence(sequence) => sequence.oid,
             Entry::View(view) => view.oid,
             Entry::Enumeration(enumeration) => enumeration.oid,
+            Entry::Composite(composite) => composite.oid,
+            Entry::Routine(routine) => routine.oid,
+            Entry::Extension(extension) => extension.oid,
         }
     }
 
     /// The relation that it is, if any, and then its indexes.
     pub fn relations(&self) -> impl Iterator<Item = Relation<'_>> {
         let (own, table) = match self {
-            Entry::Schema(_) | Entry::Enumeration(_) => (None, None),
+            Entry::Schema(_) | Entry::Enumeration(_) | Entry::Routine(_) | Entry::Extension(_) => {
+                (None, None)
+            }
+            Entry::Composite(composite) => (Some(Relation::Composite(composite)), None),
             Entry::Table(table) => (Some(Relation::Table(table)), Some(table)),
             Entry::Sequence(sequence) => (Some(Relation::Sequence(sequence)), None),
             Entry::View(view) => (Some(Relation::View(view)), None),
@@ -201,6 +233,7 @@ impl<'a> Relation<'a> {
             Relation::Table(table) | Relation::Index(table, _) => table.oid,
             Relation::Sequence(sequence) => sequence.oid,
             Relation::View(view) => view.oid,
+            Relation::Composite(composite) => composite.oid,
         }
     }
 
@@ -209,6 +242,7 @@ impl<'a> Relation<'a> {
             Relation::Table(table) | Relation::Index(table, _) => table.schema,
             Relation::Sequence(sequence) => sequence.schema,
             Relation::View(view) => view.schema,
+            Relation::Composite(composite) => composite.schema,
         }
     }
 
@@ -218,6 +252,7 @@ impl<'a> Relation<'a> {
             Relation::Index(_, index) => &index.name,
             Relation::Sequence(sequence) => &sequence.name,
             Relation::View(view) => &view.name,
+            Relation::Composite(composite) => &composite.name,
         }
     }
 
@@ -243,6 +278,7 @@ impl<'a> Relation<'a> {
             Relation::Index(..) => "index",
             Relation::Sequence(_) => "sequence",
             Relation::View(_) => "view",
+            Relation::Composite(_) => "type",
         }
     }
 }

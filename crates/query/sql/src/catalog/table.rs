@@ -6,7 +6,7 @@ use rookery_kv::{ColumnId, IndexId};
 use rookery_value::{Error, Result, SqlState, Type, Typmod};
 use serde::{Deserialize, Serialize};
 
-use super::{Oid, View};
+use super::{Oid, Trigger, View};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Table {
@@ -29,6 +29,9 @@ pub struct Table {
     pub options: Vec<String>,
     /// Only a materialized view has this.
     pub materialized: Option<Materialized>,
+    /// By name, which is the order in which they fire.
+    #[serde(skip)]
+    pub triggers: Vec<Trigger>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -321,9 +324,13 @@ impl Table {
         self.constraints().map(Constraint::name)
     }
 
-    /// Those of its indexes and its constraints.
+    /// Those of its indexes, its constraints and its triggers.
     pub(super) fn part_oids(&self) -> impl Iterator<Item = Oid> {
-        self.indexes.iter().map(|index| index.oid).chain(self.constraints().map(Constraint::oid))
+        self.indexes
+            .iter()
+            .map(|index| index.oid)
+            .chain(self.constraints().map(Constraint::oid))
+            .chain(self.triggers.iter().map(|trigger| trigger.oid))
     }
 }
 

@@ -14,7 +14,7 @@ use crate::execute::Frame;
 use crate::expr::Expr;
 use crate::plan::TableRow;
 use crate::system::is_named;
-use crate::write::{Batch, Buffers, Bulk, TableWriter, default_of};
+use crate::write::{Batch, Buffers, Bulk, INSERT, TableWriter, default_of};
 use crate::{Context, Tag, tree};
 
 /// What reading a line counts for, towards giving other tasks a turn.
@@ -58,6 +58,7 @@ impl Load {
         let positions = super::positions(&table, copy)?;
         let names: Vec<&str> = positions.iter().map(|&at| &*table.columns[at].name).collect();
         let target = binder.add_table(&table, None);
+        binder.note_target(table.oid);
         let others = (0..table.columns.len()).filter(|position| !positions.contains(position));
         let defaults =
             others.map(|position| Ok((position, default_of(binder, &target, position)?)));
@@ -81,14 +82,23 @@ impl Load {
         })
     }
 
-    pub fn start(self: &Arc<Self>, frame: Frame) -> Box<CopyIn> {
+    pub async fn start(
+        self: &Arc<Self>,
+        context: &mut Context<'_>,
+        frame: Frame,
+    ) -> Result<Box<CopyIn>> {
+        self.writer.begin(context, INSERT).await?;
         let (load, (reader, buffers, bulk, batch)) = (self.clone(), Default::default());
-        Box::new(CopyIn { load, frame, reader, buffers, bulk, batch, lines: 0, rows: 0 })
+        Ok(Box::new(CopyIn { load, frame, reader, buffers, bulk, batch, lines: 0, rows: 0 }))
     }
 
     fn in_line(&self, mut error: Error, line: u64) -> Error {
         let (table, column) = (&self.target.table.name, error.context.take().unwrap_or_default());
-        error.with_context(format!("COPY {table}, line {line}{column}"))
+        // Any other context is that of a function.
+        error.with_context(match column.is_empty() || column.starts_with([',', ':']) {
+            true => format!("COPY {table}, line {line}{column}"),
+            false => format!("{column}\nCOPY {table}, line {line}"),
+        })
     }
 
     pub(super) fn columns(&self) -> impl ExactSizeIterator<Item = &Column> {
@@ -205,10 +215,19 @@ impl CopyIn {
         {
             return Ok(());
         }
-        load.writer.complete(context, frame.row_mut(&load.target))?;
-        match context.kv.spread() {
-            Some(_) => self.batch.push(line, frame.row(&load.target)),
-            None => self.bulk.push(context, &load.writer, line, frame.row(&load.target))?,
+        let (writer, row) = (&load.writer, frame.row_mut(&load.target));
+        if writer.has_triggers() && !writer.before_row(context, INSERT, None, Some(row)).await? {
+            return Ok(());
+        }
+        writer.complete(context, row)?;
+        match context.kv.spread().is_some() {
+            // A trigger or a function would notice rows that are held back.
+            _ if frame.snapshot.is_some() => {
+                Box::pin(writer.insert(context, frame.row(&load.target), &mut self.buffers))
+                    .await?;
+            }
+            true => self.batch.push(line, frame.row(&load.target)),
+            false => self.bulk.push(context, &load.writer, line, frame.row(&load.target))?,
         }
         self.rows += 1;
         Ok(())

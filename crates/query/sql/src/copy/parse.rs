@@ -126,7 +126,7 @@ impl Parser {
                 text::parse_modified(text::utf8(field)?, column.ty, column.typmod, &self.settings)?
             }
         };
-        let value = self.catalog.ranked(value, column.ty)?;
+        let value = self.catalog.complete(value, column.ty, &self.settings)?;
         cast::apply_typmod(value, column.ty, column.typmod, CastContext::Assignment)
     }
 }

@@ -33,6 +33,11 @@ impl Editor<'_, '_> {
             require_kind(self.relation(oid), alter.objtype())?;
         }
         let mut commands: Vec<_> = each!(AlterTableCmd in alter.cmds).map(Box::as_ref).collect();
+        if let (Relation::Composite(own), ast::ObjectType::ObjectType) =
+            (self.relation(oid), alter.objtype())
+        {
+            return self.alter_composite((**own).clone(), &commands);
+        }
         commands.sort_by_key(|command| pass(command));
         refuse_changed_inputs(&commands)?;
         let both_retype = |a: &&ast::AlterTableCmd, b: &&ast::AlterTableCmd| {
@@ -40,7 +45,7 @@ impl Editor<'_, '_> {
         };
         for group in commands.chunk_by(both_retype) {
             let command = group[0];
-            if self.tune(oid, command)? {
+            if self.switch_triggers(oid, command)? || self.tune(oid, command)? {
                 continue;
             }
             match self.relation(oid) {
@@ -111,9 +116,6 @@ impl Editor<'_, '_> {
                 | Kind::AtDropOids
                 | Kind::AtReplicaIdentity
                 | Kind::AtDropCluster
-                | Kind::AtEnableTrigAll
-                | Kind::AtEnableTrigUser
-                | Kind::AtDisableTrigUser
                 | Kind::AtDisableRowSecurity
                 | Kind::AtNoForceRowSecurity,
                 _,
@@ -339,6 +341,7 @@ impl Editor<'_, '_> {
 fn is_for(kind: Kind, relation: Relation<'_>) -> bool {
     match relation {
         Relation::View(_) => kind == Kind::AtColumnDefault,
+        Relation::Composite(_) => false,
         Relation::Index(..) => {
             matches!(kind, Kind::AtSetStatistics | Kind::AtSetTableSpace | Kind::AtAttachPartition)
         }

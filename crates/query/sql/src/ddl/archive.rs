@@ -23,6 +23,7 @@ pub fn remove_temporary(rows: &mut Vec<Pair>) -> Result<BTreeSet<IndexId>> {
     let is_passing = |schema: Oid| is_temporary(&whole.schema(schema).name);
     let goes = |entry: &&Entry| match entry {
         Entry::Schema(schema) => is_passing(schema.oid),
+        Entry::Extension(extension) => is_passing(extension.schema),
         _ => entry.names().first().is_some_and(|&(schema, _)| is_passing(schema)),
     };
     let mut catalog = whole.clone();

@@ -26,10 +26,10 @@ use super::editor::Editor;
 use super::job::duplicated;
 use super::maintenance::refuse_in_block;
 use super::{Arguments, change_schema};
+use crate::Context;
 use crate::catalog::{Oid, Relation, row};
 use crate::error::KvResult;
 use crate::write::WRITE_STEPS;
-use crate::{Context, tree};
 
 const BATCH_ROWS: usize = 512;
 const PATIENCE: Duration = Duration::from_millis(40);
@@ -97,10 +97,12 @@ impl DdlContinuation {
 
 /// The editor leaves the sequel, unless the index is there already.
 async fn define(context: &mut Context<'_>, text: &str) -> Result<()> {
-    let (statement, arguments) =
-        (rookery_syntax::parse(text)?, Arguments { types: &[], values: Vec::new() });
+    let (statement, arguments) = (
+        rookery_syntax::parse(text)?,
+        Arguments { types: &[], variables: None, values: Vec::new() },
+    );
     let editor = Editor::open(context, "CREATE INDEX").await?;
-    change_schema(editor, tree::given(statement.tree.as_ref())?, arguments).await.map(drop)
+    change_schema(editor, &statement, arguments).await.map(drop)
 }
 
 async fn fill(context: &mut Context<'_>, index: Oid, rest: KeyRange, failures: u32) -> Result<()> {

@@ -157,6 +157,7 @@ impl Editor<'_, '_> {
         }
         let (table, node) = (self.table(table), tree::given(clause.raw_expr.as_deref())?);
         let (formula, expr) = self.column_formula(&table, position, node, Clause::Generated)?;
+        self.admit_immediate(&expr)?;
         require_immutable(&expr, "generation expression is not immutable")?;
         Ok(ColumnDefault::Generated(formula))
     }

@@ -7,7 +7,10 @@ use rookery_value::{Error, Result, SqlState};
 
 use super::drop::require_kind;
 use super::editor::Editor;
-use crate::catalog::{Entry, Enumeration, Relation, Schema, Table};
+use crate::catalog::{
+    Composite, Entry, Enumeration, InstalledExtension, Oid, Relation, Routine, Schema, Table,
+    Trigger,
+};
 use crate::tree;
 
 impl Editor<'_, '_> {
@@ -24,8 +27,26 @@ impl Editor<'_, '_> {
             (ObjectType, _)
                 if let Some(ast::NodeEnum::TypeName(name)) = tree::inner(&statement.object) =>
             {
-                let own = self.names().require_enumeration(&tree::names(&name.names))?.clone();
-                self.put_enum(Enumeration { comment, ..own });
+                let path = tree::names(&name.names);
+                match self.composite_at(&path) {
+                    Some(own) => self.put_composite(Composite { comment, ..own }),
+                    None => self.put_enum(Enumeration {
+                        comment,
+                        ..self.names().require_enumeration(&path)?.clone()
+                    }),
+                }
+            }
+            (kind, _) if let Some(own) = self.routine_in(&statement.object, kind)? => {
+                self.put_routine(Routine { comment, ..own })?
+            }
+            (ObjectTrigger, [table @ .., name]) => {
+                let (table, own) = self.find_trigger(&tree::range_var(table)?, name)?;
+                self.put_trigger(table, Trigger { comment, ..own })?;
+            }
+            // Dumps say again what these were given when they were made.
+            (ObjectExtension, [name]) if super::extension::ALWAYS_THERE.contains(name) => {}
+            (ObjectExtension, [name]) => {
+                self.put_extension(InstalledExtension { comment, ..self.find_extension(name)? })
             }
             (ObjectColumn, [_]) => {
                 return Err(Error::new(SqlState::SYNTAX_ERROR, "column name must be qualified"));
@@ -45,15 +66,7 @@ impl Editor<'_, '_> {
             ) => {
                 let relation = self.find(&tree::range_var(path)?)?;
                 require_kind(relation, kind)?;
-                let (oid, entry) = (relation.oid(), relation.entry());
-                match relation {
-                    Relation::Table(_) => self.change_table(oid, |table| table.comment = comment),
-                    Relation::Index(..) => {
-                        self.change_table(entry, |t| t.index_mut(oid).comment = comment)
-                    }
-                    Relation::Sequence(_) => self.change_sequence(oid, |s| s.comment = comment),
-                    Relation::View(_) => self.change_view(oid, |view| view.comment = comment),
-                }
+                self.comment_on_relation(relation.oid(), comment);
             }
             (other, _) => {
                 let kind = other.as_str_name().trim_start_matches("OBJECT_").replace('_', " ");
@@ -61,6 +74,20 @@ impl Editor<'_, '_> {
             }
         }
         Ok(())
+    }
+
+    fn comment_on_relation(&mut self, oid: Oid, comment: Option<String>) {
+        match self.relation(oid) {
+            Relation::Table(_) => self.change_table(oid, |table| table.comment = comment),
+            Relation::Index(table, _) => {
+                self.change_table(table.oid, |t| t.index_mut(oid).comment = comment)
+            }
+            Relation::Sequence(_) => self.change_sequence(oid, |s| s.comment = comment),
+            Relation::View(_) => self.change_view(oid, |view| view.comment = comment),
+            Relation::Composite(own) => {
+                self.put_composite(Composite { comment, ..Composite::clone(own) })
+            }
+        }
     }
 
     fn comment_on_column(
@@ -82,6 +109,12 @@ impl Editor<'_, '_> {
                     return Err(Error::new(SqlState::UNDEFINED_COLUMN, message));
                 };
                 self.change_view(view.oid, |view| view.columns[position].comment = comment);
+            }
+            Relation::Composite(own) => {
+                let (mut own, position) =
+                    (Composite::clone(own), super::composite::attribute(own, name)?);
+                own.columns[position].comment = comment;
+                self.put_composite(own);
             }
             other => return Err(other.is_not("a table or view")),
         }

@@ -43,7 +43,8 @@ impl Editor<'_, '_> {
     pub fn check_condition(&mut self, table: &Arc<Table>, node: &Node) -> Result<Formula> {
         let (condition, expr) =
             self.formula(table, node, |binder, node| binder.condition(node, Clause::Check))?;
-        if !expr.is_pure() {
+        self.admit_immediate(&expr)?;
+        if !expr.is_pure_but_for_routines() {
             return Err(Error::unsupported("a check that reads or changes the database"));
         }
         Ok(condition)

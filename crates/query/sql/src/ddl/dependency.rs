@@ -23,11 +23,15 @@ pub enum Object {
     View(Oid),
     Sequence(Oid),
     Enumeration(Oid),
+    Composite(Oid),
+    Routine(Oid),
+    Extension(Oid),
     Column(Oid, ColumnId),
     Default(Oid, ColumnId),
     Index(Oid, Oid),
     Check(Oid, Oid),
     ForeignKey(Oid, Oid),
+    Trigger(Oid, Oid),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,6 +49,7 @@ impl Object {
             Relation::Index(table, index) => Object::Index(table.oid, index.oid),
             Relation::Sequence(sequence) => Object::Sequence(sequence.oid),
             Relation::View(view) => Object::View(view.oid),
+            Relation::Composite(composite) => Object::Composite(composite.oid),
         }
     }
 
@@ -65,6 +70,11 @@ impl Object {
                 users.extend(within.filter(|relation| relation.schema() == oid).map(Object::of));
                 let types = catalog.enumerations().filter(|own| own.schema == oid);
                 users.extend(types.map(|own| Object::Enumeration(own.oid)));
+                users.extend(catalog.entries().filter_map(|entry| match entry {
+                    Entry::Routine(own) if own.schema == oid => Some(Object::Routine(own.oid)),
+                    Entry::Extension(own) if own.schema == oid => Some(Object::Extension(own.oid)),
+                    _ => None,
+                }));
             }
             Object::Table(oid) => {
                 parts = parts_of(catalog, oid, None);
@@ -80,9 +90,12 @@ impl Object {
                     columns.filter(|c| c.generation().is_some_and(|f| f.columns.contains(&id)));
                 users.extend(computed.map(|column| Object::Column(oid, column.id)));
                 users.extend(views_on(catalog, oid, Some(id)));
+                let triggers = catalog.table(oid).triggers.iter();
+                let triggers = triggers.filter(|it| it.columns_named().any(|named| named == id));
+                users.extend(triggers.map(|it| Object::Trigger(oid, it.oid)));
             }
             Object::View(oid) => users.extend(views_on(catalog, oid, None)),
-            Object::Enumeration(oid) => users = users_of_type(catalog, Type::Enum(oid.0)),
+
             Object::Sequence(oid) => users = users_of_sequence(catalog, oid),
             Object::Index(table, oid) => {
                 let relying =
@@ -90,24 +103,34 @@ impl Object {
                 users.extend(relying.map(|(child, key)| Object::ForeignKey(child.oid, key.oid)));
                 users.extend(views_grouping_by(catalog, table, oid));
             }
-            Object::Default(..) | Object::Check(..) | Object::ForeignKey(..) => {}
+            _ => {}
         }
+        users.extend(self.users_by_oid(catalog));
+        let parts = parts.into_iter().map(|part| (part, Bond::Part));
+        parts.chain(users.into_iter().map(|user| (user, Bond::User))).collect()
+    }
+
+    /// What has it as a type, calls it, or names it in a literal.
+    fn users_by_oid(self, catalog: &Catalog) -> Vec<Object> {
         match self {
             Object::Table(table) => {
                 let indexes = catalog.table(table).indexes.iter().map(|index| index.oid);
-                users.extend(naming(catalog, &Vec::from_iter(indexes.chain([table])), Some(table)));
+                [
+                    users_of(catalog, table),
+                    naming(catalog, &Vec::from_iter(indexes.chain([table])), Some(table)),
+                ]
+                .concat()
             }
-            Object::Schema(oid)
-            | Object::Enumeration(oid)
-            | Object::View(oid)
-            | Object::Sequence(oid)
-            | Object::Index(_, oid) => {
-                users.extend(naming(catalog, &[oid], None));
+            Object::Enumeration(oid)
+            | Object::Composite(oid)
+            | Object::Routine(oid)
+            | Object::Extension(oid)
+            | Object::View(oid) => [users_of(catalog, oid), naming(catalog, &[oid], None)].concat(),
+            Object::Schema(oid) | Object::Sequence(oid) | Object::Index(_, oid) => {
+                naming(catalog, &[oid], None)
             }
-            _ => {}
+            _ => Vec::new(),
         }
-        let parts = parts.into_iter().map(|part| (part, Bond::Part));
-        parts.chain(users.into_iter().map(|user| (user, Bond::User))).collect()
     }
 }
 
@@ -137,7 +160,7 @@ fn parts_of(catalog: &Catalog, oid: Oid, only: Option<ColumnId>) -> Vec<Object> 
 pub fn users_of_missing(catalog: &Catalog, oid: Oid) -> Vec<Object> {
     let keys =
         catalog.references_to(oid).map(|(table, key)| Object::ForeignKey(table.oid, key.oid));
-    let others = [users_of_sequence(catalog, oid), users_of_type(catalog, Type::Enum(oid.0))];
+    let others = [users_of_sequence(catalog, oid), users_of(catalog, oid)];
     keys.chain(others.into_iter().flatten()).collect()
 }
 
@@ -189,11 +212,20 @@ fn naming(catalog: &Catalog, objects: &[Oid], except: Option<Oid>) -> Vec<Object
     users
 }
 
-fn users_of_type(catalog: &Catalog, ty: Type) -> Vec<Object> {
-    let is_it = |other: Type| other.enumeration() == ty.enumeration();
-    let uses = |formula: &Formula| mentions(&formula.sql, ty);
-    let mut users = Vec::new();
+/// Those of a type, a function or an extension.
+fn users_of(catalog: &Catalog, oid: Oid) -> Vec<Object> {
+    let is_it = |other: Type| other.definition() == Some(oid.0);
+    let uses = |formula: &Formula| mentions(&formula.sql, oid);
+    let mut users = Vec::from_iter(catalog.entries().filter_map(|entry| match entry {
+        Entry::Routine(own) if own.uses().any(|used| used == oid) => Some(Object::Routine(own.oid)),
+        Entry::Composite(own) if own.columns.iter().any(|it| is_it(it.ty)) => {
+            Some(Object::Composite(own.oid))
+        }
+        _ => None,
+    }));
     for table in catalog.tables() {
+        let triggers = table.triggers.iter().filter(|it| it.uses().any(|used| used == oid));
+        users.extend(triggers.map(|it| Object::Trigger(table.oid, it.oid)));
         for column in &table.columns {
             match &column.default {
                 _ if is_it(column.ty) || column.generation().is_some_and(uses) => {
@@ -213,7 +245,9 @@ fn users_of_type(catalog: &Catalog, ty: Type) -> Vec<Object> {
         });
         users.extend(indexes.map(|index| Object::Index(table.oid, index.oid)));
     }
-    let views = catalog.views().filter(|view| mentions(&view.sql, ty));
+    let views = catalog
+        .views()
+        .filter(|view| mentions(&view.sql, oid) || view.columns.iter().any(|it| is_it(it.ty)));
     users.extend(views.filter_map(|view| catalog.relation(view.oid)).map(Object::of));
     users
 }
@@ -260,9 +294,26 @@ impl Editor<'_, '_> {
         };
         match object {
             Object::Schema(oid) => format!("schema {}", self.catalog.schema(oid).name),
-            Object::Table(oid) | Object::View(oid) | Object::Sequence(oid) => {
-                self.describe_relation(oid)
+            Object::Routine(oid) => {
+                let signature =
+                    self.catalog.routine(oid).map(|it| self.names().routine_signature(it));
+                format!("function {}", signature.unwrap_or_default())
             }
+            Object::Extension(oid) => {
+                format!("extension {}", self.catalog.extension(oid).map_or("", |it| &it.name))
+            }
+            Object::Trigger(table, oid) => {
+                let trigger = self.catalog.table(table).triggers.iter().find(|it| it.oid == oid);
+                format!(
+                    "trigger {} on {}",
+                    trigger.map_or("", |it| &it.name),
+                    self.describe_relation(table)
+                )
+            }
+            Object::Composite(oid)
+            | Object::Table(oid)
+            | Object::View(oid)
+            | Object::Sequence(oid) => self.describe_relation(oid),
             Object::Enumeration(oid) => {
                 self.names().with_type_names(&format!("type {}", Type::Enum(oid.0)))
             }

@@ -31,10 +31,25 @@ impl Editor<'_, '_> {
     }
 
     fn find_to_drop(&self, kind: ObjectType, name: &Node) -> Result<Object> {
-        if let Some(NodeEnum::TypeName(name)) = &name.node {
-            return Ok(Object::Enumeration(
-                self.names().require_enumeration(&tree::names(&name.names))?.oid,
-            ));
+        match (&name.node, kind, &tree::dotted(name)[..]) {
+            (Some(NodeEnum::TypeName(name)), ..) => {
+                let path = tree::names(&name.names);
+                return match self.composite_at(&path) {
+                    Some(own) => Ok(Object::Composite(own.oid)),
+                    None => Ok(Object::Enumeration(self.names().require_enumeration(&path)?.oid)),
+                };
+            }
+            (Some(NodeEnum::ObjectWithArgs(name)), ..) => {
+                return Ok(Object::Routine(self.find_routine(name, kind)?.oid));
+            }
+            (_, ObjectType::ObjectExtension, [name]) => {
+                return Ok(Object::Extension(self.find_extension(name)?.oid));
+            }
+            (_, ObjectType::ObjectTrigger, [table @ .., name]) => {
+                let (table, trigger) = self.find_trigger(&tree::range_var(table)?, name)?;
+                return Ok(Object::Trigger(table, trigger.oid));
+            }
+            _ => {}
         }
         let name = tree::range_var(&tree::dotted(name))?;
         if kind == ObjectType::ObjectSchema {
@@ -76,7 +91,7 @@ impl Editor<'_, '_> {
                     _ => None,
                 }
             }
-            Relation::Table(_) | Relation::View(_) => None,
+            Relation::Table(_) | Relation::View(_) | Relation::Composite(_) => None,
         }
     }
 
@@ -159,6 +174,9 @@ impl Catalog {
             match object {
                 Object::Schema(oid)
                 | Object::Enumeration(oid)
+                | Object::Composite(oid)
+                | Object::Routine(oid)
+                | Object::Extension(oid)
                 | Object::Table(oid)
                 | Object::View(oid)
                 | Object::Sequence(oid) => {
@@ -167,6 +185,7 @@ impl Catalog {
                 Object::Column(table, _) | Object::Default(table, _) => drop(tables.insert(table)),
                 Object::Index(table, _)
                 | Object::Check(table, _)
+                | Object::Trigger(table, _)
                 | Object::ForeignKey(table, _) => {
                     tables.insert(table);
                 }
@@ -179,6 +198,7 @@ impl Catalog {
             table.indexes.retain(|index| !doomed.contains(&Object::Index(oid, index.oid)));
             table.checks.retain(|check| !doomed.contains(&Object::Check(oid, check.oid)));
             table.foreign_keys.retain(|key| !doomed.contains(&Object::ForeignKey(oid, key.oid)));
+            table.triggers.retain(|it| !doomed.contains(&Object::Trigger(oid, it.oid)));
             table.columns.retain(|column| !doomed.contains(&Object::Column(oid, column.id)));
             for column in &mut table.columns {
                 column.default.take_if(|_| doomed.contains(&Object::Default(oid, column.id)));
@@ -195,6 +215,7 @@ fn noun(kind: ObjectType) -> &'static str {
         ObjectType::ObjectIndex => "index",
         ObjectType::ObjectSequence => "sequence",
         ObjectType::ObjectView => "view",
+        ObjectType::ObjectType => "type",
         ObjectType::ObjectMatview => "materialized view",
         _ => "table",
     }

@@ -80,7 +80,12 @@ impl<'a, 'c> Editor<'a, 'c> {
         self.reserve_ids(BLOCK_IDS << doublings).await
     }
 
-    fn rebase(&mut self) {
+    /// Locks entries that it is going to change. From here on it does what it could not start over.
+    pub(super) async fn commit_to(&mut self, entries: &BTreeSet<Oid>) -> Result<()> {
+        self.secure(entries).await.map(|()| self.has_written = true)
+    }
+
+    pub(super) fn rebase(&mut self) {
         self.base = self.context.catalog().clone();
         self.catalog = self.base.overlaid(&self.catalog, &BTreeSet::new());
     }
@@ -182,6 +187,16 @@ impl<'a, 'c> Editor<'a, 'c> {
         if self.catalog.entries().count() > ENTRIES_MAX {
             let message = format!("a database can have at most {ENTRIES_MAX} relations");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        self.admit_reshaped(before, changed)?;
+        // NEST-5, in `crate::routine`.
+        let used = changed.iter().find(|&&oid| self.context.state.snapshots.any_uses(oid));
+        if let Some(&oid) = used.filter(|_| !self.is_cosmetic) {
+            let (command, name) = (self.command, &before.table(oid).name);
+            let message = format!(
+                "cannot {command} \"{name}\" because it is being used by active queries in this session"
+            );
+            return Err(Error::new(SqlState::OBJECT_IN_USE, message));
         }
         let waiting = changed.iter().find(|&&oid| {
             self.context.state.duties.wait_on(oid)

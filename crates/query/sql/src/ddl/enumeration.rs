@@ -56,13 +56,22 @@ impl Editor<'_, '_> {
     }
 
     /// RENAME TO and SET SCHEMA.
-    pub fn move_enum(
+    pub fn move_type(
         &mut self,
         old: Option<&Node>,
         schema: Option<Oid>,
         name: Option<&str>,
     ) -> Result<()> {
-        let mut own = self.names().require_enumeration(&tree::dotted(tree::given(old)?))?.clone();
+        let path = tree::dotted(tree::given(old)?);
+        if let Some(mut own) = self.composite_at(&path) {
+            (own.schema, own.name) =
+                (schema.unwrap_or(own.schema), name.map_or(own.name, String::from));
+            self.admit_type_name(own.schema, &own.name)?;
+            return self
+                .admit_relation_name(own.schema, &own.name)
+                .map(|()| self.put_composite(own));
+        }
+        let mut own = self.names().require_enumeration(&path)?.clone();
         own.schema = schema.unwrap_or(own.schema);
         own.name = name.map_or(own.name, String::from);
         self.admit_type_name(own.schema, &own.name)?;
@@ -78,7 +87,10 @@ impl Editor<'_, '_> {
     pub fn admit_type_name(&self, schema: Oid, name: &str) -> Result<()> {
         let relation = self.relation_in(schema, name);
         if self.catalog.type_in(schema, name, self.lookups()).is_some()
-            || matches!(relation, Some(Relation::Table(_) | Relation::View(_)))
+            || matches!(
+                relation,
+                Some(Relation::Table(_) | Relation::View(_) | Relation::Composite(_))
+            )
         {
             return Err(Error::new(
                 SqlState::DUPLICATE_OBJECT,

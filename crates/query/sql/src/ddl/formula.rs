@@ -13,8 +13,8 @@ use rookery_value::{Error, Result, Settings, SqlState, Type, Value, text};
 use serde_json::Value as Json;
 
 use super::editor::Editor;
-use crate::bind::{Binder, Bound};
-use crate::catalog::{ColumnDefault, Entry, Formula, Oid, PartSource, Table};
+use crate::bind::{Binder, Bound, Variables};
+use crate::catalog::{ColumnDefault, Entry, Formula, Oid, PartSource, Routine, Table};
 use crate::expr::Expr;
 use crate::tree::{self, each};
 
@@ -55,8 +55,16 @@ impl Editor<'_, '_> {
 
     /// The text of a view's query.
     pub fn query_text(&mut self, select: &ast::SelectStmt) -> Result<String> {
+        self.query_text_with(select, None)
+    }
+
+    pub fn query_text_with(
+        &mut self,
+        select: &ast::SelectStmt,
+        variables: Option<Arc<Variables>>,
+    ) -> Result<String> {
         let mut text = restate(select.clone())?;
-        let mut binder = self.binder();
+        let mut binder = self.binder().with_variables(variables);
         binder.query(select_in(&*rookery_syntax::parse(&text)?)?, &[])?;
         let literals = binder.finish()?.relative_literals;
         self.pin(&mut text, literals)?;
@@ -73,8 +81,19 @@ impl Editor<'_, '_> {
                 text.replace_range(dotted_name_at(text, start), &literal.ty.to_string());
                 continue;
             }
+            if let (Type::Void, Value::Int(oid), Ok(start)) =
+                (literal.ty, &value, usize::try_from(*location))
+            {
+                let place = dotted_name_at(text, start);
+                let name = tree::given(crate::system::split_name(&text[place.clone()])?.pop())?;
+                text.replace_range(
+                    place,
+                    &format!("{}{oid}.{}", Routine::PINNED_SCHEMA, quote_identifier(&name)),
+                );
+                continue;
+            }
             let Some(place) = literal_at(text, *location) else { continue };
-            if literal.ty.enumeration().is_some() && !text[place.end..].starts_with("::") {
+            if literal.ty.definition().is_some() && !text[place.end..].starts_with("::") {
                 text.insert_str(place.end, &format!("::{}", literal.ty));
             }
             let relation = value.as_int().filter(|_| literal.ty == Type::Regclass);
@@ -90,9 +109,9 @@ pub fn quoted(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
-/// Whether stored SQL uses an enum.
-pub fn mentions(sql: &str, enumeration: Type) -> bool {
-    sql.contains(&enumeration.to_string())
+/// Whether stored SQL uses one of the tenant's own types or functions, or an extension.
+pub fn mentions(sql: &str, entry: Oid) -> bool {
+    crate::catalog::named_in(sql).any(|oid| oid == entry)
 }
 
 /// Renames a label in stored SQL, where every literal of an enum is followed by its type.
@@ -154,7 +173,7 @@ pub fn literal_at(text: &str, location: i32) -> Option<Range<usize>> {
 }
 
 pub fn require_immutable(expr: &Expr, message: &str) -> Result<()> {
-    if expr.volatility() != Volatility::Immutable || !expr.is_pure() {
+    if expr.volatility() != Volatility::Immutable || !expr.is_pure_but_for_routines() {
         return Err(Error::new(SqlState::INVALID_OBJECT_DEFINITION, message));
     }
     Ok(())
@@ -240,6 +259,21 @@ pub fn rename_column(table: &mut Table, position: usize, new: &str) -> Result<()
         let mut text = rewrite_columns(format!("{PREFIX}{}", formula.sql), rename)?;
         formula.sql = text.split_off(PREFIX.len());
     }
+    let conditions = table.triggers.iter_mut().filter_map(|trigger| trigger.condition.as_mut());
+    for condition in conditions.filter(|it| it.columns.contains(&id)) {
+        let tree = as_json(&parse_expression(&condition.sql)?)?;
+        let is_meant =
+            |it: &&Json| !it["fields"][1].is_null() && last_name(&it["fields"]) == Some(&old);
+        let starts = nodes_of_kind(&tree, "ColumnRef")
+            .into_iter()
+            .filter(is_meant)
+            .filter_map(|it| it["location"].as_u64());
+        for start in BTreeSet::from_iter(starts).into_iter().rev() {
+            let place =
+                dotted_name_at(&condition.sql, start as usize - PREFIX.len() + "old.".len());
+            condition.sql.replace_range(place, &quote_identifier(new));
+        }
+    }
     Ok(())
 }
 
@@ -273,6 +307,18 @@ pub fn column_names(expression: &Node) -> Result<Vec<String>> {
     let tree = as_json(expression)?;
     let references = nodes_of_kind(&tree, "ColumnRef").into_iter();
     Ok(references.filter_map(|it| last_name(&it["fields"])).map(String::from).collect())
+}
+
+/// The first name of each such reference, and the second if it has one.
+pub fn qualified_columns(expression: &Node) -> Result<Vec<(String, Option<String>)>> {
+    let tree = as_json(expression)?;
+    let name = |it: &Json, at: usize| {
+        it["fields"][at]["node"]["String"]["sval"].as_str().map(String::from)
+    };
+    Ok(nodes_of_kind(&tree, "ColumnRef")
+        .into_iter()
+        .filter_map(|it| Some((name(it, 0)?, name(it, 1))))
+        .collect())
 }
 
 /// Replaces each reference to a column, qualified or not, with the bare name that `rename` gives.

@@ -42,6 +42,10 @@ impl Editor<'_, '_> {
                 self.names().require_schema(name).map(drop)
             }
             (_, ObjectDatabase, [name]) if *name == self.context.session.database() => Ok(()),
+            (Some(ast::NodeEnum::ObjectWithArgs(name)), kind, _) => {
+                self.find_routine(name, kind).map(drop)
+            }
+            (_, ObjectType, _) if self.composite_at(&path).is_some() => Ok(()),
             (_, ObjectType, _) => self.names().require_enumeration(&path).map(drop),
             _ => Err(Error::unsupported("a privilege on this object")),
         }
@@ -53,7 +57,7 @@ fn admit_relation(grant: &ast::GrantStmt, relation: Relation<'_>) -> Result<()> 
     match relation {
         Relation::Sequence(_) => Ok(()),
         _ if grant.objtype() == ObjectType::ObjectSequence => Err(relation.is_not("a sequence")),
-        Relation::Index(..) => Err(relation.is_not("a table")),
+        Relation::Index(..) | Relation::Composite(_) => Err(relation.is_not("a table")),
         _ if privileges.any(|it| it.priv_name == "usage") => {
             Err(invalid("invalid privilege type USAGE for table".into()))
         }

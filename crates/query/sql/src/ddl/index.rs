@@ -68,6 +68,7 @@ impl Editor<'_, '_> {
     pub fn index_predicate(&mut self, table: &Arc<Table>, node: &Node) -> Result<Formula> {
         let (formula, expr) =
             self.formula(table, node, |binder, node| binder.condition(node, Clause::Index))?;
+        self.admit_immediate(&expr)?;
         require_immutable(&expr, "functions in index predicate must be marked IMMUTABLE")?;
         Ok(formula)
     }
@@ -75,11 +76,10 @@ impl Editor<'_, '_> {
     pub fn index_expression(&mut self, table: &Arc<Table>, node: &Node) -> Result<(Formula, Type)> {
         let (formula, expr) =
             self.formula(table, node, |binder, node| binder.expr(node, Clause::Index))?;
+        self.admit_immediate(&expr)?;
         require_immutable(&expr, "functions in index expression must be marked IMMUTABLE")?;
         require_ordered(expr.ty)?;
-        if expr.ty == Type::Record {
-            return Err(Error::unsupported("a row as a part of an index"));
-        }
+
         Ok((formula, expr.ty))
     }
 
@@ -267,6 +267,7 @@ impl Editor<'_, '_> {
             let mut binder = self.binder();
             binder.add_table(table, None);
             let expr = binder.expr(&parse_expression(&formula.sql)?, Clause::Index)?;
+            self.admit_immediate(&expr)?;
             require_immutable(&expr, &message).map_err(|error| {
                 error.with_hint("An earlier release let a column's type change under it. Drop it.")
             })
@@ -329,6 +330,9 @@ fn column_named(table: &Table, name: &str) -> Result<ColumnId> {
 }
 
 pub fn require_ordered(ty: Type) -> Result<()> {
+    if ty.element().unwrap_or(ty).is_row() {
+        return Err(Error::unsupported("a row as a part of an index"));
+    }
     if !ty.is_ordered() {
         let message =
             format!("data type {ty} has no default operator class for access method \"btree\"");

@@ -1,4 +1,4 @@
-//! Statements that name objects and change none: LOCK, VACUUM, SET CONSTRAINTS, CREATE EXTENSION.
+//! Statements that name objects and change none: LOCK, VACUUM and SET CONSTRAINTS.
 
 use std::ops::Range;
 
@@ -35,7 +35,7 @@ const VACUUM_WORKERS_MAX: u32 = 1024;
 /// A mode that keeps writers out is a read lock on every row. One that conflicts with itself
 /// also writes a column of the table's entry, which statements do not read.
 pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()> {
-    if !context.session.in_block() {
+    if !context.in_block() {
         let message = "LOCK TABLE can only be used in transaction blocks";
         return Err(Error::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
     }
@@ -197,29 +197,11 @@ fn check_vacuum_option(option: &ast::DefElem, is_vacuum: bool) -> Result<()> {
     }
 }
 
-/// Every PostgreSQL database has `plpgsql`, so dumps and frameworks ask for it whether or not they use it.
-pub fn create_extension(
-    context: &mut Context<'_>,
-    create: &ast::CreateExtensionStmt,
-) -> Result<()> {
-    let (state, message) = (SqlState::DUPLICATE_OBJECT, "extension \"plpgsql\" already exists");
-    match (create.extname.as_str(), create.if_not_exists) {
-        ("plpgsql", true) => {
-            context.session.notify(Notice::new(state, format!("{message}, skipping")))
-        }
-        ("plpgsql", false) => return Err(Error::new(state, message)),
-        // Its view is built in.
-        ("pg_stat_statements", _) => {}
-        (other, _) => return Err(Error::unsupported(format!("CREATE EXTENSION {other}"))),
-    }
-    Ok(())
-}
-
 pub async fn set_constraints(
     context: &mut Context<'_>,
     set: &ast::ConstraintsSetStmt,
 ) -> Result<()> {
-    if !context.session.in_block() {
+    if !context.in_block() {
         let message = "SET CONSTRAINTS can only be used in transaction blocks";
         context.session.notify(Notice::warning(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
     }
@@ -264,10 +246,15 @@ fn timing_of(table: &Table, name: &str) -> Option<(Oid, Timing)> {
     (index.and_then(|index| index.constraint.as_ref()).map(|key| (key.oid, key.timing)))
         .or(check.map(|check| (check.oid, Timing::NotDeferrable)))
         .or(key.map(|key| (key.oid, key.timing)))
+        .or(table
+            .triggers
+            .iter()
+            .find(|it| it.name == name)
+            .and_then(|it| Some((it.oid, it.timing?))))
 }
 
 pub fn refuse_in_block(context: &mut Context<'_>, command: &'static str) -> Result<()> {
-    if context.session.in_block() {
+    if context.in_block() {
         let message = format!("{command} cannot run inside a transaction block");
         return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
     }

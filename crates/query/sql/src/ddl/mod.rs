@@ -5,19 +5,21 @@
 //! to lock, write and discard, so no statement has to.
 //!
 //! Left out: inherited and partitioned tables, exclusion
-//! constraints, indexes other than ordered ones, triggers, functions, privileges, and types other
-//! than enums.
+//! constraints, indexes other than ordered ones, privileges, domains and ranges.
 
 mod alter;
 mod archive;
 mod backfill;
+mod body;
 mod column;
 mod comment;
+mod composite;
 mod constraint;
 mod dependency;
 mod drop;
 mod editor;
 mod enumeration;
+mod extension;
 pub mod formula;
 mod grant;
 mod index;
@@ -26,17 +28,21 @@ mod maintenance;
 mod naming;
 mod rename;
 mod retype;
+mod routine;
 mod sequence;
 mod storage_options;
 mod table;
 mod temporary;
+mod trigger;
 mod view;
+
+use std::sync::Arc;
 
 use rookery_syntax::Statement;
 use rookery_syntax::ast::{self, NodeEnum, ObjectType};
 use rookery_value::{Error, Result, Type, Value};
 
-use crate::bind::Binder;
+use crate::bind::{Binder, Variables};
 use crate::{Context, Tag, tree};
 pub use archive::{Leftover, leftover_schemas, remove_temporary};
 pub use backfill::DdlContinuation;
@@ -50,6 +56,7 @@ pub use maintenance::lock_mode_name;
 #[derive(Clone)]
 pub struct Arguments<'a> {
     pub types: &'a [Type],
+    pub variables: Option<Arc<Variables>>,
     pub values: Vec<Value>,
 }
 
@@ -88,19 +95,25 @@ pub async fn run(
         NodeEnum::ConstraintsSetStmt(set) => maintenance::set_constraints(context, set).await?,
         // Every commit is durable already.
         NodeEnum::CheckPointStmt(_) => {}
-        NodeEnum::CreateExtensionStmt(create) => maintenance::create_extension(context, create)?,
+        NodeEnum::DoStmt(block) => routine::run_block(context, block).await?,
         NodeEnum::IndexStmt(create) if create.concurrent => backfill::begin(context, statement)?,
-        _ => rows = change_schema(Editor::open(context, command).await?, tree, arguments).await?,
+        _ => {
+            rows =
+                change_schema(Editor::open(context, command).await?, statement, arguments).await?
+        }
     }
     Ok(rows.map_or(Tag { command, rows }, |rows| Tag::counted("SELECT", rows)))
 }
 
 async fn change_schema(
     mut editor: Editor<'_, '_>,
-    statement: &NodeEnum,
+    statement: &Statement,
     arguments: Arguments<'_>,
 ) -> Result<Option<u64>> {
-    editor.is_cosmetic = matches!(statement, NodeEnum::RenameStmt(_) | NodeEnum::CommentStmt(_));
+    editor.is_cosmetic = matches!(
+        statement.tree,
+        Some(NodeEnum::RenameStmt(_) | NodeEnum::CommentStmt(_) | NodeEnum::CreateTrigStmt(_))
+    );
     let mut attempt = 0;
     loop {
         let saved = async {
@@ -118,10 +131,10 @@ async fn change_schema(
 /// Gives a count if the statement wrote a query's rows.
 async fn edit(
     editor: &mut Editor<'_, '_>,
-    statement: &NodeEnum,
+    statement: &Statement,
     arguments: Arguments<'_>,
 ) -> Result<Option<u64>> {
-    match statement {
+    match tree::given(statement.tree.as_ref())? {
         NodeEnum::CreateTableAsStmt(create) => {
             let (into, query) =
                 (tree::given(create.into.as_deref())?, tree::select(&create.query)?);
@@ -136,7 +149,12 @@ async fn edit(
         }
         NodeEnum::CreateStmt(create) => editor.create_table(create)?,
         NodeEnum::AlterTableStmt(alter) => editor.alter_table(alter).await?,
-        NodeEnum::TruncateStmt(truncate) => editor.truncate(truncate)?,
+        NodeEnum::TruncateStmt(truncate) => editor.truncate(truncate).await?,
+        NodeEnum::CreateFunctionStmt(create) => editor.create_routine(create, &statement.text)?,
+        NodeEnum::AlterFunctionStmt(alter) => editor.alter_routine(alter)?,
+        NodeEnum::CreateTrigStmt(create) => editor.create_trigger(create)?,
+        NodeEnum::CompositeTypeStmt(create) => editor.create_composite(create)?,
+        NodeEnum::CreateExtensionStmt(create) => editor.create_extension(create)?,
         NodeEnum::IndexStmt(create) => editor.create_index(create)?,
         NodeEnum::ReindexStmt(reindex) => editor.reindex(reindex)?,
         NodeEnum::CreateSeqStmt(create) => editor.create_sequence(create).await?,
@@ -160,16 +178,7 @@ async fn edit(
 
 /// The tag of a statement that is supported.
 fn command(statement: &NodeEnum) -> Option<&'static str> {
-    let alter = |kind| match kind {
-        ObjectType::ObjectTable | ObjectType::ObjectTabconstraint => Some("ALTER TABLE"),
-        ObjectType::ObjectIndex => Some("ALTER INDEX"),
-        ObjectType::ObjectSequence => Some("ALTER SEQUENCE"),
-        ObjectType::ObjectView => Some("ALTER VIEW"),
-        ObjectType::ObjectMatview => Some("ALTER MATERIALIZED VIEW"),
-        ObjectType::ObjectSchema => Some("ALTER SCHEMA"),
-        ObjectType::ObjectType => Some("ALTER TYPE"),
-        _ => None,
-    };
+    let alter = |kind| Some(commands_for(kind)?[0]);
     Some(match statement {
         NodeEnum::CreateStmt(_) => "CREATE TABLE",
         NodeEnum::CreateTableAsStmt(create) if create.objtype() == ObjectType::ObjectTable => {
@@ -182,7 +191,7 @@ fn command(statement: &NodeEnum) -> Option<&'static str> {
         NodeEnum::CreateSeqStmt(_) => "CREATE SEQUENCE",
         NodeEnum::ViewStmt(_) => "CREATE VIEW",
         NodeEnum::CreateSchemaStmt(_) => "CREATE SCHEMA",
-        NodeEnum::CreateEnumStmt(_) => "CREATE TYPE",
+        NodeEnum::CreateEnumStmt(_) | NodeEnum::CompositeTypeStmt(_) => "CREATE TYPE",
         NodeEnum::AlterEnumStmt(_) => "ALTER TYPE",
         NodeEnum::DiscardStmt(_) => "DISCARD TEMP",
         NodeEnum::AlterSeqStmt(_) => "ALTER SEQUENCE",
@@ -193,16 +202,12 @@ fn command(statement: &NodeEnum) -> Option<&'static str> {
             alter(rename.relation_type())?
         }
         NodeEnum::RenameStmt(rename) => alter(rename.rename_type())?,
-        NodeEnum::DropStmt(statement) => match statement.remove_type() {
-            ObjectType::ObjectTable => "DROP TABLE",
-            ObjectType::ObjectIndex => "DROP INDEX",
-            ObjectType::ObjectSequence => "DROP SEQUENCE",
-            ObjectType::ObjectView => "DROP VIEW",
-            ObjectType::ObjectMatview => "DROP MATERIALIZED VIEW",
-            ObjectType::ObjectSchema => "DROP SCHEMA",
-            ObjectType::ObjectType => "DROP TYPE",
-            _ => return None,
-        },
+        NodeEnum::DropStmt(statement) => commands_for(statement.remove_type())?[1],
+        NodeEnum::DoStmt(_) => "DO",
+        NodeEnum::CreateFunctionStmt(create) if create.is_procedure => "CREATE PROCEDURE",
+        NodeEnum::CreateFunctionStmt(_) => "CREATE FUNCTION",
+        NodeEnum::AlterFunctionStmt(statement) => alter(statement.objtype())?,
+        NodeEnum::CreateTrigStmt(_) => "CREATE TRIGGER",
         NodeEnum::TruncateStmt(_) => "TRUNCATE TABLE",
         NodeEnum::ReindexStmt(_) => "REINDEX",
         NodeEnum::CommentStmt(_) => "COMMENT",
@@ -223,8 +228,27 @@ fn command(statement: &NodeEnum) -> Option<&'static str> {
     })
 }
 
+/// The tags for altering and for dropping a kind of object.
+fn commands_for(kind: ObjectType) -> Option<[&'static str; 2]> {
+    Some(match kind {
+        ObjectType::ObjectTable | ObjectType::ObjectTabconstraint => ["ALTER TABLE", "DROP TABLE"],
+        ObjectType::ObjectIndex => ["ALTER INDEX", "DROP INDEX"],
+        ObjectType::ObjectSequence => ["ALTER SEQUENCE", "DROP SEQUENCE"],
+        ObjectType::ObjectView => ["ALTER VIEW", "DROP VIEW"],
+        ObjectType::ObjectMatview => ["ALTER MATERIALIZED VIEW", "DROP MATERIALIZED VIEW"],
+        ObjectType::ObjectSchema => ["ALTER SCHEMA", "DROP SCHEMA"],
+        ObjectType::ObjectType | ObjectType::ObjectAttribute => ["ALTER TYPE", "DROP TYPE"],
+        ObjectType::ObjectFunction => ["ALTER FUNCTION", "DROP FUNCTION"],
+        ObjectType::ObjectProcedure => ["ALTER PROCEDURE", "DROP PROCEDURE"],
+        ObjectType::ObjectRoutine => ["ALTER ROUTINE", "DROP ROUTINE"],
+        ObjectType::ObjectTrigger => ["ALTER TRIGGER", "DROP TRIGGER"],
+        ObjectType::ObjectExtension => ["ALTER EXTENSION", "DROP EXTENSION"],
+        _ => return None,
+    })
+}
+
 /// What to call a statement that is not supported, such as `CREATE EVENT TRIGGER`.
-fn leading_words(text: &str) -> String {
+pub fn leading_words(text: &str) -> String {
     const LEAD_ON: &[&str] =
         &["ALTER", "CONSTRAINT", "CREATE", "DEFAULT", "DROP", "EVENT", "FOREIGN", "OR", "REPLACE"];
     let tokens = pg_query::scan_tokens(text).unwrap_or_default();

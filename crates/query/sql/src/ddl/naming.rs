@@ -34,6 +34,8 @@ impl Editor<'_, '_> {
     pub fn set_owner(&self, alter: &ast::AlterOwnerStmt) -> Result<()> {
         let path = tree::dotted(tree::given(alter.object.as_deref())?);
         match alter.object_type() {
+            _ if self.routine_in(&alter.object, alter.object_type())?.is_some() => {}
+            ast::ObjectType::ObjectType if self.composite_at(&path).is_some() => {}
             ast::ObjectType::ObjectType => _ = self.names().require_enumeration(&path)?,
             _ => _ = self.require_schema(tree::given(path.first())?)?,
         }

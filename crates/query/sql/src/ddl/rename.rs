@@ -12,14 +12,24 @@ use super::drop::require_kind;
 use super::editor::Editor;
 use super::formula::rename_column;
 use super::naming::admit_constraint_name;
-use crate::catalog::{Entry, Oid, Relation, Schema, is_temporary};
+use crate::catalog::{
+    Composite, Entry, InstalledExtension, Oid, Relation, Routine, Schema, Trigger, is_temporary,
+};
 use crate::tree;
 
 impl Editor<'_, '_> {
     pub fn rename(&mut self, rename: &ast::RenameStmt) -> Result<()> {
         let (old, new) = (&rename.subname, &rename.newname);
+        if let Some(routine) = self.routine_in(&rename.object, rename.rename_type())? {
+            return self.put_routine(Routine { name: new.clone(), ..routine });
+        }
+        if rename.rename_type() == ObjectType::ObjectTrigger {
+            let (table, trigger) =
+                self.find_trigger(tree::given(rename.relation.as_ref())?, old)?;
+            return self.put_trigger(table, Trigger { name: new.clone(), ..trigger });
+        }
         if rename.rename_type() == ObjectType::ObjectType {
-            return self.move_enum(rename.object.as_deref(), None, Some(new));
+            return self.move_type(rename.object.as_deref(), None, Some(new));
         }
         if rename.rename_type() == ObjectType::ObjectSchema {
             let schema = self.catalog.schema(self.require_schema(old)?);
@@ -35,7 +45,9 @@ impl Editor<'_, '_> {
         let name = tree::given(rename.relation.as_ref())?;
         let Some(oid) = self.find_if(name, rename.missing_ok)? else { return Ok(()) };
         match rename.rename_type() {
-            ObjectType::ObjectColumn => self.rename_column(oid, old, new),
+            ObjectType::ObjectColumn | ObjectType::ObjectAttribute => {
+                self.rename_column(oid, old, new)
+            }
             ObjectType::ObjectTabconstraint => {
                 self.rename_constraint(self.find_table(name)?.oid, old, new)
             }
@@ -54,6 +66,7 @@ impl Editor<'_, '_> {
                 self.change_sequence(oid, |sequence| sequence.name = new.into())
             }
             Relation::View(_) => self.change_view(oid, |view| view.name = new.into()),
+            other @ Relation::Composite(_) => return Err(other.is_not("a table")),
             Relation::Index(table, index) => {
                 if index.constraint.is_some() {
                     admit_constraint_name(table, new)?;
@@ -87,6 +100,7 @@ impl Editor<'_, '_> {
                 self.change_view(oid, |view| view.columns[position].name = new.into());
                 Ok(())
             }
+            Relation::Composite(own) => self.rename_attribute(Composite::clone(own), old, new),
             other => Err(other.is_not("a table or view")),
         }
     }
@@ -116,9 +130,24 @@ impl Editor<'_, '_> {
         if is_temporary(&alter.newschema) || alter.newschema == "pg_temp" {
             return Err(Error::unsupported("moving an object into a temporary schema"));
         }
+        if let Some(routine) = self.routine_in(&alter.object, alter.object_type())? {
+            return self.put_routine(Routine {
+                schema: self.writable_schema(&alter.newschema)?,
+                ..routine
+            });
+        }
+        if alter.object_type() == ObjectType::ObjectExtension {
+            let own =
+                self.find_extension(&tree::dotted(tree::given(alter.object.as_deref())?).concat())?;
+            self.put_extension(InstalledExtension {
+                schema: self.writable_schema(&alter.newschema)?,
+                ..own
+            });
+            return Ok(());
+        }
         if alter.object_type() == ObjectType::ObjectType {
             let schema = self.writable_schema(&alter.newschema)?;
-            return self.move_enum(alter.object.as_deref(), Some(schema), None);
+            return self.move_type(alter.object.as_deref(), Some(schema), None);
         }
         let name = tree::given(alter.relation.as_ref())?;
         let Some(oid) = self.find_if(name, alter.missing_ok)? else { return Ok(()) };
@@ -128,7 +157,7 @@ impl Editor<'_, '_> {
             relation if self.is_temporary(relation.schema()) => {
                 return Err(Error::unsupported("moving an object out of a temporary schema"));
             }
-            relation @ Relation::Index(..) => {
+            relation @ (Relation::Index(..) | Relation::Composite(_)) => {
                 return Err(relation.is_not("a table, view or sequence"));
             }
             Relation::Sequence(sequence) if sequence.owner.is_some() => {

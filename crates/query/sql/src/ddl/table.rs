@@ -12,14 +12,16 @@ use super::editor::Editor;
 use super::storage_options::admit_storage_options;
 use super::{Arguments, column, formula};
 use crate::bind::{Binder, Bound};
+use crate::catalog::Catalog;
 use crate::catalog::{
     Check, ColumnDefault, Entry, Index, Oid, OnCommit, PartSource, Relation, Sequence, Table, View,
 };
 use crate::error::KvResult;
-use crate::execute::Frame;
+use crate::execute::{Footprint, Frame};
 use crate::plan::Query;
 use crate::tree::{self, each};
 use crate::write::Buffers;
+use crate::write::TRUNCATE;
 
 // The bits of `TableLikeClause::options`, from PostgreSQL's parsenodes.h.
 const LIKE_COMMENTS: u32 = 1 << 0;
@@ -96,6 +98,7 @@ impl Editor<'_, '_> {
             comment: None,
             on_commit,
             materialized: None,
+            triggers: Vec::new(),
             options: Vec::new(),
         };
         self.catalog.put(Entry::Table(Arc::new(table)));
@@ -191,7 +194,7 @@ impl Editor<'_, '_> {
         admit_destination(into)?;
         let (query, bound) = {
             let declared: Vec<Option<Type>> = arguments.types.iter().copied().map(Some).collect();
-            let binder = Binder::new(self.names(), &declared);
+            let binder = Binder::new(self.names(), &declared).with_variables(arguments.variables);
             let mut binder = binder.knowing(&*self.context.kv, self.context.cache);
             (binder.query(select, &[])?, binder.finish()?)
         };
@@ -240,7 +243,7 @@ impl Editor<'_, '_> {
         Ok(count)
     }
 
-    pub fn truncate(&mut self, truncate: &ast::TruncateStmt) -> Result<()> {
+    pub async fn truncate(&mut self, truncate: &ast::TruncateStmt) -> Result<()> {
         let named =
             each!(RangeVar in truncate.relations).map(|name| Ok(self.find_table(name)?.oid));
         let mut tables: BTreeSet<Oid> = named.collect::<Result<_>>()?;
@@ -257,6 +260,7 @@ impl Editor<'_, '_> {
             self.remark(format!("truncate cascades to table \"{}\"", child.name));
             tables.insert(child.oid);
         }
+        let has_triggers = self.begin_truncating(&tables).await?;
         // PostgreSQL checks no constraint here, and so does not vouch for a unique index.
         tables.iter().for_each(|&oid| self.revive_indexes(oid, |index| !index.unique));
         tables.iter().try_for_each(|&oid| self.renew_storage(oid))?;
@@ -268,7 +272,33 @@ impl Editor<'_, '_> {
             let counter = SequenceId(self.context.kv.unique_id().sql()?);
             self.change_sequence(oid, |sequence| sequence.counter = counter);
         }
+        if has_triggers {
+            self.save().await?;
+            self.context.settle().await?;
+            self.rebase();
+        }
         Ok(())
+    }
+
+    /// Fires the triggers BEFORE TRUNCATE, and says whether there are any before or after it.
+    async fn begin_truncating(&mut self, tables: &BTreeSet<Oid>) -> Result<bool> {
+        let tables = Vec::from_iter(tables.iter().map(|&oid| self.table(oid)));
+        if !tables.iter().flat_map(|it| &it.triggers).any(|it| it.events.contains(&TRUNCATE.0)) {
+            return Ok(false);
+        }
+        self.commit_to(&tables.iter().map(|it| it.oid).collect()).await?;
+        let footprint =
+            Footprint { tables: tables.iter().map(|it| it.oid).collect(), ..Footprint::default() };
+        let _in_use = self.context.state.snapshots.take(&footprint);
+        for table in &tables {
+            self.context.begin_operation(table, TRUNCATE).await?;
+        }
+        // The triggers may have used the ids that it had.
+        self.catalog = Catalog::clone(self.context.catalog());
+        self.rebase();
+        self.reserve_ids(tables.iter().map(|it| 1 + it.indexes.len() as u32).sum())
+            .await
+            .map(|()| true)
     }
 
     /// A table that is not among `tables`, and the one of them that it refers to.

@@ -177,7 +177,7 @@ impl Editor<'_, '_> {
                 Relation::View(view) => {
                     (1..).map(ColumnId).zip(view.columns.iter().map(|c| c.name.clone())).collect()
                 }
-                Relation::Index(..) | Relation::Sequence(_) => Vec::new(),
+                Relation::Index(..) | Relation::Sequence(_) | Relation::Composite(_) => Vec::new(),
             };
             let used =
                 bound.columns.iter().filter(|used| used.0 == oid).map(|used| used.1).collect();

@@ -9,8 +9,8 @@ use rookery_memory::{Allowance, Holding, Shortage};
 use rookery_value::{Result, Value};
 use rustc_hash::FxHashMap;
 
-use super::Snapshot;
 use super::source::Kept;
+use super::{Footprint, Snapshot};
 use crate::catalog::Oid;
 use crate::context::{Context, FormerCatalog};
 use crate::error::memory_error;
@@ -39,6 +39,8 @@ pub struct Shape {
     pub targets: Vec<Oid>,
     /// It writes, and its subqueries neither lock rows nor have effects.
     pub has_plain_subqueries: bool,
+    /// Only a statement whose functions or triggers may write has one.
+    pub(crate) footprint: Option<Footprint>,
 }
 
 pub struct Frame {
@@ -56,7 +58,9 @@ pub struct Frame {
     /// Whether a subquery that begins now is a plain read, and the statement around it is not.
     pub(super) next_subquery_is_plain: bool,
     pub(crate) changed: ChangedRows,
-    /// Only a cursor that goes on reading after its transaction has written has one.
+    /// Whether it has WITH queries that write.
+    pub(crate) has_writes: bool,
+    /// Only a statement that goes on reading after a later one has written has one.
     pub(crate) snapshot: Option<Arc<Snapshot>>,
     /// The same, for the system tables.
     pub(crate) catalog: Option<Box<FormerCatalog>>,
@@ -86,6 +90,11 @@ struct Held {
 impl Shape {
     /// Runs the WITH queries that change data. The rest of the statement does not see their changes.
     pub async fn begin(&self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
+        if context.state.nesting.is_read_only {
+            frame.snapshot.clone_from(&context.state.nesting.snapshot);
+        } else if let Some(footprint) = &self.footprint {
+            frame.snapshot = Some(context.state.snapshots.take(footprint));
+        }
         for (cache, write) in &self.writes {
             let mut returned = Vec::new();
             Box::pin(write.run(context, frame, &mut returned)).await?;
@@ -109,6 +118,7 @@ impl Frame {
             counts: None,
             next_subquery_is_plain: shape.has_plain_subqueries,
             changed: ChangedRows::new(&shape.targets),
+            has_writes: !shape.writes.is_empty(),
             snapshot: None,
             catalog: None,
             rows_to_fetch: None,

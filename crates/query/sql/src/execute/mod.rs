@@ -36,7 +36,7 @@ pub use explain::describe;
 pub use fragment::evaluate_fragment;
 pub use frame::{Frame, Shape};
 pub use search::Searches;
-pub(crate) use snapshot::{Snapshot, Snapshots};
+pub(crate) use snapshot::{Footprint, Snapshot, Snapshots};
 pub use spill::SpillQueue;
 
 use crate::context::Context;

@@ -3,7 +3,8 @@
 //! A cursor shows the database as it was when it opened. Others' writes are kept out by its locks.
 //! Most cursors keep out their own transaction's by being read to their end first, but one that locks
 //! rows or has effects would then do so for rows that nobody has fetched. So for such a one, each
-//! later write leaves a *before-image*, which the cursor lays over what it reads.
+//! later write leaves a *before-image*, which the cursor lays over what it reads. A statement whose
+//! functions or triggers write does the same.
 //!
 //! Images that outgrow memory go to disk, as one sorted *run* for each index. An image says how a row
 //! was before the writes of its own run, so those of one row are laid over it from the latest back.
@@ -19,6 +20,7 @@ use rookery_kv::{
 use rookery_value::{Error, Result, SqlState};
 
 use super::SpillQueue;
+use crate::catalog::Oid;
 use crate::context::Context;
 use crate::error::KvResult;
 
@@ -35,6 +37,17 @@ const IMAGE_OVERHEAD_BYTES: usize = 96;
 /// Of the indexes that one cursor reads.
 pub(crate) struct Snapshot(Mutex<Images>);
 
+/// What a statement uses.
+#[derive(Clone, Default)]
+pub(crate) struct Footprint {
+    /// Those that must not be altered while it runs.
+    pub tables: Arc<[Oid]>,
+    /// Those that it needs images of.
+    pub indexes: Vec<IndexId>,
+    /// It needs them of any other too.
+    pub has_all_indexes: bool,
+}
+
 type ByKey = BTreeMap<Vec<u8>, Image>;
 
 #[derive(Default)]
@@ -46,6 +59,8 @@ struct Images {
     runs: Vec<Arc<Run>>,
     spilled_bytes: usize,
     cannot_spill: bool,
+    has_all_indexes: bool,
+    tables: Arc<[Oid]>,
 }
 
 struct Run {
@@ -77,9 +92,19 @@ enum Image {
 pub(crate) struct Snapshots(Vec<Weak<Snapshot>>);
 
 impl Snapshots {
-    pub fn take(&mut self, indexes: impl Iterator<Item = IndexId>) -> Arc<Snapshot> {
-        let by_index = indexes.map(|index| (index, BTreeMap::new())).collect();
-        let snapshot = Arc::new(Snapshot(Mutex::new(Images { by_index, ..Images::default() })));
+    pub fn any_is_open(&self) -> bool {
+        self.0.iter().any(|it| it.strong_count() > 0)
+    }
+
+    pub fn any_uses(&self, table: Oid) -> bool {
+        self.0.iter().filter_map(Weak::upgrade).any(|it| it.0.lock().tables.contains(&table))
+    }
+
+    pub fn take(&mut self, footprint: &Footprint) -> Arc<Snapshot> {
+        let by_index = footprint.indexes.iter().map(|&index| (index, BTreeMap::new())).collect();
+        let (tables, has_all_indexes) = (footprint.tables.clone(), footprint.has_all_indexes);
+        let images = Images { by_index, tables, has_all_indexes, ..Images::default() };
+        let snapshot = Arc::new(Snapshot(Mutex::new(images)));
         self.0.retain(|it| it.strong_count() > 0);
         self.0.push(Arc::downgrade(&snapshot));
         snapshot
@@ -115,7 +140,10 @@ impl Snapshots {
     /// An image outlasts a rollback to a savepoint, and stays true, since its row stays locked.
     fn note(&self, index: IndexId, key: &[u8], image: impl Fn(Option<Image>) -> Image) {
         for snapshot in self.0.iter().filter_map(Weak::upgrade) {
-            let Images { by_index, bytes, .. } = &mut *snapshot.0.lock();
+            let Images { by_index, bytes, has_all_indexes, .. } = &mut *snapshot.0.lock();
+            if *has_all_indexes && *bytes <= BYTES_MAX {
+                by_index.entry(index).or_default();
+            }
             let Some(images) = by_index.get_mut(&index) else { continue };
             let size = |image: &Image| image.bytes(key);
             let earlier = images.remove(key);
@@ -232,6 +260,7 @@ impl Snapshot {
         let mut images = self.0.lock();
         images.by_index.clear();
         images.runs.clear();
+        images.has_all_indexes = false;
     }
 
     /// Call it before each row.
@@ -321,6 +350,7 @@ impl Snapshot {
         range: &KeyRange,
         present: Vec<Pair>,
     ) -> Result<Vec<Pair>> {
+        self.check()?;
         let mut rows = BTreeMap::from_iter(present);
         let mut restore = |images: &ByKey| {
             for (key, image) in images.range::<[u8], _>(range.bounds()) {
@@ -349,7 +379,7 @@ impl Context<'_> {
     }
 
     /// A query's read of one key.
-    pub(super) async fn get_in(
+    pub(crate) async fn get_in(
         &mut self,
         snapshot: Option<&Snapshot>,
         (index, key): (IndexId, &[u8]),

@@ -78,6 +78,9 @@ fn table() -> Vec<Effect> {
         }),
         action!("pg_xact_status(xid8) -> text", |a, c| status(&a[0], c).await?),
         action!("txid_status(int8) -> text", |a, c| status(&a[0], c).await?),
+        Effect::lookup("pg_trigger_depth() -> int4", |_, c| {
+            Ok(c.state.nesting.trigger_depth.into())
+        }),
         action!("pg_sleep(float8) -> void", |a, c| sleep(&a[0], c).await),
         action!("pg_sequence_last_value(regclass) -> int8", |a, c| last_value(oid(&a[0]), c)
             .await?)

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use super::{Effect, Expr, Kind, Op};
 use crate::context::Context;
 use crate::execute::Frame;
+use crate::routine::Invocation;
 
 const COMPOUND_BYTES_MAX: usize = 256 << 20;
 const MICROS_PER_DAY: i64 = 86_400_000_000;
@@ -23,6 +24,7 @@ pub(super) trait Surroundings {
     fn session(&mut self) -> &mut dyn rookery_function::Context;
 
     fn look_up(&mut self, effect: &Effect, arguments: &[Value]) -> Result<Value>;
+    fn invoke(&mut self, call: &Invocation, arguments: &[Value]) -> Result<Value>;
 
     fn cast_names(&self, value: &Value, from: Type, to: Type) -> Result<Value>;
 }
@@ -34,6 +36,10 @@ impl Surroundings for Context<'_> {
 
     fn look_up(&mut self, effect: &Effect, arguments: &[Value]) -> Result<Value> {
         effect.look_up(arguments, self)
+    }
+
+    fn invoke(&mut self, call: &Invocation, arguments: &[Value]) -> Result<Value> {
+        call.run_at_once(arguments, self)
     }
 
     fn cast_names(&self, value: &Value, from: Type, to: Type) -> Result<Value> {
@@ -152,6 +158,7 @@ impl Op {
         Ok(match (self, values) {
             (Op::Call(call), _) => call.evaluate(values, context.session())?,
             (Op::Effect(effect), _) => context.look_up(effect, values)?,
+            (Op::Routine(call), _) => context.invoke(call, values)?,
             (Op::IsNull, [value]) => value.is_null().into(),
             (Op::IsNotNull, [value]) => (!value.is_null()).into(),
             (Op::FieldsAre { null }, [Value::Record(fields, _)]) => {

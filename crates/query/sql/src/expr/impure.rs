@@ -78,6 +78,9 @@ impl Op {
                     }
                     match self {
                         Op::Effect(effect) => effect.perform(&values, context).await,
+                        Op::Routine(call) => {
+                            call.run(values, context, frame.snapshot.clone()).await
+                        }
                         _ => self.apply(&values, context),
                     }
                 }

@@ -27,7 +27,8 @@ pub use eval::{bounded, holds_null};
 pub use op::{Op, Subquery, Yield};
 pub use portable::{NoSession, Portable, by_name, may_hold_floats};
 
-use crate::catalog::Oid;
+use crate::catalog::{Oid, Routine};
+use crate::routine::Invocation;
 
 /// The place of one value in the frame of a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -243,6 +244,11 @@ impl Expr {
         self.application().map(|application| (&application.op, &application.operands[..]))
     }
 
+    /// If it is a call of one of the tenant's own functions.
+    pub fn as_invocation(&self) -> Option<&Invocation> {
+        if let (Op::Routine(call), _) = self.as_apply()? { Some(call) } else { None }
+    }
+
     fn application(&self) -> Option<&Application> {
         checkpoint();
         if let Kind::Apply(application) = &self.kind { Some(application) } else { None }
@@ -273,6 +279,23 @@ impl Expr {
         self.as_apply().is_some_and(|(op, operands)| {
             matches!(op, Op::Effect(effect) if effect.uses_sequence)
                 || operands.iter().any(Expr::uses_sequence)
+        })
+    }
+
+    /// The tenant's own functions that it calls, not counting its subqueries.
+    pub fn routines(&self) -> Vec<&Arc<Routine>> {
+        let operands = self.as_apply().into_iter().flat_map(|(_, operands)| operands);
+        operands
+            .flat_map(Expr::routines)
+            .chain(self.as_invocation().map(|it| &it.routine))
+            .collect()
+    }
+
+    /// Whether it is pure but for those.
+    pub fn is_pure_but_for_routines(&self) -> bool {
+        self.as_apply().is_none_or(|(op, operands)| {
+            (op.is_pure() || matches!(op, Op::Routine(_)))
+                && operands.iter().all(Expr::is_pure_but_for_routines)
         })
     }
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Comparison, Effect, Expr, Slot, Volatility};
 use crate::plan::{CacheId, Plan};
+use crate::routine::Invocation;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub enum Op {
@@ -88,6 +89,9 @@ pub enum Op {
     /// A number that is new each time. Its operands only say what it is to be computed after.
     #[serde(skip)]
     NewRound,
+    /// A function of the tenant's own.
+    #[serde(skip)]
+    Routine(Arc<Invocation>),
 }
 
 pub struct Subquery {
@@ -139,7 +143,7 @@ impl Op {
     pub(super) fn is_pure(&self) -> bool {
         match self {
             Op::Effect(effect) => effect.is_pure(),
-            Op::Let(_) | Op::Subquery(_) | Op::NewRound => false,
+            Op::Let(_) | Op::Subquery(_) | Op::NewRound | Op::Routine(_) => false,
             _ => true,
         }
     }
@@ -148,6 +152,7 @@ impl Op {
         match self {
             Op::Call(call) => call.volatility(),
             Op::Effect(effect) => effect.volatility,
+            Op::Routine(call) => call.routine.volatility,
             Op::Cast { from, to } if !cast::is_immutable(*from, *to) => Volatility::Stable,
             Op::Distinct(test) | Op::NullIf(test) | Op::Quantified { test, .. } => {
                 test.volatility()

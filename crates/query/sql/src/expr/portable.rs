@@ -64,7 +64,7 @@ impl Expr {
 }
 
 pub fn may_hold_floats(ty: Type) -> bool {
-    matches!(ty.element().unwrap_or(ty), Type::Float4 | Type::Float8 | Type::Record)
+    matches!(ty.element().unwrap_or(ty), Type::Float4 | Type::Float8 | Type::Record | Type::Row(_))
 }
 
 impl From<Portable> for Expr {
@@ -87,7 +87,7 @@ impl Op {
             Op::Distinct(test) | Op::NullIf(test) | Op::Quantified { test, .. } => {
                 test.is_portable()
             }
-            Op::Effect(_) | Op::Let(_) | Op::Subquery(_) => false,
+            Op::Effect(_) | Op::Let(_) | Op::Subquery(_) | Op::Routine(_) => false,
             _ => self.volatility() == Volatility::Immutable,
         }
     }
@@ -137,6 +137,10 @@ impl Surroundings for NoSession {
 
     fn look_up(&mut self, _: &Effect, _: &[Value]) -> Result<Value> {
         Err(Error::internal("a function of the catalog was sent to another partition"))
+    }
+
+    fn invoke(&mut self, _: &crate::routine::Invocation, _: &[Value]) -> Result<Value> {
+        Err(Error::internal("a tenant's function was sent to another partition"))
     }
 
     fn cast_names(&self, _: &Value, _: Type, _: Type) -> Result<Value> {

@@ -8,7 +8,7 @@ use super::class::Class;
 use super::row_type::RowType;
 use super::{Sheet, SystemTable, TABLES, fixed, procedure_oids, query, values, whole};
 use crate::Context;
-use crate::catalog::{Method, Oid};
+use crate::catalog::{DeclaredType, Method, Oid};
 use crate::expr::{Collation, Effect};
 
 /// The role that owns what is built in. Nobody logs in as it.
@@ -36,27 +36,6 @@ pub fn tables() -> Vec<SystemTable> {
              typtypmod int4 = -1, typndims int4 = 0, typcollation oid, typdefaultbin text = null,
              typdefault text = null, typacl _text = null",
             pg_type,
-        ),
-        fixed(
-            1255,
-            "pg_proc",
-            "oid oid, proname name, pronamespace oid = 11, proowner oid = 10, prolang oid = 12,
-             procost float4 = 1, prorows float4 = 0, provariadic oid = 0, prosupport regproc = 0,
-             prokind char, prosecdef bool = f, proleakproof bool = f, proisstrict bool = null,
-             proretset bool, provolatile char = null, proparallel char = u, pronargs int2,
-             pronargdefaults int2 = 0, prorettype oid, proargtypes oidvector,
-             proallargtypes _oid = null, proargmodes _char = null, proargnames _text = null,
-             proargdefaults text = null, protrftypes _oid = null, prosrc text, probin text = null,
-             prosqlbody text = null, proconfig _text = null, proacl _text = null",
-            pg_proc,
-        ),
-        fixed(
-            2612,
-            "pg_language",
-            "oid oid = 12, lanname name = internal, lanowner oid = 10, lanispl bool = f,
-             lanpltrusted bool = f, lanplcallfoid oid = 0, laninline oid = 0, lanvalidator oid = 0,
-             lanacl _text = null",
-            |_, sheet| sheet.push([]),
         ),
         fixed(
             2601,
@@ -199,6 +178,10 @@ fn pg_type(context: &Context<'_>, sheet: &mut Sheet) {
             collation,
         ]);
     }
+    for (oid, name) in DeclaredType::PSEUDO_TYPES {
+        let own = values![oid, name, super::PG_CATALOG, OPERATOR, 4, true, "p", "P", false, ","];
+        sheet.push(own.into_iter().chain([0; 8].map(Value::from)).chain(values!["i", "p", 0]));
+    }
     row_types(context, sheet);
 }
 
@@ -284,53 +267,21 @@ pub fn other_collation_name(oid: u32) -> Option<&'static str> {
 pub struct Procedure {
     pub oid: Oid,
     pub name: String,
-    pub parameters: Vec<Declared>,
-    pub result: Declared,
-}
-
-/// A type in a function's signature, which may be one that no value has.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Declared {
-    Type(Type),
-    /// With its oid.
-    Pseudo(u32, &'static str),
-}
-
-impl Declared {
-    const ANY: Declared = Declared::Pseudo(2276, "\"any\"");
-    const ARRAY: Declared = Declared::Pseudo(2277, "anyarray");
-    const ENUM: Declared = Declared::Pseudo(3500, "anyenum");
-    const CSTRING: Declared = Declared::Pseudo(2275, "cstring");
-    const INTERNAL: Declared = Declared::Pseudo(2281, "internal");
-    pub const PSEUDO_TYPES: [Declared; 5] =
-        [Self::ANY, Self::ARRAY, Self::ENUM, Self::CSTRING, Self::INTERNAL];
-
-    pub fn pseudo(oid: Oid) -> Option<Declared> {
-        Declared::PSEUDO_TYPES.into_iter().find(|ty| ty.oid() == oid.0)
-    }
-
-    pub fn oid(self) -> u32 {
-        match self {
-            Declared::Type(ty) => ty.oid(),
-            Declared::Pseudo(oid, _) => oid,
-        }
-    }
-
-    pub fn name(self) -> String {
-        match self {
-            Declared::Type(ty) => ty.to_string(),
-            Declared::Pseudo(_, name) => name.into(),
-        }
-    }
+    pub parameters: Vec<DeclaredType>,
+    pub result: DeclaredType,
 }
 
 /// By oid, which differs from PostgreSQL's.
 pub static PROCEDURES: Lazy<Vec<Procedure>> = Lazy::new(|| {
     let mut codecs: Vec<_> = Type::all().chain([Type::Enum(0)]).flat_map(codecs_of).collect();
-    codecs.push(("array_subscript_handler".into(), vec![Declared::INTERNAL], Declared::INTERNAL));
+    codecs.push((
+        "array_subscript_handler".into(),
+        vec![DeclaredType::INTERNAL],
+        DeclaredType::INTERNAL,
+    ));
     codecs.sort_by(|a, b| a.0.cmp(&b.0));
     codecs.dedup();
-    let declared = |ty: Option<Type>| ty.map_or(Declared::ANY, Declared::Type);
+    let declared = |ty: Option<Type>| ty.map_or(DeclaredType::ANY, DeclaredType::Type);
     let callable = signatures().chain(Effect::all().map(AsRef::as_ref));
     let callable =
         callable.filter(|one| one.name.starts_with(|first: char| first.is_ascii_lowercase()));
@@ -351,23 +302,24 @@ pub static PROCEDURES: Lazy<Vec<Procedure>> = Lazy::new(|| {
 });
 
 /// The name, parameters and result of each of a type's [`CODECS`].
-fn codecs_of(ty: Type) -> [(String, Vec<Declared>, Declared); 4] {
+fn codecs_of(ty: Type) -> [(String, Vec<DeclaredType>, DeclaredType); 4] {
     use Type::*;
     let (own, details): (_, &[Type]) = match ty {
-        Array(_) => (Declared::ARRAY, &[Oid, Int4]),
-        Enum(_) => (Declared::ENUM, &[Oid]),
+        Array(_) => (DeclaredType::ARRAY, &[Oid, Int4]),
+        Enum(_) => (DeclaredType::ENUM, &[Oid]),
         Numeric | Varchar | Bpchar | Time | Timetz | Timestamp | Timestamptz | Interval
-        | Record => (Declared::Type(ty), &[Oid, Int4]),
-        _ => (Declared::Type(ty), &[]),
+        | Record => (DeclaredType::Type(ty), &[Oid, Int4]),
+        _ => (DeclaredType::Type(ty), &[]),
     };
-    let reading =
-        |source| [source].into_iter().chain(details.iter().copied().map(Declared::Type)).collect();
+    let reading = |source| {
+        [source].into_iter().chain(details.iter().copied().map(DeclaredType::Type)).collect()
+    };
     let [input, output, receive, send] = CODECS.map(|codec| codec_name(ty, codec));
     [
-        (input, reading(Declared::CSTRING), own),
-        (output, vec![own], Declared::CSTRING),
-        (receive, reading(Declared::INTERNAL), own),
-        (send, vec![own], Declared::Type(Bytea)),
+        (input, reading(DeclaredType::CSTRING), own),
+        (output, vec![own], DeclaredType::CSTRING),
+        (receive, reading(DeclaredType::INTERNAL), own),
+        (send, vec![own], DeclaredType::Type(Bytea)),
     ]
 }
 
@@ -397,21 +349,5 @@ impl Procedure {
 
     pub fn arguments(&self, separator: &str) -> String {
         self.parameters.iter().map(|ty| ty.name()).collect::<Vec<_>>().join(separator)
-    }
-}
-
-fn pg_proc(_: &Context<'_>, sheet: &mut Sheet) {
-    for Procedure { oid, name, parameters, result } in PROCEDURES.iter() {
-        let types = Value::vector(Type::Oid, parameters.iter().map(|ty| ty.oid().into()).collect());
-        sheet.push(values![
-            *oid,
-            &**name,
-            if is_aggregate(name) { "a" } else { "f" },
-            is_set_returning(name),
-            parameters.len() as i64,
-            result.oid(),
-            types,
-            &**name,
-        ]);
     }
 }

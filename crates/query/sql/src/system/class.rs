@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use rookery_function::quote_identifier;
 use rookery_kv::ColumnId;
+use rookery_runtime::format::Format;
 use rookery_value::{Error, Result, SqlState, Type, Typmod, text};
 
 use super::{FIRST_VIEW, PG_CATALOG, SCHEMAS, SystemTable, TABLES, builtin, spelling};
@@ -12,7 +13,7 @@ use crate::Context;
 use crate::bind::Binder;
 use crate::catalog::{
     Catalog, Column, ColumnDefault, Entry, Index, Lookups, Oid, PartSource, Relation, Table,
-    UNRECORDED, View, is_temporary, unaliased,
+    UNRECORDED, View, ViewColumn, is_temporary, unaliased,
 };
 
 /// What `pg_class` has a row for.
@@ -43,6 +44,8 @@ pub struct Names<'a, 'p> {
     /// What a name of three parts must begin with. Text that the catalog keeps was checked when it was
     /// written, and its database may have had another name then.
     pub database: Option<&'p str>,
+    /// The one in force, which decides what may be named at all.
+    pub format: Format,
 }
 
 impl<'a> Class<'a> {
@@ -78,6 +81,7 @@ impl<'a> Class<'a> {
             Class::Own(Relation::Table(_)) => "r",
             Class::Own(Relation::Index(..)) => "i",
             Class::Own(Relation::Sequence(_)) => "S",
+            Class::Own(Relation::Composite(_)) => "c",
             Class::System(table) if table.oid < FIRST_VIEW => "r",
             Class::Own(Relation::View(_)) | Class::System(_) => "v",
         }
@@ -97,7 +101,8 @@ impl<'a> Class<'a> {
             Class::Own(Relation::Index(_, index)) => index.comment.as_deref(),
             Class::Own(Relation::Sequence(sequence)) => sequence.comment.as_deref(),
             Class::Own(Relation::View(view)) => view.comment.as_deref(),
-            Class::System(_) => None,
+            // That of a composite type is the type's.
+            Class::System(_) | Class::Own(Relation::Composite(_)) => None,
         }
     }
 
@@ -132,13 +137,12 @@ impl<'a> Class<'a> {
                     .map(|(name, ty)| Attribute { not_null: true, ..Attribute::plain(name, ty) })
                     .into()
             }
-            Class::Own(Relation::View(view)) => (view.columns.iter())
-                .map(|column| Attribute {
-                    typmod: column.typmod,
-                    comment: column.comment.as_deref(),
-                    ..Attribute::plain(&*column.name, column.ty)
-                })
-                .collect(),
+            Class::Own(Relation::View(view)) => {
+                view.columns.iter().map(Attribute::of_view).collect()
+            }
+            Class::Own(Relation::Composite(own)) => {
+                own.columns.iter().map(Attribute::of_view).collect()
+            }
             Class::System(table) => {
                 table.columns.iter().map(|c| Attribute::plain(c.name, c.ty)).collect()
             }
@@ -197,6 +201,14 @@ impl<'a> Attribute<'a> {
         }
     }
 
+    fn of_view(column: &'a ViewColumn) -> Attribute<'a> {
+        Attribute {
+            typmod: column.typmod,
+            comment: column.comment.as_deref(),
+            ..Attribute::plain(&*column.name, column.ty)
+        }
+    }
+
     pub fn collation_oid(&self) -> u32 {
         self.collation
             .and_then(builtin::collation_named)
@@ -229,6 +241,7 @@ impl Context<'_> {
             search_path: self.search_path(),
             lookups: &self.state.lookups,
             database: Some(self.session.database()),
+            format: self.session.format(),
         }
     }
 }
@@ -236,7 +249,18 @@ impl Context<'_> {
 impl<'a, 'p> Names<'a, 'p> {
     /// For text that the catalog keeps, whose lookups nobody needs to lock.
     pub fn of_stored_text(catalog: &'a Catalog, search_path: &'p [String]) -> Names<'a, 'p> {
-        Names { catalog, search_path, lookups: &UNRECORDED, database: None }
+        Names { catalog, search_path, lookups: &UNRECORDED, database: None, format: Format::NEWEST }
+    }
+
+    /// Refuses what a node of an earlier release could not read, for as long as there may be one.
+    pub fn require_upgrade(self, feature: &str) -> Result<()> {
+        if self.format < Format::SIX {
+            return Err(Error::unsupported(format!(
+                "before the cluster's upgrade is finished, {feature}"
+            ))
+            .with_hint("Its operator finishes it with `rookery fleet upgrade`."));
+        }
+        Ok(())
     }
 
     pub fn is_of_stored_text(self) -> bool {
@@ -406,7 +430,7 @@ pub(super) fn is_system_schema(oid: Oid) -> bool {
 }
 
 /// The parts of a dotted name, unquoted or folded to lower case, and cut as identifiers are.
-pub(super) fn split_name(text: &str) -> Result<Vec<String>> {
+pub fn split_name(text: &str) -> Result<Vec<String>> {
     let invalid = || Err(Error::new(SqlState::INVALID_NAME, "invalid name syntax"));
     let (mut parts, mut part, mut quoted) = (Vec::new(), String::new(), false);
     let mut characters = text.trim().chars().peekable();

@@ -11,13 +11,16 @@ use super::row_type::RowType;
 use super::spelling::{objects_in, objects_in_view};
 use super::{Sheet, SystemTable, each, values};
 use crate::Context;
-use crate::catalog::{ColumnDefault, Constraint, Formula, Oid, Relation, Table};
+use crate::catalog::{Catalog, ColumnDefault, Constraint, Entry, Formula, Oid, Relation, Table};
 use crate::ddl::needs_key;
 
 pub const PG_CLASS: Oid = Oid(1259);
 pub const PG_CONSTRAINT: Oid = Oid(2606);
 pub const PG_NAMESPACE: Oid = Oid(2615);
 pub const PG_TYPE: Oid = Oid(1247);
+pub const PG_TRIGGER: Oid = Oid(2620);
+const PG_PROC: Oid = Oid(1255);
+const PG_EXTENSION: Oid = Oid(3079);
 const PG_ATTRDEF: Oid = Oid(2604);
 const PG_REWRITE: Oid = Oid(2618);
 
@@ -54,6 +57,25 @@ pub fn tables() -> Vec<SystemTable> {
     ]
 }
 
+/// The system table and the comment of a type, a function or an extension.
+pub fn described(entry: &Entry) -> Option<(Oid, Option<&str>)> {
+    Some(match entry {
+        Entry::Enumeration(own) => (PG_TYPE, own.comment.as_deref()),
+        Entry::Composite(own) => (PG_TYPE, own.comment.as_deref()),
+        Entry::Routine(own) => (PG_PROC, own.comment.as_deref()),
+        Entry::Extension(own) => (PG_EXTENSION, own.comment.as_deref()),
+        _ => return None,
+    })
+}
+
+/// That of one of those, of a schema, or of a relation's row type.
+fn address(catalog: &Catalog, oid: Oid) -> Address {
+    match catalog.entry(oid) {
+        Some(Entry::Schema(_)) => (PG_NAMESPACE, oid, 0),
+        entry => (entry.and_then(described).map_or(PG_TYPE, |it| it.0), oid, 0),
+    }
+}
+
 fn pg_description(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     let mut describe = |(table, oid, column): Address, comment: Option<&str>| {
         comment.into_iter().for_each(|comment| sheet.push(values![oid, table, column, comment]));
@@ -65,12 +87,17 @@ fn pg_description(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
             .for_each(|(oid, _, comment)| describe((PG_NAMESPACE, oid, 0), comment));
     }
     if class.oid() == PG_TYPE {
-        for own in context.catalog().enumerations() {
-            describe((PG_TYPE, own.oid, 0), own.comment.as_deref());
+        for entry in context.catalog().entries() {
+            described(entry)
+                .inspect(|&(table, comment)| describe((table, entry.oid(), 0), comment));
         }
     }
+    for trigger in class.as_table().into_iter().flat_map(|table| &table.triggers) {
+        describe((PG_TRIGGER, trigger.oid, 0), trigger.comment.as_deref());
+    }
     describe((PG_CLASS, class.oid(), 0), class.comment());
-    if matches!(class, Class::Own(Relation::Table(_) | Relation::View(_))) {
+    if matches!(class, Class::Own(Relation::Table(_) | Relation::View(_) | Relation::Composite(_)))
+    {
         for attribute in class.attributes(context) {
             describe((PG_CLASS, class.oid(), attribute.number), attribute.comment);
         }
@@ -85,14 +112,7 @@ fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         sheet.push(values![from.0, from.1, from.2, to.0, to.1, to.2, kind]);
     };
     if class.oid() == PG_TYPE {
-        for own in context.catalog().enumerations() {
-            let ty = (PG_TYPE, own.oid, 0);
-            depend(ty, (PG_NAMESPACE, own.schema, 0), "n");
-            own.ty()
-                .array()
-                .into_iter()
-                .for_each(|it| depend((PG_TYPE, Oid(it.oid()), 0), ty, "i"));
-        }
+        others_depend(context.catalog(), &mut depend);
     }
     let Class::Own(relation) = class else { return };
     let own = (PG_CLASS, relation.oid(), 0);
@@ -116,13 +136,22 @@ fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
             }
         }
         Relation::View(_) => {}
+        Relation::Composite(_) => {
+            let array = RowType { class, is_array: true }.oid();
+            depend((PG_TYPE, array, 0), (PG_TYPE, own.1, 0), "i");
+            return depend(own, (PG_TYPE, own.1, 0), "i");
+        }
     }
     if let Some(view) = relation.view() {
         let rule = (PG_REWRITE, view.oid, 0);
         depend(rule, own, "i");
         let is_source =
             |it: &Address| it.0 == PG_CLASS && view.sources.iter().any(|source| source.oid == it.1);
-        let named = addresses(objects_in_view(context.names(), view), view.enumerations());
+        let named = addresses(
+            context.catalog(),
+            objects_in_view(context.names(), view),
+            view.enumerations(),
+        );
         named.into_iter().filter(|it| !is_source(it)).for_each(|it| depend(rule, it, "n"));
         for source in &view.sources {
             let columns =
@@ -145,23 +174,47 @@ fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     depend(own, (PG_NAMESPACE, relation.schema(), 0), "n");
 }
 
+/// What is no relation, nor part of one.
+fn others_depend(catalog: &Catalog, depend: &mut impl FnMut(Address, Address, &str)) {
+    for entry in catalog.entries().filter(|entry| described(entry).is_some()) {
+        let own = address(catalog, entry.oid());
+        BTreeSet::from_iter(entry.supports())
+            .into_iter()
+            .for_each(|it| depend(own, address(catalog, it), "n"));
+    }
+    for own in catalog.enumerations() {
+        own.ty()
+            .array()
+            .inspect(|it| depend((PG_TYPE, Oid(it.oid()), 0), (PG_TYPE, own.oid, 0), "i"));
+    }
+}
+
 fn named_in(
     context: &Context<'_>,
     table: &Arc<Table>,
     formula: &Formula,
     bare: Type,
 ) -> impl Iterator<Item = Address> + use<> {
-    addresses(objects_in(context.names(), table, formula, bare), formula.enumerations()).into_iter()
+    addresses(
+        context.catalog(),
+        objects_in(context.names(), table, formula, bare),
+        formula.enumerations(),
+    )
+    .into_iter()
 }
 
-/// Of the objects that stored SQL names in literals, and of the enums that it uses.
-fn addresses(literals: Vec<(Type, Oid)>, enums: impl Iterator<Item = Oid>) -> BTreeSet<Address> {
+/// Of the objects that stored SQL names in literals, and of the types and functions that it uses.
+fn addresses(
+    catalog: &Catalog,
+    literals: Vec<(Type, Oid)>,
+    used: impl Iterator<Item = Oid>,
+) -> BTreeSet<Address> {
     let named = literals.into_iter().map(|(ty, oid)| match ty {
         Type::Regclass => (PG_CLASS, oid, 0),
         Type::Regnamespace => (PG_NAMESPACE, oid, 0),
-        _ => (PG_TYPE, oid, 0),
+        _ => address(catalog, oid),
     });
-    named.chain(enums.map(|oid| (PG_TYPE, oid, 0))).collect()
+    named.chain(used.map(|oid| address(catalog, oid))).collect()
 }
 
 fn parts_depend(
@@ -169,8 +222,13 @@ fn parts_depend(
     table: &Arc<Table>,
     depend: &mut impl FnMut(Address, Address, &str),
 ) {
+    for trigger in &table.triggers {
+        let own = (PG_TRIGGER, trigger.oid, 0);
+        depend(own, (PG_CLASS, table.oid, 0), "a");
+        trigger.uses().for_each(|it| depend(own, address(context.catalog(), it), "n"));
+    }
     for column in &table.columns {
-        if column.ty.enumeration().is_some() {
+        if column.ty.definition().is_some() {
             depend(
                 (PG_CLASS, table.oid, number(column.id)),
                 (PG_TYPE, Oid(column.ty.oid()), 0),

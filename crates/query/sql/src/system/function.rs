@@ -2,17 +2,16 @@
 
 use rookery_value::{Result, SqlState, Type, Typmod, Value};
 
-use super::builtin::{self, Declared, Procedure};
+use super::builtin::{self};
 use super::class::Class;
-use super::dependency::{PG_CLASS, PG_CONSTRAINT, PG_NAMESPACE, PG_TYPE};
+use super::dependency::{PG_CLASS, PG_CONSTRAINT, PG_NAMESPACE, PG_TRIGGER, described};
 use super::{definition, information_schema, privilege, relation, spelling, types};
 use crate::Context;
-use crate::catalog::{Oid, Relation};
+use crate::catalog::{DeclaredType, Oid, Relation};
 use crate::expr::Effect;
 
 /// These describe kinds of object of which there are none, so no oid finds anything.
-const OF_ABSENT_OBJECTS: [&str; 18] = [
-    "pg_get_triggerdef(oid, bool = false) -> text",
+const OF_ABSENT_OBJECTS: [&str; 17] = [
     "pg_get_ruledef(oid, bool = false) -> text",
     "pg_get_partkeydef(oid) -> text",
     "pg_get_partition_constraintdef(oid) -> text",
@@ -41,6 +40,8 @@ pub fn functions() -> Vec<Effect> {
         of_what_is_built_in(),
         privilege::functions(),
         types::functions(),
+        super::routine::functions(),
+        super::trigger::functions(),
         absent.into(),
     ]
     .into_iter()
@@ -65,8 +66,8 @@ fn of_names() -> Vec<Effect> {
         }),
         Effect::of_catalog("to_regtype(text) -> regtype", |a, c| if_named(a, c, Type::Regtype)),
         Effect::lookup("to_regrole(text) -> regrole", |a, c| if_named(a, c, Type::Regrole)),
-        Effect::lookup("to_regproc(text) -> regproc", |a, c| if_named(a, c, Type::Regproc)),
-        Effect::lookup("to_regprocedure(text) -> regprocedure", |a, c| {
+        Effect::of_catalog("to_regproc(text) -> regproc", |a, c| if_named(a, c, Type::Regproc)),
+        Effect::of_catalog("to_regprocedure(text) -> regprocedure", |a, c| {
             if_named(a, c, Type::Regprocedure)
         }),
         Effect::of_catalog("pg_table_is_visible(oid) -> bool", |a, c| {
@@ -166,23 +167,8 @@ fn of_sizes() -> Vec<Effect> {
 fn of_what_is_built_in() -> Vec<Effect> {
     use information_schema::{lengths, precision, time_precision};
     vec![
-        Effect::lookup("pg_function_is_visible(oid) -> bool", |a, _| {
-            Ok(procedure(a).map(|_| true).into())
-        }),
         Effect::lookup("pg_collation_is_visible(oid) -> bool", |_, _| Ok(true.into())),
         Effect::lookup("pg_opclass_is_visible(oid) -> bool", |_, _| Ok(true.into())),
-        Effect::lookup("pg_get_function_arguments(oid) -> text", |a, _| {
-            Ok(procedure(a).map(|p| p.arguments(", ")).into())
-        }),
-        Effect::lookup("pg_get_function_identity_arguments(oid) -> text", |a, _| {
-            Ok(procedure(a).map(|found| found.arguments(", ")).into())
-        }),
-        Effect::lookup("pg_get_functiondef(oid) -> text", |a, _| {
-            Ok(procedure(a).map(Procedure::definition).transpose()?.into())
-        }),
-        Effect::lookup("pg_get_function_result(oid) -> text", |a, _| {
-            Ok(procedure(a).map(|found| found.result.name()).into())
-        }),
         Effect::lookup("pg_get_userbyid(oid) -> name", |a, c| {
             let role = oid(&a[0]);
             Ok(builtin::role_name(c, role)
@@ -231,10 +217,6 @@ fn class<'a>(arguments: &[Value], context: &'a Context<'_>) -> Option<Class<'a>>
     context.names().class(oid(&arguments[0]))
 }
 
-fn procedure(arguments: &[Value]) -> Option<&'static Procedure> {
-    builtin::procedure(oid(&arguments[0]))
-}
-
 fn if_named(arguments: &[Value], context: &Context<'_>, ty: Type) -> Result<Value> {
     const NOT_A_MISS: [SqlState; 4] = [
         SqlState::INVALID_NAME,
@@ -271,10 +253,8 @@ fn description<'a>(arguments: &[Value], context: &'a Context<'_>) -> Option<&'a 
         arguments.get(1).map(|table| names.resolve("pg_catalog", text(table)).map(Class::oid).ok());
     let comments = [
         (PG_CLASS, names.class(object).and_then(Class::comment)),
-        (
-            PG_TYPE,
-            names.catalog.enumeration(Type::Enum(object.0)).and_then(|own| own.comment.as_deref()),
-        ),
+        names.catalog.entry(object).and_then(described).unwrap_or((PG_CLASS, None)),
+        (PG_TRIGGER, names.catalog.trigger(object).and_then(|it| it.1.comment.as_deref())),
         (
             PG_CONSTRAINT,
             names.catalog.constraint(object).and_then(|(_, constraint)| constraint.comment()),
@@ -308,7 +288,7 @@ fn format_type(arguments: &[Value], context: &Context<'_>) -> Option<String> {
         (Some(ty), None) => ty.to_string(),
         (None, _) if oid == Oid(0) => "-".into(),
         (None, _) if let Some(name) = names.spell_row_type(oid) => name,
-        (None, _) => Declared::pseudo(oid).map_or("???".into(), Declared::name),
+        (None, _) => DeclaredType::pseudo(oid).map_or("???".into(), DeclaredType::name),
     }))
 }
 

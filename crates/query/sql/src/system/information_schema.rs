@@ -192,11 +192,7 @@ fn columns(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         };
         let of_rule =
             |part: fn(SequenceRule) -> i64| identity.map(|(rule, _)| part(rule).to_string());
-        let data_type = match ty {
-            Type::Enum(_) => "USER-DEFINED".into(),
-            _ if ty.element().is_some() => "ARRAY".into(),
-            _ => ty.to_string(),
-        };
+        let data_type = data_type(ty);
         let (type_schema, type_name) = context.names().type_path(ty);
         let named = values![&*attribute.name, number, default, yes(!attribute.not_null), data_type];
         let collation = builtin::other_collation_name(attribute.collation_oid());
@@ -411,5 +407,13 @@ fn table_privileges(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) 
     for privilege in super::privilege::OF_TABLES.split(' ') {
         let owned = values![user, user].into_iter().chain(path_of(context, class));
         sheet.push(owned.chain(values![privilege, yes(privilege == "SELECT")]));
+    }
+}
+
+pub fn data_type(ty: Type) -> String {
+    match ty {
+        Type::Enum(_) | Type::Row(_) => "USER-DEFINED".into(),
+        _ if ty.element().is_some() => "ARRAY".into(),
+        _ => ty.to_string(),
     }
 }

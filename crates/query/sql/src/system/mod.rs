@@ -22,6 +22,7 @@ mod by_name;
 mod class;
 mod definition;
 mod dependency;
+mod fields;
 mod function;
 mod information_schema;
 pub mod monitoring;
@@ -30,8 +31,10 @@ mod operator_class;
 mod privilege;
 mod procedure_oids;
 mod relation;
+mod routine;
 mod row_type;
 pub mod spelling;
+mod trigger;
 mod types;
 mod view;
 
@@ -41,7 +44,8 @@ use rookery_budget::Lazy;
 use rookery_value::{Error, Result, Settings, Type, Value, text};
 
 pub use builtin::collation_named;
-pub use class::{Class, Names};
+pub use class::{Class, Names, split_name};
+pub use fields::Field;
 pub use function::functions;
 pub use name::{depends_on_catalog, is_named};
 pub use operator_class::admit_class;
@@ -60,7 +64,7 @@ const FIRST_VIEW: Oid = Oid(12000);
 
 /// PostgreSQL has these tables, and we do not. A star stands for any ending.
 const ABSENT: &str = "\
-    pg_authid pg_available_extension* pg_backend_memory_contexts pg_config pg_cursors pg_file_settings \
+    pg_authid pg_available_extension_versions pg_backend_memory_contexts pg_config pg_cursors pg_file_settings \
     pg_group pg_hba_file_rules pg_ident_file_mappings pg_largeobject pg_parameter_acl \
     pg_prepared_statements pg_publication_tables pg_replication_* pg_rules pg_shadow \
     pg_shmem_allocations pg_stat* pg_subscription_rel pg_timezone_* pg_ts_config_map pg_user_mappings";
@@ -71,6 +75,8 @@ static TABLES: Lazy<Vec<SystemTable>> = Lazy::new(|| {
         operator_class::tables,
         types::tables,
         relation::tables,
+        routine::tables,
+        trigger::tables,
         dependency::tables,
         information_schema::tables,
         monitoring::tables,

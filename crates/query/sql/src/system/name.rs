@@ -4,12 +4,12 @@ use rookery_function::{absent, quote_identifier};
 use rookery_syntax::ast::NodeEnum;
 use rookery_value::{Error, Result, SqlState, Type, Value, cast, text};
 
-use super::builtin::{self, Declared, PROCEDURES};
+use super::builtin::{self, PROCEDURES};
 use super::class::{Class, Names, split_name};
 use super::row_type::RowType;
 use crate::Context;
 use crate::bind::Binder;
-use crate::catalog::Oid;
+use crate::catalog::{DeclaredType, Oid};
 use crate::tree;
 
 /// Whether the text of a value has names in it that the value itself does not know.
@@ -19,7 +19,7 @@ pub fn is_named(ty: Type) -> bool {
 
 /// Whether a change of the schema can change those names.
 pub fn depends_on_catalog(ty: Type) -> bool {
-    matches!(ty.element().unwrap_or(ty), Type::Regclass | Type::Regnamespace | Type::Regtype)
+    is_named(ty) && ty.element().unwrap_or(ty) != Type::Regrole
 }
 
 impl Context<'_> {
@@ -51,11 +51,17 @@ impl Context<'_> {
     }
 
     /// A cast between strings and a type that [`is_named`], or between arrays of them. Or
-    /// a cast to an enum.
+    /// a cast to an enum or a row type.
     pub(crate) fn cast_names(&self, value: &Value, from: Type, to: Type) -> Result<Value> {
         let settings = self.session.settings();
-        if to.enumeration().is_some() {
-            return self.catalog().ranked(cast::cast(value.clone(), from, to, settings)?, to);
+        if to.definition().is_some() {
+            let is_of_rows = from.element().unwrap_or(from).is_row();
+            let value = if is_of_rows {
+                value.clone()
+            } else {
+                cast::cast(value.clone(), from, to, settings)?
+            };
+            return self.catalog().complete(value, to, settings);
         }
         let texts_like =
             |ty: Type| Type::Text.array().filter(|_| ty.is_array()).unwrap_or(Type::Text);
@@ -90,9 +96,11 @@ impl Context<'_> {
             Type::Regclass => names.shortest(names.class(oid)?),
             Type::Regnamespace => quote_identifier(names.schema_name(oid)?).into(),
             Type::Regrole => quote_identifier(builtin::role_name(self, oid)?).into(),
-            Type::Regtype if let Some(pseudo) = Declared::pseudo(oid) => pseudo.name(),
+            Type::Regtype if let Some(pseudo) = DeclaredType::pseudo(oid) => pseudo.name(),
             Type::Regtype if let Some(name) = names.spell_row_type(oid) => name,
             Type::Regtype => names.with_type_names(&names.type_of(oid)?.to_string()),
+            Type::Regproc if let Some(own) = names.catalog.routine(oid) => names.routine_name(own),
+            _ if let Some(own) = names.catalog.routine(oid) => names.routine_signature(own),
             Type::Regproc => builtin::procedure(oid)?.name.clone(),
             _ => builtin::procedure(oid)?.signature(),
         })
@@ -119,8 +127,9 @@ impl Names<'_, '_> {
     }
 
     fn type_named(self, text: &str) -> Result<Oid> {
-        let is_named = |ty: &Declared| ty.name().eq_ignore_ascii_case(text.trim());
-        if let Some(pseudo) = Declared::PSEUDO_TYPES.into_iter().find(is_named) {
+        if let Some(pseudo) =
+            lone_name(text).ok().and_then(|name| DeclaredType::pseudo_named(&name))
+        {
             return Ok(Oid(pseudo.oid()));
         }
         let statement = rookery_syntax::parse(&format!("SELECT CAST(NULL AS {text})"));
@@ -163,13 +172,19 @@ impl Names<'_, '_> {
             self.require_schema(schema)?;
         }
         let name = path.strip_prefix(&["pg_catalog".to_owned()]).unwrap_or(&path);
-        let mut found = PROCEDURES.iter().filter(|one| {
-            let declared = || one.parameters.iter().map(|ty| ty.oid());
-            name == [&*one.name]
-                && wanted.as_ref().is_none_or(|all| all.iter().map(|ty| ty.0).eq(declared()))
-        });
+        let takes = |types: &[DeclaredType]| {
+            wanted
+                .as_ref()
+                .is_none_or(|all| all.iter().map(|ty| ty.0).eq(types.iter().map(|ty| ty.oid())))
+        };
+        let built_in =
+            PROCEDURES.iter().filter(|one| name == [&*one.name] && takes(&one.parameters));
+        let mut own = self.routines_at(&Vec::from_iter(path.iter().map(String::as_str)));
+        own.retain(|one| takes(&Vec::from_iter(one.inputs().map(|it| it.ty))));
+        own.dedup_by(|later, earlier| later.has_inputs(earlier.inputs().map(|it| it.ty)));
+        let mut found = built_in.map(|one| one.oid).chain(own.iter().map(|one| one.oid));
         match (found.next(), found.next()) {
-            (Some(only), None) => Ok(only.oid),
+            (Some(only), None) => Ok(only),
             (None, _) if matches!(name, [name] if absent::includes_function(name)) => {
                 Err(Error::unsupported(format!("the function {text}")))
             }

@@ -220,6 +220,7 @@ fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     // PostgreSQL enforces foreign keys with triggers, and psql looks for none without them.
     let is_linked = table.is_some_and(|table| {
         !table.foreign_keys.is_empty()
+            || !table.triggers.is_empty()
             || context.catalog().references_to(table.oid).next().is_some()
     });
     sheet.push(values![

@@ -1,7 +1,6 @@
 //! The row types of tables and views, and their arrays.
 //!
-//! No value is of such a type. They are in the catalog because tools tell tables from other
-//! relations by them. A row type has its relation's oid, which no enum can have.
+//! A row type has its relation's oid, which no enum can have.
 
 use rookery_function::quote_identifier;
 use rookery_kv::IndexId;
@@ -10,8 +9,8 @@ use rookery_value::{Type, text};
 use super::class::{Class, Names};
 use crate::catalog::{Oid, UNRECORDED};
 
-/// Set in the oid of an array of rows. Every oid that is drawn is less.
-const ARRAY_BIT: u32 = IndexId::FIRST_SHADOW.0;
+const ARRAY_BIT: u32 = Type::ROW_ARRAY_BIT;
+const _: () = assert!(ARRAY_BIT == IndexId::FIRST_SHADOW.0);
 
 #[derive(Clone, Copy)]
 pub(super) struct RowType<'a> {
@@ -26,11 +25,16 @@ pub fn relation_of(ty: Oid) -> Oid {
 
 impl Class<'_> {
     pub fn has_row_type(self) -> bool {
-        matches!(self.kind(), "r" | "v" | "m")
+        matches!(self.kind(), "r" | "v" | "m" | "c")
     }
 }
 
 impl RowType<'_> {
+    pub fn ty(self) -> Type {
+        let row = Type::Row(self.class.oid().0);
+        row.array().filter(|_| self.is_array).unwrap_or(row)
+    }
+
     pub fn oid(self) -> Oid {
         Oid(self.class.oid().0 | if self.is_array { ARRAY_BIT } else { 0 })
     }
@@ -54,6 +58,10 @@ impl<'a> Names<'a, '_> {
             Some(RowType { class, is_array })
         };
         find(name, is_array).or_else(|| find(name.strip_prefix('_')?, true))
+    }
+
+    pub fn rows_at(self, path: &[&str]) -> Option<Type> {
+        self.row_type_at(path, false).map(RowType::ty)
     }
 
     /// `pg_type.typname`. An array's has as many more underscores as make it unlike the others.

@@ -20,8 +20,8 @@ use rookery_value::{Error, Result, Type, Typmod, Value};
 use super::class::Attribute;
 use super::{Names, is_named, relation_of};
 use crate::Context;
-use crate::bind::{Binder, Bound, Clause};
-use crate::catalog::{Catalog, Entry, Formula, Oid, Relation, Table, View};
+use crate::bind::{Binder, Bound, Clause, Variables};
+use crate::catalog::{Catalog, Entry, Formula, Oid, Relation, Routine, Table, View};
 use crate::ddl::formula;
 use crate::expr::{Expr, Kind};
 use crate::tree::{self, each};
@@ -50,13 +50,25 @@ pub(super) fn spell(context: &Context<'_>, relation: Oid, stored: &str, pretty: 
         Some(Relation::Table(table)) => Some(table),
         _ => None,
     };
-    let spelled = Subject { context, table, bare }.list(sql, pretty);
+    let spelled = Subject { context, table, bare, variables: None }.list(sql, pretty);
     context.names().with_type_names(spelled.as_deref().unwrap_or(sql))
+}
+
+/// The WHEN of a trigger.
+pub(super) fn condition(context: &Context<'_>, table: &Table, sql: &str, pretty: bool) -> String {
+    let variables = Variables::of_condition(table);
+    let subject = Subject {
+        context,
+        table: None,
+        bare: (Type::Bool, Typmod::NONE),
+        variables: Some(&variables),
+    };
+    context.names().with_type_names(subject.list(sql, pretty).as_deref().unwrap_or(sql))
 }
 
 /// A formula of `table` with its types written out, and with enums by their oids still.
 pub fn typed(context: &Context<'_>, table: &Arc<Table>, sql: &str, bare: (Type, Typmod)) -> String {
-    let spelled = Subject { context, table: Some(table), bare }.list(sql, false);
+    let spelled = Subject { context, table: Some(table), bare, variables: None }.list(sql, false);
     spelled.unwrap_or_else(|_| sql.to_owned())
 }
 
@@ -111,6 +123,7 @@ impl Catalog {
         match ty {
             Type::Regclass => self.relation(oid).map(Relation::oid),
             Type::Regnamespace => matches!(self.entry(oid)?, Entry::Schema(_)).then_some(oid),
+            Type::Regproc | Type::Regprocedure => self.routine(oid).map(|own| own.oid),
             Type::Regtype => match self.enumeration(Type::from_oid(oid.0)?) {
                 Some(own) => Some(own.oid),
                 None => self.relation(relation_of(oid)).map(Relation::oid),
@@ -161,13 +174,15 @@ pub(super) fn name_oids(
 struct Subject<'a, 'c> {
     context: &'a Context<'c>,
     table: Option<&'a Arc<Table>>,
+    variables: Option<&'a Arc<Variables>>,
     /// The type that a bare literal takes.
     bare: (Type, Typmod),
 }
 
 impl<'a> Subject<'a, '_> {
     fn binder(self) -> Binder<'a> {
-        let mut binder = Binder::new(self.context.names(), &[]);
+        let mut binder =
+            Binder::new(self.context.names(), &[]).with_variables(self.variables.cloned());
         self.table.into_iter().for_each(|table| _ = binder.add_table(table, None));
         binder
     }
@@ -380,13 +395,19 @@ impl Speller<'_, '_> {
             NodeEnum::FuncCall(call) if call.funcformat() != CoercionForm::CoerceSqlSyntax => {
                 let operands = expr.as_apply().map_or(&[][..], |(_, operands)| operands);
                 let is_named = each!(NamedArgExpr in call.args).next().is_some();
-                let name = tree::names(&call.funcname).pop().unwrap_or_default();
-                if operands.len() != call.args.len() || is_named {
+                let name = match tree::names(&call.funcname)[..] {
+                    [pin, name] if pin.starts_with(Routine::PINNED_SCHEMA) => {
+                        format!("{pin}.{}", quote_identifier(name))
+                    }
+                    ref path => quote_identifier(path.last().unwrap_or(&"")).into(),
+                };
+                let is_variadic = expr.as_invocation().is_some_and(|it| it.routine.is_variadic());
+                if operands.len() != call.args.len() || is_named || is_variadic {
                     return as_written(node, Grip::Whole);
                 }
                 let arguments =
                     self.arguments(&call.args, operands.iter().map(|operand| operand.ty))?;
-                Ok(Phrase(format!("{}({arguments})", quote_identifier(name)), Grip::Whole))
+                Ok(Phrase(format!("{name}({arguments})"), Grip::Whole))
             }
             NodeEnum::FuncCall(call) => self.keyword_call(node, call, &expr),
             NodeEnum::CoalesceExpr(pick) => self.alike("COALESCE(", &pick.args, expr.ty, ")"),

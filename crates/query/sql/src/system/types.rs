@@ -118,10 +118,10 @@ impl<'a> Names<'a, '_> {
     }
 
     /// Any type that exists.
-    pub(super) fn type_of(self, oid: Oid) -> Option<Type> {
+    pub fn type_of(self, oid: Oid) -> Option<Type> {
         let exists =
             |ty: &Type| ty.enumeration().is_none() || self.catalog.enumeration(*ty).is_some();
-        Type::from_oid(oid.0).filter(exists)
+        Type::from_oid(oid.0).filter(exists).or_else(|| Some(self.row_type(oid)?.ty()))
     }
 
     /// A type's schema and `typname`.
@@ -129,32 +129,44 @@ impl<'a> Names<'a, '_> {
         match self.catalog.enumeration(ty) {
             Some(own) if ty.is_array() => (own.schema, format!("_{}", own.name)),
             Some(own) => (own.schema, own.name.clone()),
+            None if let Some(rows) = ty.relation().and_then(|_| self.row_type(Oid(ty.oid()))) => {
+                (rows.class.schema(), self.row_type_name(rows))
+            }
             None => (PG_CATALOG, ty.name().to_owned()),
         }
     }
 
     pub(super) fn is_type_visible(self, ty: Type) -> bool {
         let name = self.type_path(ty).1;
-        Type::from_name(&name).or_else(|| self.type_at(&[&name])) == Some(ty)
+        Type::from_name(&name).or_else(|| self.type_at(&[&name])).or_else(|| self.rows_at(&[&name]))
+            == Some(ty)
     }
 
-    /// `text`, with the shortest name that finds each enum in place of its oid.
+    /// `text`, with the shortest name that finds each of the tenant's own types and functions in place of its oid.
     pub fn with_type_names(self, text: &str) -> String {
+        let text = self.with_function_names(text);
         let opening = format!("{}.\"", Type::ENUM_SCHEMA);
         let mut pieces = text.split(&opening);
         let mut named = pieces.next().unwrap_or_default().to_owned();
         for piece in pieces {
             let found = piece.split_once('"').and_then(|(oid, rest)| {
-                Some((self.catalog.enumeration(Type::Enum(oid.parse().ok()?))?, rest))
+                Some((
+                    self.type_of(Oid(oid.parse().ok()?)).filter(|it| it.definition().is_some())?,
+                    rest,
+                ))
             });
             let Some((own, rest)) = found else {
                 named.extend([&*opening, piece]);
                 continue;
             };
-            if !self.is_type_visible(own.ty()) {
-                named.extend([&*quote_identifier(&self.catalog.schema(own.schema).name), "."]);
+            let (schema, name) = self.type_path(own);
+            if !self.is_type_visible(own) {
+                named.extend([
+                    &*quote_identifier(self.schema_name(schema).unwrap_or_default()),
+                    ".",
+                ]);
             }
-            named.extend([&*quote_identifier(&own.name), rest]);
+            named.extend([&*quote_identifier(&name), rest]);
         }
         named
     }

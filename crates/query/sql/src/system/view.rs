@@ -265,7 +265,7 @@ fn columns_of(relation: Relation<'_>) -> Vec<(ColumnId, &str)> {
         Relation::View(view) => {
             (1..).map(ColumnId).zip(view.columns.iter().map(|it| &*it.name)).collect()
         }
-        Relation::Index(..) | Relation::Sequence(_) => Vec::new(),
+        Relation::Index(..) | Relation::Sequence(_) | Relation::Composite(_) => Vec::new(),
     }
 }
 

@@ -81,6 +81,7 @@ impl OnConflict {
         if !updates {
             return Ok(OnConflict { arbiters, ends_in_deferrable, update: None });
         }
+        binder.note_read(target.table.oid);
         let writes_mentioned = binder.writes_mentioned();
         let excluded = binder.add_table(&target.table, Some("excluded"));
         let set = Assignments::bind(binder, writer, written, target, &clause.target_list)?;
@@ -98,6 +99,11 @@ impl OnConflict {
             ends_in_deferrable,
             update: Some(Upsert { excluded, set, filter, access, runs_writes }),
         })
+    }
+
+    /// That of its DO UPDATE.
+    pub(super) fn event(&self) -> Option<super::trigger::Event> {
+        self.update.as_ref().map(|upsert| upsert.set.change.event())
     }
 
     /// Inserts the row at `target` or resolves its conflict. If anything was written, says so
@@ -136,8 +142,9 @@ impl OnConflict {
         let table = writer.table.oid;
         if progress.has_written || frame.changed.is_shared(table) {
             // A row that the statement added, or gave this key, was absent before it.
-            let before = context.kv.get(rows, &key, Access::EXISTS, Sees::EarlierStatements).await;
-            match (before.sql()?, frame.changed.contains(table, &key)) {
+            let before =
+                context.get_in(frame.snapshot.as_deref(), (rows, &key), Access::EXISTS).await;
+            match (before?, frame.changed.contains(table, &key)) {
                 (Some(_), false) => {}
                 // The WITH query updated it under this very update, which is then dropped.
                 (Some(_), true) if is_first && upsert.runs_writes => return Ok(false),
@@ -154,7 +161,11 @@ impl OnConflict {
         }
         upsert.set.apply(context, frame, target, &mut new).await?;
         let old = Found { key: &key, stored: &stored, values: frame.row(target) };
-        writer.update(context, &upsert.set.change, old, &mut new, buffers).await?;
+        if !writer.update(context, &upsert.set.change, old, &mut new, buffers).await? {
+            return Ok(false);
+        }
+        // Its `xmax`.
+        frame[target.stored()] = 1.into();
         frame.row_mut(target).swap_with_slice(&mut new);
         frame.record_change(table, key)?;
         progress.has_written = true;

@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use super::WRITE_STEPS;
 use super::queue::Queue;
+use super::trigger::Operation;
 use crate::Context;
-use crate::catalog::{Oid, Timing};
+use crate::catalog::{Oid, Timing, TriggerEvent};
+use crate::routine::Firing;
 
 /// `table` is the one that has the constraint. Keys are in the types of the parent's columns.
 #[derive(Serialize, Deserialize)]
@@ -22,11 +24,26 @@ pub enum DeferredCheck {
     ParentGone { table: Oid, constraint: Oid, old: Vec<Value>, new: Option<Vec<Value>> },
     /// A deferrable unique index had two entries with these parts.
     Unique { table: Oid, index: Oid, parts: Vec<u8>, error: Error },
+    /// An AFTER trigger is to fire, with the old row and the new.
+    Trigger { table: Oid, trigger: Oid, event: TriggerEvent, rows: [Value; 2] },
+}
+
+#[derive(Clone, Default)]
+pub struct Due {
+    checks: Queue,
+    pub(super) operations: Vec<Operation>,
+}
+
+impl Due {
+    fn is_empty(&self) -> bool {
+        self.checks.is_empty() && self.operations.is_empty()
+    }
 }
 
 #[derive(Clone, Default)]
 pub struct DeferredChecks {
-    due: Queue,
+    /// When the running statement ends.
+    pub due: Due,
     deferred: Queue,
     /// The tables whose writes left the deferred ones.
     waiting: BTreeSet<Oid>,
@@ -52,7 +69,7 @@ impl DeferredChecks {
 
 impl Context<'_> {
     pub(super) async fn owe(&mut self, deferred_check: DeferredCheck) -> Result<()> {
-        self.state.duties.due.push(self.kv, &deferred_check).await
+        self.state.duties.due.checks.push(self.kv, &deferred_check).await
     }
 
     /// Ends a statement: does the duties that are due, and those that they lead to.
@@ -77,7 +94,7 @@ impl Context<'_> {
             None => (duties.defer_all, duties.defer) = (Some(defer), BTreeMap::new()),
         }
         if !defer {
-            duties.due = std::mem::take(&mut duties.deferred);
+            duties.due.checks = std::mem::take(&mut duties.deferred);
             duties.waiting.clear();
         }
         self.settle().await
@@ -85,12 +102,14 @@ impl Context<'_> {
 
     /// A duty whose constraint has been dropped is dropped too.
     async fn discharge_next(&mut self) -> Result<()> {
-        let Some(deferred_check) = self.state.duties.due.pop::<DeferredCheck>(self.kv).await?
+        let Some(deferred_check) =
+            self.state.duties.due.checks.pop::<DeferredCheck>(self.kv).await?
         else {
-            return Ok(());
+            return Box::pin(self.end_operation()).await;
         };
         let (DeferredCheck::Orphan { table, .. }
         | DeferredCheck::ParentGone { table, .. }
+        | DeferredCheck::Trigger { table, .. }
         | DeferredCheck::Unique { table, .. }) = deferred_check;
         self.rely_on(&[table]).await?;
         if self.catalog().entry(table).is_none() {
@@ -113,6 +132,23 @@ impl Context<'_> {
                 Some(link) => link.settle_bereaved(self, &writer, old, new.as_deref()).await,
                 None => Ok(()),
             },
+            DeferredCheck::Trigger { trigger, event, rows, .. } => {
+                let found = writer.table.triggers.iter().find(|it| it.oid == *trigger);
+                let Some(trigger) = found else { return Ok(()) };
+                if trigger
+                    .timing
+                    .is_some_and(|timing| self.state.duties.defers(trigger.oid, timing))
+                {
+                    return self.defer(table, &deferred_check).await;
+                }
+                Box::pin(self.fire_queued(Firing::new(
+                    &writer.table,
+                    trigger,
+                    *event,
+                    rows.clone(),
+                )))
+                .await
+            }
             DeferredCheck::Unique { index, parts, error, .. } => {
                 let found = writer.secondary.iter().find(|bound| bound.index.oid == *index);
                 let Some(index) = found else { return Ok(()) };

@@ -7,10 +7,11 @@ use rookery_value::{Error, Result, SqlState, Type, Value};
 use super::batch::{Batch, is_conflict};
 use super::conflict::{OnConflict, Progress};
 use super::{
-    Buffers, Bulk, TableWriter, Tally, WRITE_STEPS, bind_returning, default_of, target_positions,
+    Buffers, Bulk, INSERT, TableWriter, Tally, WRITE_STEPS, bind_returning, default_of,
+    target_positions,
 };
 use crate::Context;
-use crate::bind::{Binder, Clause, Target};
+use crate::bind::{Binder, Target};
 use crate::catalog::{ColumnDefault, Table};
 use crate::execute::{Cursor, Frame};
 use crate::expr::{Expr, Op};
@@ -63,6 +64,7 @@ impl Insert {
         };
 
         let target = binder.add_target(&written);
+        binder.show_xmax(&target);
         let mut columns = Vec::new();
         for (position, column) in written.table.columns.iter().enumerate() {
             let place = listed.positions.iter().take(rows[0].len()).position(|&at| at == position);
@@ -90,12 +92,18 @@ impl Insert {
         let (mut buffers, mut progress) = (Buffers::default(), Progress::default());
         let mut source = Source { cursor: self.query.as_ref().map(Plan::open), taken: 0 };
         let is_lone = self.query.is_none() && self.rows.len() == 1;
+        self.writer.begin(context, INSERT).await?;
+        if let Some(event) = self.on_conflict.as_ref().and_then(OnConflict::event) {
+            self.writer.begin(context, event).await?;
+        }
+        // A trigger or a function would notice rows that are held back.
+        let may_hold_back = self.on_conflict.is_none() && frame.snapshot.is_none();
         // RETURNING could tell that later rows were computed first, by asking for `currval`.
         if context
             .kv
             .spread()
             .is_some_and(|it| !(is_lone && it.expects_here(self.writer.table.rows)))
-            && self.on_conflict.is_none()
+            && may_hold_back
             && !self.returning.iter().any(|output| output.expr.is_volatile())
         {
             return Box::pin(self.run_in_batches(context, frame, source, tally)).await;
@@ -116,10 +124,7 @@ impl Insert {
             if written {
                 tally.record(context, frame).await?;
             }
-            if source.taken == SINGLE_ROWS_MAX
-                && self.on_conflict.is_none()
-                && self.returning.is_empty()
-            {
+            if source.taken == SINGLE_ROWS_MAX && may_hold_back && self.returning.is_empty() {
                 return Box::pin(self.run_in_bulk(context, frame, source, tally)).await;
             }
         }
@@ -191,6 +196,25 @@ impl Insert {
         frame: &mut Frame,
         source: &mut Source,
     ) -> Result<bool> {
+        while self.propose_next(context, frame, source).await? {
+            frame[self.target.stored()] = Value::Int(0);
+            let row = frame.row_mut(&self.target);
+            if !self.writer.has_triggers()
+                || self.writer.before_row(context, INSERT, None, Some(row)).await?
+            {
+                return self.writer.complete(context, row).map(|()| true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The same, before triggers and constraints have seen it.
+    async fn propose_next(
+        &self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        source: &mut Source,
+    ) -> Result<bool> {
         let row = match &mut source.cursor {
             Some(cursor) => cursor.next(context, frame).await?.then(|| &self.rows[0]),
             None => self.rows.get(source.taken),
@@ -200,7 +224,9 @@ impl Insert {
         for (position, (place, default)) in self.columns.iter().enumerate() {
             let expr = place.and_then(|place| row[place].as_ref()).unwrap_or(default);
             let value = expr.value(context, frame).await?;
+            // A trigger may use the value before the row does.
             if matches!(value, Value::Uuid(_))
+                && !self.writer.has_triggers()
                 && matches!(expr.as_apply(), Some((Op::Call(call), [])) if call.name() == "gen_random_uuid")
             {
                 let mut random = Vec::new();
@@ -209,7 +235,7 @@ impl Insert {
             }
             frame[self.target.slot(position)] = value;
         }
-        self.writer.complete(context, frame.row_mut(&self.target)).map(|()| true)
+        Ok(true)
     }
 }
 
@@ -230,8 +256,13 @@ impl<'a> Listed<'a> {
     }
 
     pub fn bind_row(&self, binder: &mut Binder<'_>, values: &[ast::Node]) -> Result<Row> {
-        let bind = |node| (!tree::is_default(node)).then(|| binder.expr(node, Clause::Values));
-        let row = values.iter().map(bind).map(Option::transpose).collect::<Result<_>>()?;
+        let mut row = Vec::with_capacity(values.len());
+        for node in values {
+            match tree::is_default(node) {
+                true => row.push(None),
+                false => row.extend(binder.listed(node)?.into_iter().map(Some)),
+            }
+        }
         self.fit(binder, row)
     }
 
@@ -260,11 +291,12 @@ impl<'a> Listed<'a> {
         }
         let mut rows: Vec<Vec<_>> = Vec::with_capacity(select.values_lists.len());
         for list in each!(List in select.values_lists) {
-            if rows.first().is_some_and(|first| first.len() != list.items.len()) {
+            let row = self.bind_row(binder, &list.items)?;
+            if rows.first().is_some_and(|first| first.len() != row.len()) {
                 let message = "VALUES lists must all be the same length";
                 return Err(Error::new(SqlState::SYNTAX_ERROR, message));
             }
-            rows.push(self.bind_row(binder, &list.items)?);
+            rows.push(row);
         }
         Ok((None, rows))
     }

@@ -269,6 +269,9 @@ impl Link {
         let access = if deletes { Access::EXCLUSIVE } else { change.access };
         let mut values = vec![Value::Null; self.child.columns.len()];
         let mut buffers = Buffers::default();
+        writer
+            .begin(context, if deletes { super::trigger::DELETE } else { change.event() })
+            .await?;
         let mut scan = self.scan_children(context, old).await;
         while let Some(keys) = self.next_children(context, &mut scan, old).await? {
             for key in &keys {

@@ -3,17 +3,18 @@
 //! What will be written is not known until then, so the join only reads, and a row is locked for
 //! writing afterwards. Two that race for one row can therefore get 40001, where ON CONFLICT would wait.
 
-use rookery_kv::{Access, Sees};
+use rookery_kv::Access;
 use rookery_syntax::ast::{self, CmdType, MergeMatchKind};
 use rookery_value::{Error, Result, SqlState};
 
 use super::assignment::Assignments;
 use super::insert::Listed;
+use super::trigger::{DELETE, Event, INSERT};
 use super::writer::Found;
 use super::{Buffers, TableWriter, Tally, default_of, need};
 use crate::Context;
 use crate::bind::{Binder, Clause, Target};
-use crate::error::KvResult;
+
 use crate::execute::Frame;
 use crate::expr::{Expr, SlotSet};
 use crate::plan::{Plan, TableRow};
@@ -95,15 +96,25 @@ impl Merge {
         tally: &mut Tally<'_>,
     ) -> Result<()> {
         let (mut cursor, mut buffers) = (self.plan.open(), Buffers::default());
+        for event in self.events() {
+            self.writer.begin(context, event).await?;
+        }
         while cursor.next(context, frame).await? {
             if !frame[self.target.key()].is_null() {
                 let Some(change) = choose(&self.matched, context, frame).await? else { continue };
-                self.change(change, context, frame, &mut buffers).await?;
+                if !self.change(change, context, frame, &mut buffers).await? {
+                    continue;
+                }
             } else {
                 let Some(exprs) = choose(&self.unmatched, context, frame).await? else { continue };
                 let mut values = Vec::with_capacity(exprs.len());
                 for expr in exprs {
                     values.push(expr.value(context, frame).await?);
+                }
+                if self.writer.has_triggers()
+                    && !self.writer.before_row(context, INSERT, None, Some(&mut values)).await?
+                {
+                    continue;
                 }
                 self.writer.complete(context, &mut values)?;
                 self.writer.insert(context, &values, &mut buffers).await?;
@@ -113,18 +124,32 @@ impl Merge {
         Ok(())
     }
 
+    /// What it may do, in the order in which the triggers BEFORE the statement fire.
+    fn events(&self) -> Vec<Event> {
+        let changes =
+            self.matched.iter().flat_map(|when| &when.action).map(|change| match change {
+                Change::Update(set) => set.change.event(),
+                Change::Delete => DELETE,
+            });
+        let inserts = self.unmatched.iter().flat_map(|when| &when.action).map(|_| INSERT);
+        let mut events = Vec::from_iter(inserts.chain(changes));
+        events.sort_by_key(|&event| event == DELETE);
+        events
+    }
+
+    /// Returns false if a trigger has cancelled it.
     async fn change(
         &self,
         change: &Change,
         context: &mut Context<'_>,
         frame: &mut Frame,
         buffers: &mut Buffers,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (key, mut new) = (frame.key(&self.target).to_vec(), Vec::new());
         let access =
             if let Change::Update(set) = change { set.change.access } else { Access::EXCLUSIVE };
         let (table, rows) = (self.writer.table.oid, self.writer.table.rows);
-        let stored = context.kv.get(rows, &key, access, Sees::Everything).await.sql()?;
+        let stored = context.get_in(frame.snapshot.as_deref(), (rows, &key), access).await?;
         let Some(stored) = stored.filter(|_| !frame.changed.contains(table, &key)) else {
             let error = Error::new(
                 SqlState::CARDINALITY_VIOLATION,
@@ -138,13 +163,16 @@ impl Merge {
             set.apply(context, frame, &self.target, &mut new).await?;
         }
         let old = Found { key: &key, stored: &stored, values: frame.row(&self.target) };
-        match change {
+        let is_written = match change {
             Change::Update(set) => {
                 self.writer.update(context, &set.change, old, &mut new, buffers).await?
             }
             Change::Delete => self.writer.delete(context, old, buffers).await?,
+        };
+        if is_written {
+            frame.record_change(table, key)?;
         }
-        frame.record_change(table, key)
+        Ok(is_written)
     }
 }
 

@@ -20,6 +20,7 @@ mod merge;
 mod modify;
 mod queue;
 mod rival;
+mod trigger;
 mod violation;
 mod writer;
 
@@ -33,9 +34,10 @@ pub use assignment::{default_of, target_positions};
 pub use batch::Batch;
 pub use bulk::Bulk;
 pub use changed::ChangedRows;
-pub use deferred_check::DeferredChecks;
+pub use deferred_check::{DeferredChecks, Due};
 pub use entry::{IndexWriter, Uniqueness};
 pub use link::{KnownParents, Link};
+pub use trigger::{INSERT, TRUNCATE};
 pub use violation::{describe_key, on_table};
 pub use writer::{Buffers, TableWriter};
 

@@ -6,6 +6,7 @@ use rookery_value::{Error, Result};
 
 use super::assignment::Assignments;
 use super::rival::Trial;
+use super::trigger::DELETE;
 use super::writer::Found;
 use super::{Buffers, TableWriter, Tally, bind_returning, need};
 use crate::Context;
@@ -102,6 +103,8 @@ impl Modify {
         let (mut cursor, mut buffers, mut new) = (self.plan.open(), Buffers::default(), Vec::new());
         let table = self.writer.table.oid;
         let is_shared = frame.changed.is_shared(table);
+        let event = self.assignments.as_ref().map_or(DELETE, |set| set.change.event());
+        self.writer.begin(context, event).await?;
         while cursor.next(context, frame).await? {
             if is_shared {
                 if frame.changed.contains(table, frame.key(&self.target)) {
@@ -110,19 +113,22 @@ impl Modify {
                 frame.record_change(table, frame.key(&self.target).to_vec())?;
             }
             let Some(set) = &self.assignments else {
-                self.writer.delete(context, self.found(frame), &mut buffers).await?;
-                tally.record(context, frame).await?;
+                if self.writer.delete(context, self.found(frame), &mut buffers).await? {
+                    tally.record(context, frame).await?;
+                }
                 continue;
             };
             set.apply(context, frame, &self.target, &mut new).await?;
-            self.writer
-                .update(context, &set.change, self.found(frame), &mut new, &mut buffers)
-                .await?;
+            let old = self.found(frame);
+            if !self.writer.update(context, &set.change, old, &mut new, &mut buffers).await? {
+                continue;
+            }
             // RETURNING sees the new row, and then a join that is still at work sees the old again.
             frame.row_mut(&self.target).swap_with_slice(&mut new);
             tally.record(context, frame).await?;
             frame.row_mut(&self.target).swap_with_slice(&mut new);
             if let Some(trial) = &self.trial
+                && !context.state.nesting.is_nested()
                 && !context.kv.rivals(self.writer.table.rows, frame.key(&self.target)).is_empty()
             {
                 Box::pin(trial.hold(context, frame, &self.writer, set)).await;

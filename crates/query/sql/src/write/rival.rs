@@ -36,6 +36,7 @@ impl Trial {
         let repeatable = |expr: &Expr| expr.is_pure() && !expr.is_volatile();
         let fits = writer.touches_row_alone(&set.change)
             && !returned.overlaps(set.change.access.writes())
+            && returning.iter().all(|output| output.expr.routines().is_empty())
             && set.exprs().chain(&scan.filter).all(repeatable);
         fits.then(|| Trial { scan: scan.clone(), returned })
     }

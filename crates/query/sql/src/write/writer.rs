@@ -11,15 +11,16 @@
 use std::sync::Arc;
 
 use rookery_kv::{Access, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees, cells};
-use rookery_value::{Result, Value};
+use rookery_value::{Error, FieldNames, Result, SqlState, Value};
 
 use super::deferred_check::DeferredCheck;
 use super::entry::{Entry, IndexWriter, Uniqueness};
 use super::link::Link;
+use super::trigger::{DELETE, Event, INSERT};
 use super::{WRITE_STEPS, columns_at, violation};
 use crate::Context;
 use crate::bind::{Binder, Clause};
-use crate::catalog::{Catalog, Table, row};
+use crate::catalog::{Catalog, Table, TriggerEvent, row};
 use crate::error::KvResult;
 use crate::expr::Expr;
 use crate::system::Names;
@@ -36,6 +37,8 @@ pub struct TableWriter {
     pub parents: Vec<Link>,
     /// The foreign keys that point at it.
     children: Vec<Link>,
+    /// Those of its columns, if it has triggers.
+    pub(super) names: Option<FieldNames>,
 }
 
 struct Derived {
@@ -46,11 +49,17 @@ struct Derived {
 /// What an update does to each row, whatever the values.
 pub struct Change {
     /// The columns that are set, generated ones too, in order.
-    positions: Vec<usize>,
+    pub(super) positions: Vec<usize>,
     written: ColumnSet,
     /// What to lock. Every column that it reads must be given in the old and the new row.
     pub access: Access,
     may_move: bool,
+}
+
+impl Change {
+    pub(super) fn event(&self) -> Event {
+        (TriggerEvent::Update, self.written)
+    }
 }
 
 /// A row as it was read, under the locks that its write needs.
@@ -100,6 +109,10 @@ impl TableWriter {
             generated,
             parents: table.foreign_keys.iter().map(|key| (table, key)).map(link).collect(),
             children: catalog.references_to(table.oid).map(link).collect(),
+            names: table
+                .triggers
+                .first()
+                .map(|_| Arc::new(table.columns.iter().map(|it| (&*it.name).into()).collect())),
         })
     }
 
@@ -107,7 +120,7 @@ impl TableWriter {
         self.clustered.iter().chain(&self.secondary)
     }
 
-    /// W2 and W3, for an update that sets the columns at `positions`.
+    /// W2, W3 and TRIGGER-1, for an update that sets the columns at `positions`.
     pub fn change(&self, mut positions: Vec<usize>) -> Change {
         let set = columns_at(&self.table, positions.iter().copied());
         let stale = self.generated.iter().filter(|(_, derived)| derived.inputs.overlaps(set));
@@ -118,6 +131,12 @@ impl TableWriter {
         if self.clustered.as_ref().is_some_and(|key| key.inputs.overlaps(written)) {
             let all = columns_at(&self.table, 0..self.table.columns.len());
             return Change { positions, written, access: Access::new(all, all), may_move: true };
+        }
+        let triggers = self.row_triggers((TriggerEvent::Update, written));
+        if let Some(may_set_any) = triggers.map(|trigger| trigger.is_before).max() {
+            let all = columns_at(&self.table, 0..self.table.columns.len());
+            let access = Access::new(all, if may_set_any { all } else { written });
+            return Change { positions, written, access, may_move: false };
         }
         let groups = (self.secondary.iter().map(|index| index.inputs))
             .chain(self.checks.iter().map(|check| check.inputs))
@@ -132,13 +151,13 @@ impl TableWriter {
         Change { positions, written, access: Access::new(read, written), may_move: false }
     }
 
-    /// Whether no index, foreign key or generated column hangs on what `change` writes.
+    /// Whether no index, foreign key, trigger or generated column hangs on what `change` writes.
     pub fn touches_row_alone(&self, change: &Change) -> bool {
         let mut groups = (self.indexes().map(|index| index.inputs))
             .chain(self.generated.iter().map(|(_, derived)| derived.inputs))
             .chain(self.parents.iter().map(|link| link.child_columns))
             .chain(self.children.iter().map(|link| link.parent_columns));
-        !groups.any(|group| group.overlaps(change.written))
+        !groups.any(|group| group.overlaps(change.written)) && !self.has_triggers()
     }
 
     /// Whether a row that `change` has made keeps its NOT NULL and CHECK constraints.
@@ -154,6 +173,9 @@ impl TableWriter {
 
     /// The columns of a row that [`TableWriter::delete`] needs.
     pub fn delete_inputs(&self) -> ColumnSet {
+        if self.has_triggers() {
+            return columns_at(&self.table, 0..self.table.columns.len());
+        }
         (self.secondary.iter().map(|index| index.inputs))
             .chain(self.children.iter().map(|link| link.parent_columns))
             .fold(ColumnSet::NONE, |all, group| all | group)
@@ -214,11 +236,65 @@ impl TableWriter {
         for link in &self.parents {
             link.child_written(context, row_key, values, key).await?;
         }
+        if self.has_triggers() {
+            self.after_row(context, INSERT, [None, Some(values)]).await?;
+        }
         Ok(())
     }
 
-    /// `new` is a copy of the old values with those of `change` set.
+    /// `new` is a copy of the old values with those of `change` set. Returns false if a trigger has cancelled it.
     pub async fn update(
+        &self,
+        context: &mut Context<'_>,
+        change: &Change,
+        old: Found<'_>,
+        new: &mut [Value],
+        buffers: &mut Buffers,
+    ) -> Result<bool> {
+        let mut widened = None;
+        if self.has_triggers() {
+            widened = Box::pin(self.before_update(context, change, old.values, new)).await?;
+            if widened.is_none() {
+                return Ok(false);
+            }
+        }
+        if context.has_nested_writes() {
+            Box::pin(self.refuse_if_changed(context, old, change.access, "updated")).await?;
+        }
+        self.rewrite(context, widened.as_ref().unwrap_or(change), old, new, buffers).await?;
+        if self.has_triggers() {
+            self.after_row(context, change.event(), [Some(old.values), Some(new)]).await?;
+        }
+        Ok(true)
+    }
+
+    /// NEST-3, in `crate::routine`. Others may have changed the columns that `access` does not name.
+    async fn refuse_if_changed(
+        &self,
+        context: &mut Context<'_>,
+        old: Found<'_>,
+        access: Access,
+        verb: &str,
+    ) -> Result<()> {
+        let present =
+            context.kv.get(self.table.rows, old.key, access, Sees::Everything).await.sql()?;
+        let is_locked = |cell: &cells::Cell<'_>| {
+            (access.reads() | access.writes()).overlaps(ColumnSet::of(cell.0))
+        };
+        let is_same = |row: Vec<u8>| {
+            cells::iter(&row).filter(is_locked).eq(cells::iter(old.stored).filter(is_locked))
+        };
+        if present.is_some_and(is_same) {
+            return Ok(());
+        }
+        let message = format!(
+            "tuple to be {verb} was already modified by an operation triggered by the current command"
+        );
+        Err(Error::new(SqlState::TRIGGERED_DATA_CHANGE_VIOLATION, message)
+.with_hint("Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows."))
+    }
+
+    async fn rewrite(
         &self,
         context: &mut Context<'_>,
         change: &Change,
@@ -282,12 +358,19 @@ impl TableWriter {
         Ok(())
     }
 
+    /// Returns false if a trigger has cancelled it.
     pub async fn delete(
         &self,
         context: &mut Context<'_>,
         old: Found<'_>,
         buffers: &mut Buffers,
-    ) -> Result<()> {
+    ) -> Result<bool> {
+        if self.has_triggers() && !self.before_row(context, DELETE, Some(old.values), None).await? {
+            return Ok(false);
+        }
+        if context.has_nested_writes() {
+            Box::pin(self.refuse_if_changed(context, old, Access::EXCLUSIVE, "deleted")).await?;
+        }
         context.take_turns(WRITE_STEPS).await;
         context.before_change(self, old.key).await?;
         context.delete(self.table.rows, old.key, old.stored).await?;
@@ -299,7 +382,10 @@ impl TableWriter {
         for link in &self.children {
             link.parent_written(context, old.values, None).await?;
         }
-        Ok(())
+        if self.has_triggers() {
+            self.after_row(context, DELETE, [Some(old.values), None]).await?;
+        }
+        Ok(true)
     }
 
     /// Puts a new row's key in `key`.

@@ -1,0 +1,182 @@
+//! Calls of a tenant's own functions and procedures, and of its extensions'.
+//!
+//! One that returns a set gives an array of its rows, which `unnest` then takes apart.
+
+use std::sync::Arc;
+
+use rookery_function::{
+    Choice, Signature, Volatility, choose_named, extension, instantiate, signatures_named,
+};
+use rookery_syntax::ast::{CallStmt, FuncCall};
+use rookery_value::cast::CastContext;
+use rookery_value::{Error, Result, SqlState, Type};
+
+use super::call::refuse_aggregate_syntax;
+use super::coerce::array_of;
+use super::{Binder, Clause, Located};
+use crate::catalog::{DeclaredType, Oid, ParameterMode, Routine, UNRECORDED};
+use crate::expr::{Effect, Expr, Op};
+use crate::routine::Invocation;
+use crate::system::{Field, Names};
+use crate::tree;
+
+enum Overload {
+    BuiltIn(&'static Signature),
+    Own(Arc<Routine>, Signature),
+}
+
+impl AsRef<Signature> for Overload {
+    fn as_ref(&self) -> &Signature {
+        match self {
+            Overload::BuiltIn(signature) => signature,
+            Overload::Own(_, signature) => signature,
+        }
+    }
+}
+
+impl Binder<'_> {
+    pub fn procedure_call(&mut self, call: &CallStmt) -> Result<Expr> {
+        let node = tree::given(call.funccall.as_deref())?;
+        let found = self.in_clause(Clause::Values, |binder| binder.routine_call(node, true));
+        let missing = || {
+            let message =
+                format!("procedure {} does not exist", tree::names(&node.funcname).join("."));
+            Error::new(SqlState::UNDEFINED_FUNCTION, message)
+        };
+        found.and_then(|found| found.ok_or_else(missing)).at(node.location)
+    }
+
+    /// `None` if the call is not of one of the tenant's own.
+    pub(super) fn routine_call(
+        &mut self,
+        node: &FuncCall,
+        is_procedure: bool,
+    ) -> Result<Option<Expr>> {
+        let path = tree::names(&node.funcname);
+        let overloads = self.overloads(&path, !node.func_variadic);
+        if overloads.is_empty() || node.over.is_some() || node.agg_within_group {
+            return Ok(None);
+        }
+        let (arguments, names) = self.arguments(&node.args)?;
+        let types = Vec::from_iter(arguments.iter().map(|it| self.learnt(it.clone()).ty));
+        let name = path.join(".");
+        let is_fixed = |it: &&Overload| !matches!(it, Overload::Own(own, _) if own.is_variadic());
+        let choice = choose_named(&name, &overloads, &types, &names).or_else(|error| {
+            choose_named(&name, overloads.iter().filter(is_fixed), &types, &names)
+                .map_err(|_| error)
+        })?;
+        let Overload::Own(routine, _) = choice.overload else { return Ok(None) };
+        refuse_aggregate_syntax(&name, node)?;
+        if routine.is_procedure != is_procedure {
+            let (fault, word) = if is_procedure { ("is not", "SELECT") } else { ("is", "CALL") };
+            let message =
+                format!("{} {fault} a procedure", self.all_names().routine_signature(routine));
+            return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message)
+                .with_hint(format!("To call a {}, use {word}.", routine.noun())));
+        }
+        if routine.result == DeclaredType::TRIGGER {
+            let message = "trigger functions can only be called as triggers";
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+        }
+        self.pin_call(routine.oid, node.location);
+        self.rely_on(routine.uses());
+        let is_volatile = routine.volatility == Volatility::Volatile;
+        self.effects |= is_volatile;
+        self.volatiles += usize::from(is_volatile);
+        self.nests.may_write |= is_volatile;
+        self.nests.may_read |= routine.volatility == Volatility::Stable;
+        self.invocation(routine, &choice, arguments, !node.func_variadic).map(Some)
+    }
+
+    /// All that a name stands for, unless they are all built in. An earlier one hides a later one like it.
+    fn overloads(&self, path: &[&str], spread: bool) -> Vec<Overload> {
+        let name = if let [name] = path { name } else { "" };
+        let built_in = signatures_named(name).chain(Effect::named(name).map(AsRef::as_ref));
+        let mut all = Vec::from_iter(built_in.map(Overload::BuiltIn));
+        // A call of `lower` locks no name, unless the tenant has a `lower` too.
+        let names = self.all_names();
+        if !all.is_empty() && (Names { lookups: &UNRECORDED, ..names }).routines_at(path).is_empty()
+        {
+            return Vec::new();
+        }
+        for routine in names.routines_at(path) {
+            let signature = routine.signature(spread);
+            if !all.iter().any(|earlier| earlier.as_ref().takes_the_same(&signature)) {
+                all.push(Overload::Own(routine.clone(), signature));
+            }
+        }
+        all
+    }
+
+    /// Its operands are in the order of the parameters, with the defaults filled in.
+    fn invocation(
+        &mut self,
+        routine: &Arc<Routine>,
+        choice: &Choice<'_, Overload>,
+        arguments: Vec<Expr>,
+        spread: bool,
+    ) -> Result<Expr> {
+        let arguments = self.convert_all(arguments, &choice.arguments)?;
+        let (mut types, mut operands, mut fields) = (Vec::new(), Vec::new(), Vec::new());
+        for parameter in &routine.parameters {
+            let ty = instantiate(parameter.ty.pattern(), Type::Unknown, choice.element)?;
+            types.push(ty);
+            match &*parameter.name {
+                _ if !parameter.mode.is_output() => {}
+                "" => fields.push(Field::new(format!("column{}", fields.len() + 1), ty)),
+                name => fields.push(Field::new(name, ty)),
+            }
+            if !routine.takes_argument(parameter) {
+                continue;
+            }
+            let given =
+                arguments.iter().zip(&choice.positions).filter(|it| *it.1 == operands.len());
+            let mut given = Vec::from_iter(given.map(|it| it.0.clone()));
+            operands.push(match &parameter.default {
+                Some(default) if given.is_empty() => {
+                    let default = self.stored_expression(default, None, Clause::Default)?;
+                    self.coerce(default, ty, CastContext::Assignment)?
+                }
+                _ if spread && parameter.mode == ParameterMode::Variadic => {
+                    let item = tree::given(ty.element())?;
+                    Expr::apply(Op::Array(item), given, array_of(item)?)
+                }
+                _ => tree::given(given.pop())?,
+            });
+        }
+        let fields = (fields.len() > usize::from(!routine.is_procedure)).then_some(fields);
+        let invocation =
+            Invocation { routine: routine.clone(), types, result: choice.result, fields };
+        Ok(Expr::apply(Op::Routine(Arc::new(invocation)), operands, choice.result))
+    }
+
+    /// Has text that is about to be stored say which function it means.
+    fn pin_call(&mut self, entry: Oid, location: i32) {
+        self.rely_on([entry]);
+        self.note_relative(location, Expr::constant(entry.into(), Type::Void));
+    }
+
+    /// The name of the built-in function that is called. One of an extension is in that one's schema.
+    pub(super) fn function_name<'n>(&mut self, node: &'n FuncCall) -> Result<&'n str> {
+        let path = tree::names(&node.funcname);
+        let (&name, qualifier) = tree::given(path.split_last())?;
+        let extension = extension::of_function(name);
+        let is_core = extension.is_none_or(|it| it.shares(name));
+        match qualifier {
+            [] | [.., "pg_catalog"] if is_core => Ok(name),
+            ["information_schema"] if name.starts_with("_pg_") => Ok(name),
+            _ if let Some(oid) =
+                extension.and_then(|it| self.all_names().extension_at(it.name, qualifier)) =>
+            {
+                self.pin_call(oid, node.location);
+                Ok(name)
+            }
+            _ => {
+                let message = format!("function {} does not exist", path.join("."));
+                let mut error = Error::new(SqlState::UNDEFINED_FUNCTION, message);
+                error.hint = extension.map(|it| format!("The extension \"{}\" has it.", it.name));
+                Err(error)
+            }
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! One call: its blocks, its branches and its result.
+
+use std::collections::BTreeMap;
+
+use futures::future::BoxFuture;
+use rookery_syntax::plpgsql::{Action, Block, Depth, Mention, Program, Sql, Step, VariableId};
+use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
+
+use super::iteration::Cursor;
+use super::query::Rows;
+use super::{Datum, Invocation};
+use crate::Context;
+use crate::catalog::{DeclaredType, Language};
+use crate::system::Field;
+
+pub(super) struct Interpreter<'a, 'c> {
+    pub context: &'a mut Context<'c>,
+    pub call: &'a Invocation,
+    pub program: &'a Program,
+    pub variables: Vec<Datum>,
+    found: VariableId,
+    /// A trigger's transition tables.
+    pub tables: Vec<Mention>,
+    pub cursors: BTreeMap<VariableId, Cursor>,
+    pub row_count: u64,
+    /// The error that a handler is running for.
+    pub caught: Option<Error>,
+    /// The last to begin, which is where an error is said to be.
+    pub step: Option<&'a Step>,
+    /// What RETURN NEXT and RETURN QUERY have given.
+    set: Vec<Value>,
+}
+
+/// How a statement ended.
+pub(super) enum Flow {
+    Next,
+    Exit(Depth),
+    Continue(Depth),
+    Return(Option<Value>),
+}
+
+impl<'a, 'c> Interpreter<'a, 'c> {
+    pub fn new(
+        context: &'a mut Context<'c>,
+        call: &'a Invocation,
+        program: &'a Program,
+        mut variables: Vec<Datum>,
+    ) -> Self {
+        let found = variables.len();
+        variables.push(Datum::new(false, Type::Bool));
+        variables.resize(program.variables.len(), Datum::new(Value::Null, Type::Record));
+        let (tables, cursors, row_count, caught, step, set) = Default::default();
+        Interpreter {
+            context,
+            call,
+            program,
+            variables,
+            found,
+            tables,
+            cursors,
+            row_count,
+            caught,
+            step,
+            set,
+        }
+    }
+
+    pub fn set_found(&mut self, found: bool) {
+        self.variables[self.found].value = found.into();
+    }
+
+    pub async fn run(mut self) -> Result<Value> {
+        let (call, mut former) = (self.call, Vec::new());
+        for (name, value) in &call.routine.settings {
+            former.push((name, self.context.session.setting(name)));
+            self.context.session.set_setting(name, Some(value), true)?;
+        }
+        let flow = self.steps(&self.program.body).await;
+        let result = flow.and_then(|flow| self.conclude(flow));
+        for (name, value) in former {
+            self.context.session.set_setting(name, value.as_deref(), true)?;
+        }
+        result.map_err(|error| self.placed(error))
+    }
+
+    fn conclude(&mut self, flow: Flow) -> Result<Value> {
+        let routine = &self.call.routine;
+        self.step = None;
+        match flow {
+            _ if routine.returns_set => {
+                Ok(Value::array(self.call.result, std::mem::take(&mut self.set)))
+            }
+            Flow::Return(Some(value)) => Ok(value),
+            _ if routine.language == Language::Sql => Ok(Value::Null),
+            _ if routine.outputs().next().is_some() => self.outputs(),
+            _ if routine.result == DeclaredType::VOID => Ok(Value::Void),
+            _ => Err(Error::new(
+                SqlState::FUNCTION_EXECUTED_NO_RETURN_STATEMENT,
+                "control reached end of function without RETURN",
+            )),
+        }
+    }
+
+    /// The result that the output parameters make.
+    fn outputs(&self) -> Result<Value> {
+        let all = self.call.routine.parameters.iter().zip(&self.variables);
+        let mut outputs = all.filter(|it| it.0.mode.is_output()).map(|it| it.1.value.clone());
+        match &self.call.fields {
+            Some(fields) => Field::row(fields, outputs),
+            None => Ok(outputs.next().into()),
+        }
+    }
+
+    /// As the function's value, or as an item of its set.
+    fn result(&self, datum: Datum) -> Result<Value> {
+        let Invocation { result, fields, .. } = self.call;
+        let mismatch = |message| Error::new(SqlState::DATATYPE_MISMATCH, message);
+        let converted = match (&datum.value, fields) {
+            (Value::Null, _) => return Ok(Value::Null),
+            (Value::Record(..), Some(fields)) => {
+                self.context.catalog().fit_row(datum.value, fields, self.context.session.settings())
+            }
+            _ if result.is_row() && !datum.ty.is_row() => Err(mismatch(
+                "cannot return non-composite value from function returning composite type",
+            )),
+            _ => self.context.assigned(datum, *result, Typmod::NONE),
+        };
+        converted.map_err(|error| match error.state {
+            SqlState::CANNOT_COERCE => {
+                mismatch("returned record type does not match expected record type")
+            }
+            _ => error,
+        })
+    }
+
+    pub fn steps(&mut self, steps: &'a [Step]) -> BoxFuture<'_, Result<Flow>> {
+        Box::pin(async move {
+            self.context.count_work(1 + steps.len() as u64).await?;
+            for step in steps {
+                self.step = Some(step);
+                match self.act(&step.action).await? {
+                    Flow::Next => {}
+                    flow => return Ok(flow),
+                }
+            }
+            Ok(Flow::Next)
+        })
+    }
+
+    async fn act(&mut self, action: &'a Action) -> Result<Flow> {
+        match action {
+            Action::Block(block) => return self.block(block).await,
+            Action::Loop { depth, over, body } => {
+                return Box::pin(self.repeat(*depth, over, body)).await;
+            }
+            Action::Choose { subject, arms, otherwise } => {
+                if let Some((variable, sql)) = subject {
+                    self.variables[*variable] = self.evaluate(sql).await?;
+                }
+                return self.choose(arms, otherwise.as_deref()).await;
+            }
+            Action::Leave { depth, continues, condition } => {
+                if let Some(condition) = condition
+                    && !self.holds(condition).await?
+                {
+                    return Ok(Flow::Next);
+                }
+                return Ok(if *continues { Flow::Continue(*depth) } else { Flow::Exit(*depth) });
+            }
+            Action::Return(None) => return Ok(Flow::Return(None)),
+            Action::Return(Some(sql)) => {
+                let datum = self.evaluate(sql).await?;
+                return Ok(Flow::Return(Some(self.result(datum)?)));
+            }
+            Action::ReturnNext(None) => self.set.push(self.outputs()?),
+            Action::ReturnNext(Some(sql)) => {
+                let datum = self.evaluate(sql).await?;
+                self.set.push(self.result(datum)?);
+            }
+            Action::ReturnQuery(source) => {
+                let rows = Box::pin(self.start(source)).await?;
+                Box::pin(self.give(rows)).await?;
+            }
+            Action::Result(sql) if self.call.result != Type::Void => {
+                let rows = self.query(sql).await?;
+                Box::pin(self.give(rows)).await?;
+                let is_single = !self.call.routine.returns_set;
+                return Ok(Flow::Return(self.set.pop_if(|_| is_single)));
+            }
+            Action::Result(sql) | Action::Perform(sql) => {
+                let rows = self.query(sql).await?;
+                self.row_count = rows.finish(self.context).await?;
+                self.set_found(self.row_count > 0);
+            }
+            Action::Assign(target, sql) => {
+                let datum = self.evaluate(sql).await?;
+                self.assign(target, datum).await?;
+            }
+            Action::Run { source, into, is_strict } => {
+                Box::pin(self.run_into(source, into, *is_strict)).await?
+            }
+            Action::Call(sql, arguments) => Box::pin(self.call_procedure(sql, arguments)).await?,
+            Action::Raise(raise) => Box::pin(self.raise(raise)).await?,
+            Action::Reraise => return Err(self.caught()?.clone()),
+            Action::Assert { condition, message } => {
+                Box::pin(self.assert(condition, message.as_ref())).await?
+            }
+            Action::Diagnose(items) => Box::pin(self.diagnose(items)).await?,
+            Action::Open(opening) => Box::pin(self.open(opening)).await?,
+            Action::Fetch { cursor, is_absolute, count, into } => {
+                Box::pin(self.fetch(*cursor, *is_absolute, count, into)).await?;
+            }
+            Action::Close(cursor) => drop(self.close(*cursor)?),
+        }
+        Ok(Flow::Next)
+    }
+
+    async fn choose(
+        &mut self,
+        arms: &'a [(Sql, Vec<Step>)],
+        otherwise: Option<&'a [Step]>,
+    ) -> Result<Flow> {
+        for (condition, body) in arms {
+            if self.holds(condition).await? {
+                return self.steps(body).await;
+            }
+        }
+        let missing = || {
+            Error::new(SqlState::CASE_NOT_FOUND, "case not found")
+                .with_hint("CASE statement is missing ELSE part.")
+        };
+        self.steps(otherwise.ok_or_else(missing)?).await
+    }
+
+    async fn block(&mut self, block: &'a Block) -> Result<Flow> {
+        for &variable in &block.declared {
+            self.declare(variable).await?;
+        }
+        let flow = match block.handlers.is_empty() {
+            true => self.steps(&block.body).await?,
+            false => Box::pin(self.attempt(block)).await?,
+        };
+        Ok(if matches!(flow, Flow::Exit(depth) if depth == block.depth) {
+            Flow::Next
+        } else {
+            flow
+        })
+    }
+
+    /// Adds a query's rows to the set, or only its first if the function gives no set.
+    async fn give(&mut self, mut rows: Rows) -> Result<()> {
+        let (call, before) = (self.call, self.set.len());
+        let is_whole = call.admit_columns(self.context.catalog(), rows.columns())?;
+        while let Some(row) = rows.next(self.context).await? {
+            let row = rows.as_record(row)?;
+            self.set.push(self.result(if is_whole { row.field(0) } else { row })?);
+            if !call.routine.returns_set {
+                break;
+            }
+        }
+        self.row_count = (self.set.len() - before) as u64;
+        self.set_found(self.row_count > 0);
+        Ok(())
+    }
+}

@@ -1,0 +1,212 @@
+//! Loops and cursors. A query is read to its end before its first row is used, and spills if it is large.
+
+use rookery_syntax::plpgsql::{Depth, Iteration, Opening, Source, Sql, Step, Target, VariableId};
+use rookery_value::{Error, Result, SqlState, Type, Value};
+
+use super::Datum;
+use super::interpreter::{Flow, Interpreter};
+use super::query::Rows;
+use crate::SpillQueue;
+
+pub(super) struct Cursor {
+    /// It has ended, and only says what the columns are.
+    query: Rows,
+    all: SpillQueue,
+    count: i64,
+    /// Zero is before the first row.
+    position: i64,
+    /// The rows after the first so many.
+    rest: Option<(i64, SpillQueue)>,
+}
+
+impl Cursor {
+    async fn move_to(&mut self, position: i64) -> Result<Option<Vec<Value>>> {
+        self.position = position.clamp(0, self.count + 1);
+        if !(1..=self.count).contains(&position) {
+            return Ok(None);
+        }
+        self.rest.take_if(|rest| rest.0 >= position);
+        let ((taken, rest), mut row) =
+            (self.rest.get_or_insert_with(|| (0, self.all.clone())), None);
+        while *taken < position {
+            (row, *taken) = (rest.pop().await?, *taken + 1);
+        }
+        Ok(row)
+    }
+}
+
+/// What a loop has yet to go through.
+enum Remaining<'a> {
+    While(Option<&'a Sql>),
+    Range { counter: VariableId, next: i64, last: i64, by: i64 },
+    Rows(&'a [Target], Box<Cursor>),
+    Items(&'a [Target], Type, std::vec::IntoIter<Value>),
+}
+
+impl<'a> Interpreter<'a, '_> {
+    pub async fn repeat(
+        &mut self,
+        depth: Depth,
+        over: &'a Iteration,
+        body: &'a [Step],
+    ) -> Result<Flow> {
+        let (own_step, mut has_run) = (self.step, false);
+        let mut remaining = self.begin(over).await?;
+        let flow = loop {
+            self.step = own_step;
+            if !self.advance(&mut remaining).await? {
+                break Flow::Next;
+            }
+            has_run = true;
+            match self.steps(body).await? {
+                Flow::Next => {}
+                Flow::Continue(own) if own == depth => {}
+                Flow::Exit(own) if own == depth => break Flow::Next,
+                flow => break flow,
+            }
+        };
+        if !matches!(remaining, Remaining::While(_)) {
+            self.set_found(has_run);
+        }
+        Ok(flow)
+    }
+
+    async fn begin(&mut self, over: &'a Iteration) -> Result<Remaining<'a>> {
+        Ok(match over {
+            Iteration::Forever => Remaining::While(None),
+            Iteration::While(condition) => Remaining::While(Some(condition)),
+            Iteration::Range { counter, from, to, by, is_reversed } => {
+                let next = self.integer(from, "lower bound of FOR loop").await?;
+                let last = self.integer(to, "upper bound of FOR loop").await?;
+                let by = match by {
+                    Some(by) => self.integer(by, "BY value of FOR loop").await?,
+                    None => 1,
+                };
+                if by <= 0 {
+                    let message = "BY value of FOR loop must be greater than zero";
+                    return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
+                }
+                Remaining::Range {
+                    counter: *counter,
+                    next,
+                    last,
+                    by: if *is_reversed { -by } else { by },
+                }
+            }
+            Iteration::Rows(targets, source) => {
+                Remaining::Rows(targets, Box::new(self.gather(source).await?))
+            }
+            Iteration::Cursor(targets, opening) => {
+                self.open(opening).await?;
+                Remaining::Rows(targets, Box::new(self.close(opening.cursor)?))
+            }
+            Iteration::Items(targets, array) => match self.evaluate(array).await?.value {
+                Value::Array(array) => {
+                    Remaining::Items(targets, array.element, array.items.clone().into_iter())
+                }
+                Value::Null => {
+                    let message = "FOREACH expression must not be null";
+                    return Err(Error::new(SqlState::NULL_VALUE_NOT_ALLOWED, message));
+                }
+                _ => {
+                    let message = "FOREACH expression must yield an array";
+                    return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+                }
+            },
+        })
+    }
+
+    /// Sets the variables for one more round, if there is one.
+    async fn advance(&mut self, remaining: &mut Remaining<'a>) -> Result<bool> {
+        match remaining {
+            Remaining::While(None) => {}
+            Remaining::While(Some(condition)) => return self.holds(condition).await,
+            Remaining::Range { next, last, by, .. } if (*last - *next) * by.signum() < 0 => {
+                return Ok(false);
+            }
+            Remaining::Range { counter, next, by, .. } => {
+                self.variables[*counter] = Datum::new(*next, Type::Int4);
+                *next += *by;
+            }
+            Remaining::Rows(targets, cursor) => {
+                let Some(row) = cursor.all.pop().await? else { return Ok(false) };
+                self.assign_row(targets, cursor.query.as_record(row)?).await?;
+            }
+            Remaining::Items(targets, ty, items) => match (items.next(), &targets[..]) {
+                (None, _) => return Ok(false),
+                (Some(item), [only]) => self.assign(only, Datum::new(item, *ty)).await?,
+                (Some(item), _) => self.assign_row(targets, Datum::new(item, *ty)).await?,
+            },
+        }
+        Ok(true)
+    }
+
+    async fn integer(&mut self, sql: &Sql, role: &str) -> Result<i64> {
+        let null =
+            || Error::new(SqlState::NULL_VALUE_NOT_ALLOWED, format!("{role} cannot be null"));
+        self.evaluate_as(sql, Type::Int4).await?.as_int().ok_or_else(null)
+    }
+
+    async fn gather(&mut self, source: &Source) -> Result<Cursor> {
+        let (mut query, mut all, mut count) = (self.start(source).await?, SpillQueue::default(), 0);
+        if query.columns().is_none() {
+            let message = "cannot open a statement that gives no rows as a cursor";
+            return Err(Error::new(SqlState::INVALID_CURSOR_DEFINITION, message));
+        }
+        while let Some(row) = query.next(self.context).await? {
+            all.push(&row, self.context).await?;
+            count += 1;
+        }
+        Ok(Cursor { query, all, count, position: 0, rest: None })
+    }
+
+    pub async fn open(&mut self, Opening { cursor, arguments, source }: &Opening) -> Result<()> {
+        if self.cursors.contains_key(cursor) {
+            let message =
+                format!("cursor \"{}\" already in use", self.program.variables[*cursor].name);
+            return Err(Error::new(SqlState::DUPLICATE_CURSOR, message));
+        }
+        for (variable, sql) in arguments {
+            let datum = self.evaluate(sql).await?;
+            self.assign(&Target { variable: *variable, path: Vec::new() }, datum).await?;
+        }
+        let opened = self.gather(source).await?;
+        self.cursors.insert(*cursor, opened);
+        Ok(())
+    }
+
+    pub fn close(&mut self, id: VariableId) -> Result<Cursor> {
+        self.cursors.remove(&id).ok_or_else(|| {
+            let message = format!("cursor \"{}\" does not exist", self.program.variables[id].name);
+            Error::new(SqlState::INVALID_CURSOR_NAME, message)
+        })
+    }
+
+    pub async fn fetch(
+        &mut self,
+        id: VariableId,
+        is_absolute: bool,
+        count: &Sql,
+        into: &[Target],
+    ) -> Result<()> {
+        let count = self.integer(count, "relative or absolute cursor position").await?;
+        let mut cursor = self.close(id)?;
+        let from = cursor.position;
+        let to = match is_absolute {
+            false => from + count,
+            true if count < 0 => cursor.count + 1 + count,
+            true => count,
+        };
+        let row = cursor.move_to(to).await?;
+        self.context.take_turns(if to > from { (to.min(cursor.count) - from).max(0) } else { from } as usize).await;
+        self.row_count = match count {
+            _ if is_absolute || count == 0 || !into.is_empty() => row.is_some().into(),
+            1.. => (to.min(cursor.count) - from).max(0) as u64,
+            _ => (from - to.max(1)).max(0) as u64,
+        };
+        self.set_found(self.row_count > 0);
+        let row = cursor.query.as_record(row.unwrap_or_default())?;
+        self.cursors.insert(id, cursor);
+        self.assign_row(into, row).await
+    }
+}

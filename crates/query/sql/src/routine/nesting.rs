@@ -1,0 +1,111 @@
+//! Statements within a statement.
+//!
+//! NEST-1. A statement does not see what its functions and triggers write. Theirs are ordinary
+//!         statements to the transaction, so the outer one reads through before-images, as a cursor
+//!         does (`crate::execute::Snapshot`).
+//! NEST-2. A function that is not VOLATILE begins no statement, and reads through its caller's images.
+//!         So it sees what its caller sees. Nothing beneath it may write.
+//! NEST-3. A row that a nested statement has changed is not then written from its older image. That is
+//!         27000, as in PostgreSQL (`TableWriter::refuse_if_changed`).
+//! NEST-4. Each statement settles its own checks and AFTER triggers, and no other's.
+//! NEST-5. A table that a statement is using cannot be altered from within it.
+
+use std::sync::Arc;
+
+use rookery_value::{Error, Result, SqlState};
+
+use crate::Context;
+use crate::execute::Snapshot;
+use crate::write::Due;
+
+/// Calls within calls. Each takes some kilobytes of the stack while it is polled.
+const DEPTH_MAX: u32 = 500;
+/// What one call may do, with all that it calls. This is what ends an endless loop.
+const WORK_MAX: u64 = 100_000_000;
+/// What a unit of that work counts for, towards giving other tasks a turn.
+const STEPS_PER_UNIT: usize = 512;
+
+#[derive(Clone, Default)]
+pub struct Nesting {
+    depth: u32,
+    pub trigger_depth: u32,
+    /// NEST-2.
+    pub is_read_only: bool,
+    pub(crate) snapshot: Option<Arc<Snapshot>>,
+    /// It takes no lock, reads no table and gives no other task a turn.
+    pub never_waits: bool,
+    /// Among the transaction's statements that write, the number of the one that is running.
+    pub statement: u64,
+}
+
+/// What the calling statement has put aside.
+pub(super) struct Outer(Nesting, Due);
+
+impl Nesting {
+    pub fn is_nested(&self) -> bool {
+        self.depth > 0
+    }
+
+    pub(super) fn read_only_from(&mut self, snapshot: Option<Arc<Snapshot>>) {
+        (self.is_read_only, self.snapshot) = (true, snapshot);
+    }
+
+    pub(super) fn never_wait(&mut self) {
+        (self.is_read_only, self.never_waits) = (true, true);
+    }
+}
+
+impl Context<'_> {
+    /// If the call is cancelled before [`Context::leave`], a rollback to a savepoint does as much.
+    pub(super) fn enter(&mut self) -> Result<Outer> {
+        let state = &mut *self.state;
+        match state.nesting.depth {
+            0 => state.routine_work = 0,
+            DEPTH_MAX.. => {
+                return Err(Error::new(
+                    SqlState::STATEMENT_TOO_COMPLEX,
+                    "stack depth limit exceeded",
+                )
+                .with_hint(format!("Functions and triggers may be nested {DEPTH_MAX} deep.")));
+            }
+            _ => {}
+        }
+        let outer = Outer(state.nesting.clone(), std::mem::take(&mut state.duties.due));
+        state.nesting.depth += 1;
+        Ok(outer)
+    }
+
+    pub(super) fn leave(&mut self, Outer(nesting, due): Outer) {
+        (self.state.nesting, self.state.duties.due) = (nesting, due);
+    }
+
+    /// Whether a nested statement has written since the running one began.
+    pub(crate) fn has_nested_writes(&self) -> bool {
+        self.state.nesting.statement != self.state.writing_statements
+    }
+
+    /// A function's statements are never alone in their transaction.
+    pub(crate) fn in_block(&self) -> bool {
+        self.session.in_block() || self.state.nesting.is_nested()
+    }
+
+    pub(super) fn is_out_of_work(&self) -> bool {
+        self.state.routine_work > WORK_MAX
+    }
+
+    pub(super) async fn count_work(&mut self, units: u64) -> Result<()> {
+        self.state.routine_work += units;
+        if self.is_out_of_work() {
+            return Err(Error::new(
+                SqlState::PROGRAM_LIMIT_EXCEEDED,
+                "a function has run too many statements",
+            )
+            .with_hint("Look for a loop that never ends, or do the work in several calls."));
+        }
+        if self.state.nesting.never_waits {
+            return self.session.effort().spend(STEPS_PER_UNIT);
+        }
+        self.take_turns(STEPS_PER_UNIT).await;
+        Ok(())
+    }
+}

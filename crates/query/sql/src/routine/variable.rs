@@ -1,0 +1,209 @@
+//! Variables, and assigning to them.
+
+use std::sync::Arc;
+
+use rookery_syntax::plpgsql::{Mention, Part, Target, VariableId};
+use rookery_value::cast::{self, CastContext};
+use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
+
+use super::interpreter::Interpreter;
+use crate::Context;
+use crate::bind::Variable;
+use crate::system::{Field, is_named};
+
+/// A value with its type.
+#[derive(Clone)]
+pub struct Datum {
+    pub value: Value,
+    pub ty: Type,
+    pub typmod: Typmod,
+}
+
+/// A [`Part`] whose subscript has been computed.
+enum Key<'a> {
+    Field(&'a str),
+    Item(Datum),
+}
+
+impl Datum {
+    pub fn new(value: impl Into<Value>, ty: Type) -> Datum {
+        Datum { value: value.into(), ty, typmod: Typmod::NONE }
+    }
+
+    /// NULL if it has no such field.
+    pub(super) fn field(&self, position: usize) -> Datum {
+        match &self.value {
+            Value::Record(fields, _) if let Some((ty, value)) = fields.get(position) => {
+                Datum::new(value.clone(), *ty)
+            }
+            _ => Datum::new(Value::Null, Type::Text),
+        }
+    }
+}
+
+impl Context<'_> {
+    /// Converts as PL/pgSQL does: by a cast of assignment if there is one, and else by way of text.
+    pub(super) fn assigned(&self, datum: Datum, to: Type, typmod: Typmod) -> Result<Value> {
+        let Datum { mut value, ty: mut from, .. } = datum;
+        if value.is_null() {
+            return Ok(value);
+        }
+        if from != to {
+            if to == Type::Record && !from.is_row() {
+                let message = "cannot assign non-composite value to a record variable";
+                return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+            }
+            if !cast::allowed(from, to, CastContext::Assignment) || is_named(from) && to.is_string()
+            {
+                (value, from) = (self.text_of(&value, from).into(), Type::Text);
+            }
+            value = match to.definition().is_some() || is_named(to) && from.is_string() {
+                true => self.cast_names(&value, from, to)?,
+                false => cast::cast(value, from, to, self.session.settings())?,
+            };
+        }
+        cast::apply_typmod(value, to, typmod, CastContext::Assignment)
+    }
+
+    pub(super) fn text_of(&self, value: &Value, ty: Type) -> String {
+        let mut text = Vec::new();
+        self.write_text(value, ty, &mut text);
+        String::from_utf8(text).expect("every text format is UTF-8")
+    }
+
+    /// `whole`, with `new` in place of the part that `path` leads to.
+    fn replaced(
+        &mut self,
+        name: &str,
+        whole: Datum,
+        path: &[Key<'_>],
+        new: Datum,
+    ) -> Result<Value> {
+        match path {
+            [] => self.assigned(new, whole.ty, whole.typmod),
+            [Key::Field(field), rest @ ..] => {
+                let declared = self.catalog().fields(whole.ty);
+                let row = match (whole.value, &declared) {
+                    (Value::Null, Some(fields)) => {
+                        Field::row(fields, std::iter::repeat(Value::Null))?
+                    }
+                    (value, _) => value,
+                };
+                let Value::Record(mut fields, names) = row else {
+                    return Err(Variable::unassigned(name));
+                };
+                let found =
+                    (0..fields.len()).find(|&at| Field::name_at(names.as_ref(), at) == *field);
+                let at = found.ok_or_else(|| Variable::lacks_field(name, field))?;
+                let typmod = declared.and_then(|all| Some(all.get(at)?.typmod)).unwrap_or_default();
+                let (ty, value) = fields[at].clone();
+                Arc::make_mut(&mut fields)[at].1 =
+                    self.replaced(name, Datum { value, ty, typmod }, rest, new)?;
+                Ok(Value::Record(fields, names))
+            }
+            [Key::Item(key), rest @ ..] => self.with_item(name, whole, key.clone(), rest, new),
+        }
+    }
+
+    fn with_item(
+        &mut self,
+        name: &str,
+        whole: Datum,
+        key: Datum,
+        rest: &[Key<'_>],
+        new: Datum,
+    ) -> Result<Value> {
+        let Some(ty) = whole.ty.element().or(Some(whole.ty).filter(|&ty| ty == Type::Jsonb)) else {
+            let message = format!(
+                "cannot subscript type {} because it does not support subscripting",
+                whole.ty
+            );
+            return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+        };
+        if whole.ty.is_array() && matches!(rest, [Key::Item(_), ..]) {
+            return Err(Error::unsupported("an array of several dimensions"));
+        }
+        let key_type =
+            if whole.ty.is_array() || key.ty.is_integer() { Type::Int4 } else { Type::Text };
+        let key = self.assigned(key, key_type, Typmod::NONE)?;
+        let value = match (&whole.value, key.as_int()) {
+            (Value::Array(array), Some(subscript)) => {
+                let at = usize::try_from(subscript - i64::from(array.lower_bound)).ok();
+                at.and_then(|at| array.items.get(at)).cloned().into()
+            }
+            (Value::Jsonb(_), _) => rookery_function::resolve_operator("->", &[ty, key_type])?
+                .evaluate(&[whole.value.clone(), key.clone()], self.functions())?,
+            _ => Value::Null,
+        };
+        let item = self.replaced(name, Datum { value, ty, typmod: whole.typmod }, rest, new)?;
+        // The whole is copied.
+        self.session.effort().spend(rookery_function::Effort::steps_over(&whole.value))?;
+        let assign = rookery_function::resolve_function("_pg_assign", &[whole.ty, key_type, ty])?;
+        assign.evaluate(&[whole.value, key, item], self.functions())
+    }
+}
+
+impl Interpreter<'_, '_> {
+    pub fn add_table(&mut self, name: &str, rows: Datum) {
+        let label = Some(Variable::TABLE_LABEL.to_owned());
+        self.tables.push(Mention { label, name: name.to_owned(), variable: self.variables.len() });
+        self.variables.push(rows);
+    }
+
+    /// As its block is entered.
+    pub async fn declare(&mut self, id: VariableId) -> Result<()> {
+        let variable = &self.program.variables[id];
+        let Some(query) = &variable.ty else {
+            self.cursors.remove(&id);
+            return Ok(());
+        };
+        let plan = self.plan(query).await?;
+        let column = crate::tree::given(plan.columns().and_then(<[_]>::first))?;
+        self.variables[id] = Datum { value: Value::Null, ty: column.ty, typmod: column.typmod };
+        let Some(default) = &variable.default else { return Ok(()) };
+        let datum = self.evaluate(default).await?;
+        self.store(id, &[], datum)
+    }
+
+    pub async fn assign(&mut self, target: &Target, datum: Datum) -> Result<()> {
+        let mut path = Vec::new();
+        for part in &target.path {
+            path.push(match part {
+                Part::Field(name) => Key::Field(name),
+                Part::Item(subscript) => Key::Item(self.evaluate(subscript).await?),
+            });
+        }
+        self.store(target.variable, &path, datum)
+    }
+
+    fn store(&mut self, id: VariableId, path: &[Key<'_>], datum: Datum) -> Result<()> {
+        let (variable, whole) = (&self.program.variables[id], self.variables[id].clone());
+        let value = self.context.replaced(&variable.name, whole, path, datum)?;
+        if variable.not_null && value.is_null() {
+            let name = &variable.name;
+            let message =
+                format!("null value cannot be assigned to variable \"{name}\" declared NOT NULL");
+            return Err(Error::new(SqlState::NULL_VALUE_NOT_ALLOWED, message));
+        }
+        self.variables[id].value = value;
+        Ok(())
+    }
+
+    /// Puts a row in one variable that is a row, or its fields in several. Those left over are NULL.
+    pub async fn assign_row(&mut self, targets: &[Target], mut row: Datum) -> Result<()> {
+        if let [Target { variable, path }] = targets
+            && path.is_empty()
+            && self.variables[*variable].ty.is_row()
+        {
+            if let Some(fields) = self.context.catalog().fields(self.variables[*variable].ty) {
+                let padded = (0..fields.len()).map(|at| row.field(at)).map(|it| (it.ty, it.value));
+                row = Datum::new(Value::record(padded)?, Type::Record);
+            }
+            return self.store(*variable, &[], row);
+        }
+        for (position, target) in targets.iter().enumerate() {
+            self.assign(target, row.field(position)).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,121 @@
+//! The fields of a row type, and making values of one.
+
+use std::sync::Arc;
+
+use rookery_value::cast::{self, CastContext};
+use rookery_value::{
+    Array, Error, FieldNames, Result, Settings, SqlState, Text, Type, Typmod, Value, binary, text,
+};
+
+use super::{Class, Names};
+use crate::catalog::{Catalog, Oid, Relation, ViewColumn};
+
+#[derive(Clone, PartialEq)]
+pub struct Field {
+    pub name: Text,
+    pub ty: Type,
+    pub typmod: Typmod,
+}
+
+impl Field {
+    pub fn new(name: impl AsRef<str>, ty: Type) -> Field {
+        Field { name: Text::new(name), ty, typmod: Typmod::NONE }
+    }
+
+    /// The fields of `ROW(...)` are called `f1`, `f2` and so on.
+    pub fn name_at(names: Option<&FieldNames>, position: usize) -> Text {
+        let own = names.and_then(|names| names.get(position).cloned());
+        own.unwrap_or_else(|| format!("f{}", position + 1).into())
+    }
+
+    /// A row of values that are of these fields' types.
+    pub fn row(fields: &[Field], values: impl IntoIterator<Item = Value>) -> Result<Value> {
+        let names = Arc::new(fields.iter().map(|field| field.name.clone()).collect());
+        Value::named_record(fields.iter().map(|field| field.ty).zip(values), Some(names))
+    }
+}
+
+impl Catalog {
+    /// `None` unless it is a row type that exists.
+    pub(crate) fn fields(&self, ty: Type) -> Option<Vec<Field>> {
+        let Type::Row(oid) = ty else { return None };
+        let field = |name: &str, ty, typmod| Field { name: name.into(), ty, typmod };
+        let of_view = |columns: &[ViewColumn]| {
+            columns.iter().map(|it| field(&it.name, it.ty, it.typmod)).collect()
+        };
+        Some(match Names::of_stored_text(self, &[]).class(Oid(oid))? {
+            Class::Own(Relation::Table(table)) => {
+                table.columns.iter().map(|it| field(&it.name, it.ty, it.typmod)).collect()
+            }
+            Class::Own(Relation::View(view)) => of_view(&view.columns),
+            Class::Own(Relation::Composite(composite)) => of_view(&composite.columns),
+            Class::System(table) => {
+                table.columns.iter().map(|it| Field::new(it.name, it.ty)).collect()
+            }
+            Class::Own(_) => return None,
+        })
+    }
+
+    /// Finishes reading or casting a value, which for an enum or a row takes the catalog.
+    pub(crate) fn complete(&self, value: Value, ty: Type, settings: &Settings) -> Result<Value> {
+        match (&value, ty.element()) {
+            _ if ty.relation().is_none() => self.ranked(value, ty),
+            (Value::Null, _) => Ok(value),
+            (Value::Array(array), Some(element)) => {
+                let items =
+                    array.items.iter().map(|item| self.complete(item.clone(), element, settings));
+                Array::gather(array.lower_bound, element, items)
+            }
+            _ => {
+                let missing = || {
+                    Error::new(
+                        SqlState::UNDEFINED_OBJECT,
+                        format!("type with OID {} does not exist", ty.oid()),
+                    )
+                };
+                self.fit_row(value, &self.fields(ty).ok_or_else(missing)?, settings)
+            }
+        }
+    }
+
+    /// Makes a row with these fields from another row, from its text or from its binary form.
+    pub(crate) fn fit_row(
+        &self,
+        row: Value,
+        fields: &[Field],
+        settings: &Settings,
+    ) -> Result<Value> {
+        let types = Vec::from_iter(fields.iter().map(|field| field.ty));
+        let given: Vec<(Type, Value)> = match &row {
+            Value::Text(text) => text::split_record(text, fields.len())?
+                .into_iter()
+                .map(|it| (Type::Text, it.into()))
+                .collect(),
+            Value::Bytea(bytes) => {
+                types.iter().copied().zip(binary::parse_fields(bytes, &types)?).collect()
+            }
+            Value::Record(own, _) if own.len() == fields.len() => own.to_vec(),
+            _ => return Err(cannot_cast().with_detail("Input has too few or too many columns.")),
+        };
+        let fit = |((from, value), field): ((Type, Value), &Field)| {
+            let value = match (&value, field.ty.relation()) {
+                (Value::Text(text), _) if from == Type::Text => {
+                    text::parse_modified(text, field.ty, field.typmod, settings)?
+                }
+                _ if !cast::allowed(from, field.ty, CastContext::Explicit) => {
+                    return Err(cannot_cast()
+                        .with_detail(format!("Cannot cast type {from} to {}.", field.ty)));
+                }
+                (Value::Record(..) | Value::Array(_), Some(_)) => value,
+                _ => cast::cast(value, from, field.ty, settings)?,
+            };
+            let value = self.complete(value, field.ty, settings)?;
+            cast::apply_typmod(value, field.ty, field.typmod, CastContext::Assignment)
+        };
+        Field::row(fields, given.into_iter().zip(fields).map(fit).collect::<Result<Vec<_>>>()?)
+    }
+}
+
+fn cannot_cast() -> Error {
+    Error::new(SqlState::CANNOT_COERCE, "cannot cast this record to that row type")
+}

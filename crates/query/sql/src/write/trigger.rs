@@ -1,0 +1,243 @@
+//! When triggers fire. A table without any comes by none of this.
+//!
+//! BEFORE triggers run as their rows are written. AFTER triggers wait in the queue of the
+//! statement's checks, so a row's come behind the checks of its foreign keys, as in PostgreSQL.
+//!
+//! TRIGGER-1. A row trigger may read any column, so the rows that it is shown are locked in all of
+//!            them. One that fires BEFORE an update may also set any, so those locks are for writing.
+//!            Only the cells that it did change are logged.
+//! TRIGGER-2. Nobody vouches for a row that a trigger or a function may have seen (`super::rival`).
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use rookery_kv::ColumnSet;
+use rookery_value::{Error, Result, SqlState, Type, Value};
+
+use super::TableWriter;
+use super::deferred_check::DeferredCheck;
+use super::writer::Change;
+use crate::Context;
+use crate::catalog::{Oid, Table, Trigger, TriggerEvent};
+use crate::expr::is_identical;
+use crate::routine::Firing;
+
+/// What a statement does to a table, and for an update, the columns that it sets.
+pub type Event = (TriggerEvent, ColumnSet);
+
+pub const INSERT: Event = (TriggerEvent::Insert, ColumnSet::NONE);
+pub const DELETE: Event = (TriggerEvent::Delete, ColumnSet::NONE);
+pub const TRUNCATE: Event = (TriggerEvent::Truncate, ColumnSet::NONE);
+
+/// One kind of write to one table, by a statement and by the foreign keys that it sets off. The
+/// triggers FOR EACH STATEMENT fire once for it.
+#[derive(Clone)]
+pub struct Operation {
+    table: Arc<Table>,
+    event: Event,
+    /// The old and the new rows, if a trigger has transition tables.
+    rows: [Value; 2],
+}
+
+/// Those that `event` sets off.
+fn triggers(table: &Table, (event, set): Event) -> impl Iterator<Item = &Trigger> {
+    table.triggers.iter().filter(move |it| {
+        let is_set = it.columns.is_empty() || set.overlaps(it.columns.iter().copied().collect());
+        matches!(it.enabled, 'O' | 'A')
+            && it.events.contains(&event)
+            && (event != TriggerEvent::Update || is_set)
+    })
+}
+
+impl TableWriter {
+    #[inline]
+    pub fn has_triggers(&self) -> bool {
+        !self.table.triggers.is_empty()
+    }
+
+    /// Those that are shown rows, one at a time or in a transition table.
+    pub(super) fn row_triggers(&self, event: Event) -> impl Iterator<Item = &Trigger> {
+        triggers(&self.table, event)
+            .filter(|it| it.is_for_rows || it.transition_tables != [None, None])
+    }
+
+    /// Call it before a statement's first row, even if it will have none.
+    #[inline]
+    pub async fn begin(&self, context: &mut Context<'_>, event: Event) -> Result<()> {
+        if self.has_triggers() { context.begin_operation(&self.table, event).await } else { Ok(()) }
+    }
+
+    fn as_row(&self, values: Option<&[Value]>) -> Result<Value> {
+        let types = self.table.columns.iter().map(|column| column.ty);
+        values.map_or(Ok(Value::Null), |it| {
+            Value::named_record(types.zip(it.iter().cloned()), self.names.clone())
+        })
+    }
+
+    /// Lets the BEFORE triggers change `new`. Returns false if one has cancelled the write.
+    pub fn before_row<'a>(
+        &'a self,
+        context: &'a mut Context<'_>,
+        event: Event,
+        old: Option<&'a [Value]>,
+        new: Option<&'a mut [Value]>,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            let (old, mut row) = (self.as_row(old)?, self.as_row(new.as_deref())?);
+            for trigger in Vec::from_iter(self.row_triggers(event).filter(|it| it.is_before)) {
+                let firing = Firing::new(&self.table, trigger, event.0, [old.clone(), row.clone()]);
+                if firing.is_due(context).await? {
+                    match firing.run(context).await? {
+                        Value::Null => return Ok(false),
+                        changed if new.is_some() => row = changed,
+                        _ => {}
+                    }
+                }
+            }
+            let Some(new) = new else { return Ok(true) };
+            match &row {
+                Value::Record(fields, _)
+                    if fields.iter().map(|it| it.0).eq(self
+                        .table
+                        .columns
+                        .iter()
+                        .map(|it| it.ty)) =>
+                {
+                    new.iter_mut()
+                        .zip(fields.iter())
+                        .for_each(|(value, field)| value.clone_from(&field.1));
+                    Ok(true)
+                }
+                _ => Err(Error::new(
+                    SqlState::DATATYPE_MISMATCH,
+                    "returned row structure does not match the structure of the triggering table",
+                )),
+            }
+        })
+    }
+
+    /// The same for an update. Gives what it comes to change, with what the triggers have.
+    pub(super) async fn before_update(
+        &self,
+        context: &mut Context<'_>,
+        change: &Change,
+        old: &[Value],
+        new: &mut [Value],
+    ) -> Result<Option<Change>> {
+        let columns = self.table.columns.iter().enumerate();
+        let generated =
+            Vec::from_iter(columns.filter(|it| it.1.generation().is_some()).map(|it| it.0));
+        generated.iter().for_each(|&at| new[at] = Value::Null);
+        if !self.before_row(context, change.event(), Some(old), Some(new)).await? {
+            return Ok(None);
+        }
+        generated.iter().for_each(|&at| new[at] = old[at].clone());
+        let changed = (0..old.len()).filter(|&at| !is_identical(&old[at], &new[at]));
+        Ok(Some(self.change(changed.chain(change.positions.iter().copied()).collect())))
+    }
+
+    /// Queues the AFTER triggers of a row that has been written.
+    pub(super) fn after_row<'a>(
+        &'a self,
+        context: &'a mut Context<'_>,
+        event: Event,
+        [old, new]: [Option<&'a [Value]>; 2],
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let after = Vec::from_iter(triggers(&self.table, event).filter(|it| !it.is_before));
+            if after.is_empty() {
+                return Ok(());
+            }
+            let (table, rows) = (self.table.oid, [self.as_row(old)?, self.as_row(new)?]);
+            for (which, row) in rows.iter().enumerate() {
+                if after.iter().any(|it| it.transition_tables[which].is_some())
+                    && let Some(Value::Array(all)) =
+                        context.operation(table, event.0).map(|it| &mut it.rows[which])
+                {
+                    Arc::make_mut(all).items.push(row.clone());
+                }
+            }
+            for trigger in after {
+                if trigger.is_for_rows
+                    && Firing::new(&self.table, trigger, event.0, rows.clone())
+                        .is_due(context)
+                        .await?
+                {
+                    let (trigger, event, rows) = (trigger.oid, event.0, rows.clone());
+                    context.owe(DeferredCheck::Trigger { table, trigger, event, rows }).await?;
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
+impl<'a> Firing<'a> {
+    pub(super) fn new(
+        table: &'a Table,
+        trigger: &'a Trigger,
+        event: TriggerEvent,
+        [old, new]: [Value; 2],
+    ) -> Self {
+        Firing { table, trigger, event, old, new, transition_tables: Default::default() }
+    }
+}
+
+impl Context<'_> {
+    fn operation(&mut self, table: Oid, event: TriggerEvent) -> Option<&mut Operation> {
+        self.state
+            .duties
+            .due
+            .operations
+            .iter_mut()
+            .find(|it| it.table.oid == table && it.event.0 == event)
+    }
+
+    pub(crate) fn begin_operation<'a>(
+        &'a mut self,
+        table: &'a Arc<Table>,
+        event: Event,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            if let Some(begun) = self.operation(table.oid, event.0) {
+                begun.event.1 = begun.event.1 | event.1;
+                return Ok(());
+            }
+            let rows = [(); 2].map(|()| Value::array(Type::Row(table.oid.0), Vec::new()));
+            self.state.duties.due.operations.push(Operation { table: table.clone(), event, rows });
+            for trigger in
+                Vec::from_iter(triggers(table, event).filter(|it| it.is_before && !it.is_for_rows))
+            {
+                self.fire_if_due(Firing::new(table, trigger, event.0, Default::default())).await?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Ends the last of the operations on the table that was written first: an upsert's update before its insert.
+    pub(super) async fn end_operation(&mut self) -> Result<()> {
+        let operations = &mut self.state.duties.due.operations;
+        let Some(last) = operations.iter().rposition(|it| it.table.oid == operations[0].table.oid)
+        else {
+            return Ok(());
+        };
+        let Operation { table, event, rows } = operations.remove(last);
+        for trigger in
+            Vec::from_iter(triggers(&table, event).filter(|it| !it.is_before && !it.is_for_rows))
+        {
+            let firing = Firing::new(&table, trigger, event.0, Default::default());
+            self.fire_if_due(Firing { transition_tables: rows.clone(), ..firing }).await?;
+        }
+        Ok(())
+    }
+
+    /// An AFTER trigger of a row, whose turn has come.
+    pub(super) async fn fire_queued(&mut self, firing: Firing<'_>) -> Result<()> {
+        let rows = self.operation(firing.table.oid, firing.event).map(|it| it.rows.clone());
+        Firing { transition_tables: rows.unwrap_or_default(), ..firing }.run(self).await.map(drop)
+    }
+
+    async fn fire_if_due(&mut self, firing: Firing<'_>) -> Result<()> {
+        if firing.is_due(self).await? { firing.run(self).await.map(drop) } else { Ok(()) }
+    }
+}

@@ -77,9 +77,9 @@ macro_rules! types {
         pub enum Type {
             $($ty,)*
             Enum(u32),
+                        Array(Element),
             /// The rows of a table or a view, or a composite type, by the OID of that relation.
             Row(u32),
-            Array(Element),
         }
 
         /// Any type but an array.

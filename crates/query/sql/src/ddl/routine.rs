@@ -364,6 +364,12 @@ impl Editor<'_, '_> {
             .map(|it| self.declared_type(it))
             .collect::<Result<Vec<_>>>()?;
         let mut found = self.names().routines_at(&path);
+        if let [own] | ["pg_catalog", own] = path[..]
+            && found.is_empty()
+            && rookery_function::signatures_named(own).next().is_some()
+        {
+            return Err(Error::unsupported("changing a built-in function"));
+        }
         found.retain(|it| {
             name.args_unspecified
                 || it.has_inputs(types.clone())

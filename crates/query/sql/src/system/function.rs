@@ -82,8 +82,8 @@ fn of_names() -> Vec<Effect> {
         }),
         Effect::of_catalog("pg_type_is_visible(oid) -> bool", |a, c| {
             let (names, oid) = (c.names(), oid(&a[0]));
-            let of_rows = || names.row_type(oid).map(|ty| names.is_row_type_visible(ty));
-            Ok(names.type_of(oid).map(|ty| names.is_type_visible(ty)).or_else(of_rows).into())
+            let of_rows = names.row_type(oid).map(|ty| names.is_row_type_visible(ty));
+            Ok(of_rows.or_else(|| names.type_of(oid).map(|ty| names.is_type_visible(ty))).into())
         }),
         Effect::of_catalog("pg_my_temp_schema() -> oid", |_, c| {
             Ok(c.names().schema_named("pg_temp").unwrap_or(Oid(0)).into())

@@ -200,7 +200,7 @@ impl Context<'_> {
     ) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             if let Some(begun) = self.operation(table.oid, event.0) {
-                begun.event.1 = begun.event.1 | event.1;
+                begun.event.1 |= event.1;
                 return Ok(());
             }
             let rows = [(); 2].map(|()| Value::array(Type::Row(table.oid.0), Vec::new()));

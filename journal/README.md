@@ -41,6 +41,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Cutting: what is tried, and how the winner is chosen](cutting.md)
 - [Rows with surrogate ids: fresh keys, and children under their parents](surrogate-ids.md)
 - [What a split costs a transaction](cheap-split-transactions.md)
+- [A move copies differences, and lays them over the indexes](moving-differences.md)
 - [A new layout is built beside the old one, and then handed over to](rebuilding-beside.md)
 - [Rows moved in ordinary transactions](moving-rows.md)
 

@@ -1,5 +1,7 @@
 # A new layout is built beside the old one, and then handed over to
 
+Its shadows now [hold only differences](moving-differences.md). The rounds, the notes and the fence are as told here.
+
 **Problem.** [Carrying rows in small transactions](moving-rows.md) was chosen on paper, and measured badly: 3.7 MB/s for one table,
 0.4 MB/s for an ORM's schema, and 83% of transactions crossing meanwhile. It is bound by round trips, and every key has two owners
 while it lasts. One mechanism has to serve first splits, re-cuts and merges, with rows that are placed by their parents.

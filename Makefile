@@ -81,6 +81,7 @@ SIM = 0 2000
 sim: build
 	scripts/sweep kv $(SIM)
 	scripts/sweep split $(SIM)
+	scripts/sweep skewed $(SIM)
 	scripts/sweep sql $(SIM)
 	scripts/sweep cells $(SIM)
 	scripts/sweep churn $(SIM)

@@ -10,7 +10,7 @@
 //!          bulk load, a new index or a rewritten table is written once and published at no cost.
 //! APPLY-4. Applying an ordinary commit reads no row, so a follower's cache holds nothing for it.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::ops::ControlFlow;
 
 use rookery_kv::IndexId;
@@ -46,9 +46,9 @@ impl Applier<'_> {
             self.state.members.follow(entry);
             let is_normal = entry.get_entry_type() == raft::eraftpb::EntryType::EntryNormal;
             if is_normal && !entry.data.is_empty() {
-                let command = decode(&entry.data, "an entry", self.partition)?;
-                if matches!(&command, Command::Commit(commit) if commit.changes_content()) {
-                    self.state.revision = revision_after(entry);
+                let command: Command<'_> = decode(&entry.data, "an entry", self.partition)?;
+                if command.commit().is_some_and(Commit::changes_content) {
+                    self.state.revision = revision_after((entry.term, entry.index), &entry.data);
                 }
                 self.command(command)?;
                 commands += 1;
@@ -59,9 +59,13 @@ impl Applier<'_> {
         Ok(commands)
     }
 
-    fn command(&mut self, command: Command<'_>) -> storage::Result<()> {
+    pub fn command(&mut self, command: Command<'_>) -> storage::Result<()> {
         match command {
             Command::Commit(commit) => self.commit(&commit)?,
+            Command::CommitAt(timestamp, commit) => {
+                self.commit(&commit)?;
+                self.state.timestamp = self.state.timestamp.max(timestamp);
+            }
             Command::Checksum(_) => {}
             Command::Stage { run, writes } => {
                 self.state.staged.insert(run, false);
@@ -184,8 +188,8 @@ impl Applier<'_> {
 
 /// A count would come round again once commits have been given up with a disk. So may an entry's place,
 /// where all replicas were put back to snapshots, but hardly with the same contents.
-fn revision_after(entry: &Entry) -> u64 {
-    FxBuildHasher.hash_one((entry.term, entry.index, &entry.data[..]))
+pub(crate) fn revision_after(place: impl Hash, command: &[u8]) -> u64 {
+    FxBuildHasher.hash_one((place, command))
 }
 
 pub(crate) fn push(batch: &mut StoreBatch, prefix: &Prefix, key: &[u8], change: Change<'_>) {

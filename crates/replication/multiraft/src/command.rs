@@ -10,6 +10,13 @@ use rookery_runtime::format;
 use rookery_storage::Entry;
 use serde::{Deserialize, Serialize};
 
+use crate::Timestamp;
+
+/// Where it lies in an encoded [`Command::CommitAt`], after the format and the variant.
+const TIMESTAMP_BYTES: std::ops::Range<usize> = 2..10;
+const COMMIT: u8 = 0;
+const COMMIT_AT: u8 = 3;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Command<'a> {
     #[serde(borrow)]
@@ -21,12 +28,41 @@ pub enum Command<'a> {
     /// From format 5. It changes nothing. Each replica keeps its view at this entry under this id,
     /// so that their checksums can be compared.
     Checksum(u64),
+    /// From format 6. The prepares and decisions of one transaction all have the same timestamp.
+    CommitAt(Timestamp, Commit<'a>),
 }
 
-impl Command<'_> {
+impl<'a> Command<'a> {
+    pub fn new_commit(timestamp: Option<Timestamp>, commit: Commit<'a>) -> Command<'a> {
+        match timestamp {
+            Some(timestamp) => Command::CommitAt(timestamp, commit),
+            None => Command::Commit(commit),
+        }
+    }
+
+    pub fn commit(&self) -> Option<&Commit<'a>> {
+        match self {
+            Command::Commit(commit) | Command::CommitAt(_, commit) => Some(commit),
+            _ => None,
+        }
+    }
+
+    /// Of an encoded command, without decoding the rest.
+    pub fn timestamp(bytes: &[u8]) -> Option<Timestamp> {
+        let field = bytes.get(TIMESTAMP_BYTES).filter(|_| bytes[1] == COMMIT_AT)?;
+        field.first_chunk::<8>().map(|&it| it.into())
+    }
+
+    /// Replaces the one that an encoded command has.
+    pub fn set_timestamp(bytes: &mut [u8], timestamp: Timestamp) {
+        assert_eq!(bytes[1], COMMIT_AT);
+        bytes[TIMESTAMP_BYTES].copy_from_slice(&<[u8; 8]>::from(timestamp));
+    }
+
     pub fn writes(&self) -> &[Write<'_>] {
         match self {
-            Command::Commit(Commit { writes, .. }) | Command::Stage { writes, .. } => writes,
+            Command::Commit(commit) | Command::CommitAt(_, commit) => &commit.writes,
+            Command::Stage { writes, .. } => writes,
             Command::Checksum(_) => &[],
         }
     }
@@ -47,10 +83,13 @@ impl Command<'_> {
         format::decode::<(u32, _)>(&entry.data).ok().map(|(_, id)| id)
     }
 
-    /// A commit's encoding starts with its variant, its runs and its part.
+    /// A commit's encoding starts with its variant, any timestamp, its runs and its part.
     fn head(bytes: &[u8]) -> Option<(Vec<RunId>, Part)> {
-        format::decode::<u32>(bytes).ok().filter(|&variant| variant == 0)?;
-        format::decode::<(u32, _)>(bytes).ok().map(|(_, head)| head)
+        match *bytes.get(1)? {
+            COMMIT => format::decode::<(u32, _)>(bytes).ok().map(|(_, head)| head),
+            COMMIT_AT => format::decode::<(u32, Timestamp, _)>(bytes).ok().map(|(.., head)| head),
+            _ => None,
+        }
     }
 }
 
@@ -203,6 +242,17 @@ mod tests {
             Change::Put(value) | Change::Patch(value) => value.to_vec(),
             Change::Delete => panic!("a staged delete is a value"),
         }
+    }
+
+    #[test]
+    fn a_timestamp_is_read_and_set_in_an_encoded_command() {
+        let commit = || Commit { part: Part::Decision, ..Commit::default() };
+        assert_eq!(Command::timestamp(&format::encode(&Command::Commit(commit()))), None);
+        let mut bytes = format::encode(&Command::CommitAt(Timestamp::ZERO, commit()));
+        Command::set_timestamp(&mut bytes, Timestamp(u64::MAX));
+        assert_eq!(Command::timestamp(&bytes), Some(Timestamp(u64::MAX)));
+        assert_eq!(Command::part(&bytes), Part::Decision);
+        assert!(matches!(format::decode(&bytes), Ok(Command::CommitAt(Timestamp(u64::MAX), _))));
     }
 
     #[test]

@@ -16,8 +16,8 @@ use crate::apply::Applier;
 use crate::message::Chunk;
 use crate::record::{Record, Standing};
 use crate::set_aside::set_aside;
-use crate::state::{Generation, Prefix};
-use crate::{Command, Members, State, View};
+use crate::state::{Generation, Prefix, decode};
+use crate::{Command, Members, State, Timestamp, View};
 
 /// The most that one job reads from the log.
 pub(crate) const READ_BYTES_MAX: usize = 1 << 20;
@@ -303,11 +303,19 @@ fn read_chunk(view: &View, start: ByteBuf) -> storage::Result<Chunk> {
         },
     )?;
     let state = (bytes < CHUNK_BYTES_MAX).then(|| State::clone(&view.state));
+    // It travels as a row with an empty key, which no other has.
+    if state.is_some() && view.state.timestamp != Timestamp::ZERO {
+        rows.push((ByteBuf::new(), format::encode(&view.state.timestamp).into()));
+    }
     Ok(Chunk { index: view.state.applied.index, start, rows, state })
 }
 
 fn install(installation: Installation, store: &dyn Store) -> storage::Result<Outcome> {
-    let Installation { partition, generation, blank, chunk, .. } = installation;
+    let Installation { partition, generation, blank, mut chunk, .. } = installation;
+    let timestamp = match chunk.rows.pop_if(|(key, _)| key.is_empty()) {
+        Some((_, value)) => decode(&value, "the timestamp", partition)?,
+        None => Timestamp::ZERO,
+    };
     let prefix = Prefix::rows(partition, generation);
     let mut batch = StoreBatch::default();
     if chunk.start.is_empty() {
@@ -319,7 +327,7 @@ fn install(installation: Installation, store: &dyn Store) -> storage::Result<Out
     for (key, value) in &chunk.rows {
         batch.push(StoreWrite::Put { key: prefix.clone().then(key).bytes(), value });
     }
-    let state = chunk.state.map(|state| Box::new(State { generation, ..state }));
+    let state = chunk.state.map(|state| Box::new(State { generation, timestamp, ..state }));
     if let Some(state) = &state {
         state.write(partition, &mut batch);
         erase_if_used(&Prefix::rows(partition, generation.other()), store, &mut batch)?;

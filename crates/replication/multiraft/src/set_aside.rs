@@ -108,7 +108,8 @@ fn may_have_content(
         let Some(entry) = entries.and_then(|mut it| it.pop()) else { return Ok(true) };
         if entry.get_entry_type() == EntryType::EntryNormal && !entry.data.is_empty() {
             match decode(&entry.data, "an entry", partition)? {
-                Command::Commit(commit) if !commit.changes_content() => {}
+                Command::Commit(commit) | Command::CommitAt(_, commit)
+                    if !commit.changes_content() => {}
                 _ => return Ok(true),
             }
         }

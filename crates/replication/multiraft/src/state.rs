@@ -19,7 +19,7 @@ use rookery_storage::{self as storage, Reach, Snapshot, StoreBatch, StoreWrite};
 use serde::{Deserialize, Serialize};
 
 use crate::record::Record;
-use crate::{Members, Position, RunId, Shadowing, Tally};
+use crate::{Members, Position, RunId, Shadowing, Tally, Timestamp};
 
 /// Written in the same batch as the rows that it describes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +38,9 @@ pub struct State {
     pub(crate) generation: Generation,
     /// It comes last, and older records end before it: see [`State::read`].
     pub shadowing: Option<Shadowing>,
+    /// The greatest that has been applied. It is stored after the rest, and sent beside it.
+    #[serde(skip)]
+    pub timestamp: Timestamp,
 }
 
 impl State {
@@ -96,12 +99,17 @@ impl State {
     }
 
     pub(crate) fn decode(partition: PartitionId, bytes: &[u8]) -> storage::Result<State> {
-        // A zero after a record that lacks the last field reads as `None`, and is otherwise ignored.
-        decode(&[bytes, &[0]].concat(), "the state", partition)
+        // Zeros stand in for the fields that an older record lacks, and are otherwise ignored.
+        let (state, timestamp) = decode(&[bytes, &[0; 9]].concat(), "the state", partition)?;
+        Ok(State { timestamp, ..state })
     }
 
     pub(crate) fn write(&self, partition: PartitionId, batch: &mut StoreBatch) {
-        batch.push(StoreWrite::Put { key: &state_key(partition), value: &format::encode(self) });
+        let value = match self.timestamp {
+            Timestamp::ZERO => format::encode(self),
+            timestamp => format::encode(&(self, timestamp)),
+        };
+        batch.push(StoreWrite::Put { key: &state_key(partition), value: &value });
     }
 
     pub(crate) fn delete(partition: PartitionId, batch: &mut StoreBatch) {

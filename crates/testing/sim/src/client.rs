@@ -25,6 +25,8 @@ const RECENT: usize = 4;
 const BULK: (usize, usize) = (144, 64 << 10);
 /// Clients, and transactions for each.
 const STAMPEDE: (usize, usize) = (6, 4);
+/// Readers, writers, and transactions for each.
+const RACERS: (usize, usize, usize) = (2, 6, 100);
 /// Clients that insert through a handover, and the most transactions for each.
 const INSERTERS: (usize, usize) = (3, 60);
 /// Enough rounds of contention to last through a fence or two.
@@ -143,6 +145,33 @@ impl Crowd {
             }
         });
         join(join_all(clients.collect::<Vec<_>>()), join_all(watchers.collect::<Vec<_>>())).await;
+    }
+
+    /// Readers keep giving way to writers that read one row and write others. A wrong timestamp
+    /// then shows, since no two clocks agree, and a snapshot reaches some partitions late.
+    pub async fn race_snapshots(self: &Arc<Self>) {
+        let (fleet, dice) = (&self.fleet, self.fleet.dice());
+        crate::run::write_all(self, 0).await;
+        let error_max = dice.pick(&[1, 20_000, 1_000_000]);
+        for machine in fleet.machines() {
+            fleet.set_clock_error(machine, dice.below(error_max) as i64);
+            fleet.wires.set_lag(machine, Duration::from_millis(dice.pick(&[0, 0, 0, 2, 8])));
+        }
+        let readers = (0..RACERS.0).map(async |_| {
+            let mut client = Client::new(self, 0);
+            for _ in 0..RACERS.2 / 3 {
+                let pause = fleet.outside.sleep(dice.spread(GLANCING));
+                drop(client.read_around(self.any_key(), pause).await);
+            }
+        });
+        let writers = (0..RACERS.1).map(async |_| {
+            let mut client = Client::new(self, 0);
+            for _ in 0..RACERS.2 {
+                drop(client.write_briefly().await);
+            }
+        });
+        join(join_all(Vec::from_iter(readers)), join_all(Vec::from_iter(writers))).await;
+        fleet.machines().for_each(|machine| fleet.wires.set_lag(machine, Duration::ZERO));
     }
 
     /// H2. A reader idles through `fault`, and through a commit to every row after it, and reads on.
@@ -317,6 +346,22 @@ impl Client {
         interlude.await;
         for key in dice.several(STEPS_MAX, 0..crowd.scenario.keys) {
             self.step(get(key)).await?;
+        }
+        self.commit().await
+    }
+
+    async fn write_briefly(&mut self) -> Result<(), Failure> {
+        let crowd = self.crowd.clone();
+        let get = || Step::Get { key: crowd.any_key(), lists: [true; LISTS] };
+        let steps = match crowd.fleet.dice().below(6) {
+            0 => [get(), crowd.any_append()],
+            1 => [crowd.any_append(), get()],
+            2 => [crowd.any_append(), crowd.any_append()],
+            _ => return self.alone(crowd.any_append()).await.map(drop),
+        };
+        self.begin(false);
+        for step in steps {
+            self.step(step).await?;
         }
         self.commit().await
     }

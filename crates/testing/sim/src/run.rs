@@ -114,7 +114,11 @@ async fn live(crowd: Arc<Crowd>) {
         }
         for _ in 0..crowd.scenario.rounds {
             fleet.wires.set_garbling(crowd.scenario.garbling_odds);
-            nemesis.round().await;
+            if crowd.scenario.is_skewed {
+                join(nemesis.round(), crowd.race_snapshots()).await;
+            } else {
+                nemesis.round().await;
+            }
             fleet.wires.set_garbling(0);
             // Traffic hides a replica that makes progress only when something else is written.
             let quiet = fleet.dice().one_in(4).then_some(PROGRESS_MAX);

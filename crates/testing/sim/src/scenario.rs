@@ -25,6 +25,8 @@ pub enum Workload {
     Cells,
     /// Any of `kv`, `sql` and `cells`, with few clients, and faults in the midst of changes of members.
     Churn,
+    /// The same as `split`, with many snapshots among quick commits, on machines whose clocks and links differ.
+    Skewed,
 }
 
 #[derive(Clone, Debug)]
@@ -59,12 +61,26 @@ pub struct Scenario {
     pub clock_error_max: Duration,
     /// Whether each recovery must end with every node `up` in `fleet status`.
     pub awaits_up: bool,
+    pub is_skewed: bool,
 }
 
 impl Scenario {
     pub fn draw(workload: Workload, dice: &Dice) -> Scenario {
         if workload == Workload::Churn {
             return Scenario::draw_churn(dice);
+        }
+        if workload == Workload::Skewed {
+            let plain = Scenario::draw(Workload::Split, dice);
+            let (keys, faults_per_round) = (dice.pick(&[8, 16]), dice.below(4));
+            return Scenario {
+                is_skewed: true,
+                tenants: 1,
+                clients: 1,
+                keys,
+                rounds: 1,
+                faults_per_round,
+                ..plain
+            };
         }
         if workload == Workload::Garbled {
             let plain = Scenario::draw(Workload::Sql, dice);
@@ -111,6 +127,7 @@ impl Scenario {
             fault_gap_max: Duration::from_millis(dice.pick(&[500, 3000, 8000])),
             clock_error_max: Duration::from_secs(dice.pick(&[1, 600, 36_000])),
             awaits_up: false,
+            is_skewed: false,
         }
     }
 

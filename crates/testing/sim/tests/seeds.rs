@@ -21,6 +21,11 @@ fn split_tenants_survive_faults() {
 }
 
 #[test]
+fn snapshots_are_whole_whatever_the_clocks_say() {
+    sweep(Workload::Skewed, 0..12);
+}
+
+#[test]
 fn whole_nodes_survive_faults() {
     sweep(Workload::Sql, 0..25);
 }

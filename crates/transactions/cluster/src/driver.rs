@@ -12,7 +12,7 @@ use rookery_multiraft::{
 };
 use rookery_runtime::{Caller, Moment, NodeId, Service, ServiceId, format};
 use rookery_storage::{Log, Store};
-use rookery_transaction::Leader;
+use rookery_transaction::{Leader, NodeState};
 use tokio::sync::mpsc;
 
 use crate::Cluster;
@@ -136,7 +136,8 @@ impl Cluster {
             Effect::Leading { partition, term, state } => {
                 let (env, store, host) =
                     (self.env.clone(), disk.store.clone(), self.events.clone());
-                let node = (self.disks.clone(), self.waits.clone());
+                let (disks, waits) = (self.disks.clone(), self.waits.clone());
+                let node = NodeState { disks, waits, format: self.format.clone() };
                 let leader = Leader::new(partition, term, state, env, store, node, host);
                 self.leaders.write().insert(partition, leader.clone());
                 self.answer_waiters(partition, &Found::Here(leader));

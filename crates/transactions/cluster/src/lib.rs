@@ -83,7 +83,7 @@ pub struct Cluster {
     disk: driver::Disk,
     disks: Arc<Disks>,
     set_aside: set_aside::Files,
-    format: AtomicU8,
+    format: Arc<AtomicU8>,
     failure: OnceLock<storage::Error>,
     failing: Notify,
 }
@@ -120,7 +120,7 @@ impl Cluster {
             disk: disk.clone(),
             disks: Arc::default(),
             set_aside: Default::default(),
-            format: Format::BASE.0.into(),
+            format: Arc::new(Format::BASE.0.into()),
             failure: OnceLock::new(),
             failing: Notify::new(),
         });

@@ -66,9 +66,10 @@ impl Branches {
         let (owner, layout) = (transaction.owner(), anchor_guard.layout().clone());
         transaction.enlist(coordinator.nudge(coordinator.me(), owner))?;
         let (version, began) = (Some(layout.version), coordinator.env.now());
+        let is_timed = site.leader.has_timestamps();
         let anchor = Branch::new(Place::Here(Box::new(transaction)));
         Ok(Branches {
-            terms: Terms { coordinator, site, owner, account, version, began },
+            terms: Terms { coordinator, site, owner, account, version, began, is_timed },
             layout,
             anchor_guard: Some(anchor_guard),
             members: [(owner.anchor, anchor)].into(),

@@ -4,8 +4,8 @@
 //! always counts as one of them, because it keeps the gateway's ticket. The order matters:
 //!
 //! 1. Queued writes are sent, so that all locks are held, and readers that overtook it have ended.
-//! 2. It passes the anchor's gate.
-//! 3. Partitions that it only read prove that its locks there still stand, and free them. This
+//! 2. It passes the anchor's gate, and takes its timestamp (TIME-1).
+//! 3. Partitions that it only read advance their clocks, prove that its locks still stand, and free them. This
 //!    comes before any prepare, since whoever finds all the prepares will commit (hazard H3).
 //! 4. The writers prepare, and the client is told.
 //! 5. They apply the writes and free their locks. It leaves the gate, and they forget it.
@@ -24,7 +24,7 @@ use rookery_kv as kv;
 use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
 use rookery_transaction::{
-    AnchorGuard, CommitRecord, GlobalTxnId, Leader, LocalTransaction, Standing, Tally,
+    AnchorGuard, CommitRecord, GlobalTxnId, Leader, LocalTransaction, Standing, Tally, Timestamp,
 };
 use tokio::sync::oneshot;
 
@@ -42,6 +42,7 @@ struct ParallelCommit {
     here: LocalTransaction,
     others: Vec<(PartitionId, NodeId)>,
     anchor_guard: Option<AnchorGuard>,
+    timestamp: Option<Timestamp>,
     tally: Tally,
     receipt: Option<CommitRecord>,
     budget: Option<Budget>,
@@ -74,13 +75,19 @@ impl Branches {
             self.confirm().await?;
         }
         // Otherwise all that it writes is its own id, on which nothing that it read depends.
+        let timestamp;
         if self.mode == Mode::Writing {
             self.anchor_guard.as_ref().expect("it is not doomed").pass_gate().await?;
+            timestamp = self.take_timestamp();
             let read =
                 self.members_that(|it, member| it != anchor && member.touched && !member.wrote);
+            for (_, member) in self.members.iter_mut().filter(|(it, _)| read.contains(it)) {
+                member.queue.extend(timestamp.map(Op::AdvanceClock));
+            }
             self.broadcast(&read, Op::Reconfirm).await?;
         } else {
             self.confirm().await?;
+            timestamp = self.take_timestamp();
         }
         self.members_that(|it, member| it != anchor && !member.wrote)
             .into_iter()
@@ -99,14 +106,27 @@ impl Branches {
         // A leader takes up a new layout only from a prepared commit, even with nobody else to ask.
         if others.is_empty() && self.terms.version.is_some() {
             anchor_guard.into_iter().for_each(|anchor_guard| here.pin_anchor(anchor_guard));
-            return here.commit_counting(receipt, tally).await;
+            return here.commit_counting(receipt, tally, timestamp).await;
         }
         let (coordinator, (told, outcome)) = (self.terms.coordinator.clone(), oneshot::channel());
         let budget = Budget::current();
-        let round =
-            ParallelCommit { coordinator, here, others, anchor_guard, tally, receipt, budget };
+        let round = ParallelCommit {
+            coordinator,
+            here,
+            others,
+            anchor_guard,
+            timestamp,
+            tally,
+            receipt,
+            budget,
+        };
         self.terms.coordinator.env.spawn(round.run(told));
         outcome.await.unwrap_or(Err(kv::Error::OutcomeUnknown))
+    }
+
+    fn take_timestamp(&self) -> Option<Timestamp> {
+        let heard = self.members.values().map(|member| member.clock).max()?;
+        self.terms.is_timed.then(|| self.terms.site.leader.next_timestamp(heard))
     }
 
     fn final_tally(&self) -> Tally {
@@ -126,11 +146,22 @@ impl Branches {
 
 impl ParallelCommit {
     async fn run(self, told: oneshot::Sender<kv::Result<()>>) {
-        let ParallelCommit { coordinator, here, others, anchor_guard, tally, receipt, budget } =
-            self;
+        let ParallelCommit {
+            coordinator,
+            here,
+            others,
+            anchor_guard,
+            timestamp,
+            tally,
+            receipt,
+            budget,
+        } = self;
         let (leader, owner) = (here.leader().clone(), here.owner());
         let writers: Vec<_> = others.iter().map(|it| it.0).chain([owner.anchor]).collect();
-        let request = Request::Prepare(owner, writers.clone());
+        let request = match timestamp {
+            Some(timestamp) => Request::PrepareAt(owner, writers.clone(), timestamp),
+            None => Request::Prepare(owner, writers.clone()),
+        };
         let remote = join_all(others.iter().map(async |&(partition, node)| {
             match coordinator.ask_at(node, partition, &request).await {
                 Ok(prepared) => prepared,
@@ -138,7 +169,7 @@ impl ParallelCommit {
                 Err(RouteError::Unavailable | RouteError::Gone) => Err(kv::Error::LeaderLost),
             }
         }));
-        let local = pin!(here.prepare(writers.clone(), tally, receipt));
+        let local = pin!(here.prepare(writers.clone(), timestamp, tally, receipt));
         let local = pin!(charge(budget, local));
         let (remote, local) = futures::join!(remote, coordinator.env.contain(local));
         let local = local.unwrap_or(Err(kv::Error::OutcomeUnknown));

@@ -51,7 +51,10 @@ impl Ask {
             Ask::TakeScopedSerialLock(applicant, scope, indexes) => {
                 reply(leader.take_serial_lock(applicant, scope, &indexes).await)
             }
-            Ask::Waits => reply(Ok(leader.meter().waits.read().to_vec())),
+            Ask::Waits => {
+                let waits = leader.meter().waits.read().into_iter();
+                reply(Ok(Vec::from_iter(waits.filter(|it| it.kind.is_in(leader.format())))))
+            }
             Ask::RenewSerialLock(owner, indexes) => {
                 leader.renew_serial_lock(owner, indexes.into_iter());
                 reply(Ok(()))

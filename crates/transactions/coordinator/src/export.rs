@@ -2,8 +2,7 @@
 //!
 //! An [`Export`] is a transaction that gives way before it has read anything. So it holds no lock,
 //! and reads one view at each partition for as long as it likes, whatever moves meanwhile. A tenant
-//! with one partition just keeps a view. A split one pays for a `snapshot`: its writers pause once,
-//! for about one commit.
+//! with one partition just keeps a view. A split one takes a `snapshot`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -13,10 +13,11 @@ use rookery_cluster::RouteError;
 use rookery_kv as kv;
 use rookery_layout::{Account, LayoutVersion, PartitionId};
 use rookery_runtime::{Moment, NodeId};
-use rookery_transaction::{GlobalTxnId, LocalTransaction};
+use rookery_transaction::{GlobalTxnId, LocalTransaction, Timestamp};
+use serde::de::DeserializeOwned;
 
 use crate::op::{Answer, Mark, Op};
-use crate::participant::{Join, Request, Work, Worked};
+use crate::participant::{Join, Request, TimedWorked, Work, Worked};
 use crate::site::CoordinatorState;
 use crate::{Coordinator, SEARCH_MAX};
 
@@ -32,9 +33,11 @@ pub(crate) struct Terms {
     /// `None` for the transaction that changes the layout.
     pub version: Option<LayoutVersion>,
     pub began: Moment,
+    /// Format 6 was in force when it began, so it hears its members' clocks.
+    pub is_timed: bool,
 }
 
-type Flight = BoxFuture<'static, Result<(NodeId, kv::Result<Worked>), RouteError>>;
+type Flight = BoxFuture<'static, Result<(NodeId, TimedWorked), RouteError>>;
 
 /// What came of a call to a member that was not lost.
 pub(crate) struct Called {
@@ -64,6 +67,8 @@ pub(crate) struct Branch {
     pub visited: bool,
     pub wrote: bool,
     has_waited: bool,
+    /// As of its last answer.
+    pub clock: Timestamp,
     /// It holds locks on something that was read. The anchor always does: on the layout.
     pub read: bool,
     /// It has shown that its locks stand, and no other member has read anything since.
@@ -85,6 +90,7 @@ impl Branch {
             place,
             advice,
             has_waited: false,
+            clock: Timestamp::ZERO,
             queue,
             queue_bytes,
             flight,
@@ -174,8 +180,8 @@ impl Branch {
     async fn land(&mut self) -> kv::Result<(Answer, TermAttestation)> {
         let landed = self.flight.as_mut().expect("a request was sent").await;
         self.flight = None;
-        let (node, worked) = landed.map_err(|_| kv::Error::LeaderLost)?;
-        self.place = Place::At(node);
+        let (node, TimedWorked { worked, clock }) = landed.map_err(|_| kv::Error::LeaderLost)?;
+        (self.place, self.clock) = (Place::At(node), self.clock.max(clock));
         // A request that failed may have waited, too.
         self.has_waited |= !worked.as_ref().is_ok_and(|worked| !worked.has_waited);
         let Worked { answer, witnessed, witness, .. } = worked?;
@@ -196,21 +202,36 @@ impl Terms {
     fn send(&self, place: &Place, partition: PartitionId, queued: Vec<Op>, op: Op) -> Flight {
         let (coordinator, owner) = (self.coordinator.clone(), self.owner);
         let witness = coordinator.cluster.witness(partition);
-        if let Place::At(node) = *place {
-            let request = Request::Work(Work { owner, join: None, queued, op, witness });
-            return async move { Ok((node, coordinator.ask_at(node, partition, &request).await?)) }
-                .boxed();
+        let joined = if let Place::At(node) = *place { Some(node) } else { None };
+        let (account, version) = (self.account, self.version);
+        let join = || Join { account, version, age: coordinator.env.now() - self.began };
+        let work = Work { owner, join: joined.is_none().then(join), queued, op, witness };
+        let untimed = |worked| TimedWorked { worked, clock: Timestamp::ZERO };
+        let to = (coordinator, partition, joined);
+        match self.is_timed {
+            true => fly(to, Request::TimedWork(work), move |it| {
+                it.unwrap_or_else(|it| untimed(Err(it)))
+            })
+            .boxed(),
+            false => fly(to, Request::Work(work), untimed).boxed(),
         }
-        let account = self.account;
-        let join = Join { account, version: self.version, age: coordinator.env.now() - self.began };
-        let request = Request::Work(Work { owner, join: Some(join), queued, op, witness });
-        Box::pin(async move {
-            loop {
-                match coordinator.locate(partition, &[], &request, SEARCH_MAX).await? {
-                    (_, Ok(Worked { answer: Answer::Departed, .. })) => {}
-                    joined => return Ok(joined),
-                }
-            }
-        })
+    }
+}
+
+/// Asks the node at which the transaction has `joined` the partition, or else whoever leads that.
+async fn fly<T: DeserializeOwned>(
+    (coordinator, partition, joined): (Arc<Coordinator>, PartitionId, Option<NodeId>),
+    request: Request,
+    read: impl Fn(kv::Result<T>) -> TimedWorked,
+) -> Result<(NodeId, TimedWorked), RouteError> {
+    if let Some(node) = joined {
+        return Ok((node, read(coordinator.ask_at(node, partition, &request).await?)));
+    }
+    loop {
+        let (node, answer) = coordinator.locate(partition, &[], &request, SEARCH_MAX).await?;
+        let answer = read(answer);
+        if !matches!(answer.worked, Ok(Worked { answer: Answer::Departed, .. })) {
+            return Ok((node, answer));
+        }
     }
 }

@@ -7,7 +7,7 @@ use rookery_kv::{
     SequenceState, Transaction, TransactionId, Wait,
 };
 use rookery_layout::Layout;
-use rookery_transaction::LocalTransaction;
+use rookery_transaction::{LocalTransaction, Timestamp};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -15,7 +15,7 @@ use crate::export::{Ask, Inventory};
 use crate::fresh::{self, Ceilings};
 use crate::participant::Request;
 use crate::prefetch::{self, Sighting};
-use crate::{Coordinator, catch_up};
+use crate::{Coordinator, catch_up, snapshot};
 
 /// Goes to every part of a transaction, in order, and cannot fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +92,9 @@ pub(crate) enum Op {
     Claims(IndexId, KeyRange, Duration),
     TryLockRange(IndexId, KeyRange, Access),
     Unclaim(IndexId, ByteBuf),
+    /// From format 6, as is the next.
+    AdvanceClock(Timestamp),
+    Capture(snapshot::Round),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,6 +122,8 @@ pub(crate) enum Answer {
     Ranges(Vec<(KeyRange, Access)>),
     /// In bytes.
     Growth(i64),
+    /// To a capture that comes too late: a timestamp that would do.
+    Later(Timestamp),
 }
 
 /// Left to itself, serde would copy rows one byte at a time.
@@ -236,7 +241,7 @@ impl Op {
     /// Whether it is a step into or out of a snapshot, which no member may take without the rest.
     pub fn is_all_or_none(&self) -> bool {
         use Op::*;
-        matches!(self, CloseGate(_) | OpenView | ReopenGate | KeepView | IntendToWrite)
+        matches!(self, CloseGate(_) | OpenView | ReopenGate | KeepView | IntendToWrite | Capture(_))
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -346,6 +351,8 @@ impl Op {
             Op::Flush => Ok(Answer::Done),
             Op::Reconfirm => at.reconfirm().await.map(done),
             Op::Certify => at.certify().await.map(done),
+            Op::AdvanceClock(to) => at.advance_clock(to).await.map(done),
+            Op::Capture(round) => Box::pin(round.answer(at)).await,
             Op::CloseGate(limit) => at.close_gate(limit).await.map(Answer::Flag),
             Op::OpenView => at.open_view().map(done),
             Op::ReopenGate => at.reopen_gate().await.map(Answer::Flag),

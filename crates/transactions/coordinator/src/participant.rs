@@ -14,7 +14,7 @@ use rookery_runtime::panic::Panicked;
 use rookery_runtime::{Caller, NodeId, Service, format};
 use rookery_transaction::{
     CopyBatch, CopyStream, Counters, Drawn, GlobalTxnId, IndexKey, Leader, MovePriority, Shadowing,
-    Tally, YieldRequest,
+    Tally, Timestamp, YieldRequest,
 };
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -76,6 +76,9 @@ pub(crate) enum Request {
     Compare(comparison::Ask),
     /// To any partition, from format 5 on: at most so many runs of its rows.
     Sample(IndexId, u32),
+    /// From format 6, these two replace `Work` and `Prepare`. The first is answered with [`TimedWorked`].
+    TimedWork(Work),
+    PrepareAt(GlobalTxnId, Vec<PartitionId>, Timestamp),
 }
 
 impl Request {
@@ -108,6 +111,13 @@ pub(crate) struct Worked {
     /// Of the anchor, after the work was done.
     pub witness: Option<u64>,
     pub has_waited: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TimedWorked {
+    pub worked: kv::Result<Worked>,
+    /// After the work, even if that failed (TIME-1).
+    pub clock: Timestamp,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -146,15 +156,18 @@ impl LeaderService for Services {
         // It may hold a very large row.
         drop(encoded);
         let site = match &request {
-            Request::Work(Work { owner, join: None, .. }) => {
+            Request::Work(Work { owner, join: None, .. })
+            | Request::TimedWork(Work { owner, join: None, .. }) => {
                 self.0.host_of(*owner, self.0.site(&leader))
             }
             _ => self.0.site(&leader),
         };
         let (guest, error) = match &request {
-            Request::Work(work) => (Some(work.owner), kv::Error::Panicked),
+            Request::Work(work) | Request::TimedWork(work) => {
+                (Some(work.owner), kv::Error::Panicked)
+            }
             // Its entry may be in the log already.
-            Request::Prepare(..) => (None, kv::Error::OutcomeUnknown),
+            Request::Prepare(..) | Request::PrepareAt(..) => (None, kv::Error::OutcomeUnknown),
             // These change what the partition's transactions share, in several steps.
             Request::Inquire(_)
             | Request::Decide(..)
@@ -180,7 +193,14 @@ impl Services {
         let (coordinator, site, leader) = (&self.0, site.clone(), site.leader.clone());
         match request {
             Request::Work(work) => reply(coordinator.work(&site, caller, work).await),
-            Request::Prepare(owner, writers) => reply(prepare(&site, owner, writers).await),
+            Request::Prepare(owner, writers) => reply(prepare(&site, owner, writers, None).await),
+            Request::TimedWork(work) => {
+                let worked = coordinator.work(&site, caller, work).await;
+                reply(Ok(TimedWorked { worked, clock: leader.clock() }))
+            }
+            Request::PrepareAt(owner, writers, timestamp) => {
+                reply(prepare(&site, owner, writers, Some(timestamp)).await)
+            }
             Request::Interrupt(owner) => reply(leader.interrupt(owner)),
             Request::IsOpen(owner) => reply(Ok(coordinator.anchored.lock().contains_key(&owner))),
             Request::IsWriter(owner) => reply(Ok(leader.is_writer(owner))),
@@ -251,10 +271,11 @@ async fn prepare(
     site: &CoordinatorState,
     owner: GlobalTxnId,
     writers: Vec<PartitionId>,
+    timestamp: Option<Timestamp>,
 ) -> kv::Result<()> {
     let budget = site.budget_of(owner);
     let transaction = site.take_guest(owner).ok_or(kv::Error::LeaderLost)?;
-    charge(budget, pin!(transaction.prepare(writers, Tally::default(), None))).await
+    charge(budget, pin!(transaction.prepare(writers, timestamp, Tally::default(), None))).await
 }
 
 pub(crate) async fn charge<F: Future>(budget: Option<Budget>, work: Pin<&mut F>) -> F::Output {

@@ -1,12 +1,20 @@
 //! Giving way across partitions.
 //!
 //! A transaction that has only read takes its snapshot while it still holds its locks, so the
-//! snapshot agrees with all that it has read. It closes every partition's gate, waits until they
-//! are empty, notes each view, and reopens them. Writers pause for about one commit.
+//! snapshot agrees with all that it has read. The snapshot is the commits up to one timestamp, and
+//! writers go on while it is taken. Each round goes to every partition (`transaction/src/capture.rs`):
 //!
-//! Only when every gate proves to have stayed closed, under the one true leader, are the views one
-//! state (hazard H4). Otherwise the attempt is void, and is made again. If the gates were slow to empty,
-//! the next may keep them closed for longer, so that a snapshot is taken however slow commits are.
+//! 1. *Begin*, at a timestamp that lies a little ahead. A partition that is past it names a later one.
+//! 2. *Seal*, which waits for the commits that may have an earlier timestamp.
+//! 3. *Complete*, which lays those over the view of round 1, and proves that the one true leader has.
+//!
+//! Even a reader that has touched only one partition takes them all. It may go on to any, and could
+//! then only be aborted, since no earlier rows are kept.
+//!
+//! There are no timestamps before format 6, and a bulk load is too large to lay over a view. If no attempt
+//! succeeds, it closes every gate, waits until they are empty, notes each view, and reopens them. Writers then
+//! pause for about one commit. If the gates were slow to empty, the next attempt may keep them closed
+//! for longer, so that a snapshot is taken however slow commits are.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -16,7 +24,8 @@ use std::time::Duration;
 use rookery_kv::{self as kv, SchemaVersion};
 use rookery_runtime::NodeId;
 use rookery_runtime::panic::Mutex;
-use rookery_transaction::{GlobalTxnId, YieldRequest};
+use rookery_transaction::{GlobalTxnId, LocalTransaction, Timestamp, YieldRequest};
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use crate::Coordinator;
@@ -24,6 +33,11 @@ use crate::branches::{Branches, Mode};
 use crate::op::{Answer, Op};
 use crate::participant::Notice;
 
+const CAPTURE_ATTEMPTS: u32 = 4;
+/// How far ahead the first attempt's timestamp lies. Each later one's lies twice as far.
+const LEAD_MIN: Duration = Duration::from_millis(10);
+/// A partition waits this many leads for the seal (SNAPSHOT-2).
+const LEADS_PER_SEAL: u32 = 4;
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(2);
 /// How long an attempt may keep the gates closed: the first, a later one as a multiple of what the
 /// last took, and any.
@@ -31,7 +45,29 @@ const CLOSURE_MIN: Duration = Duration::from_millis(200);
 const CLOSURE_GROWTH: u32 = 4;
 const CLOSURE_MAX: Duration = Duration::from_secs(10);
 
-/// A party where both its statements and a nudge can reach it, one at a time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Round {
+    Begin { at: Timestamp, lead: Duration },
+    Seal,
+    Complete,
+    Abandon,
+}
+
+impl Round {
+    pub async fn answer(self, part: &mut LocalTransaction) -> kv::Result<Answer> {
+        Ok(match self {
+            Round::Begin { at, lead } => match part.begin_capture(at, lead * LEADS_PER_SEAL)? {
+                true => Answer::Flag(true),
+                false => Answer::Later(part.timestamp_after(lead * 2)),
+            },
+            Round::Seal => Answer::Flag(part.seal_capture().await?),
+            Round::Complete => Answer::Flag(part.complete_capture().await?),
+            Round::Abandon => part.abandon_capture().map(|()| Answer::Done)?,
+        })
+    }
+}
+
+/// A transaction's branches, where both its statements and a request to give way can reach them, one at a time.
 pub(crate) struct SharedBranches {
     pub branches: tokio::sync::Mutex<Branches>,
     pub signals: Arc<Signals>,
@@ -93,32 +129,69 @@ impl Branches {
         if self.mode != Mode::Reading {
             return Ok(());
         }
-        let (all, env) = (self.layout.partitions(), self.terms.coordinator.env.clone());
-        let to_all = |op: Op| all.iter().map(|&partition| (partition, op.clone())).collect();
-        // Leaders are found and woken before any gate is closed.
-        if self.members.len() < all.len() {
-            self.attempt(to_all(Op::Flush)).await?;
+        // Leaders are found and woken before any commit waits for them.
+        if self.members.len() < self.layout.partitions().len() {
+            self.ask_everywhere(Op::Flush).await?;
         }
-        let mut closure = CLOSURE_MIN;
-        loop {
-            let (began, close) = (env.now(), Op::CloseGate(closure));
-            let closed = self.attempt(to_all(close)).await?.iter().all(Answer::is_true);
-            if closed {
-                self.attempt(to_all(Op::OpenView)).await?;
+        if !(self.terms.is_timed && self.capture().await?) {
+            self.note_views_behind_gates().await?;
+        }
+        *self.signals.schema.lock() = self.here()?.noted_schema();
+        self.mode = Mode::Snapshot;
+        self.ask_everywhere(Op::KeepView).await?;
+        self.anchor_guard.iter().for_each(|anchor_guard| anchor_guard.leave());
+        Ok(())
+    }
+
+    async fn ask_everywhere(&mut self, op: Op) -> kv::Result<Vec<Answer>> {
+        self.attempt(self.layout.partitions().into_iter().map(|it| (it, op.clone())).collect())
+            .await
+    }
+
+    async fn all_agree(&mut self, op: Op) -> kv::Result<bool> {
+        Ok(self.ask_everywhere(op).await?.iter().all(Answer::is_true))
+    }
+
+    /// Says whether every partition has noted its view at one timestamp.
+    async fn capture(&mut self) -> kv::Result<bool> {
+        let mut at = Timestamp::ZERO;
+        for lead in (0..CAPTURE_ATTEMPTS).map(|attempt| LEAD_MIN * (1 << attempt)) {
+            at = at.max(self.here()?.timestamp_after(lead));
+            let begun = self.ask_everywhere(Op::Capture(Round::Begin { at, lead })).await?;
+            if begun.iter().all(Answer::is_true)
+                && self.all_agree(Op::Capture(Round::Seal)).await?
+                && self.all_agree(Op::Capture(Round::Complete)).await?
+            {
+                tracing::debug!("a snapshot is taken at a timestamp");
+                return Ok(true);
             }
-            if self.attempt(to_all(Op::ReopenGate)).await?.iter().all(Answer::is_true) && closed {
-                break;
+            self.ask_everywhere(Op::Capture(Round::Abandon)).await?;
+            for answer in begun {
+                if let Answer::Later(later) = answer {
+                    at = at.max(later);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    async fn note_views_behind_gates(&mut self) -> kv::Result<()> {
+        let (env, mut closure) = (self.terms.coordinator.env.clone(), CLOSURE_MIN);
+        loop {
+            let began = env.now();
+            let closed = self.all_agree(Op::CloseGate(closure)).await?;
+            if closed {
+                self.ask_everywhere(Op::OpenView).await?;
+            }
+            if self.all_agree(Op::ReopenGate).await? && closed {
+                tracing::debug!("a snapshot is taken behind closed gates");
+                return Ok(());
             }
             let took = env.now() - began;
             closure = (took * CLOSURE_GROWTH).clamp(closure, CLOSURE_MAX);
             // Writers get at least as long as they were held up.
             env.sleep(took.max(RETRY_PAUSE_MIN)).await;
         }
-        *self.signals.schema.lock() = self.here()?.noted_schema();
-        self.mode = Mode::Snapshot;
-        self.attempt(to_all(Op::KeepView)).await?;
-        self.anchor_guard.iter().for_each(|anchor_guard| anchor_guard.leave());
-        Ok(())
     }
 
     /// Locks the reads again everywhere, and checks that they are unchanged.

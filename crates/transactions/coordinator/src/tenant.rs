@@ -152,7 +152,7 @@ impl TenantTransaction {
         split.neighbours(detour).await
     }
 
-    /// A split transaction starts with locks even so: a snapshot would pause every writer, and most
+    /// A split transaction starts with locks even so: a snapshot asks every partition, and most
     /// readers are done before they are in anyone's way. It takes one before a long scan.
     pub fn declare_read_only(&mut self) {
         match &mut self.0 {

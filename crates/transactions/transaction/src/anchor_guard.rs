@@ -5,9 +5,9 @@
 //!
 //! - The **fence** stops new transactions from anchoring. With every fence up and nothing anchored,
 //!   the layout can change under nobody. So a transaction sees one layout from start to end.
-//! - The **gate** stops commits. A commit passes it once it holds all its locks, before it frees
-//!   any, and is inside until it is applied everywhere. With every gate closed and empty, the
-//!   partitions' views together are one consistent state, with no clock or version to tell so.
+//! - The **gate** knows the commits. A commit passes it once it holds all its locks, before it takes its
+//!   timestamp, and is inside until it is applied everywhere. A snapshot waits for those inside (`capture`).
+//!   One that cannot go by timestamps closes the gates: when all are empty, the views are one state.
 //!
 //! Both are in memory, so a new leader starts with every unfinished commit in its rows inside the
 //! gate, and with the fence up if one of them changes the layout (hazard H4).
@@ -22,18 +22,12 @@ use rookery_runtime::Moment;
 
 use crate::leader::Shared;
 use crate::prepared::STUCK_AFTER;
-use crate::{GlobalTxnId, Leader, LocalTransaction};
+use crate::{GlobalTxnId, Leader, LocalTransaction, WaitKind};
 
 pub(crate) const LAYOUT: IndexId = IndexId(6);
 
 /// Later snapshots share a pause until it is this old, and must then let the writers through.
 const SHARED_PAUSE_MAX: Duration = Duration::from_millis(30);
-/// Pauses this long are a busy tenant's. Its readers are slow rather than idle, and a snapshot would
-/// not get a writer through soon. So writers then wait for readers some times as long as a pause.
-const DEAR_PAUSE_MIN: Duration = Duration::from_millis(10);
-const DEAR_PAUSES_WAITED: u32 = 4;
-const DEAR_WAIT_MAX: Duration = Duration::from_millis(100);
-const DEAR_FOR: Duration = Duration::from_secs(2);
 /// How long a fence waits for transactions that have only read, before they must give way.
 const FENCE_READERS_AFTER: Duration = Duration::from_millis(40);
 /// Across partitions that takes several round trips, after the call that is under way. A fence that
@@ -48,8 +42,6 @@ pub(crate) struct Barriers {
     /// Who has closed the gate, and until when.
     closures: Vec<(GlobalTxnId, Moment)>,
     closed_at: Moment,
-    /// How long the gate stayed closed the last two times.
-    pauses: [Duration; 2],
     pub fence: Option<GlobalTxnId>,
 }
 
@@ -87,11 +79,9 @@ impl Barriers {
         self.fence.is_some() || !self.closures.is_empty()
     }
 
-    /// Whether a writer that has `waited` for a reader should have all writers paused for it.
-    pub fn is_worth_a_pause(&self, waited: Duration, now: Moment) -> bool {
-        let pause = self.pauses[0].min(self.pauses[1]);
-        let is_dear = pause >= DEAR_PAUSE_MIN && now - self.closed_at < DEAR_FOR;
-        !is_dear || waited >= (pause * DEAR_PAUSES_WAITED).min(DEAR_WAIT_MAX)
+    /// Those inside the gate.
+    pub fn committing(&self) -> Vec<GlobalTxnId> {
+        self.anchored.iter().filter(|(_, inside)| **inside).map(|(&it, _)| it).collect()
     }
 
     fn is_closed(&mut self, now: Moment) -> bool {
@@ -207,7 +197,12 @@ impl AnchorGuard {
                 shared.barriers.is_watched() && shared.barriers.is_closed(self.leader.env.now());
             (!closed).then(|| shared.barriers.anchor(self.owner, true)).map(Ok)
         };
-        self.leader.until(pass).await?
+        if let Some(passed) = pass(&mut *self.leader.lock()?) {
+            return passed;
+        }
+        let (began, passed) = (self.leader.env.now(), Box::pin(self.leader.until(pass)).await);
+        self.leader.count_wait(WaitKind::Snapshot, self.leader.env.now() - began);
+        passed?
     }
 }
 
@@ -250,9 +245,6 @@ impl LocalTransaction {
             // A closure that has run out still held, if no commit has come by to notice.
             let held = barriers.is_closed_by(self.owner());
             barriers.closures.retain(|&(closer, _)| closer != self.owner());
-            if held && barriers.closures.is_empty() {
-                barriers.pauses = [self.leader.env.now() - barriers.closed_at, barriers.pauses[0]];
-            }
             held
         };
         self.leader.changed();

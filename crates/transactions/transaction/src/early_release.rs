@@ -134,7 +134,7 @@ impl LocalTransaction {
 }
 
 fn patch_in<'a>(entry: &'a [u8], index: IndexId, key: &[u8]) -> Option<&'a [u8]> {
-    let Ok(Command::Commit(commit)) = format::decode(entry) else {
+    let Ok(Command::Commit(commit) | Command::CommitAt(_, commit)) = format::decode(entry) else {
         unreachable!("this leader encoded the entry from a commit");
     };
     let write = commit.writes.iter().find(|write| write.index == index && write.key == key)?;

@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ use tokio::sync::{Notify, OnceCell, mpsc, oneshot};
 
 use crate::anchor_guard::Barriers;
 use crate::atomics::LeaderAtomics;
+use crate::capture::Captures;
+use crate::clock::Clock;
 use crate::early_release::EarlyReleaser;
 use crate::expiry::Sweeps;
 use crate::locks::{LockRequest, LockTable, Verdict};
@@ -45,8 +47,17 @@ const TERM_BITS: u32 = 63 - COUNT_BITS;
 /// Tells a transaction that spans partitions to give way. It must not wait, or call the leader.
 pub type YieldRequest = Arc<dyn Fn() + Send + Sync>;
 
+/// What the leaders on a node share.
+#[derive(Clone)]
+pub struct NodeState {
+    pub disks: Arc<Disks>,
+    pub waits: Arc<WaitCounter>,
+    /// The number of the one in force.
+    pub format: Arc<AtomicU8>,
+}
+
 pub struct Leader {
-    this: Weak<Leader>,
+    pub(crate) this: Weak<Leader>,
     partition: PartitionId,
     term: u64,
     pub(crate) env: SharedEnv,
@@ -57,6 +68,8 @@ pub struct Leader {
     host: mpsc::UnboundedSender<Event>,
     shared: Mutex<Shared>,
     pub(crate) atomics: LeaderAtomics,
+    pub(crate) clock: Clock,
+    format: Arc<AtomicU8>,
     /// The source of rounds and unique ids.
     pub(crate) count: AtomicU64,
     /// Added to the term in unique ids, in a tenant that was restored from a backup.
@@ -112,11 +125,12 @@ pub(crate) struct Shared {
     /// Ids given to transactions that have neither ended nor had their commit applied.
     pub running: BTreeSet<TransactionId>,
     pub barriers: Barriers,
+    pub captures: Captures,
     pub throttle: crate::throttle::Throttle,
     pub prepared: BTreeMap<GlobalTxnId, Prepared>,
     pub forgotten: Vec<GlobalTxnId>,
     /// Each entry with the round that it confirms, since a majority takes it only from its leader.
-    in_flight: VecDeque<(u64, OnApply, oneshot::Sender<()>)>,
+    in_flight: VecDeque<(u64, Bytes, OnApply, oneshot::Sender<()>)>,
     confirming: VecDeque<(u64, oneshot::Sender<()>)>,
     /// A majority has confirmed this leader since its `count` was lower than this.
     pub confirmed_round: u64,
@@ -168,9 +182,11 @@ impl Leader {
         state: Arc<State>,
         env: SharedEnv,
         store: Arc<dyn Store>,
-        (disks, node_waits): (Arc<Disks>, Arc<WaitCounter>),
+        NodeState { disks, waits: node_waits, format }: NodeState,
         host: mpsc::UnboundedSender<Event>,
     ) -> Arc<Leader> {
+        let clock = Clock::default();
+        clock.advance(state.timestamp);
         let shared = Mutex::new(Shared {
             deposed: false,
             drain: Default::default(),
@@ -191,6 +207,7 @@ impl Leader {
             viewers: BTreeSet::new(),
             running: BTreeSet::new(),
             barriers: Barriers::default(),
+            captures: Captures::default(),
             throttle: Default::default(),
             prepared: BTreeMap::new(),
             forgotten: Vec::new(),
@@ -222,6 +239,8 @@ impl Leader {
             host,
             shared,
             atomics,
+            clock,
+            format,
             count: AtomicU64::new(0),
             terms_skipped: AtomicU64::new(0),
             opened,
@@ -242,6 +261,11 @@ impl Leader {
 
     pub fn term(&self) -> u64 {
         self.term
+    }
+
+    /// The one in force, as far as this node knows.
+    pub fn format(&self) -> format::Format {
+        format::Format(self.format.load(Ordering::Relaxed))
     }
 
     pub fn state(&self) -> Arc<State> {
@@ -383,7 +407,7 @@ impl Leader {
         self.env.timeout(DECISION_PATIENCE, self.await_rows()).await.ok();
         let tally = std::mem::take(&mut self.lock()?.uncounted);
         if tally != Tally::default() {
-            let command = Command::Commit(Commit { tally, ..Commit::default() });
+            let command = self.local_commit(Commit { tally, ..Commit::default() });
             self.propose(&command, OnApply::Nothing)?.await.map_err(|_| kv::Error::LeaderLost)?;
         }
         self.confirm().await?;
@@ -568,14 +592,15 @@ impl Leader {
     pub(crate) fn propose_locked(
         &self,
         shared: &mut Shared,
-        command: impl Into<Bytes>,
+        mut command: Vec<u8>,
         sequel: OnApply,
     ) -> oneshot::Receiver<()> {
         let (applied, receiver) = oneshot::channel();
-        let command: Bytes = command.into();
+        self.stamp(shared, &mut command);
+        let command = Bytes::from(command);
         self.meter.count_entry(command.len());
         self.view(shared);
-        shared.in_flight.push_back((self.next_round(), sequel, applied));
+        shared.in_flight.push_back((self.next_round(), command.clone(), sequel, applied));
         // Sent under the mutex, so that the log's order is that of `in_flight`.
         self.tell(Event::Propose { partition: self.partition, term: self.term, command });
         receiver
@@ -616,7 +641,8 @@ impl Leader {
         shared.viewers.remove(&owner);
         shared.lenders.pop_front_if(|(lender, _)| *lender == owner);
         id.inspect(|id| _ = shared.running.remove(id));
-        if shared.barriers.lift(owner) | shared.searched.release(owner) {
+        if shared.barriers.lift(owner) | shared.captures.end(owner) | shared.searched.release(owner)
+        {
             self.changed();
         }
         if !shared.update_locks.is_empty() {
@@ -635,8 +661,19 @@ impl Leader {
 /// What the node's driver calls, as the host reports on the partition.
 impl Leader {
     pub fn on_applied(&self, view: View, commands: usize) {
-        let (view, mut applied) = (Arc::new(view), Vec::with_capacity(commands));
         let mut shared = self.shared();
+        if let Some(view) = self.unless_held(&mut shared, view, commands) {
+            self.take_effect(shared, view, commands);
+        }
+    }
+
+    pub(crate) fn take_effect(
+        &self,
+        mut shared: MutexGuard<'_, Shared>,
+        view: View,
+        commands: usize,
+    ) {
+        let (view, mut applied) = (Arc::new(view), Vec::with_capacity(commands));
         let (before, now) = (shared.state.applied, view.state.applied);
         let is_own = now.term == self.term && now.index >= before.index + commands as u64;
         assert!(is_own, "APPLY-1: a view lacks the commands that it is said to hold");
@@ -645,9 +682,10 @@ impl Leader {
         let stale =
             (std::mem::replace(&mut shared.state, view.state.clone()), shared.view.replace(view));
         for _ in 0..commands {
-            let (round, mut sequel, waiter) =
+            let (round, entry, mut sequel, waiter) =
                 shared.in_flight.pop_front().expect("only we propose in our term");
             shared.confirm_through(round);
+            shared.captures.note_applied(&entry);
             match &mut sequel {
                 OnApply::Nothing => {}
                 OnApply::Committed(holds, _) => {
@@ -672,7 +710,7 @@ impl Leader {
         for (sequel, waiter) in applied {
             if let OnApply::Committed(holds, mut anchor_guard) = sequel {
                 let mut shared = self.shared();
-                holds.into_iter().flatten().for_each(|hold| self.let_go(&mut shared, hold));
+                holds.into_iter().flatten().for_each(|hold| self.end(&mut shared, hold));
                 if let Some(anchor_guard) = &mut anchor_guard {
                     anchor_guard.leave_for_good(&mut shared);
                 }
@@ -698,6 +736,7 @@ impl Leader {
         shared.open.clear();
         shared.waiting.clear();
         shared.prepared.clear();
+        shared.captures = Captures::default();
         shared.confirming.clear();
         self.atomics.post(&shared);
         let in_flight = std::mem::take(&mut shared.in_flight);
@@ -760,6 +799,7 @@ impl Leader {
             shared.locks.is_empty()
                 && shared.update_locks.is_empty()
                 && shared.barriers.is_empty()
+                && shared.captures.is_empty()
                 && shared.running.is_empty()
         }
     }
@@ -776,6 +816,10 @@ impl Shared {
         while let Some((_, waiter)) = self.confirming.pop_front_if(|(asked, _)| *asked <= round) {
             let _ = waiter.send(());
         }
+    }
+
+    pub fn last_proposed(&self) -> Bytes {
+        self.in_flight.back().expect("an entry was proposed").1.clone()
     }
 
     pub fn check_unwounded(&self, owner: GlobalTxnId) -> kv::Result<()> {

@@ -1,6 +1,6 @@
 //! Strictly serializable transactions at a partition's leader.
 //!
-//! The method is strict two-phase locking, with no timestamps. A transaction locks what it reads
+//! The method is strict two-phase locking. A transaction locks what it reads
 //! and writes (`locks`), keeps its writes to itself (`buffer`), and commits them as one log entry.
 //! Its locks are freed only once the [`Leader`]'s view has come to include that entry.
 //! So whoever holds a lock finds the latest committed row in the current view, and every view is a
@@ -20,6 +20,8 @@
 //!
 //! A transaction that spans partitions has a [`LocalTransaction`] at each. This crate keeps what a
 //! partition must know of it (`anchor_guard`, `prepared`), and knows nothing of how they are reached.
+//! Each commit has a timestamp that records the order which the locks gave it (`clock`), so that a
+//! snapshot of all partitions can be taken while they go on committing (`capture`).
 //!
 //! A writer of a hot row need not wait for the last one's flush (`early_release`). In a split
 //! tenant that holds only at the transaction's anchor.
@@ -28,7 +30,9 @@ mod ahead;
 mod anchor_guard;
 mod atomics;
 mod buffer;
+mod capture;
 mod checksum;
+mod clock;
 mod conditional;
 mod counters;
 mod disks;
@@ -71,14 +75,14 @@ pub use disks::Disks;
 pub use handover::{Draining, LeadershipPin, MovePriority, PresentLeaders};
 pub use idle::{IDLE_AFTER, IDLE_NOTICE_INTERVAL, OVERTAKE_AFTER};
 pub use latency::{Latencies, LatencyCounter};
-pub use leader::{Leader, YieldRequest};
+pub use leader::{Leader, NodeState, YieldRequest};
 pub use locks::{GlobalTxnId, ListedLock, Reason, Wait};
 pub use meter::{Meter, Usage};
 pub use outcome::{CommitRecord, CommitToken, NOTE_BYTES_MAX, Resolution};
 pub use overflow::{PIECES_AT_ONCE, piece_keys, whole_bytes};
 pub use prepared::{Standing, is_half_moved};
 pub use revocations::{PasswordId, Revocation, Revocations, Suspension};
-pub use rookery_multiraft::{ShadowStep, Shadowing, State, Tally};
+pub use rookery_multiraft::{ShadowStep, Shadowing, State, Tally, Timestamp};
 pub use sample::SAMPLE_RUNS;
 pub use sequence::{Drawn, Streak};
 pub use set_aside::{SetAsideContents, SetAsideReplica, SetAsideSource, SetAsideSummary};

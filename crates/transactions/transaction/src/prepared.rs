@@ -15,9 +15,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rookery_kv::{self as kv, Access, ColumnSet, IndexId, KeyRange, TransactionId, cells};
+use rookery_kv::{
+    self as kv, Access, ColumnId, ColumnSet, IndexId, KeyRange, TransactionId, cells,
+};
 use rookery_layout::{Layout, PartitionId};
-use rookery_multiraft::{Change, Command, Commit, Part, Shadowing, Tally, Write, index_at_rest};
+use rookery_multiraft::{
+    Change, Command, Commit, Part, Shadowing, Tally, Timestamp, Write, index_at_rest,
+};
 use rookery_runtime::{Moment, format};
 use rookery_storage::{Log, Store};
 use serde::{Deserialize, Serialize};
@@ -62,6 +66,8 @@ struct Intent {
 
 pub(crate) struct Prepared {
     record: Arc<Record>,
+    /// It is stored in a second cell of the record's row.
+    timestamp: Option<Timestamp>,
     holds: [Option<Hold>; 2],
     /// It has yet to apply a change of the catalog.
     pub changes_schema: bool,
@@ -82,6 +88,10 @@ fn layout_written(commit: &Commit<'_>) -> kv::Result<Option<Arc<Layout>>> {
         Some(Write { change: Change::Put(row), .. }) => decode(row).map(Some),
         _ => Ok(None),
     }
+}
+
+fn timestamp_in(row: &[u8]) -> Option<Timestamp> {
+    cells::iter(row).nth(1)?.1?.first_chunk::<8>().map(|&it| it.into())
 }
 
 type WritersAndCommand = (Vec<PartitionId>, Option<Vec<u8>>);
@@ -118,6 +128,7 @@ impl LocalTransaction {
     pub async fn prepare(
         mut self,
         writers: Vec<PartitionId>,
+        timestamp: Option<Timestamp>,
         tally: Tally,
         receipt: Option<CommitRecord>,
     ) -> kv::Result<()> {
@@ -142,14 +153,20 @@ impl LocalTransaction {
         let changes_schema = commit.changes_schema;
         let intent = Intent { id, ranges, commit: format::encode(&commit).into() };
         let record = Arc::new(Record { writers, intent: Some(intent) });
-        let (key, row) = (owner.key(), cells::single(&format::encode(&*record)));
+        let (key, mut row) = (owner.key(), cells::single(&format::encode(&*record)));
+        if let Some(timestamp) = timestamp {
+            cells::push(&mut row, (ColumnId(1), Some(&<[u8; 8]>::from(timestamp))));
+        }
         let write = Write { index: PREPARED, key: &key, change: Change::Put(&row) };
-        let command = format::encode(&Command::Commit(Commit {
-            writes: vec![write],
-            pins: commit.runs,
-            part: Part::Prepare,
-            ..Commit::default()
-        }));
+        let command = format::encode(&Command::new_commit(
+            timestamp,
+            Commit {
+                writes: vec![write],
+                pins: commit.runs,
+                part: Part::Prepare,
+                ..Commit::default()
+            },
+        ));
         // Its decision will log the writes again.
         leader.meter().bill(self.account(), 2 * command.len());
         let applied = {
@@ -164,9 +181,10 @@ impl LocalTransaction {
                 uphold(shared, is_fenced, "MOVE-3: the layout changes without a fence");
             let holds = [self.hold.take(), lane.as_mut().and_then(|lane| lane.hold.take())];
             let since = Some(leader.env.now());
-            shared
-                .prepared
-                .insert(owner, Prepared { record, holds, changes_schema, busy: true, since });
+            shared.prepared.insert(
+                owner,
+                Prepared { record, timestamp, holds, changes_schema, busy: true, since },
+            );
             leader.atomics.post(&shared);
             leader.propose_locked(&mut shared, command, OnApply::Prepared(owner))
         };
@@ -192,7 +210,9 @@ impl Leader {
         if let Some(layout) = layout {
             shared.layout = layout;
         }
+        self.clock.inherit(&shared);
         for (key, row) in rows {
+            let timestamp = timestamp_in(&row);
             let (owner, record) = (GlobalTxnId::from_key(&key), Arc::<Record>::new(decode(&row)?));
             let hold = record.intent.as_ref().map(|it| shared.relock(owner, it)).transpose()?;
             shared.barriers.anchor(owner, true);
@@ -201,7 +221,7 @@ impl Leader {
                 ([hold, None], commit.is_some_and(|it| it.changes_schema));
             shared.prepared.insert(
                 owner,
-                Prepared { record, holds, changes_schema, busy: false, since: None },
+                Prepared { record, timestamp, holds, changes_schema, busy: false, since: None },
             );
         }
         self.atomics.post(&shared);
@@ -275,11 +295,12 @@ impl Leader {
             Some(Prepared { busy: true, .. }) => None,
             Some(prepared) if prepared.record.intent.is_some() => {
                 prepared.busy = true;
-                Some(Some((prepared.record.clone(), std::mem::take(&mut shared.forgotten))))
+                let forgotten = std::mem::take(&mut shared.forgotten);
+                Some(Some((prepared.record.clone(), prepared.timestamp, forgotten)))
             }
             _ => Some(None),
         };
-        let Some((record, forgotten)) = self.until(take).await? else {
+        let Some((record, timestamp, forgotten)) = self.until(take).await? else {
             // A deposed leader may just never have heard of it.
             return self.confirm().await;
         };
@@ -301,7 +322,8 @@ impl Leader {
             key,
             change: Change::Delete,
         }));
-        self.propose(&Command::Commit(commit), sequel)?.await.map_err(|_| kv::Error::LeaderLost)
+        let decision = Command::new_commit(timestamp, commit);
+        self.propose(&decision, sequel)?.await.map_err(|_| kv::Error::LeaderLost)
     }
 
     /// Call it only when every writer has committed `owner` (COMMIT-3). Its row goes with a later entry.
@@ -320,7 +342,8 @@ impl Leader {
         if !keys.is_empty() {
             let writes =
                 keys.iter().map(|key| Write { index: PREPARED, key, change: Change::Delete });
-            let command = Command::Commit(Commit { writes: writes.collect(), ..Commit::default() });
+            let command =
+                self.local_commit(Commit { writes: writes.collect(), ..Commit::default() });
             drop(self.propose_locked(shared, format::encode(&command), OnApply::Nothing));
         }
     }
@@ -369,7 +392,9 @@ impl Shared {
     }
 
     fn is_held_up_by(&self, owner: GlobalTxnId) -> bool {
-        self.barriers.is_watched() || self.locks.waits().any(|wait| wait.blocker == owner)
+        self.barriers.is_watched()
+            || !self.captures.is_empty()
+            || self.locks.waits().any(|wait| wait.blocker == owner)
     }
 
     /// Whether it waits for a commit that has long been prepared, or for the lane of that one's ticket.

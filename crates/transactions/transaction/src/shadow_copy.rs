@@ -14,7 +14,7 @@ use rookery_kv::{
     Transaction, cells,
 };
 use rookery_layout::PartitionId;
-use rookery_multiraft::{Change, Command, Commit, Shadowing, Space, View, Write};
+use rookery_multiraft::{Change, Commit, Shadowing, Space, View, Write};
 use rookery_runtime::format;
 use rookery_storage::{self as storage, Reach};
 use serde::{Deserialize, Serialize};
@@ -239,8 +239,10 @@ impl LocalTransaction {
             let rows;
             (rows, rest) = rest.split_at(fitting.count());
             match rest.first() {
-                Some((next, _)) => entries.push(encode_entry(stream, rows, Some(next.to_vec()))),
-                None => break encode_entry(stream, rows, end),
+                Some((next, _)) => {
+                    entries.push(encode_entry(&leader, stream, rows, Some(next.to_vec())))
+                }
+                None => break encode_entry(&leader, stream, rows, end),
             }
         };
         let applied = {
@@ -258,7 +260,12 @@ impl LocalTransaction {
     }
 }
 
-fn encode_entry(stream: CopyStream, rows: &[(&[u8], &[u8])], cursor: Cursor) -> Vec<u8> {
+fn encode_entry(
+    leader: &Leader,
+    stream: CopyStream,
+    rows: &[(&[u8], &[u8])],
+    cursor: Cursor,
+) -> Vec<u8> {
     let (index, key) = (stream.index.shadow(), stream.cursor_key());
     let cursor = cells::single(&format::encode(&cursor));
     let put = |index, (key, row)| Write { index, key, change: Change::Put(row) };
@@ -268,5 +275,5 @@ fn encode_entry(stream: CopyStream, rows: &[(&[u8], &[u8])], cursor: Cursor) -> 
     let growth =
         (!rows.is_empty()).then_some((index, IndexSize { rows: rows.len() as i64, bytes }));
     let growth = growth.into_iter().collect();
-    format::encode(&Command::Commit(Commit { writes, growth, ..Commit::default() }))
+    format::encode(&leader.local_commit(Commit { writes, growth, ..Commit::default() }))
 }

@@ -295,7 +295,7 @@ impl LocalTransaction {
         runs.iter().for_each(|run| drop(self.staging.charges.remove(run)));
         // If the leadership has ended, the next term drops them.
         if !runs.is_empty() {
-            let command = Command::Commit(Commit { drops: runs, ..Commit::default() });
+            let command = self.leader.local_commit(Commit { drops: runs, ..Commit::default() });
             self.leader.propose(&command, OnApply::Nothing).ok();
         }
     }

@@ -16,14 +16,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use bytes::Bytes;
 use rookery_kv::{
     self as kv, Access, Advice, ColumnSet, IndexId, IndexSize, KeyRange, PackedRows, Pair,
     Savepoint, Scan, SchemaVersion, Sees, SequenceId, SequenceRule, SequenceState, Transaction,
     TransactionId, TransactionStatus, Wait, cells,
 };
 use rookery_layout::{Account, LayoutVersion};
-use rookery_multiraft::{Command, State, Tally, View};
+use rookery_multiraft::{Command, State, Tally, Timestamp, View};
 use rookery_runtime::{Moment, NodeId, format};
 use tokio::sync::oneshot;
 
@@ -72,7 +71,7 @@ pub struct LocalTransaction {
     /// The layout that it was begun for, if it has no anchorage here to keep that from changing.
     pub(crate) layout_version: Option<LayoutVersion>,
     /// The view that it will keep if the snapshot now being taken succeeds.
-    candidate: Option<Arc<View>>,
+    pub(crate) candidate: Option<Arc<View>>,
     pub(crate) account: Option<Account>,
     /// The state as of the last read.
     pub(crate) state: Arc<State>,
@@ -394,13 +393,15 @@ impl LocalTransaction {
     /// Any error but [`kv::Error::OutcomeUnknown`] means that nothing was applied.
     pub async fn commit(self, receipt: Option<CommitRecord>) -> kv::Result<()> {
         let tally = Tally { committed: u64::from(self.account.is_some()), ..Tally::default() };
-        self.commit_counting(receipt, tally).await
+        self.commit_counting(receipt, tally, None).await
     }
 
+    /// The part of a split transaction comes with its `timestamp` (TIME-1).
     pub async fn commit_counting(
         mut self,
         receipt: Option<CommitRecord>,
         mut tally: Tally,
+        timestamp: Option<Timestamp>,
     ) -> kv::Result<()> {
         if !self.has_writes() {
             self.confirm().await?;
@@ -428,7 +429,10 @@ impl LocalTransaction {
             && writes.memory.last_key_value().is_none_or(|(index, _)| !index.is_overflow());
         let commit = writes.to_commit(tally);
         self.leader.meter().count_rows(commit.writes.len());
-        let entry = Bytes::from(format::encode(&Command::Commit(commit)));
+        let entry = format::encode(&match self.enlisted {
+            true => Command::new_commit(timestamp, commit),
+            false => self.leader.local_commit(commit),
+        });
         self.leader.meter().bill(self.account, entry.len());
         let applied = {
             let mut shared = self.leader.lock()?;
@@ -436,13 +440,17 @@ impl LocalTransaction {
             shared.check_certified(self.owner)?;
             let has_passed = anchor_guard.is_none() || shared.barriers.is_inside(self.owner);
             let mut shared = uphold(shared, has_passed, "H4: a commit has not passed the gate");
-            if plain && entry.len() <= LENDER_BYTES_MAX && anchor_guard.is_some() {
-                shared.lenders.push_back((self.owner, entry.clone()));
+            let lends = plain && entry.len() <= LENDER_BYTES_MAX && anchor_guard.is_some();
+            let holds = [self.hold.take(), lane.as_mut().and_then(|lane| lane.hold.take())];
+            let sequel = OnApply::Committed(holds, anchor_guard);
+            let applied = self.leader.propose_locked(&mut shared, entry, sequel);
+            if lends {
+                let entry = shared.last_proposed();
+                shared.lenders.push_back((self.owner, entry));
                 shared.locks.lend(self.owner);
                 self.leader.announce(&mut shared);
             }
-            let holds = [self.hold.take(), lane.as_mut().and_then(|lane| lane.hold.take())];
-            self.leader.propose_locked(&mut shared, entry, OnApply::Committed(holds, anchor_guard))
+            applied
         };
         drop(self);
         applied.await.map_err(|_| kv::Error::OutcomeUnknown)
@@ -703,11 +711,7 @@ impl LocalTransaction {
                     return Err(kv::Error::LeaderLost);
                 }
                 if writing {
-                    if !self.enlisted
-                        || shared.barriers.is_worth_a_pause(env.now() - began, env.now())
-                    {
-                        shared.locks.clear_readers_before(self.owner, env.now() - began);
-                    }
+                    shared.locks.clear_readers_before(self.owner, env.now() - began);
                     if shared.is_time_to_overtake(began, env.now()) {
                         shared.locks.overtake_all(self.owner);
                     }

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
 
 use crate::{Leader, Tally};
@@ -17,16 +18,19 @@ pub enum WaitKind {
     SerialTables,
     SerialKey,
     SerialSlot,
+    /// From format 6. Commits, for a snapshot across partitions.
+    Snapshot,
 }
 
 impl WaitKind {
-    pub const ALL: [WaitKind; 6] = [
+    pub const ALL: [WaitKind; 7] = [
         WaitKind::Lock,
         WaitKind::UpdateLock,
         WaitKind::SerialUnknown,
         WaitKind::SerialTables,
         WaitKind::SerialKey,
         WaitKind::SerialSlot,
+        WaitKind::Snapshot,
     ];
 
     pub fn name(self) -> &'static str {
@@ -37,7 +41,13 @@ impl WaitKind {
             WaitKind::SerialTables => "serial_tables",
             WaitKind::SerialKey => "serial_key",
             WaitKind::SerialSlot => "serial_slot",
+            WaitKind::Snapshot => "snapshot",
         }
+    }
+
+    /// Whether every node can read it while `format` is in force.
+    pub fn is_in(self, format: Format) -> bool {
+        format >= Format::SIX || self as u8 <= WaitKind::SerialSlot as u8
     }
 }
 

@@ -26,7 +26,7 @@ pub use sql::scale;
 
 pub fn for_scenario(scenario: &Scenario) -> Box<dyn Stack> {
     match scenario.workload {
-        Workload::Kv | Workload::Split => Box::new(kv::KvStack::new(scenario)),
+        Workload::Kv | Workload::Split | Workload::Skewed => Box::new(kv::KvStack::new(scenario)),
         Workload::Sql | Workload::Garbled | Workload::Cells | Workload::Churn => {
             let stack = sql::SqlStack::new(scenario.tenants, scenario.cell_nodes);
             Box::new(stack.in_zones(scenario.zones).moving_in_small_batches())

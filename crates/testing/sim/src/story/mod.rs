@@ -21,6 +21,7 @@ mod moves;
 mod packets;
 mod readers;
 mod snapshots;
+mod timestamps;
 mod undoing;
 mod unlocked;
 

@@ -291,6 +291,7 @@ impl Op {
         }
     }
 
+    #[allow(clippy::too_many_lines, reason = "one arm for each op")]
     async fn apply(
         mut self,
         at: &mut LocalTransaction,

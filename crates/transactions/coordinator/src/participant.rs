@@ -189,6 +189,7 @@ impl LeaderService for Services {
 }
 
 impl Services {
+    #[allow(clippy::too_many_lines, reason = "one arm for each request")]
     async fn serve(&self, site: &Arc<CoordinatorState>, caller: Caller, request: Request) -> Bytes {
         let (coordinator, site, leader) = (&self.0, site.clone(), site.leader.clone());
         match request {

@@ -158,7 +158,6 @@ impl Wires {
         self.state.lock().round_trip = round_trip;
     }
 
-    #[cfg(test)]
     pub fn set_lag(&self, machine: usize, lag: Duration) {
         self.state.lock().lags.insert(machine, lag);
     }

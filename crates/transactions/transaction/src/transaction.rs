@@ -247,6 +247,8 @@ impl LocalTransaction {
         assert!(self.enlisted && matches!(self.mode, Mode::Reading), "GIVE-WAY-2, GIVE-WAY-4");
         let other_statement = shared.locks.opposing_statement(self.owner).or(self.held_up_by);
         let reads = shared.locks.surrender(self.owner);
+        // The view has more than its place in the log says.
+        self.unlocked_read = None;
         self.mode = Mode::GaveWay(RetainedSnapshot { view, reads, other_statement });
         shared.viewers.insert(self.owner);
         self.leader.announce(&mut shared);

@@ -54,6 +54,18 @@ impl Graph {
         self.successors[from].insert(to, why).is_none()
     }
 
+    pub fn check_timestamps(&self, timestamps: &BTreeMap<AttemptId, u64>) -> Result<(), Anomaly> {
+        for (&from, earlier) in timestamps {
+            for (&to, why) in &self.successors[from] {
+                if let Some(later) = timestamps.get(&to).filter(|later| *later <= earlier) {
+                    let told = format!("#{from} at {earlier} {} #{to} at {later}", why.phrase());
+                    return AnomalyKind::Timestamps.among(&[from, to], told);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Adds only the edges that do not follow from others, which is a few for each transaction.
     pub fn with_real_time(mut self, history: &History, fates: &[Fate]) -> Graph {
         let starts = history.attempts.iter().enumerate().map(|(id, it)| (it.started, false, id));

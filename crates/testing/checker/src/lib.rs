@@ -26,6 +26,8 @@ mod versions;
 
 use std::fmt;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 /// The lists in a row.
@@ -168,6 +170,8 @@ pub struct History {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AnomalyKind {
+    /// A commit's timestamp does not exceed that of one which must come before it.
+    Timestamps,
     /// A transaction did not see its own writes, or saw those that it had rolled back.
     OwnWrites,
     /// A scan gave rows that were out of order, out of range, or too many.
@@ -253,11 +257,17 @@ impl History {
     }
 
     pub fn check(&self) -> Result<(), Anomaly> {
+        self.check_with(&BTreeMap::new())
+    }
+
+    /// Also checks that commits which have `timestamps` conflict only in the order of those.
+    pub fn check_with(&self, timestamps: &BTreeMap<AttemptId, u64>) -> Result<(), Anomaly> {
         let replays =
             self.attempts.iter().enumerate().map(|(id, attempt)| replay::replay(id, attempt));
         let effects = replays.collect::<Result<Vec<_>, _>>()?;
         let fates = outcomes::check(self, &effects)?;
         let (graph, misses) = versions::order(self, &effects, &fates)?;
+        graph.check_timestamps(timestamps)?;
         graph.with_real_time(self, &fates).check(&misses)
     }
 

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{OptionFuture, join, join_all};
+use futures::future::{OptionFuture, join, join_all, join3};
 use parking_lot::{Mutex, MutexGuard};
 use rookery_checker::{Answer, AttemptId, Counter, Failure, History, Key, LISTS, Mark, Step};
+use rookery_runtime::format::Format;
+use rookery_transaction::CommitToken;
 use tracing::debug;
 
 use crate::fleet::Fleet;
@@ -48,6 +50,8 @@ pub struct Ledger {
     pub mood: Mood,
     /// For each tenant, who drew which transaction id.
     pub ids: Vec<Vec<(AttemptId, u64)>>,
+    /// Of those that committed.
+    pub tokens: Vec<(AttemptId, CommitToken)>,
     last_mark: Mark,
     last_idempotency_key: u32,
     bulk_loads: usize,
@@ -155,7 +159,7 @@ impl Crowd {
         let error_max = dice.pick(&[1, 20_000, 1_000_000]);
         for machine in fleet.machines() {
             fleet.set_clock_error(machine, dice.below(error_max) as i64);
-            fleet.wires.set_lag(machine, Duration::from_millis(dice.pick(&[0, 0, 0, 2, 8])));
+            fleet.wires.set_lag(machine, Duration::from_millis(dice.pick(&[0, 0, 0, 2, 15])));
         }
         let readers = (0..RACERS.0).map(async |_| {
             let mut client = Client::new(self, 0);
@@ -170,7 +174,13 @@ impl Crowd {
                 drop(client.write_briefly().await);
             }
         });
-        join(join_all(Vec::from_iter(readers)), join_all(Vec::from_iter(writers))).await;
+        let upgrade = async {
+            for machine in fleet.machines() {
+                fleet.outside.sleep(dice.spread(GLANCING) * 20).await;
+                fleet.node(machine).inspect(|it| it.cluster.take_up_format(Format::NEWEST));
+            }
+        };
+        join3(join_all(Vec::from_iter(readers)), join_all(Vec::from_iter(writers)), upgrade).await;
         fleet.machines().for_each(|machine| fleet.wires.set_lag(machine, Duration::ZERO));
     }
 
@@ -520,7 +530,10 @@ impl Client {
             .history
             .end(attempt, outcome.as_ref().map(drop).map_err(Failure::clone));
         match &outcome {
-            Ok(_) => debug!(attempt, tenant, "a transaction commits"),
+            Ok(_) => {
+                self.crowd.ledger().tokens.extend(self.session.token().map(|it| (attempt, it)));
+                debug!(attempt, tenant, "a transaction commits")
+            }
             Err(Failure::Unknown) => debug!(attempt, tenant, "an outcome stays unknown"),
             Err(Failure::AlreadyCommitted) => {
                 debug!(attempt, tenant, "an idempotency key is taken")

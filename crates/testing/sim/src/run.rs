@@ -11,7 +11,7 @@ use rookery_control::directory_of;
 use rookery_layout::PartitionId;
 use tracing::info;
 
-use crate::client::{Client, Crowd, Mood};
+use crate::client::{Client, Crowd, Ledger, Mood};
 use crate::fleet::{Fleet, PROGRESS_MAX};
 use crate::nemesis::Nemesis;
 use crate::scenario::{Scenario, Workload};
@@ -51,8 +51,13 @@ pub fn run(workload: Workload, seed: u64, traced: bool) -> Report {
         let (timer, life) = (crowd.fleet.outside.clone(), live(crowd.clone()));
         let lived = world.block_on(&outside, async move { timer.timeout(LIFE_MAX, life).await });
         lived.expect("no progress: the run did not end");
-        let history = &crowd.ledger().history;
-        history.check().map_err(|anomaly| history.explain(&anomaly))
+        let Ledger { history, tokens, .. } = &*crowd.ledger();
+        let logged = std::mem::take(&mut trace.lock().timestamps);
+        let of = |&(attempt, token)| Some((attempt, *logged.get(&format!("{:?}", Some(token)))?));
+        // Rows that move in a commit without a timestamp do not take theirs along.
+        let timestamps =
+            tokens.iter().filter(|_| !crowd.scenario.upgrades).filter_map(of).collect();
+        history.check_with(&timestamps).map_err(|anomaly| history.explain(&anomaly))
     }));
     let failure = match verdict {
         Ok(verdict) => verdict.err(),

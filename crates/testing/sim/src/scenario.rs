@@ -62,6 +62,8 @@ pub struct Scenario {
     /// Whether each recovery must end with every node `up` in `fleet status`.
     pub awaits_up: bool,
     pub is_skewed: bool,
+    /// Its nodes start in the last format without timestamps, and take up the next one by one.
+    pub upgrades: bool,
 }
 
 impl Scenario {
@@ -74,6 +76,7 @@ impl Scenario {
             let (keys, faults_per_round) = (dice.pick(&[8, 16]), dice.below(4));
             return Scenario {
                 is_skewed: true,
+                upgrades: dice.one_in(4),
                 tenants: 1,
                 clients: 1,
                 keys,
@@ -128,6 +131,7 @@ impl Scenario {
             clock_error_max: Duration::from_secs(dice.pick(&[1, 600, 36_000])),
             awaits_up: false,
             is_skewed: false,
+            upgrades: false,
         }
     }
 

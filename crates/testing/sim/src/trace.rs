@@ -9,9 +9,12 @@ use tracing::field::Field;
 use tracing::level_filters::LevelFilter;
 use tracing::subscriber::DefaultGuard;
 use tracing_subscriber::Layer;
+use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::{Context, SubscriberExt};
 
 use crate::world::World;
+
+const TIMESTAMPS: &str = "timestamps";
 
 #[derive(Default)]
 pub struct Trace {
@@ -19,6 +22,8 @@ pub struct Trace {
     pub lines: Option<String>,
     /// How often each place in the code logged, by its first message. It shows what a run reached.
     pub counts: BTreeMap<&'static str, (String, u64)>,
+    /// Of commits, by their tokens as those are logged.
+    pub timestamps: BTreeMap<String, u64>,
 }
 
 struct Recorder {
@@ -31,7 +36,8 @@ pub fn record(world: &Arc<World>, lines: bool) -> (Arc<Mutex<Trace>>, DefaultGua
     let trace = Arc::new(Mutex::new(Trace { lines: lines.then(String::new), ..Trace::default() }));
     let recorder = Recorder { world: world.clone(), trace: trace.clone() };
     let level = if lines { LevelFilter::TRACE } else { LevelFilter::DEBUG };
-    let subscriber = tracing_subscriber::registry().with(level).with(recorder);
+    let filter = Targets::new().with_default(level).with_target(TIMESTAMPS, LevelFilter::TRACE);
+    let subscriber = tracing_subscriber::registry().with(filter).with(recorder);
     (trace, tracing::subscriber::set_default(subscriber))
 }
 
@@ -40,6 +46,15 @@ impl<S: tracing::Subscriber> Layer<S> for Recorder {
         let trace = &mut *self.trace.lock();
         let counted = trace.counts.entry(event.metadata().name());
         counted.or_insert_with(|| (describe(event, false), 0)).1 += 1;
+        if event.metadata().target() == TIMESTAMPS {
+            let (mut token, mut timestamp) = (String::new(), None);
+            event.record(&mut |field: &Field, value: &dyn Debug| match field.name() {
+                "token" => token = format!("{value:?}"),
+                "timestamp" => timestamp = format!("{value:?}").parse::<u64>().ok(),
+                _ => {}
+            });
+            trace.timestamps.extend(timestamp.map(|it| (token, it)));
+        }
         if let Some(lines) = &mut trace.lines {
             let process = self.world.running().map(|it| it.name.clone()).unwrap_or_default();
             let (seconds, event) = (self.world.now().as_secs_f64(), describe(event, true));

@@ -24,7 +24,7 @@ use rookery_multiraft::{Command, Commit, Timestamp};
 use rookery_runtime::format::Format;
 
 use crate::leader::{OnApply, Shared};
-use crate::{Leader, LocalTransaction};
+use crate::{CommitToken, Leader, LocalTransaction};
 
 /// TIME-3. It is also how far ahead of the time of day a new leader's timestamps may be.
 const UNLOGGED_MAX: Duration = Duration::from_millis(100);
@@ -80,6 +80,12 @@ impl Leader {
             None => shared.captures.note_untimed(self.clock()),
         }
     }
+}
+
+/// Call it after proposing a commit or a prepare. The simulator checks these against what clients saw.
+pub(crate) fn trace_timestamp(shared: &Shared, token: Option<CommitToken>) {
+    let timestamp = || Command::timestamp(&shared.last_proposed()).map(|it| it.0);
+    tracing::trace!(target: "timestamps", ?token, timestamp = timestamp(), "a commit is proposed");
 }
 
 impl LocalTransaction {

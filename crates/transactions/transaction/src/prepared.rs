@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::anchor_guard::LAYOUT;
+use crate::clock::trace_timestamp;
 use crate::leader::{Hold, OnApply, Shared, uphold};
 use crate::locks::LockRequest;
 use crate::outcome::decode;
@@ -135,6 +136,7 @@ impl LocalTransaction {
         let (leader, owner, id) =
             (self.leader.clone(), self.owner(), kv::Transaction::id_if_assigned(&self));
         assert!(writers.contains(&leader.partition()), "COMMIT-3: a writer is not listed");
+        let token = receipt.as_ref().map(|it| it.ticket);
         let mut lane = self.record_outcome(receipt).await?;
         self.check_disks()?;
         let all = self.buffer.flatten();
@@ -186,7 +188,9 @@ impl LocalTransaction {
                 Prepared { record, timestamp, holds, changes_schema, busy: true, since },
             );
             leader.atomics.post(&shared);
-            leader.propose_locked(&mut shared, command, OnApply::Prepared(owner))
+            let applied = leader.propose_locked(&mut shared, command, OnApply::Prepared(owner));
+            trace_timestamp(&shared, token);
+            applied
         };
         applied.await.map_err(|_| kv::Error::OutcomeUnknown)
     }

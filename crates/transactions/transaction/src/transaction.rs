@@ -28,6 +28,7 @@ use tokio::sync::oneshot;
 
 use crate::ahead::ReadAhead;
 use crate::buffer::{Buffer, Pending};
+use crate::clock::trace_timestamp;
 use crate::conditional::Conditional;
 use crate::early_release::{CommitDependencies, LENDER_BYTES_MAX};
 use crate::handover::PresentLeaders;
@@ -410,6 +411,7 @@ impl LocalTransaction {
             self.end(tally);
             return Ok(());
         }
+        let token = receipt.as_ref().map(|it| it.ticket);
         let mut lane = self.record_outcome(receipt).await?;
         self.check_disks()?;
         self.pass_gate().await?;
@@ -446,6 +448,7 @@ impl LocalTransaction {
             let holds = [self.hold.take(), lane.as_mut().and_then(|lane| lane.hold.take())];
             let sequel = OnApply::Committed(holds, anchor_guard);
             let applied = self.leader.propose_locked(&mut shared, entry, sequel);
+            trace_timestamp(&shared, token);
             if lends {
                 let entry = shared.last_proposed();
                 shared.lenders.push_back((self.owner, entry));

@@ -163,6 +163,11 @@ pub trait Session: Send + Sync {
 
     fn begin(&mut self, read_only: bool);
 
+    /// That of its last commit, unless a gateway issues them.
+    fn token(&self) -> Option<rookery_transaction::CommitToken> {
+        None
+    }
+
     async fn step(&mut self, step: &Step, manner: Manner) -> Result<Answer, Failure>;
 
     /// Sends all before it waits, if it can. Adds to `answers` those that come before any failure.

@@ -111,7 +111,10 @@ impl Stack for KvStack {
     fn assemble(&self, machine: usize, hardware: Hardware) -> Arc<Cluster> {
         let Hardware { env, network, log, store, origin } = hardware;
         let cluster = Cluster::start(env.clone(), network, log, store, origin);
-        cluster.take_up_format(format::Format::NEWEST);
+        cluster.take_up_format(match self.scenario.upgrades {
+            true => format::Format::FIVE,
+            false => format::Format::NEWEST,
+        });
         let coordinator = Coordinator::start(&cluster);
         coordinator.limit_move_batches(super::move_batch_rows(machine));
         cluster.serve(ServiceId::Backend, Arc::new(KvService::new(env, coordinator.clone())));

@@ -140,6 +140,10 @@ impl Session for KvSession {
         self.machine = machine;
     }
 
+    fn token(&self) -> Option<CommitToken> {
+        Some(self.ticket)
+    }
+
     fn begin(&mut self, read_only: bool) {
         self.open(Opening { read_only, loose: self.fleet.dice().one_in(2) });
     }

@@ -33,6 +33,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What a leader answers from memory](what-a-leader-answers-from-memory.md)
 - [One round to commit at several partitions](one-round-commit.md)
 - [A snapshot across partitions, with no clock](snapshots-across-partitions.md)
+- [Commit timestamps, and a snapshot that pauses no writer](commit-timestamps.md)
 - [What an old snapshot may cost](old-snapshots.md)
 - [A gateway as its leader's witness](witnesses.md)
 

@@ -80,6 +80,8 @@ fn a_snapshot_waits_for_an_earlier_commit_while_later_ones_go_on() {
         reader.keep_view().unwrap();
         assert!(has(&mut reader, "earlier").await && !has(&mut reader, "later").await);
         clear(&leader).await;
+        // Until the commit's record is deleted, a new leader would ask its other writer.
+        fleet.outside.sleep(2 * SECOND).await;
     });
 }
 

@@ -23,6 +23,7 @@
 mod apply;
 mod checkpoint;
 mod command;
+mod fold;
 mod goal;
 mod group_commit;
 mod host;
@@ -44,6 +45,7 @@ mod shadow;
 mod state;
 mod survey;
 mod tail;
+mod timestamp;
 mod view;
 mod zones;
 
@@ -61,5 +63,6 @@ pub use set_aside::{SetAsideSurvey, SetAsideView};
 pub use shadow::{ShadowStep, Shadowing};
 pub use state::State;
 pub use survey::{StartupScan, index_at_rest, is_partition, state_at_rest};
+pub use timestamp::Timestamp;
 pub use view::{Space, View};
 pub use zones::{Refusal, Zones};

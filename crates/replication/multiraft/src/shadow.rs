@@ -2,7 +2,7 @@
 //!
 //! A *shadow* says how an index here differs under the next layout: it has the rows that arrive, and a
 //! *mark* for each that leaves. Only the move reads and writes it. All of a move's shadows lie in one run,
-//! so that one tombstone erases them, and they take effect where they lie (`overlay`).
+//! so that one tombstone erases them, and they take effect where they lie (`fold`).
 //!
 //! SHADOW-1. From [`ShadowStep::Begin`] on, whatever changes a row of the tenant notes its key in the
 //!           *open* round, in the same write to the store. Where an index changes wholesale, the

@@ -8,7 +8,7 @@ use rookery_kv::{Direction, IndexId, KeyRange, Pair};
 use rookery_layout::PartitionId;
 use rookery_storage::{self as storage, Order, Reach, Snapshot, Store};
 
-use crate::overlay::lay_over;
+use crate::fold::lay_over;
 use crate::state::Prefix;
 use crate::{Change, RunId, Shadowing, State};
 

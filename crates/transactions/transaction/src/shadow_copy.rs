@@ -18,7 +18,7 @@ use rookery_kv::{
     Transaction, cells,
 };
 use rookery_layout::{Destination, PartitionId, Placement, Transition};
-use rookery_multiraft::{Change, Command, Commit, Shadowing, Space, View, Write};
+use rookery_multiraft::{Change, Commit, Shadowing, Space, View, Write};
 use rookery_runtime::format;
 use rookery_storage::{self as storage, Reach};
 use serde::{Deserialize, Serialize};
@@ -343,8 +343,10 @@ impl LocalTransaction {
             let rows;
             (rows, rest) = rest.split_at(fitting.count());
             match rest.first() {
-                Some((next, _)) => entries.push(encode_entry(stream, rows, Some(next.to_vec()))),
-                None => break encode_entry(stream, rows, end),
+                Some((next, _)) => {
+                    entries.push(encode_entry(&leader, stream, rows, Some(next.to_vec())))
+                }
+                None => break encode_entry(&leader, stream, rows, end),
             }
         };
         let applied = {
@@ -414,7 +416,12 @@ fn repeated(view: &View, stream: CopyStream, keys: Vec<Key>) -> storage::Result<
     Ok(found)
 }
 
-fn encode_entry(stream: CopyStream, rows: &[(&[u8], &[u8])], cursor: Cursor) -> Vec<u8> {
+fn encode_entry(
+    leader: &Leader,
+    stream: CopyStream,
+    rows: &[(&[u8], &[u8])],
+    cursor: Cursor,
+) -> Vec<u8> {
     let (index, key) = (stream.index.shadow(), stream.cursor_key());
     let cursor = cells::single(&format::encode(&cursor));
     let put = |index, (key, row)| Write { index, key, change: Change::Put(row) };
@@ -426,5 +433,5 @@ fn encode_entry(stream: CopyStream, rows: &[(&[u8], &[u8])], cursor: Cursor) -> 
         bytes: sum.bytes + it.bytes,
     };
     let growth = Vec::from_iter(sizes.reduce(add).map(|size| (index, size)));
-    format::encode(&Command::Commit(Commit { writes, growth, ..Commit::default() }))
+    format::encode(&leader.local_commit(Commit { writes, growth, ..Commit::default() }))
 }

@@ -22,6 +22,7 @@ mod moves;
 mod packets;
 mod readers;
 mod snapshots;
+mod timestamps;
 mod undoing;
 mod unlocked;
 

@@ -631,10 +631,7 @@ impl Mover {
         if backlog.has_keys() {
             let batch =
                 branches.catch_up(&transition, round, backlog, self.keys_max(), Effort::Any);
-            let Batch { keys, bytes, done } = batch.await?.expect("only a brief effort gives up");
-            (self.batches, self.bytes) = (self.batches + 1, self.bytes + bytes);
-            self.keys += keys;
-            self.to_compare = (!done.is_empty()).then(|| (round, Vec::from_iter(done)));
+            let bytes = self.count_batch(round, batch.await?.expect("only a brief one gives up"));
             if backlog.has_keys() {
                 self.sample_round(branches, &transition, shadowing).await?;
                 return Ok(if self.has_stalled { Then::GoOn } else { Then::KeepPace(bytes) });
@@ -683,6 +680,14 @@ impl Mover {
         branches.take_step(&all, ShadowStep::NextRound).await?;
         (record.shadowing, record.backlog) = (Some(shadowing.next()), None);
         Ok(then)
+    }
+
+    /// Returns its bytes.
+    fn count_batch(&mut self, round: u32, Batch { keys, bytes, done }: Batch) -> usize {
+        (self.batches, self.bytes) = (self.batches + 1, self.bytes + bytes);
+        self.keys += keys;
+        self.to_compare = (!done.is_empty()).then(|| (round, Vec::from_iter(done)));
+        bytes
     }
 
     /// MOVE-10. Says what to do instead of handing over, unless all shadows have been found alike.

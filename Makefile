@@ -139,6 +139,10 @@ larkspur: build
 bench-load: build
 	target/release/rookery-bench load --dir /tmp/rookery-bench $(BENCH)
 
+# Everyday operations on grown tables, beside PostgreSQL, whole and split. Shorter: BENCH="--rows 200000"
+bench-queries: build
+	@scripts/bench-queries $(BENCH)
+
 # Data eight times the nodes' memory, under a skewed load for 20 minutes. It needs 20 GB of real disk.
 bench-overflow: build
 	target/release/rookery-bench overflow --dir /var/tmp/rookery-bench --seconds 1200 $(BENCH)

@@ -28,8 +28,8 @@ pub use range::{Direction, KeyRange};
 pub use spill::Spilled;
 pub use spread::{Evaluator, Read, Spread, Stretch};
 pub use transaction::{
-    IndexSize, Pair, Savepoint, Scan, Sees, SequenceId, SequenceRule, SequenceState, Transaction,
-    TransactionId, TransactionStatus, Wait,
+    GOT_BYTES_MAX, IndexSize, Pair, Savepoint, Scan, Sees, SequenceId, SequenceRule, SequenceState,
+    Transaction, TransactionId, TransactionStatus, Wait, get_each,
 };
 
 /// The longest key, and the largest row, that an index takes.

@@ -64,6 +64,14 @@ pub trait Spread: Send {
     /// It may take their locks, but waits for none, and changes no answer.
     async fn prefetch_reads(&mut self, reads: Vec<Read>) -> Result<()>;
 
+    /// The same for the start of scans of one index, which only read. It may wait for their locks. If they are of
+    /// entries, their `rows` are read too where those lie beside them, and the other entries are returned. It needs format 6.
+    async fn prefetch_scans(
+        &mut self,
+        scans: Vec<Scan>,
+        rows: Option<(IndexId, Access)>,
+    ) -> Result<Vec<Vec<u8>>>;
+
     /// Like [`Transaction::scan`], for a fragment that answers with some of the rows, in order.
     async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>>;
 

@@ -34,6 +34,16 @@ pub trait Transaction: Send {
         sees: Sees,
     ) -> Result<Option<Vec<u8>>>;
 
+    /// [`Transaction::get`] of the first of `keys`, for a query that only reads. It gives at least one, and stops short if they are large.
+    async fn get_many(
+        &mut self,
+        index: IndexId,
+        keys: &[&[u8]],
+        access: Access,
+    ) -> Result<Vec<Option<Vec<u8>>>> {
+        get_each(self, index, keys, access).await
+    }
+
     /// A row that was read in order to update it may hold changes that are not yet durable. These
     /// are then the versions that could come to stand instead, and the client's answer will wait.
     fn rivals(&self, _index: IndexId, _key: &[u8]) -> &[Vec<u8>] {
@@ -253,4 +263,23 @@ pub enum TransactionStatus {
     Expired,
     /// The id has not been given out.
     InTheFuture,
+}
+
+/// [`Transaction::get_many`] stops after the row that takes it past this.
+pub const GOT_BYTES_MAX: usize = 1 << 20;
+
+/// [`Transaction::get_many`], one key at a time.
+pub async fn get_each(
+    transaction: &mut (impl Transaction + ?Sized),
+    index: IndexId,
+    keys: &[&[u8]],
+    access: Access,
+) -> Result<Vec<Option<Vec<u8>>>> {
+    let (mut rows, mut bytes) = (Vec::with_capacity(keys.len()), 0);
+    while let Some(key) = keys.get(rows.len()).filter(|_| bytes < GOT_BYTES_MAX) {
+        let row = transaction.get(index, key, access, Sees::EarlierStatements).await?;
+        bytes += row.as_ref().map_or(0, Vec::len);
+        rows.push(row);
+    }
+    Ok(rows)
 }

@@ -334,11 +334,17 @@ impl Context<'_> {
     /// where it can be cancelled, so every loop that a client can make long must come by here.
     #[inline]
     pub(crate) async fn take_turns(&mut self, steps: usize) {
-        let effort = self.session.effort();
-        if effort.spend(steps).is_err() || effort.is_turn_over() {
-            *effort = Effort::default();
+        if self.is_turn_over(steps) {
+            *self.session.effort() = Effort::default();
             self.kv.yield_now().await;
         }
+    }
+
+    /// Counts work, and says whether [`Context::take_turns`] is due.
+    #[inline]
+    pub(crate) fn is_turn_over(&mut self, steps: usize) -> bool {
+        let effort = self.session.effort();
+        effort.spend(steps).is_err() || effort.is_turn_over()
     }
 
     /// Announces reads, which matters only where they may be at other partitions.

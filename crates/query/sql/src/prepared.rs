@@ -431,8 +431,8 @@ impl Context<'_> {
     ) -> Result<Prepared> {
         let (catalog, search_path) = (self.catalog(), self.session.search_path());
         let parameter_count = declared.len().max(statement.parameter_count);
-        let binder = Binder::new(names, declared).knowing(&*self.kv, self.cache).given(evidence);
-        let mut binder = binder.with_literals_after(parameter_count);
+        let binder = Binder::new(names, declared).knowing(&*self.kv, self.cache);
+        let mut binder = binder.given(evidence, statement).with_literals_after(parameter_count);
         let action = match tree::given(statement.tree.as_ref())? {
             NodeEnum::SelectStmt(select) if ddl::destination(select).is_none() => {
                 Action::Query(Arc::new(binder.query(select, &[])?))

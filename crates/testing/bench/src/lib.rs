@@ -26,6 +26,7 @@ pub mod moves;
 pub mod pgbench;
 pub mod postgres;
 pub mod process;
+pub mod queries;
 pub mod race;
 pub mod regress;
 pub mod repetition;

@@ -7,8 +7,8 @@ use clap::{Parser, Subcommand};
 use rookery_bench::failover::outage;
 use rookery_bench::report::Format;
 use rookery_bench::{
-    cells, chaos, commits, compare, cuts, failover, fleet, fuzz, handovers, moves, pgbench, race,
-    regress, scatter, shops, siege, split, tenants, tpcc, trips,
+    cells, chaos, commits, compare, cuts, failover, fleet, fuzz, handovers, moves, pgbench,
+    queries, race, regress, scatter, shops, siege, split, tenants, tpcc, trips,
 };
 
 /// Measures a database from outside, checks every answer, and fails on a wrong one.
@@ -30,6 +30,8 @@ enum Command {
     Race(race::Options),
     /// Bulk loads of several shapes, on Rookery and on PostgreSQL in turn.
     Load(race::load::Options),
+    /// Everyday operations on grown tables, beside PostgreSQL. See `make bench-queries`.
+    Queries(queries::Options),
     /// A tenant with many times its nodes' memory: stalls, memory and disk under a skewed load.
     Overflow(race::overflow::Options),
     /// Checkouts in real shops, on whole and split tenants and on PostgreSQL. See `make shops`.
@@ -91,6 +93,7 @@ async fn run(command: Command, format: Format) -> Result<()> {
     match command {
         Command::Race(options) => format.publish(&race::run(options).await?),
         Command::Load(options) => format.publish(&race::load::run(options).await?),
+        Command::Queries(options) => format.publish(&queries::run(options).await?),
         Command::Overflow(options) => format.publish(&race::overflow::run(options).await?),
         Command::Shops(options) => format.publish(&shops::run(options).await?),
         Command::Scatter(options) => format.publish(&scatter::run(options).await?),

@@ -106,6 +106,11 @@ impl Wire {
         }
     }
 
+    /// For statements that may take minutes.
+    pub fn wait_for_ever(&self) -> io::Result<()> {
+        self.stream.set_read_timeout(None)
+    }
+
     pub fn into_stream(self) -> TcpStream {
         self.stream
     }

@@ -34,6 +34,7 @@ mod op;
 mod parents;
 mod participant;
 mod prefetch;
+mod prefetch_scans;
 mod relayout;
 mod report;
 mod router;

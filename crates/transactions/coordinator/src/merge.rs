@@ -11,8 +11,15 @@ use rookery_layout::PartitionId;
 
 use crate::branches::Branches;
 use crate::op::Op;
+use crate::router::{Router, WHEREABOUTS_MAX};
+
+const MERGES_MAX: usize = 4;
+/// When one partition of a scan without a limit runs dry, so are those asked that have fewer rows left than this.
+const LOW_ROWS: usize = 2048;
+const LOW_BYTES: usize = 512 << 10;
 
 /// Rows that were read ahead of a scan. It is only a cache: the scan itself says where it is.
+#[derive(Clone)]
 pub(crate) struct Merge {
     /// The scan as it was last handed back.
     expected: Scan,
@@ -23,6 +30,7 @@ pub(crate) struct Merge {
     rounds: usize,
 }
 
+#[derive(Clone)]
 struct Source {
     partition: PartitionId,
     rows: VecDeque<Pair>,
@@ -57,6 +65,16 @@ impl Merge {
 
     pub fn scan(&self) -> &Scan {
         &self.expected
+    }
+
+    /// Takes what a partition has answered to the scan's first step.
+    pub fn supply(&mut self, partition: PartitionId, rows: Vec<Pair>, rest: KeyRange) {
+        let source = self.sources.iter_mut().find(|source| source.partition == partition);
+        *source.expect("it was asked") = Source { partition, rows: rows.into(), rest };
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.sources.iter().map(Source::bytes).sum()
     }
 
     /// The next rows, each with the partition that has it.
@@ -101,7 +119,12 @@ impl Merge {
 
     async fn refill(&mut self, branches: &mut Branches, scan: &Scan) -> kv::Result<()> {
         let owners = self.sources.len() / self.rounds;
-        let dry = self.sources.iter_mut().filter(|it| it.rows.is_empty() && !it.rest.is_empty());
+        let is_dry = |it: &Source| it.rows.is_empty() && !it.rest.is_empty();
+        let is_long = scan.limit.is_none() && self.rounds == 1 && self.sources.iter().any(is_dry);
+        let is_low = |it: &Source| {
+            is_long && !it.rest.is_empty() && it.rows.len() < LOW_ROWS && it.bytes() < LOW_BYTES
+        };
+        let dry = self.sources.iter_mut().filter(|it| is_dry(it) || is_low(it));
         let mut dry: Vec<&mut Source> = dry.collect();
         // Write locks are taken in one order everywhere, or two such scans would deadlock.
         let at_once = if scan.access.writes().is_empty() { owners } else { 1 };
@@ -116,9 +139,40 @@ impl Merge {
             let answers = branches.call_each(sources.iter().map(op).collect()).await?;
             for (source, answer) in sources.iter_mut().zip(answers) {
                 let (rows, rest) = answer.into_rows();
-                (source.rows, source.rest) = (rows.into(), rest);
+                source.rows.extend(rows);
+                source.rest = rest;
             }
         }
         Ok(())
+    }
+}
+
+impl Source {
+    fn bytes(&self) -> usize {
+        self.rows.iter().map(|(key, row)| size_of::<Pair>() + key.len() + row.len()).sum()
+    }
+}
+
+impl Router {
+    /// The next rows of a scan. It keeps the merge for the step after.
+    pub async fn go_on(
+        &mut self,
+        branches: &mut Branches,
+        mut merge: Merge,
+        scan: &mut Scan,
+    ) -> kv::Result<Vec<Pair>> {
+        let Scan { index, access, sees, .. } = *scan;
+        let rows = merge.next(branches, scan).await?;
+        if !scan.range.is_empty() {
+            self.merges.truncate(MERGES_MAX - 1);
+            self.merges.insert(0, merge);
+        }
+        if self.may_remember(index, access, sees)
+            && rows.len() <= WHEREABOUTS_MAX
+            && rows.first().is_some_and(|it| self.layout.owners_of_key(index, &it.1.0).len() > 1)
+        {
+            rows.iter().for_each(|(partition, (key, _))| self.remember(index, key, *partition));
+        }
+        Ok(rows.into_iter().map(|(_, row)| row).collect())
     }
 }

@@ -15,6 +15,7 @@ use crate::export::{Ask, Inventory};
 use crate::fresh::{self, Ceilings};
 use crate::participant::Request;
 use crate::prefetch::{self, Sighting};
+use crate::prefetch_scans::{self, Follow, ScanStart};
 use crate::{Coordinator, catch_up};
 
 /// Goes to every part of a transaction, in order, and cannot fail.
@@ -92,6 +93,8 @@ pub(crate) enum Op {
     Claims(IndexId, KeyRange, Duration),
     TryLockRange(IndexId, KeyRange, Access),
     Unclaim(IndexId, ByteBuf),
+    /// Since format 6.
+    StartScans(Vec<Scan>, Follow),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,10 +122,11 @@ pub(crate) enum Answer {
     Ranges(Vec<(KeyRange, Access)>),
     /// In bytes.
     Growth(i64),
+    ScanStarts(Vec<ScanStart>),
 }
 
 /// Left to itself, serde would copy rows one byte at a time.
-mod pairs {
+pub(crate) mod pairs {
     use rookery_kv::Pair;
     use serde::{Deserialize, Deserializer, Serializer};
     use serde_bytes::{ByteBuf, Bytes};
@@ -184,6 +188,7 @@ impl Op {
             | Op::Scan(Scan { access, .. })
             | Op::Evaluate(Scan { access, .. }, _) => *access != Access::UNLOCKED,
             Op::GetFresh(_) | Op::Lock(..) | Op::LockRange(..) | Op::TryLockRange(..) => true,
+            Op::StartScans(..) => true,
             _ => self.writes(),
         }
     }
@@ -197,12 +202,15 @@ impl Op {
 
     /// Whether `advice` has it take an update lock at each partition that it is sent to.
     pub fn takes_update_lock(&self, advice: &Advice) -> bool {
-        let (Op::Get(Lookup { index, access, .. })
-        | Op::Scan(Scan { index, access, .. })
-        | Op::Evaluate(Scan { index, access, .. }, _)
-        | Op::LockRange(index, _, access)) = self
-        else {
-            return false;
+        let (index, access) = match self {
+            Op::Get(Lookup { index, access, .. })
+            | Op::Scan(Scan { index, access, .. })
+            | Op::Evaluate(Scan { index, access, .. }, _)
+            | Op::LockRange(index, _, access) => (index, access),
+            Op::StartScans(scans, _) if let Some(scan) = scans.first() => {
+                (&scan.index, &scan.access)
+            }
+            _ => return false,
         };
         *access != Access::UNLOCKED
             && access.writes().is_empty()
@@ -313,6 +321,7 @@ impl Op {
                 prefetch::look(at, lookups, finding, ceilings).await.map(Answer::Sightings)
             }
             Op::Scan(mut scan) => Ok(Answer::Rows(at.scan(&mut scan).await?, scan.range)),
+            Op::StartScans(all, follow) => Box::pin(prefetch_scans::start(at, all, follow)).await,
             Op::Evaluate(mut scan, fragment) => {
                 // Without one, the node is still starting.
                 let evaluate = coordinator.evaluator.get().ok_or(kv::Error::LeaderLost)?;

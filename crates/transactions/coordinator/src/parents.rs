@@ -86,6 +86,10 @@ impl Router {
         parent.is_some_and(is_here)
     }
 
+    pub fn known_place(&self, parent: Parent<'_>) -> Option<PartitionId> {
+        self.parents.get(parent).or_else(|| self.whereabouts(parent.0, parent.1))
+    }
+
     /// PARENT-1.
     async fn find_parent(
         &mut self,
@@ -93,7 +97,7 @@ impl Router {
         parent: Option<Parent<'_>>,
     ) -> kv::Result<Option<PartitionId>> {
         let Some(parent @ (index, key)) = parent else { return Ok(None) };
-        if let Some(known) = self.parents.get(parent).or_else(|| self.whereabouts(index, key)) {
+        if let Some(known) = self.known_place(parent) {
             return Ok(Some(known));
         }
         let exists = lookup(index, key, Access::EXISTS, Sees::Everything);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use rookery_kv::{self as kv, Access, IndexId, Sees, Transaction};
+use rookery_kv::{self as kv, Access, IndexId, KeyRange, Scan, Sees, Transaction};
 use rookery_layout::{Owners, PartitionId};
 use rookery_transaction::LocalTransaction;
 use rustc_hash::FxHashMap;
@@ -14,13 +14,14 @@ use serde_bytes::ByteBuf;
 
 use crate::branches::Branches;
 use crate::fresh::Ceilings;
+use crate::merge::Merge;
 use crate::op::{Answer, Lookup, Op};
 
 /// Past this, all that was seen is forgotten before more is read.
 const SEEN_BYTES_MAX: usize = 8 << 20;
 const SEEN_OVERHEAD_BYTES: usize = 128;
 /// A partition stops looking once it has this much to send.
-const ANSWER_BYTES_MAX: usize = 1 << 20;
+pub(crate) const ANSWER_BYTES_MAX: usize = 1 << 20;
 
 /// A row and the partition that has it, or that there is none.
 pub(crate) type Found = Option<(PartitionId, Vec<u8>)>;
@@ -29,6 +30,8 @@ pub(crate) type Found = Option<(PartitionId, Vec<u8>)>;
 #[derive(Default)]
 pub(crate) struct Prefetch {
     seen: FxHashMap<IndexId, FxHashMap<Vec<u8>, Seen>>,
+    /// Scans that have been started, by the start of their range.
+    scans: FxHashMap<IndexId, FxHashMap<Vec<u8>, Merge>>,
     bytes: usize,
 }
 
@@ -64,6 +67,22 @@ impl Prefetch {
         let Lookup { index, key, access, sees } = lookup;
         self.bytes += SEEN_OVERHEAD_BYTES + key.len() + found.as_ref().map_or(0, |it| it.1.len());
         self.seen.entry(index).or_default().insert(key.into_vec(), Seen { access, sees, found });
+    }
+
+    pub fn scan_of(&self, index: IndexId, range: &KeyRange) -> Option<&Merge> {
+        self.scans.get(&index)?.get(&range.start).filter(|merge| merge.scan().range == *range)
+    }
+
+    pub fn scan(&self, scan: &Scan) -> Option<&Merge> {
+        self.scan_of(scan.index, &scan.range).filter(|merge| merge.continues(scan, None))
+    }
+
+    /// It must see only earlier statements, so that no write makes it stale.
+    pub fn note_scan(&mut self, merge: Merge) {
+        let Scan { index, range, sees, .. } = merge.scan();
+        assert!(*sees == Sees::EarlierStatements);
+        self.bytes += 2 * SEEN_OVERHEAD_BYTES + 4 * range.start.len() + merge.bytes();
+        self.scans.entry(*index).or_default().insert(range.start.clone(), merge);
     }
 
     pub fn forget(&mut self, index: IndexId, key: &[u8]) {

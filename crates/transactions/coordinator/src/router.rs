@@ -19,7 +19,7 @@ use crate::op::{Lookup, Op};
 use crate::parents::Parents;
 use crate::prefetch::{Found, Prefetch, Wanted};
 
-const WHEREABOUTS_MAX: usize = 4096;
+pub(crate) const WHEREABOUTS_MAX: usize = 4096;
 
 /// Nearly every key fits without an allocation.
 pub(crate) type Key = smallvec::SmallVec<[u8; 24]>;
@@ -271,7 +271,7 @@ impl Router {
     }
 
     /// Remembers where a lookup found its row, if that could have been elsewhere.
-    fn place(&mut self, lookup: &Lookup, holder: Option<PartitionId>) {
+    pub fn place(&mut self, lookup: &Lookup, holder: Option<PartitionId>) {
         let Lookup { index, ref key, access, sees } = *lookup;
         if let Some(holder) = holder
             && self.may_remember(index, access, sees)

@@ -29,7 +29,6 @@ use crate::size::Growth;
 use crate::snapshot::SharedBranches;
 use crate::{Coordinator, Redirect};
 
-const MERGES_MAX: usize = 4;
 /// A gateway would forget the keys of a larger index before it met them again.
 const SIGHTED_ROWS_MAX: i64 = 2 << 20;
 const LOCKED_SCAN_ROWS_MAX: i64 = 10_000;
@@ -288,6 +287,9 @@ impl SplitTransaction {
         if !access.writes().is_empty() {
             branches.intend_to_write().await?;
         }
+        if let Some(started) = router.prefetch.scan(scan).cloned() {
+            return router.go_on(&mut branches, started, scan).await;
+        }
         let owners =
             router.owners_of_range(&mut branches, index, &scan.range, (access, sees)).await?;
         if router.layout.is_copied(index) {
@@ -310,18 +312,8 @@ impl SplitTransaction {
         }
         let rounds = if access == Access::UNLOCKED && router.may_move(index) { 2 } else { 1 };
         let new = || Merge::new(scan, fragment, &owners, rounds);
-        let mut merge = known.map_or_else(new, |at| router.merges.remove(at));
-        let rows = merge.next(&mut branches, scan).await?;
-        if !scan.range.is_empty() {
-            router.merges.truncate(MERGES_MAX - 1);
-            router.merges.insert(0, merge);
-        }
-        if router.may_remember(index, access, sees)
-            && rows.first().is_some_and(|it| router.layout.owners_of_key(index, &it.1.0).len() > 1)
-        {
-            rows.iter().for_each(|(partition, (key, _))| router.remember(index, key, *partition));
-        }
-        Ok(rows.into_iter().map(|(_, row)| row).collect())
+        let merge = known.map_or_else(new, |at| router.merges.remove(at));
+        router.go_on(&mut branches, merge, scan).await
     }
 
     pub async fn call_home(&mut self, op: Op) -> kv::Result<Answer> {
@@ -768,6 +760,7 @@ impl Spread for SplitTransaction {
         !layout.is_copied(index)
             && layout.owners_of_range(index, range)[..] != [*anchor]
             && !self.router.is_likely_here(index, range)
+            && self.router.prefetch.scan_of(index, range).is_none()
     }
 
     fn expects_here(&self, index: IndexId) -> bool {
@@ -803,6 +796,15 @@ impl Spread for SplitTransaction {
     async fn prefetch_reads(&mut self, reads: Vec<Read>) -> kv::Result<()> {
         let (mut branches, router) = self.enter().await?;
         router.prefetch_reads(&mut branches, reads).await
+    }
+
+    async fn prefetch_scans(
+        &mut self,
+        scans: Vec<Scan>,
+        rows: Option<(IndexId, Access)>,
+    ) -> kv::Result<Vec<Vec<u8>>> {
+        let (mut branches, router) = self.enter().await?;
+        router.prefetch_scans(&mut branches, scans, rows).await
     }
 
     async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> kv::Result<Vec<Pair>> {

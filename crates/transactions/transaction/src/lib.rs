@@ -34,6 +34,7 @@ mod counters;
 mod disks;
 mod early_release;
 mod expiry;
+mod get_many;
 mod handover;
 mod idle;
 mod latency;

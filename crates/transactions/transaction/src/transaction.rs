@@ -980,6 +980,15 @@ impl Transaction for LocalTransaction {
         Ok(row)
     }
 
+    async fn get_many(
+        &mut self,
+        index: IndexId,
+        keys: &[&[u8]],
+        access: Access,
+    ) -> kv::Result<Vec<Option<Vec<u8>>>> {
+        self.read_many(index, keys, access).await
+    }
+
     fn rivals(&self, index: IndexId, key: &[u8]) -> &[Vec<u8>] {
         self.dependencies.rivals(index, key)
     }

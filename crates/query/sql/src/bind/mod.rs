@@ -203,8 +203,13 @@ impl<'a> Binder<'a> {
     }
 
     /// And what is known of the runs that the plan is for.
-    pub fn given(self, evidence: crate::plan::Evidence) -> Binder<'a> {
-        Binder { planner: self.planner.given(evidence), ..self }
+    pub fn given(
+        self,
+        evidence: crate::plan::Evidence,
+        statement: &rookery_syntax::Statement,
+    ) -> Binder<'a> {
+        let dice = crate::plan::Dice::for_statement(&statement.text);
+        Binder { planner: self.planner.given(evidence, dice), ..self }
     }
 
     pub fn catalog(&self) -> &'a Catalog {

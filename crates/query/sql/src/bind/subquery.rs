@@ -10,7 +10,7 @@ use super::coerce::array_of;
 use super::select::Select;
 use super::{Binder, Clause, Located, fault};
 use crate::expr::{Comparison, Expr, Op, Slot, SlotSet, Subquery, Yield};
-use crate::plan::{Plan, Relation};
+use crate::plan::{Lookup, Plan, Relation};
 use crate::tree;
 
 /// What must be put in a slot first, if anything, and then the values of a row.
@@ -106,6 +106,9 @@ impl Binder<'_> {
             Yield::Exists => None,
             Yield::Scalar(item) | Yield::Array(item) | Yield::Set { item, .. } => Some(item),
         };
+        let is_test = matches!(yields, Yield::Exists | Yield::Set { .. });
+        let is_steady = !inner.volatile && !inner.relation.is_volatile();
+        let relation = (is_test && is_steady).then(|| inner.relation.clone());
         let (plan, free) = self.plan_for(inner.relation, output, output.is_none());
         // As in PostgreSQL, one that is not correlated runs once, whatever it calls.
         let volatile = inner.volatile && !free.is_empty();
@@ -116,7 +119,7 @@ impl Binder<'_> {
             None => cache,
         };
         let collation = output.map(|output| output.collation).unwrap_or_default();
-        let subquery = Subquery { plan, yields, free, volatile, cache, original };
+        let subquery = Subquery { plan, yields, free, volatile, cache, original, relation };
         Expr::apply(Op::Subquery(Arc::new(subquery)), Vec::new(), ty).collated(collation)
     }
 
@@ -127,9 +130,16 @@ impl Binder<'_> {
         outputs: impl IntoIterator<Item = &'e Expr>,
         limited: bool,
     ) -> (Plan, SlotSet) {
-        let needed: SlotSet = outputs.into_iter().flat_map(Expr::slots).collect();
-        let free = &(&needed - &relation.defines()) | &relation.free();
-        (self.planner.plan(relation, needed, limited), free)
+        let (mut needed, mut lookups) = (SlotSet::new(), Vec::new());
+        for output in outputs {
+            output.add_slots(&mut needed);
+            lookups.extend(Lookup::within(output).into_iter().filter(|_| !relation.is_volatile()));
+        }
+        let defines = relation.defines();
+        let (free, carried) =
+            (&(&needed - &defines) | &relation.free(), Vec::from_iter(&needed & &defines));
+        let plan = self.planner.plan(relation, needed, limited);
+        (self.planner.read_ahead(plan, lookups, &carried), free)
     }
 
     /// IN, ANY and ALL. The subquery becomes an array, and a sorted one where it is searched.

@@ -10,7 +10,7 @@ use rookery_value::Result;
 use super::{Frame, range};
 use crate::Context;
 use crate::expr::{Expr, Op};
-use crate::plan::{Output, Plan, Query, Scan, Span, Step};
+use crate::plan::{Output, Pairing, Plan, Query, Scan, Span, Step};
 
 /// If `frame` has counted a run, each step also shows the rows that it gave in all, and a scan with a filter those that it read.
 pub fn describe(
@@ -74,6 +74,9 @@ impl Printer<'_> {
     }
 
     fn plan(&mut self, plan: &Plan, depth: usize) {
+        if let Step::ReadAhead(over) = &plan.step {
+            return self.plan(&over.input, depth);
+        }
         let (mut title, inputs, exprs) = parts(&plan.step);
         if let Step::Scan(scan) = &plan.step {
             self.scans.push(scan.clone());
@@ -142,15 +145,27 @@ fn parts(step: &Step) -> (String, Vec<&Plan>, Vec<&Expr>) {
         Step::Append(plan) => ("Append", plans(&plan.arms)),
         Step::Combine(plan) if plan.intersect => ("Intersect", plans([&plan.left, &plan.right])),
         Step::Combine(plan) => ("Except", plans([&plan.left, &plan.right])),
-        Step::Join(join) if join.padding.is_some() => {
-            ("Nested Loop Left Join", vec![&join.left, &join.right])
+        Step::Join(join) => {
+            let title = match join.pairing {
+                Pairing::Inner => "Nested Loop",
+                Pairing::Left(_) => "Nested Loop Left Join",
+                Pairing::Semi => "Nested Loop Semi Join",
+                Pairing::Anti => "Nested Loop Anti Join",
+            };
+            (title, vec![&join.left, &join.right])
         }
-        Step::Join(join) => ("Nested Loop", vec![&join.left, &join.right]),
+        Step::ReadAhead(over) => return parts(&over.input.step),
         Step::FullJoin(join) => ("Hash Full Join", vec![&join.left, &join.right.input]),
         Step::Hashed(hashed) if hashed.keys.is_empty() => ("Materialize", vec![&hashed.input]),
         Step::Hashed(hashed) => ("Hash Lookup", vec![&hashed.input]),
         Step::Expand(over) => ("ProjectSet", vec![&over.input]),
-        Step::Group(over) if over.task.keys.is_empty() => ("Aggregate", vec![&over.input]),
+        Step::Group(over) if over.task.grouping.keys.is_empty() => ("Aggregate", vec![&over.input]),
+        Step::Group(over) if !over.task.presorted.is_empty() => {
+            ("GroupAggregate", vec![&over.input])
+        }
+        Step::Sort(over) if !over.task.presorted.is_empty() => {
+            ("Incremental Sort", vec![&over.input])
+        }
         Step::Group(over) => ("HashAggregate", vec![&over.input]),
         Step::Window(over) => ("WindowAgg", vec![&over.input]),
         Step::Sort(over) => ("Sort", vec![&over.input]),
@@ -178,5 +193,6 @@ fn scan_title(scan: &Scan) -> String {
         several => format!("{} spans", several.len()),
     };
     let index = &table.indexes[position].name;
-    format!("Index Scan{backward} using {index} on {} ({spans}){filter}", table.name)
+    let only = if scan.covered.is_empty() { "" } else { " Only" };
+    format!("Index{only} Scan{backward} using {index} on {} ({spans}){filter}", table.name)
 }

@@ -179,13 +179,23 @@ impl Frame {
         context.take_turns(self.row_steps).await;
     }
 
+    /// The same for code that cannot wait, which must then leave the row to code that can.
+    #[inline]
+    pub(super) fn is_turn_over(&self, context: &mut Context<'_>) -> bool {
+        context.is_turn_over(self.row_steps)
+    }
+
     pub(crate) fn new_round(&mut self) -> Value {
         self.rounds += 1;
         Value::Int(self.rounds)
     }
 
     pub(super) fn save(&self, slots: &[Slot]) -> Vec<Value> {
-        slots.iter().map(|&slot| self[slot].clone()).collect()
+        self.copies(slots).collect()
+    }
+
+    pub(super) fn copies(&self, slots: &[Slot]) -> impl Iterator<Item = Value> {
+        slots.iter().map(|&slot| self[slot].clone())
     }
 
     pub(super) fn fill(&mut self, slots: &[Slot], values: impl IntoIterator<Item = Value>) {

@@ -1,33 +1,42 @@
 //! Grouping by a hash table. Groups come out in the order that they were first seen in.
 //!
-//! Once memory runs short the table takes no new groups. Their rows are sorted by key instead, and
+//! If the input is sorted by some of the keys, the table holds one run of their ties at a time.
+//! Once memory runs short it takes no new groups. Their rows are sorted by key instead, and
 //! are then gathered one group at a time.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use rookery_function::Accumulator;
 use rookery_runtime::format;
 use rookery_value::{Error, Result, Value};
-use rustc_hash::FxHashMap;
 
 use super::fragment::Partial;
 use super::frame::Charge;
+use super::key_table::KeyTable;
 use super::pushdown::Packer;
 use super::scan::Scanning;
 use super::sort::Sorter;
-use super::{Appetite, Frame, Operator};
+use super::ties::Ties;
+use super::{Appetite, Frame, Operator, refill};
 use crate::context::Context;
 use crate::error::KvResult;
-use crate::expr::{Expr, Slot, SlotSet};
-use crate::plan::{AggregateCall, Grouping, Over, Scan, Step};
+use crate::expr::{Slot, SlotSet};
+use crate::plan::{AggregateCall, Aggregation, Over, Scan, Step};
 
 pub(super) struct Grouper {
-    plan: Arc<Over<Grouping>>,
-    is_gathered: bool,
-    groups: VecDeque<Group>,
-    positions: FxHashMap<Vec<Value>, usize>,
+    plan: Arc<Over<Aggregation>>,
+    appetite: Appetite,
+    /// Opened for the first group, unless it is being read.
+    input: Option<Ties>,
+    /// Partitions have grouped some of the rows, so these have come in no order.
+    has_folded: bool,
+    groups: usize,
+    /// Of one group after another.
+    first_rows: VecDeque<Value>,
+    tallies: VecDeque<Tally>,
+    positions: KeyTable,
     scratch: Vec<Value>,
     charge: Charge,
     rest: Option<Box<Rest>>,
@@ -40,11 +49,6 @@ struct Rest {
     sorter: Sorter,
 }
 
-struct Group {
-    first_row: Vec<Value>,
-    tallies: Vec<Tally>,
-}
-
 /// One aggregate call over one group.
 struct Tally {
     accumulator: Box<dyn Accumulator>,
@@ -55,34 +59,61 @@ struct Tally {
 
 #[derive(Default)]
 struct Held {
-    /// For DISTINCT alone, these are moved to the sorter when memory runs short.
-    distinct: BTreeSet<Vec<Value>>,
+    /// For DISTINCT alone, these are moved to the sorter when memory runs short, and at the end.
+    distinct: KeyTable,
     distinct_charge: Charge,
-    is_sorting_distinct: bool,
+    has_sorted: bool,
     sorter: Sorter,
 }
 
 impl Grouper {
-    pub fn new(plan: &Arc<Over<Grouping>>) -> Grouper {
-        let (groups, positions, scratch, charge, rest) = Default::default();
-        Grouper { plan: plan.clone(), is_gathered: false, groups, positions, scratch, charge, rest }
+    pub fn new(plan: &Arc<Over<Aggregation>>, appetite: Appetite) -> Grouper {
+        let appetite = if plan.task.keeps_order { appetite.and_one_more() } else { Appetite::All };
+        let (input, has_folded, groups, first_rows, tallies) = Default::default();
+        let (plan, (positions, scratch, charge, rest)) = (plan.clone(), Default::default());
+        Grouper {
+            plan,
+            appetite,
+            input,
+            has_folded,
+            groups,
+            first_rows,
+            tallies,
+            positions,
+            scratch,
+            charge,
+            rest,
+        }
     }
 
-    async fn gather(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
+    async fn open(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Ties> {
         let plan = self.plan.clone();
-        if plan.task.keys.is_empty() {
+        if plan.task.grouping.keys.is_empty() {
             self.add_group(frame)?;
         }
-        let mut input = match &plan.input.step {
-            Step::Scan(scan) if context.kv.spread().is_some() => {
+        Ok(Ties::new(match &plan.input.step {
+            Step::Scan(scan) if context.kv.spread().is_some() && !plan.task.keeps_order => {
                 let rest = Box::pin(self.gather_elsewhere(scan, context, frame)).await?;
                 plan.input.cursor(Box::new(rest))
             }
-            _ => plan.input.open(),
+            _ => plan.input.open_for(self.appetite),
+        }))
+    }
+
+    /// Reads the next run of the input.
+    async fn gather(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
+        self.positions.clear();
+        (self.charge, self.rest) = Default::default();
+        let mut input = match self.input.take() {
+            Some(input) => input,
+            None => self.open(context, frame).await?,
         };
-        while input.next(context, frame).await? {
+        let plan = self.plan.clone();
+        let presorted = if self.has_folded { &[] } else { &plan.task.presorted[..] };
+        while input.next((presorted, &plan.carried), context, frame).await? {
             self.add(&[], context, frame).await?;
         }
+        self.input = Some(input);
         Ok(())
     }
 
@@ -98,10 +129,12 @@ impl Grouper {
             return Ok(scanning);
         }
         let mut packer = Packer::new(scan, context, frame);
-        let (Some(fragment), columns) = (packer.fold(&self.plan.task), packer.columns) else {
+        let (Some(fragment), columns) = (packer.fold(&self.plan.task.grouping), packer.columns)
+        else {
             scanning.push_down(context, frame);
             return Ok(scanning);
         };
+        self.has_folded = true;
         for scan in scanning.take_ranges() {
             let mut rests = Vec::new();
             while let Some(spread) = context.kv.spread()
@@ -143,8 +176,9 @@ impl Grouper {
         context: &mut Context<'_>,
         frame: &mut Frame,
     ) -> Result<()> {
-        let tallies = self.groups[position].tallies.iter_mut();
-        for (index, (tally, (_, call))) in tallies.zip(&self.plan.task.calls).enumerate() {
+        let calls = &self.plan.task.grouping.calls;
+        for (index, (_, call)) in calls.iter().enumerate() {
+            let tally = &mut self.tallies[position * calls.len() + index];
             if let Some(state) = states.get(index) {
                 tally.accumulator.merge(state)?;
                 tally.charge_growth(&mut self.charge, frame)?;
@@ -162,18 +196,18 @@ impl Grouper {
         context: &mut Context<'_>,
         frame: &mut Frame,
     ) -> Result<Option<usize>> {
-        if self.plan.task.keys.is_empty() {
+        let keys = &self.plan.task.grouping.keys;
+        if keys.is_empty() {
             return Ok(Some(0));
         }
-        refill(&mut self.scratch, &self.plan.task.keys, context, frame).await?;
-        let found = self.positions.get(&self.scratch).copied();
-        if found.is_some() || self.rest.is_some() || self.charge.should_spill() {
-            return Ok(found);
-        }
+        refill(&mut self.scratch, keys, context, frame).await?;
+        let vacancy = match self.positions.find(&self.scratch) {
+            Err(vacancy) if self.rest.is_none() && !self.charge.should_spill() => vacancy,
+            found => return Ok(found.ok()),
+        };
         self.charge.add_row(frame, &self.scratch)?;
-        self.positions.insert(self.scratch.clone(), self.groups.len());
         self.add_group(frame)?;
-        Ok(Some(self.groups.len() - 1))
+        Ok(Some(self.positions.insert(vacancy, &self.scratch)))
     }
 
     async fn add_to_rest(
@@ -184,7 +218,7 @@ impl Grouper {
     ) -> Result<()> {
         let rest = self.rest.get_or_insert_with(|| {
             let mut slots = SlotSet::from_iter(self.plan.carried.iter().copied());
-            let exprs = self.plan.task.calls.iter().flat_map(|(_, call)| call.exprs());
+            let exprs = self.plan.task.grouping.calls.iter().flat_map(|(_, call)| call.exprs());
             exprs.for_each(|expr| expr.add_slots(&mut slots));
             Box::new(Rest { slots: slots.into_iter().collect(), sorter: Sorter::default() })
         });
@@ -202,7 +236,7 @@ impl Grouper {
             let is_last = !rest.sorter.is_next(&entry.key);
             let states = entry.row.split_off(rest.slots.len());
             frame.fill(&rest.slots, entry.row);
-            if self.groups.is_empty() {
+            if self.groups == 0 {
                 self.add_group(frame)?;
             }
             self.add_at(0, &states, context, frame).await?;
@@ -215,29 +249,39 @@ impl Grouper {
     }
 
     fn add_group(&mut self, frame: &mut Frame) -> Result<()> {
-        let first_row = frame.save(&self.plan.carried);
-        let tallies = self.plan.task.calls.iter().map(|(_, call)| Tally::new(call));
-        let tallies: Vec<_> = tallies.collect::<Result<_>>()?;
-        self.charge.add_row(frame, &first_row)?;
-        self.charge.add(frame, size_of::<Group>() + size_of_val(&tallies[..]))?;
-        self.groups.push_back(Group { first_row, tallies });
-        Ok(())
+        let start = self.first_rows.len();
+        self.first_rows.extend(frame.copies(&self.plan.carried));
+        let mut bytes: usize = self.first_rows.range(start..).map(Value::memory_bytes).sum();
+        for (_, call) in &self.plan.task.grouping.calls {
+            let tally = Tally::new(call)?;
+            bytes += size_of::<Tally>()
+                + tally.charged_bytes
+                + tally.held.as_deref().map_or(0, size_of_val);
+            self.tallies.push_back(tally);
+        }
+        self.groups += 1;
+        self.charge.add(frame, bytes)
     }
 }
 
 #[async_trait]
 impl Operator for Grouper {
     async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        if !std::mem::replace(&mut self.is_gathered, true) {
-            self.gather(context, frame).await?;
-        }
-        if self.groups.is_empty() && self.rest.is_some() {
+        if self.groups == 0 && self.rest.is_some() {
             Box::pin(self.gather_one(context, frame)).await?;
         }
-        let Some(group) = self.groups.pop_front() else { return Ok(false) };
-        frame.fill(&self.plan.carried, group.first_row);
-        for (tally, (slot, call)) in group.tallies.into_iter().zip(&self.plan.task.calls) {
-            frame[*slot] = tally.finish(call, &mut self.charge, context, frame).await?;
+        if self.groups == 0 && !self.input.as_ref().is_some_and(Ties::has_ended) {
+            self.gather(context, frame).await?;
+        }
+        let Some(groups) = self.groups.checked_sub(1) else { return Ok(false) };
+        self.groups = groups;
+        frame.fill(&self.plan.carried, self.first_rows.drain(..self.plan.carried.len()));
+        for (slot, call) in &self.plan.task.grouping.calls {
+            let tally = self.tallies.pop_front().expect("each group has one for each call");
+            frame[*slot] = match tally.held {
+                None => tally.accumulator.finish()?,
+                Some(_) => Box::pin(tally.finish(call, &mut self.charge, context, frame)).await?,
+            };
         }
         Ok(true)
     }
@@ -246,7 +290,8 @@ impl Operator for Grouper {
 impl Tally {
     fn new(call: &AggregateCall) -> Result<Tally> {
         let held = (call.distinct || !call.order.is_empty()).then(Box::default);
-        Ok(Tally { accumulator: call.aggregate.accumulator()?, charged_bytes: 0, held })
+        let accumulator = call.aggregate.accumulator()?;
+        Ok(Tally { charged_bytes: accumulator.memory_bytes(), accumulator, held })
     }
 
     async fn add(
@@ -261,17 +306,15 @@ impl Tally {
             return self.accumulate(arguments, charge, context, frame);
         };
         if call.distinct {
-            if held.distinct.contains(arguments) {
-                return Ok(());
-            }
+            let Err(vacancy) = held.distinct.find(arguments) else { return Ok(()) };
             if call.order.is_empty() && held.distinct_charge.should_spill() {
-                Box::pin(held.sort_distinct(context, frame)).await?;
+                Box::pin(held.sort_distinct(call, context, frame)).await?;
             }
             held.distinct_charge.add_row(frame, arguments)?;
-            held.distinct.insert(arguments.to_vec());
+            held.distinct.insert(vacancy, arguments);
         }
         if !call.order.is_empty() {
-            held.sorter.push(&call.order, arguments.to_vec(), context, frame).await?;
+            Box::pin(held.sorter.push(&call.order, arguments.to_vec(), context, frame)).await?;
         }
         Ok(())
     }
@@ -302,8 +345,13 @@ impl Tally {
         frame: &mut Frame,
     ) -> Result<Value> {
         let Some(mut held) = self.held.take() else { return self.accumulator.finish() };
-        if held.is_sorting_distinct {
-            Box::pin(held.sort_distinct(context, frame)).await?;
+        if call.order.is_empty() && !held.has_sorted && call.aggregate.name() == "count" {
+            for argument in std::mem::take(&mut held.distinct).into_values() {
+                self.accumulate(&[argument], charge, context, frame)?;
+                frame.take_turns(context).await;
+            }
+        } else if call.order.is_empty() {
+            held.sort_distinct(call, context, frame).await?;
         }
         while let Some(arguments) = held.pop(call).await? {
             self.accumulate(&arguments, charge, context, frame)?;
@@ -314,9 +362,16 @@ impl Tally {
 }
 
 impl Held {
-    async fn sort_distinct(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
-        (self.is_sorting_distinct, self.distinct_charge) = (true, Charge::default());
-        while let Some(arguments) = self.distinct.pop_first() {
+    async fn sort_distinct(
+        &mut self,
+        call: &AggregateCall,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<()> {
+        (self.has_sorted, self.distinct_charge) = (true, Charge::default());
+        let mut values = std::mem::take(&mut self.distinct).into_values().into_iter();
+        while values.len() > 0 {
+            let arguments = values.by_ref().take(call.arguments.len()).collect();
             self.sorter.push_under(arguments, Vec::new(), context, frame).await?;
             frame.take_turns(context).await;
         }
@@ -324,11 +379,8 @@ impl Held {
     }
 
     async fn pop(&mut self, call: &AggregateCall) -> Result<Option<Vec<Value>>> {
-        if call.order.is_empty() && !self.is_sorting_distinct {
-            return Ok(self.distinct.pop_first());
-        }
         let Some(entry) = self.sorter.pop().await? else { return Ok(None) };
-        if !self.is_sorting_distinct {
+        if !call.order.is_empty() {
             return Ok(Some(entry.row));
         }
         while self.sorter.is_next(&entry.key) {
@@ -336,17 +388,4 @@ impl Held {
         }
         Ok(Some(entry.into_key()))
     }
-}
-
-async fn refill(
-    values: &mut Vec<Value>,
-    exprs: &[Expr],
-    context: &mut Context<'_>,
-    frame: &mut Frame,
-) -> Result<()> {
-    values.clear();
-    for expr in exprs {
-        values.push(expr.value(context, frame).await?);
-    }
-    Ok(())
 }

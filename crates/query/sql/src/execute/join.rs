@@ -1,131 +1,120 @@
-//! The nested loop, the hash table that can be its inner side, and the full join over both.
+//! The nested loop, and the full join.
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use rookery_value::{Result, Value};
-use rustc_hash::FxHashMap;
+use rookery_value::Result;
 
-use super::frame::Charge;
+use super::hash::{HashTable, Probing};
+use super::sort::Sorter;
 use super::{Appetite, Cursor, Frame, Operator, all_hold, values};
 use crate::context::Context;
-use crate::plan::{CacheId, FullJoin, Hashed, Join};
+use crate::plan::{CacheId, FullJoin, Hashed, Join, Pairing};
 
 pub(super) struct Joining {
     plan: Arc<Join>,
     left: Cursor,
     right: Option<Cursor>,
-    appetite: Appetite,
+    /// Whether `right` is running for a left row.
+    is_matching: bool,
     matched: bool,
+    appetite: Appetite,
     /// What an earlier run has left, until this one begins.
     stale: Option<CacheId>,
+    /// The remaining left rows, once [`Join::sorts_for`] has gone to disk.
+    sorted: Option<Box<Sorter>>,
 }
 
 impl Joining {
     pub fn new(plan: &Arc<Join>, appetite: Appetite) -> Joining {
-        let appetite = appetite.loosened();
-        let left = plan.left.open_for(appetite);
-        let stale = plan.drawn;
-        Joining { plan: plan.clone(), left, right: None, appetite, matched: false, stale }
+        let left = plan.left.open_for(appetite.loosened());
+        let appetite = match plan.pairing {
+            Pairing::Semi | Pairing::Anti => Appetite::AtMost(1),
+            Pairing::Inner | Pairing::Left(_) => appetite.loosened(),
+        };
+        let (right, is_matching, matched, sorted) = Default::default();
+        Joining {
+            plan: plan.clone(),
+            left,
+            right,
+            is_matching,
+            matched,
+            appetite,
+            stale: plan.drawn,
+            sorted,
+        }
+    }
+
+    fn side(&mut self) -> &mut Cursor {
+        self.right.as_mut().filter(|_| self.is_matching).unwrap_or(&mut self.left)
+    }
+
+    /// Takes the news of whether [`Joining::side`] had a row, and says the same of the join if that settles it.
+    #[inline]
+    fn go_on(&mut self, found: bool, frame: &mut Frame) -> Option<bool> {
+        if !self.is_matching {
+            if found && !self.right.as_mut().is_some_and(Cursor::rewind) {
+                self.stale.take().into_iter().for_each(|cache| frame.forget(cache));
+                self.right = Some(self.plan.right.open_for(self.appetite));
+            }
+            (self.is_matching, self.matched) = (found, false);
+            return (!found).then_some(false);
+        }
+        let had_matched = std::mem::replace(&mut self.matched, found);
+        let is_given;
+        (is_given, self.is_matching) = match &self.plan.pairing {
+            Pairing::Left(padding) if !found && !had_matched => {
+                frame.clear(padding);
+                (true, false)
+            }
+            Pairing::Inner | Pairing::Left(_) => (found, found),
+            Pairing::Semi => (found, false),
+            Pairing::Anti => (!found, false),
+        };
+        is_given.then_some(true)
+    }
+
+    async fn next_sorted(
+        &mut self,
+        hashed: &Hashed,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<bool> {
+        let sorted = self.sorted.get_or_insert_default();
+        while self.left.next(context, frame).await? {
+            let key = values(&hashed.probes, context, frame).await?;
+            sorted.push_under(key, frame.save(&self.plan.carried), context, frame).await?;
+        }
+        Ok(sorted.pop().await?.map(|entry| frame.fill(&self.plan.carried, entry.row)).is_some())
     }
 }
 
 #[async_trait]
 impl Operator for Joining {
     async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        self.stale.take().into_iter().for_each(|cache| frame.forget(cache));
         loop {
-            if let Some(right) = &mut self.right {
-                if right.next(context, frame).await? {
-                    self.matched = true;
-                    return Ok(true);
-                }
-                self.right = None;
-                if let Some(padding) = self.plan.padding.as_ref().filter(|_| !self.matched) {
-                    frame.clear(padding);
-                    return Ok(true);
-                }
-            }
-            if !self.left.next(context, frame).await? {
-                return Ok(false);
-            }
-            (self.right, self.matched) = (Some(self.plan.right.open_for(self.appetite)), false);
-        }
-    }
-}
-
-#[derive(Default)]
-struct HashTable {
-    /// The carried values of each row, and the next row that has the same key.
-    rows: Vec<(Vec<Value>, Option<usize>)>,
-    /// The first and the last row of each key. Keys with a NULL equal nothing, and are not here.
-    chains: FxHashMap<Vec<Value>, (usize, usize)>,
-    charge: Charge,
-}
-
-impl Hashed {
-    async fn table(&self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Arc<HashTable>> {
-        if let Some(table) = frame.recall::<Arc<HashTable>>(self.cache, &self.free) {
-            return Ok(table.clone());
-        }
-        let (mut table, mut input) = (HashTable::default(), self.input.open());
-        while input.next(context, frame).await? {
-            let (key, row) = (values(&self.keys, context, frame).await?, frame.save(&self.carried));
-            table.charge.add_row(frame, key.iter().chain(&row))?;
-            let position = table.rows.len();
-            table.rows.push((row, None));
-            if !key.iter().any(Value::is_null) {
-                let (_, last) = table.chains.entry(key).or_insert((position, position));
-                table.rows[*last].1 = Some(position).filter(|_| *last != position);
-                *last = position;
+            let is_due = |it: &&Arc<Hashed>| {
+                !self.is_matching && (self.sorted.is_some() || it.has_spilled(frame))
+            };
+            let found = match self.plan.sorts_for.as_ref().filter(is_due).cloned() {
+                Some(hashed) => Box::pin(self.next_sorted(&hashed, context, frame)).await?,
+                None => self.side().next(context, frame).await?,
+            };
+            if let Some(found) = self.go_on(found, frame) {
+                return Ok(found);
             }
         }
-        let table = Arc::new(table);
-        frame.keep(self.cache, &self.free, table.clone());
-        Ok(table)
-    }
-}
-
-pub(super) struct Probing {
-    plan: Arc<Hashed>,
-    table: Option<Arc<HashTable>>,
-    ahead: Option<usize>,
-}
-
-impl Probing {
-    pub fn new(plan: &Arc<Hashed>) -> Probing {
-        Probing { plan: plan.clone(), table: None, ahead: None }
     }
 
-    /// Restores the next row that matches, and returns its position in the table.
-    async fn advance(
-        &mut self,
-        context: &mut Context<'_>,
-        frame: &mut Frame,
-    ) -> Result<Option<usize>> {
-        let table = match &self.table {
-            Some(table) => table,
-            None => {
-                let table = self.plan.table(context, frame).await?;
-                if !table.chains.is_empty() {
-                    let key = values(&self.plan.probes, context, frame).await?;
-                    self.ahead = table.chains.get(&key).map(|(first, _)| *first);
-                }
-                self.table.insert(table)
+    fn ready(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<bool>> {
+        while self.sorted.is_none()
+            && let Some(found) = self.side().ready(context, frame)?
+        {
+            if let Some(found) = self.go_on(found, frame) {
+                return Ok(Some(found));
             }
-        };
-        let Some(position) = self.ahead else { return Ok(None) };
-        let (row, next) = &table.rows[position];
-        frame.fill(&self.plan.carried, row.iter().cloned());
-        self.ahead = *next;
-        Ok(Some(position))
-    }
-}
-
-#[async_trait]
-impl Operator for Probing {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        Ok(self.advance(context, frame).await?.is_some())
+        }
+        Ok(None)
     }
 }
 
@@ -156,7 +145,7 @@ impl Operator for FullJoining {
             None => {
                 plan.drawn.into_iter().for_each(|cache| frame.forget(cache));
                 let table = plan.right.table(context, frame).await?;
-                let given = vec![false; table.rows.len()];
+                let given = vec![false; table.row_count()];
                 self.given.insert((table, given))
             }
         };
@@ -185,7 +174,6 @@ impl Operator for FullJoining {
         };
         self.swept = position + 1;
         frame.clear(&plan.left_slots);
-        frame.fill(&plan.right.carried, table.rows[position].0.iter().cloned());
-        Ok(true)
+        table.restore(&plan.right, position, None, frame).await
     }
 }

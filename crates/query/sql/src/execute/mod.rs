@@ -4,8 +4,11 @@
 //! the [`Frame`]. Both are plain owned data that borrow the transaction only during a call, so a
 //! portal can be suspended between any two rows, and many can be open at once.
 //!
+//! Most rows need no waiting, since a scan reads them in batches. They go through the steps by plain
+//! calls ([`Operator::ready`]), and only the rest pay for a future at each step.
+//!
 //! Steps stream unless they must hold rows back. Those that do charge the frame for the memory,
-//! and most of them `spill` to disk when it runs short. Hash joins, a window's partition and
+//! and most of them `spill` to disk when it runs short. A window's partition and
 //! subqueries' sets do not, and fail with 53200 at the limit. Every step counts its rows towards
 //! giving other tenants a turn. In a split tenant a scan sends its filter, and the sort or the
 //! grouping just above it, to the partitions that have the rows (`pushdown`, `fragment`).
@@ -14,10 +17,13 @@ mod explain;
 mod fragment;
 mod frame;
 mod group;
+mod hash;
 mod join;
+mod key_table;
 mod lock;
 mod pushdown;
 mod range;
+mod read_ahead;
 mod scan;
 mod search;
 mod set;
@@ -27,6 +33,7 @@ mod source;
 mod spill;
 mod stream;
 mod subquery;
+mod ties;
 mod window;
 
 use async_trait::async_trait;
@@ -48,12 +55,23 @@ pub struct Cursor {
     operator: Box<dyn Operator>,
     /// The plan's identity, to count its rows under.
     step: usize,
+    has_ended: bool,
 }
 
 /// One step's share of a run. It is not called again once it has said that there is no next row.
 #[async_trait]
 trait Operator: Send {
     async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool>;
+
+    /// The same, or `None` if `next` must go on from here.
+    fn ready(&mut self, _: &mut Context<'_>, _: &mut Frame) -> Result<Option<bool>> {
+        Ok(None)
+    }
+
+    /// Makes it as good as new, if that is cheaper than opening another.
+    fn rewind(&mut self) -> bool {
+        false
+    }
 }
 
 /// How many rows the reader is going to ask for, so that a scan locks no further than it must.
@@ -68,6 +86,16 @@ enum Appetite {
 }
 
 impl Appetite {
+    /// For a step that reads past its last row, to see that the next is different.
+    fn and_one_more(self) -> Appetite {
+        match self {
+            Appetite::AtMost(rows) | Appetite::About(rows) => {
+                Appetite::About(rows.saturating_add(1))
+            }
+            Appetite::All | Appetite::Fetched => Appetite::All,
+        }
+    }
+
     fn loosened(self) -> Appetite {
         if let Appetite::AtMost(rows) = self { Appetite::About(rows) } else { self }
     }
@@ -104,41 +132,61 @@ impl Plan {
             Step::Combine(plan) => Box::new(set::Combining::new(plan)),
             Step::Join(plan) => Box::new(join::Joining::new(plan, appetite)),
             Step::FullJoin(plan) => Box::new(join::FullJoining::new(plan)),
-            Step::Hashed(plan) => Box::new(join::Probing::new(plan)),
+            Step::Hashed(plan) => Box::new(hash::Probing::new(plan)),
             Step::Filter(plan) => Box::new(stream::Filtering::new(plan, appetite)),
             Step::Compute(plan) => Box::new(stream::Projecting::new(plan, appetite)),
             Step::Expand(plan) => Box::new(stream::Expanding::new(plan, appetite)),
             Step::Distinct(plan) => Box::new(stream::Deduplicating::new(plan, appetite)),
             Step::Limit(plan) => Box::new(stream::Limiting::new(plan, appetite)),
-            Step::Group(plan) => Box::new(group::Grouper::new(plan)),
+            Step::Group(plan) => Box::new(group::Grouper::new(plan, appetite)),
             Step::Window(plan) => Box::new(window::Windowing::new(plan)),
             Step::Sort(plan) => Box::new(sort::Sorting::new(plan, appetite)),
+            Step::ReadAhead(plan) => Box::new(read_ahead::ReadingAhead::new(plan, appetite)),
             Step::Lock(plan) => Box::new(lock::Locking::new(plan, appetite)),
         };
         self.cursor(operator)
     }
 
     fn cursor(&self, operator: Box<dyn Operator>) -> Cursor {
-        Cursor { operator, step: std::ptr::from_ref(self).addr() }
+        Cursor { operator, step: std::ptr::from_ref(self).addr(), has_ended: false }
     }
 }
 
 impl Cursor {
     /// Moves to the next row, if there is one.
     pub async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        if self.step == Cursor::ENDED {
-            return Ok(false);
+        if let Some(found) = self.ready(context, frame)? {
+            return Ok(found);
         }
         frame.take_turns(context).await;
         let found = self.operator.next(context, frame).await?;
-        match found {
-            true => frame.count_row(self.step),
-            false => self.step = Cursor::ENDED,
-        }
-        Ok(found)
+        Ok(self.note(found, frame))
     }
 
-    const ENDED: usize = 0;
+    #[inline]
+    fn ready(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<bool>> {
+        if self.has_ended {
+            return Ok(Some(false));
+        }
+        if frame.is_turn_over(context) {
+            return Ok(None);
+        }
+        Ok(self.operator.ready(context, frame)?.map(|found| self.note(found, frame)))
+    }
+
+    #[inline]
+    fn note(&mut self, found: bool, frame: &mut Frame) -> bool {
+        match found {
+            true => frame.count_row(self.step),
+            false => self.has_ended = true,
+        }
+        found
+    }
+
+    fn rewind(&mut self) -> bool {
+        self.has_ended = false;
+        self.operator.rewind()
+    }
 }
 
 impl Query {
@@ -247,4 +295,53 @@ pub async fn all_hold(
         }
     }
     Ok(true)
+}
+
+/// How far testing a row has come without waiting.
+enum Tested {
+    All(bool),
+    /// So many tests hold, and the next might wait.
+    Some(usize),
+}
+
+#[inline]
+fn test_now(tests: &[Expr], context: &mut Context<'_>, frame: &mut Frame) -> Result<Tested> {
+    for (position, test) in tests.iter().enumerate() {
+        match test.value_now(context, frame)? {
+            Some(Value::Bool(true)) => {}
+            Some(_) => return Ok(Tested::All(false)),
+            None => return Ok(Tested::Some(position)),
+        }
+    }
+    Ok(Tested::All(true))
+}
+
+/// Computes as many of `exprs` as need no waiting, and says whether those were all.
+#[inline]
+fn refill_now(
+    values: &mut Vec<Value>,
+    exprs: &[Expr],
+    context: &mut Context<'_>,
+    frame: &mut Frame,
+) -> Result<bool> {
+    values.clear();
+    for expr in exprs {
+        let Some(value) = expr.value_now(context, frame)? else { return Ok(false) };
+        values.push(value);
+    }
+    Ok(true)
+}
+
+#[inline]
+async fn refill(
+    values: &mut Vec<Value>,
+    exprs: &[Expr],
+    context: &mut Context<'_>,
+    frame: &mut Frame,
+) -> Result<()> {
+    refill_now(values, exprs, context, frame)?;
+    for expr in &exprs[values.len()..] {
+        values.push(expr.value(context, frame).await?);
+    }
+    Ok(())
 }

@@ -34,8 +34,9 @@ impl<'a, 'c> Packer<'a, 'c> {
         Packer { scan, columns, context, frame }
     }
 
-    /// A fragment that leaves out rows, if any can be. `best` is a sort and its LIMIT.
-    pub fn sift(&mut self, best: Option<(&[SortKey], usize)>) -> Option<Vec<u8>> {
+    /// A fragment that leaves out rows, if any can be. `best` is a sort and its LIMIT. For a scan
+    /// that `is_long` it is worth leaving out columns alone.
+    pub fn sift(&mut self, best: Option<(&[SortKey], usize)>, is_long: bool) -> Option<Vec<u8>> {
         if self.scan.reads_entries() || self.scan.impatient {
             return None;
         }
@@ -46,14 +47,15 @@ impl<'a, 'c> Packer<'a, 'c> {
             let order = keys.iter().map(|key| Some((self.expr(&key.expr)?, key.order)));
             Some(Task::Best { shown, order: order.collect::<Option<_>>()?, count: count.max(1) })
         });
-        let task = best.or((!filter.is_empty()).then_some(Task::Sift(shown)))?;
+        let task = best.or((is_long || !filter.is_empty()).then_some(Task::Sift(shown)))?;
         self.pack(filter, task)
     }
 
     /// A fragment that groups the rows, if all of the scan and of `grouping` can be sent.
     pub fn fold(&mut self, grouping: &Grouping) -> Option<Vec<u8>> {
         // Entries can be counted, but have none of their rows' columns.
-        if self.scan.reads_entries() && self.scan.access != Access::EXISTS || self.scan.keeps_key {
+        let has_columns = self.scan.access != Access::EXISTS || !self.scan.covered.is_empty();
+        if self.scan.reads_entries() && has_columns || self.scan.keeps_key {
             return None;
         }
         let (filter, keys) = (self.exprs(&self.scan.filter)?, self.exprs(&grouping.keys)?);

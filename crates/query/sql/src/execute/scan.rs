@@ -9,16 +9,18 @@ use rookery_value::{Error, Result, SqlState, Value};
 use super::pushdown::Packer;
 use super::range::{self, Stretches};
 use super::search::{Look, Search};
-use super::{Appetite, Frame, Operator, Snapshot, all_hold};
+use super::{Appetite, Frame, Operator, Snapshot, Tested, all_hold, test_now};
 use crate::catalog::{Table, row};
 use crate::context::Context;
 use crate::error::KvResult;
-use crate::plan::{Over, Scan, SortKey};
+use crate::plan::{Over, Scan, Sort};
 use crate::tree;
 
 /// A reader that has come back for this many rows is given the rest without a limit.
 const LIMITED_BATCH_ROWS_MAX: usize = 4096;
 const POINTS_ANNOUNCED_MAX: usize = 512;
+/// After this many rows, other partitions are asked for more at once, and for fewer of their columns.
+const LONG_SCAN_ROWS: u64 = 256;
 const FIRST_REREAD_ROWS: usize = 16;
 
 pub(super) struct Scanning {
@@ -27,13 +29,18 @@ pub(super) struct Scanning {
     stretches: Option<Stretches>,
     open: Option<kv::Scan>,
     batch: std::vec::IntoIter<Pair>,
+    /// The rows that the first entries of the batch point to.
+    rows: std::vec::IntoIter<Option<Vec<u8>>>,
+    /// How many tests the frame's row has passed, if it awaits the others.
+    passed: Option<usize>,
+    may_sift: bool,
     batch_rows: Option<usize>,
     is_fetched: bool,
     snapshot: Option<Arc<Snapshot>>,
     /// The stretches at this many places from the end, and fewer, have not been announced.
     unannounced: usize,
     /// The sort that its rows go straight to, and how many of them will be read from there.
-    pub best: Option<(Arc<Over<Vec<SortKey>>>, usize)>,
+    pub best: Option<(Arc<Over<Sort>>, usize)>,
     /// What other partitions sift their rows with.
     fragment: Option<Vec<u8>>,
     /// Where it notes what it has seen, if it takes no locks.
@@ -56,6 +63,9 @@ impl Scanning {
             stretches,
             open,
             batch,
+            rows: Default::default(),
+            passed: None,
+            may_sift: false,
             batch_rows,
             is_fetched: matches!(appetite, Appetite::Fetched),
             snapshot: None,
@@ -79,7 +89,17 @@ impl Scanning {
         (plan.index(), if plan.reads_entries() { plan.entry_access } else { plan.access })
     }
 
-    fn kv_scan(&self, range: KeyRange) -> kv::Scan {
+    /// Whether it may read a whole batch of rows before it looks at the first.
+    fn is_plain(&self) -> bool {
+        self.plan.is_plain && self.snapshot.is_none()
+    }
+
+    /// An entry's lock is enough to vouch that its row exists.
+    fn follows_entries(&self) -> bool {
+        self.plan.access != Access::EXISTS && self.plan.reads_entries()
+    }
+
+    pub fn kv_scan(&self, range: KeyRange) -> kv::Scan {
         let ((index, access), direction) = (self.index(), self.plan.path.direction);
         kv::Scan { index, range, direction, access, sees: Sees::EarlierStatements, limit: None }
     }
@@ -108,8 +128,10 @@ impl Scanning {
     }
 
     pub fn push_down(&mut self, context: &mut Context<'_>, frame: &Frame) {
-        let best = self.best.as_ref().map(|(sort, count)| (&sort.task[..], *count));
-        self.fragment = Packer::new(&self.plan, context, frame).sift(best);
+        let best = self.best.as_ref().map(|(sort, count)| (&sort.task.keys[..], *count));
+        let is_long = self.rows_read >= LONG_SCAN_ROWS;
+        self.fragment = Packer::new(&self.plan, context, frame).sift(best, is_long);
+        self.may_sift = self.fragment.is_none() && !is_long && self.plan.is_plain;
     }
 
     /// Leaves the ranges for the caller to read, and keeps only the points.
@@ -135,6 +157,45 @@ impl Scanning {
         Scanning::reads(index, access, self.batch.as_slice().iter().map(|it| row::pointer(&it.1)))
     }
 
+    async fn fetch_rows(&mut self, context: &mut Context<'_>) -> Result<()> {
+        let entries = self.batch.as_slice().iter().take(POINTS_ANNOUNCED_MAX);
+        let keys = Vec::from_iter(entries.map(|entry| row::pointer(&entry.1)));
+        let rows = context.kv.get_many(self.plan.row.table.rows, &keys, self.plan.access);
+        self.rows = rows.await.sql()?.into_iter();
+        Ok(())
+    }
+
+    /// Reads the next of a list of whole keys together, if there are several.
+    async fn fetch_points(&mut self, context: &mut Context<'_>) -> Result<bool> {
+        let ((index, access), stretches) = (self.index(), self.stretches.get_or_insert_default());
+        let next = stretches.iter().rev().take(POINTS_ANNOUNCED_MAX);
+        let keys = Vec::from_iter(next.map_while(|stretch| match stretch {
+            Stretch::Point(key) if key.len() <= kv::KEY_BYTES_MAX => Some(&key[..]),
+            _ => None,
+        }));
+        if keys.len() < 2 {
+            return Ok(false);
+        }
+        let rows = context.kv.get_many(index, &keys, access).await.sql()?;
+        let found = rows.into_iter().filter_map(|row| match stretches.pop()? {
+            Stretch::Point(key) => Some((key, row?)),
+            Stretch::Range(_) => None,
+        });
+        self.batch = Vec::from_iter(found).into_iter();
+        if self.plan.reads_entries() && context.kv.spread().is_some() {
+            context.prefetch_reads(self.fetches()).await?;
+        }
+        Ok(true)
+    }
+
+    fn count_entry(&mut self, context: &Context<'_>, frame: &mut Frame) {
+        self.rows_read += 1;
+        frame.count_row(Arc::as_ptr(&self.plan).addr());
+        if let Some(watch) = &self.plan.watch {
+            watch.note(self.rows_read, context.cache);
+        }
+    }
+
     /// The next of a list of keys. Write locks are left to be taken in its order, as clients expect.
     fn points(&self) -> Vec<Read> {
         let (index, access) = self.index();
@@ -149,7 +210,7 @@ impl Scanning {
         Scanning::reads(index, access, keys)
     }
 
-    fn reads<'a>(
+    pub fn reads<'a>(
         index: IndexId,
         access: Access,
         keys: impl Iterator<Item = &'a [u8]>,
@@ -191,6 +252,10 @@ impl Scanning {
             if left > 1 && left <= self.unannounced && context.kv.spread().is_some() {
                 self.unannounced = left.saturating_sub(POINTS_ANNOUNCED_MAX);
                 Box::pin(context.prefetch_reads(self.points())).await?;
+            }
+            let is_listed = left > 1 && self.is_plain() && self.batch_rows.is_none();
+            if is_listed && Box::pin(self.fetch_points(context)).await? {
+                continue;
             }
             match self.stretches.as_mut().and_then(Stretches::pop) {
                 None => return Ok(None),
@@ -267,19 +332,33 @@ impl Operator for Scanning {
         if let Some(rows) = frame.rows_to_fetch.filter(|_| self.is_fetched) {
             self.batch_rows = Some(rows.clamp(1, LIMITED_BATCH_ROWS_MAX));
         }
-        while let Some((entry_key, entry)) = self.next_entry(context).await? {
-            let plan = &*self.plan;
-            self.rows_read += 1;
-            frame.count_row(Arc::as_ptr(&self.plan).addr());
-            if let Some(watch) = &plan.watch {
-                watch.note(self.rows_read, context.cache);
+        loop {
+            if let Some(passed) = self.passed.take()
+                && all_hold(&self.plan.filter[passed..], context, frame).await?
+            {
+                return Ok(true);
             }
+            if self.is_plain() && self.batch.len() > 0 {
+                if self.follows_entries() && self.rows.len() == 0 {
+                    Box::pin(self.fetch_rows(context)).await?;
+                }
+                frame.take_turns(context).await;
+                match self.ready(context, frame)? {
+                    Some(found) => return Ok(found),
+                    None => continue,
+                }
+            }
+            if self.may_sift && self.rows_read >= LONG_SCAN_ROWS {
+                self.push_down(context, frame);
+            }
+            let Some((entry_key, entry)) = self.next_entry(context).await? else { break };
+            self.count_entry(context, frame);
+            let plan = &*self.plan;
             let (table, mut key, mut stored) = (&plan.row.table, &entry_key[..], &entry[..]);
             let fetched;
             if plan.reads_entries() {
                 key = row::pointer(&entry);
-                // The entry's lock is enough to vouch that its row exists.
-                if plan.access != Access::EXISTS {
+                if self.follows_entries() {
                     // Only a look without locks can find an entry whose row has gone.
                     let (snapshot, row) = (self.snapshot.as_deref(), (table.rows, key));
                     let Some(row) = get(plan, snapshot, row, plan.access, context).await? else {
@@ -289,10 +368,7 @@ impl Operator for Scanning {
                     stored = &fetched;
                 }
             }
-            row::decode(table, stored, plan.decoded, frame.row_mut(&plan.row))?;
-            if plan.keeps_key {
-                frame[plan.row.key()] = Value::from(key);
-            }
+            plan.decode(&entry_key, (key, stored), frame)?;
             let is_new = self.look.as_ref().is_none_or(|look| look.see(&entry_key, key, frame));
             if is_new && all_hold(&plan.filter, context, frame).await? {
                 if plan.keeps_stored {
@@ -307,6 +383,56 @@ impl Operator for Scanning {
         }
         self.look.iter().for_each(|look| look.end());
         Ok(false)
+    }
+
+    fn ready(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<bool>> {
+        if self.passed.is_some() {
+            return Ok(None);
+        }
+        let (reads_entries, follows_entries) = (self.plan.reads_entries(), self.follows_entries());
+        while self.is_plain()
+            && (!follows_entries || self.rows.len() > 0)
+            && let Some((entry_key, entry)) = self.batch.next()
+        {
+            self.count_entry(context, frame);
+            let fetched = self.rows.next();
+            let Some(stored) = fetched.as_ref().map_or(Some(&entry), Option::as_ref) else {
+                continue;
+            };
+            let key = if reads_entries { row::pointer(&entry) } else { &entry_key };
+            self.plan.decode(&entry_key, (key, stored), frame)?;
+            match test_now(&self.plan.filter, context, frame)? {
+                Tested::All(true) => return Ok(Some(true)),
+                Tested::All(false) if !frame.is_turn_over(context) => continue,
+                Tested::All(false) => {}
+                Tested::Some(passed) => self.passed = Some(passed),
+            }
+            return Ok(None);
+        }
+        let has_ended = self.batch.len() == 0
+            && self.look.is_none()
+            && self.open.as_ref().is_none_or(|scan| scan.range.is_empty())
+            && self.stretches.as_ref().is_some_and(Stretches::is_empty);
+        Ok(has_ended.then_some(false))
+    }
+}
+
+impl Scan {
+    #[inline]
+    fn decode(
+        &self,
+        entry_key: &[u8],
+        (key, stored): (&[u8], &[u8]),
+        frame: &mut Frame,
+    ) -> Result<()> {
+        match self.decoded.is_empty() {
+            true => self.covered.decode(entry_key, key, frame.row_mut(&self.row))?,
+            false => row::decode(&self.row.table, stored, self.decoded, frame.row_mut(&self.row))?,
+        }
+        if self.keeps_key {
+            frame[self.row.key()] = Value::from(key);
+        }
+        Ok(())
     }
 }
 

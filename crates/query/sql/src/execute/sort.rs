@@ -16,11 +16,14 @@ use serde::{Deserialize, Serialize};
 
 use super::frame::Charge;
 use super::scan::Scanning;
-use super::{Appetite, Cursor, Frame, Operator, SpillQueue};
+use super::ties::Ties;
+use super::{Appetite, Frame, Operator, SpillQueue};
 use crate::context::Context;
-use crate::plan::{Over, SortKey, Step};
+use crate::plan::{Over, Sort, SortKey, Step};
 
 const RUN_ROWS: usize = 8192;
+/// A sort of which few rows are wanted drops the others once it has this many.
+const PRUNED_ROWS_MIN: usize = 256;
 const FAN_IN: usize = 32;
 
 /// A value that compares as its sort key says.
@@ -58,6 +61,8 @@ pub(super) struct Entry {
 pub(super) struct Sorter {
     /// If set, rows after this many will not be asked for.
     wanted: Option<usize>,
+    /// No row that comes after this in the first key will be among those.
+    cutoff: Option<Value>,
     arrivals: usize,
     unsorted: Vec<Entry>,
     /// The runs in memory, and once rows come out, those on disk too.
@@ -119,15 +124,18 @@ impl Sorter {
         entry.charge(&mut self.charge, frame)?;
         self.unsorted.push(entry);
         let should_spill = self.charge.should_spill();
+        let is_prunable = |wanted| wanted <= self.unsorted.len() / 2 && self.merge.runs.is_empty();
         match self.wanted {
-            _ if self.unsorted.len() < RUN_ROWS && !should_spill => {}
-            Some(wanted) if wanted <= self.unsorted.len() / 2 && self.merge.runs.is_empty() => {
-                self.unsorted.select_nth_unstable(wanted);
+            _ if self.unsorted.len() < PRUNED_ROWS_MIN && !should_spill => {}
+            Some(wanted) if is_prunable(wanted) => {
+                let first_dropped = self.unsorted.select_nth_unstable(wanted).1;
+                self.cutoff = first_dropped.key.first().map(|ranked| ranked.0.clone());
                 self.unsorted.truncate(wanted);
                 self.charge = Charge::default();
                 self.unsorted.iter().try_for_each(|entry| entry.charge(&mut self.charge, frame))?;
             }
             _ if should_spill => Box::pin(self.spill(context, frame)).await?,
+            _ if self.unsorted.len() < RUN_ROWS => {}
             _ => self.close_run().await?,
         }
         Ok(())
@@ -160,6 +168,26 @@ impl Sorter {
             self.merge_spilled_from(0).await?;
         }
         self.merge.pop().await
+    }
+
+    /// Whether the frame's present row cannot be among those that are wanted.
+    #[inline]
+    fn is_hopeless(
+        &self,
+        keys: &[SortKey],
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<bool> {
+        let Some(cutoff) = self.cutoff.as_ref().filter(|_| !keys[0].expr.is_volatile()) else {
+            return Ok(false);
+        };
+        let value = keys[0].expr.value_now(context, frame)?;
+        Ok(value.is_some_and(|value| compare(&value, cutoff, keys[0].order).is_gt()))
+    }
+
+    /// Whether no entry is left. Only after a `pop`, or before any `push`.
+    pub fn is_drained(&self) -> bool {
+        self.merge.heads.is_empty()
     }
 
     /// Whether the next entry has this key. Only after a `pop`.
@@ -213,16 +241,17 @@ impl Entry {
 }
 
 pub(super) struct Sorting {
-    plan: Arc<Over<Vec<SortKey>>>,
-    input: Cursor,
+    plan: Arc<Over<Sort>>,
+    input: Ties,
     sorter: Sorter,
 }
 
 impl Sorting {
-    pub fn new(plan: &Arc<Over<Vec<SortKey>>>, appetite: Appetite) -> Sorting {
+    pub fn new(plan: &Arc<Over<Sort>>, appetite: Appetite) -> Sorting {
         let wanted = if let Appetite::AtMost(rows) = appetite { Some(rows) } else { None };
         let sorter = Sorter { wanted, ..Sorter::default() };
         let input = match (&plan.input.step, wanted) {
+            _ if !plan.task.presorted.is_empty() => plan.input.open_for(appetite.and_one_more()),
             (Step::Scan(scan), Some(count)) => {
                 let mut scanning = Scanning::new(scan, Appetite::All);
                 scanning.best = Some((plan.clone(), count));
@@ -230,16 +259,21 @@ impl Sorting {
             }
             _ => plan.input.open(),
         };
-        Sorting { plan: plan.clone(), input, sorter }
+        Sorting { plan: plan.clone(), input: Ties::new(input), sorter }
     }
 }
 
 #[async_trait]
 impl Operator for Sorting {
     async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        let Over { task: keys, carried, .. } = &*self.plan;
-        while self.input.next(context, frame).await? {
-            self.sorter.push(keys, frame.save(carried), context, frame).await?;
+        let Over { task: Sort { keys, presorted }, carried, .. } = &*self.plan;
+        if self.sorter.is_drained() && !self.input.has_ended() {
+            self.sorter = Sorter { wanted: self.sorter.wanted, ..Sorter::default() };
+            while self.input.next((presorted, carried), context, frame).await? {
+                if !self.sorter.is_hopeless(keys, context, frame)? {
+                    self.sorter.push(keys, frame.save(carried), context, frame).await?;
+                }
+            }
         }
         let Some(entry) = self.sorter.pop().await? else { return Ok(false) };
         frame.fill(carried, entry.row);

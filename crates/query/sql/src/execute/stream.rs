@@ -5,11 +5,11 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use rookery_function::Rows;
 use rookery_value::{Error, Result, SqlState, Value};
-use rustc_hash::FxHashSet;
 
 use super::frame::Charge;
+use super::key_table::KeyTable;
 use super::sort::Sorter;
-use super::{Appetite, Cursor, Frame, Operator, all_hold, values};
+use super::{Appetite, Cursor, Frame, Operator, Tested, all_hold, refill, test_now, values};
 use crate::context::Context;
 use crate::expr::{Expr, Slot};
 use crate::plan::{Expansion, Limit, Over};
@@ -17,47 +17,89 @@ use crate::plan::{Expansion, Limit, Over};
 pub(super) struct Filtering {
     plan: Arc<Over<Vec<Expr>>>,
     input: Cursor,
+    /// How many tests the frame's row has passed, if it awaits the others.
+    passed: Option<usize>,
 }
 
 impl Filtering {
     pub fn new(plan: &Arc<Over<Vec<Expr>>>, appetite: Appetite) -> Filtering {
-        Filtering { plan: plan.clone(), input: plan.input.open_for(appetite.loosened()) }
+        Filtering {
+            plan: plan.clone(),
+            input: plan.input.open_for(appetite.loosened()),
+            passed: None,
+        }
     }
 }
 
 #[async_trait]
 impl Operator for Filtering {
     async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        while self.input.next(context, frame).await? {
-            if all_hold(&self.plan.task, context, frame).await? {
+        while self.passed.is_some() || self.input.next(context, frame).await? {
+            if all_hold(&self.plan.task[self.passed.take().unwrap_or(0)..], context, frame).await? {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    fn ready(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<bool>> {
+        while self.passed.is_none() {
+            match self.input.ready(context, frame)? {
+                Some(true) => {}
+                other => return Ok(other),
+            }
+            match test_now(&self.plan.task, context, frame)? {
+                Tested::All(true) => return Ok(Some(true)),
+                Tested::All(false) => {}
+                Tested::Some(passed) => self.passed = Some(passed),
+            }
+        }
+        Ok(None)
+    }
+
+    fn rewind(&mut self) -> bool {
+        self.passed = None;
+        self.input.rewind()
     }
 }
 
 pub(super) struct Projecting {
     plan: Arc<Over<Vec<(Slot, Expr)>>>,
     input: Cursor,
+    /// How many values the frame's row has, if it awaits the others.
+    computed: Option<usize>,
 }
 
 impl Projecting {
     pub fn new(plan: &Arc<Over<Vec<(Slot, Expr)>>>, appetite: Appetite) -> Projecting {
-        Projecting { plan: plan.clone(), input: plan.input.open_for(appetite) }
+        Projecting { plan: plan.clone(), input: plan.input.open_for(appetite), computed: None }
     }
 }
 
 #[async_trait]
 impl Operator for Projecting {
     async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        if !self.input.next(context, frame).await? {
+        if self.computed.is_none() && !self.input.next(context, frame).await? {
             return Ok(false);
         }
-        for (slot, expr) in &self.plan.task {
+        for (slot, expr) in &self.plan.task[self.computed.take().unwrap_or(0)..] {
             frame[*slot] = expr.value(context, frame).await?;
         }
         Ok(true)
+    }
+
+    fn ready(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<bool>> {
+        let found = if self.computed.is_none() { self.input.ready(context, frame)? } else { None };
+        for (position, (slot, expr)) in
+            self.plan.task.iter().enumerate().take_while(|_| found == Some(true))
+        {
+            let Some(value) = expr.value_now(context, frame)? else {
+                self.computed = Some(position);
+                return Ok(None);
+            };
+            frame[*slot] = value;
+        }
+        Ok(found)
     }
 }
 
@@ -121,7 +163,8 @@ impl Operator for Expanding {
 pub(super) struct Deduplicating {
     plan: Arc<Over<Vec<Expr>>>,
     input: Cursor,
-    seen: FxHashSet<Vec<Value>>,
+    seen: KeyTable,
+    key: Vec<Value>,
     charge: Charge,
     /// All the remaining rows, once memory has run short.
     rest: Option<Box<Sorter>>,
@@ -129,16 +172,16 @@ pub(super) struct Deduplicating {
 
 impl Deduplicating {
     pub fn new(plan: &Arc<Over<Vec<Expr>>>, appetite: Appetite) -> Deduplicating {
-        let (seen, charge, rest) = Default::default();
+        let (seen, key, charge, rest) = Default::default();
         let input = plan.input.open_for(appetite.loosened());
-        Deduplicating { plan: plan.clone(), input, seen, charge, rest }
+        Deduplicating { plan: plan.clone(), input, seen, key, charge, rest }
     }
 
     async fn sort_rest(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
         let (mut by_key, mut by_place, mut place) = (Sorter::default(), Sorter::default(), 0);
         while self.input.next(context, frame).await? {
             let key = values(&self.plan.task, context, frame).await?;
-            if !self.seen.contains(&key) {
+            if self.seen.find(&key).is_err() {
                 let mut row = frame.save(&self.plan.carried);
                 place += 1;
                 row.push(Value::Int(place));
@@ -170,10 +213,10 @@ impl Operator for Deduplicating {
             return Ok(entry.map(|entry| frame.fill(&self.plan.carried, entry.row)).is_some());
         }
         while self.input.next(context, frame).await? {
-            let key = values(&self.plan.task, context, frame).await?;
-            if !self.seen.contains(&key) {
-                self.charge.add_row(frame, &key)?;
-                self.seen.insert(key);
+            refill(&mut self.key, &self.plan.task, context, frame).await?;
+            if let Err(vacancy) = self.seen.find(&self.key) {
+                self.charge.add_row(frame, &self.key)?;
+                self.seen.insert(vacancy, &self.key);
                 return Ok(true);
             }
         }
@@ -251,6 +294,15 @@ impl Operator for Limiting {
             self.last_ties = Some(values(ties, context, frame).await?);
         }
         Ok(found)
+    }
+
+    fn ready(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<bool>> {
+        let is_plain = self.to_skip == 0 && self.plan.task.ties.is_empty();
+        let Some(input) = self.input.as_mut().filter(|_| is_plain) else { return Ok(None) };
+        if self.to_give == 0 {
+            return Ok(Some(false));
+        }
+        Ok(input.ready(context, frame)?.inspect(|_| self.to_give -= 1))
     }
 }
 

@@ -10,9 +10,14 @@ use crate::context::Context;
 use crate::expr::{Expr, Subquery, Yield, holds_null};
 
 impl Subquery {
+    /// Its value, if it need not run again.
+    pub fn recall(&self, frame: &mut Frame) -> Option<Value> {
+        frame.recall::<(Value, Charge)>(self.cache, &self.free).map(|kept| kept.0.clone())
+    }
+
     pub async fn run(&self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Value> {
-        if let Some((value, _)) = frame.recall::<(Value, Charge)>(self.cache, &self.free) {
-            return Ok(value.clone());
+        if let Some(value) = self.recall(frame) {
+            return Ok(value);
         }
         let mut charge = Charge::default();
         // A count of rows that others are adding to would otherwise deadlock with their own counts.

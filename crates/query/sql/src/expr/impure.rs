@@ -1,7 +1,9 @@
 //! Computing expressions that may have to wait: for a subquery, or for the transaction.
 
 use futures::future::BoxFuture;
+use rookery_function::Effort;
 use rookery_value::{Result, Value};
+use smallvec::SmallVec;
 
 use super::eval::pass_over;
 use super::{Expr, Op};
@@ -17,6 +19,34 @@ impl Expr {
             Some(_) => self.eval(context, frame),
             // Whoever asks for it may well hash, compare or copy it.
             None => self.eval(context, frame).and_then(|it| pass_over(&it, context).map(|()| it)),
+        }
+    }
+
+    /// [`Expr::value`], unless that might wait. It has then done nothing.
+    #[inline]
+    pub fn value_now(&self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<Value>> {
+        match self.as_slot() {
+            Some(slot) if Effort::steps_over(&frame[slot]) == 0 => Ok(Some(frame[slot].clone())),
+            _ => self.compute_now(context, frame),
+        }
+    }
+
+    fn compute_now(&self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<Value>> {
+        match self.as_apply() {
+            _ if context.is_turn_over(0) => Ok(None),
+            None => {
+                self.eval(context, frame).and_then(|it| pass_over(&it, context).map(|()| Some(it)))
+            }
+            Some(_) if self.is_pure() => self.eval(context, frame).map(Some),
+            Some((Op::Subquery(subquery), _)) => Ok(subquery.recall(frame)),
+            Some((op @ (Op::InSorted { .. } | Op::Not | Op::Compare(_)), operands))
+                if !self.is_volatile() =>
+            {
+                let values = operands.iter().map(|operand| operand.value_now(context, frame));
+                let values = values.collect::<Result<Option<SmallVec<[Value; 2]>>>>()?;
+                values.map(|values| op.apply(&values, context)).transpose()
+            }
+            Some(_) => Ok(None),
         }
     }
 

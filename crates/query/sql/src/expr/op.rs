@@ -8,7 +8,7 @@ use rookery_value::{FieldNames, Type, Typmod};
 use serde::{Deserialize, Serialize};
 
 use super::{Comparison, Effect, Expr, Slot, Volatility};
-use crate::plan::{CacheId, Plan};
+use crate::plan::{CacheId, Plan, Relation};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub enum Op {
@@ -100,6 +100,8 @@ pub struct Subquery {
     pub cache: CacheId,
     /// The `cache` of the first subquery that means the same, which may be this one.
     pub original: CacheId,
+    /// What it means, if it is an EXISTS or a set that may be planned again as a join.
+    pub relation: Option<Relation>,
 }
 
 /// What a subquery makes of its rows.

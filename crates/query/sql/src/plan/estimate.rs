@@ -1,38 +1,68 @@
 //! Guesses at how many rows a relation has, and what reading them costs.
 //!
-//! A plan outlives the sizes that it was made for, so they lean towards
-//! indexes: a needless index lookup costs a constant factor, and a needless scan has no bound.
+//! The unit of cost is one row of a long scan. A scan also locks what it reads, so estimates lean
+//! towards indexes: a needless lookup costs a constant factor, and a needless scan holds up every writer.
 
 use rookery_kv::IndexId;
 
 use super::feedback::PathId;
 use super::path::{self, Candidate, EQUAL_SHARE, InterestingOrder};
 use super::selectivity::{LIMIT_ROWS, Selectivity, UNKNOWN_SHARE};
-use super::{JoinKind, Planner, Relation, Stage, TableSource, Watch};
+use super::{Covered, Grouping, JoinKind, Planner, Relation, Stage, TableSource, Watch};
 use crate::expr::{Comparison, Expr, Op, SlotSet};
 
 /// A smaller table may be one that has yet to be filled.
 const TABLE_ROWS_MIN: f64 = 1000.0;
 /// Only what is certain to be a single row is guessed at less.
-const SEVERAL: f64 = 2.0;
+pub(super) const SEVERAL: f64 = 2.0;
 /// Planning does not yield, so once it has looked at this much it stops comparing.
 const EFFORT_MAX: usize = 500_000;
-const SEEK_COST: f64 = 2.0;
+/// Finding the start of a range, and finding one key.
+pub(super) const SEEK_COST: f64 = 20.0;
+const GET_COST: f64 = 8.0;
 /// In a smaller table, the sample has no say in the choice of a path.
 const WEIGHED_ROWS_MIN: f64 = 64.0;
-/// Reading a whole table locks it whole. So a row of it costs nearly as much as one through an index.
-const WHOLE_TABLE_COST: f64 = 2.9;
-const SORT_COST: f64 = 0.5;
+/// Reading a whole table locks it whole, however small it is.
+const WHOLE_TABLE_COST: f64 = 2000.0;
+pub(super) const SORT_COST: f64 = 1.0;
+const ESTIMATE_EFFORT: usize = 30;
+const KEYS_WEIGHED_MAX: usize = 4;
 const EXPANSION_ROWS: f64 = 100.0;
 
 #[derive(Clone, Copy)]
 pub(super) struct Estimate {
+    /// All of them, whatever the limit. It may be a fraction of one.
     pub rows: f64,
-    /// In rows read from a table.
+    /// Of as many as are wished for.
     pub cost: f64,
     pub ordered: bool,
+    /// There is certainly no second row.
+    pub is_single: bool,
     /// How much of it a run was seen to read, that was expected to stop far earlier.
     pub share_overrun: f64,
+}
+
+impl Estimate {
+    fn of_rows(rows: f64) -> Estimate {
+        Estimate { rows, cost: rows, ordered: false, is_single: rows <= 1.0, share_overrun: 0.0 }
+    }
+
+    /// As [`super::Plan::rows`] has them.
+    pub fn planned_rows(&self) -> f64 {
+        if self.is_single { 1.0 } else { self.rows.max(SEVERAL) }
+    }
+
+    pub fn cost_in_order(&self) -> f64 {
+        self.cost + if self.ordered { 0.0 } else { self.rows * SORT_COST }
+    }
+}
+
+/// How many of `rows` are read to find `wanted` ones, if a `share` of them will do. Those may lie
+/// evenly along the order, or all at its far end.
+pub(super) fn rows_passed(rows: f64, share: f64, wanted: f64) -> f64 {
+    let wanted = wanted.max(1.0).min(rows);
+    let (even, worst) = ((wanted / share).min(rows), wanted + rows * (1.0 - share));
+    (even * (worst / even).max(1.0).cbrt()).min(rows)
 }
 
 pub(super) fn filtered<'a>(rows: f64, conditions: impl IntoIterator<Item = &'a Expr>) -> f64 {
@@ -44,11 +74,11 @@ pub(super) fn filtered<'a>(rows: f64, conditions: impl IntoIterator<Item = &'a E
 }
 
 impl Stage {
-    pub(super) fn rows_from(&self, input: f64) -> f64 {
+    pub(super) fn rows_from(&self, input: f64, key_share: f64) -> f64 {
         match self {
             Stage::Expand(_) => input * EXPANSION_ROWS,
             Stage::Group(grouping) if grouping.keys.is_empty() => 1.0,
-            Stage::Group(_) | Stage::Distinct(_) => (input / 10.0).max(input.min(SEVERAL)),
+            Stage::Group(_) | Stage::Distinct(_) => key_share.recip().max(SEVERAL).min(input),
             Stage::Limit(limit) if limit.count.is_some() => input.min(LIMIT_ROWS),
             _ => input,
         }
@@ -60,7 +90,19 @@ impl Planner<'_> {
         self.effort.get() > EFFORT_MAX
     }
 
-    fn defines(&self, relation: &Relation) -> SlotSet {
+    /// Estimates that are made within are worth a sample.
+    pub(super) fn deciding<T>(&self, estimate: impl FnOnce() -> T) -> T {
+        let was_deciding = self.is_deciding.replace(true);
+        let outcome = estimate();
+        self.is_deciding.set(was_deciding);
+        outcome
+    }
+
+    fn is_in_doubt(&self, source: &TableSource) -> bool {
+        self.doubts.borrow().tables.contains(&source.row.table.oid)
+    }
+
+    pub(super) fn defines(&self, relation: &Relation) -> SlotSet {
         let slots = relation.defines();
         self.effort.update(|effort| effort + slots.len());
         slots
@@ -76,17 +118,20 @@ impl Planner<'_> {
         let rows = (self.rows(source.row.table.rows) as f64).max(TABLE_ROWS_MIN);
         let mut candidates = path::candidates(source, rows, conditions, wish.order);
         let mut best = path::likeliest(&candidates, wish);
-        if candidates[best].is_in_doubt_among(&candidates, wish) && !self.is_spent() {
+        let is_sampled = self.is_deciding.get() || self.is_in_doubt(source);
+        let is_open = candidates[best].is_in_doubt_among(&candidates, wish)
+            || is_sampled && !candidates[best].pointed;
+        if is_open && !self.is_spent() {
             self.effort.update(|effort| effort + candidates.len() * conditions.len());
             let selectivity = self.selectivity(source, true);
-            let cost = |it| self.cost(source, &selectivity, it, conditions, wish);
+            let cost = |it| self.weigh(source, &selectivity, it, conditions, wish).cost_in_order();
             // Even without statistics, since this is what puts the questions.
             let costs = Vec::from_iter(candidates.iter().map(cost));
             if selectivity.statistics.is_some() && selectivity.rows >= WEIGHED_ROWS_MIN {
                 best = (0..costs.len()).fold(best, |a, b| if costs[b] < costs[a] { b } else { a });
             }
         }
-        candidates.swap_remove(best)
+        candidates.swap_remove(self.dice.roll(candidates.len()).unwrap_or(best))
     }
 
     pub(super) fn rows(&self, index: IndexId) -> i64 {
@@ -114,8 +159,13 @@ impl Planner<'_> {
         };
         let left = conditions.iter().enumerate().filter(is_left).map(|(_, condition)| condition);
         let entries = selectivity.entries(shape, &path.spans);
-        let entries = if selectivity.statistics.is_some() { entries } else { candidate.rows };
-        (entries.max(self.overrun(source, candidate)), selectivity.of_all(left))
+        let entries = match &selectivity.statistics {
+            Some(_) => entries,
+            // The plan will be made again when the table has grown.
+            None if self.is_in_doubt(source) => candidate.rows.min(selectivity.rows),
+            None => candidate.rows,
+        };
+        (entries.max(self.overrun(source, candidate)).max(1.0), selectivity.of_all(left))
     }
 
     /// How many of those rows one run reads.
@@ -127,30 +177,38 @@ impl Planner<'_> {
         wish: InterestingOrder,
     ) -> f64 {
         let Some(wanted) = wish.limit.filter(|_| candidate.ordered) else { return entries };
-        // The rows that the filter wants may lie evenly along the order, or all at its far end.
-        let wanted = wanted.max(1.0).min(entries);
-        let (even, worst) = ((wanted / share).min(entries), wanted + entries * (1.0 - share));
-        let passed = even * (worst / even).max(1.0).cbrt();
-        passed.max(self.overrun(source, candidate)).min(entries)
+        rows_passed(entries, share, wanted).max(self.overrun(source, candidate)).min(entries)
     }
 
-    fn cost(
+    /// What it costs to go from an entry to its row.
+    fn fetch_cost(&self, source: &TableSource, candidate: &Candidate) -> f64 {
+        let is_fetched =
+            candidate.is_secondary && Covered::of(source, &candidate.path, &self.read).is_none();
+        if is_fetched { GET_COST } else { 0.0 }
+    }
+
+    fn weigh(
         &self,
         source: &TableSource,
         selectivity: &Selectivity,
         candidate: &Candidate,
         conditions: &[Expr],
         wish: InterestingOrder,
-    ) -> f64 {
+    ) -> Estimate {
         let (entries, share) = self.measure(source, selectivity, candidate, conditions);
         let read = self.rows_read(source, candidate, (entries, share), wish);
         let goes_by_order = read < entries && !wish.order.is_empty();
-        let per_row = match candidate.reads_everything() && !goes_by_order {
-            true => candidate.cost_per_row.max(WHOLE_TABLE_COST),
-            false => candidate.cost_per_row,
+        let start = match candidate.reads_everything() && !goes_by_order {
+            true => WHOLE_TABLE_COST,
+            false => SEEK_COST * (candidate.path.stretches() * read / entries).max(1.0),
         };
-        let sorted = if candidate.ordered { 0.0 } else { entries * share };
-        read * per_row + sorted * SORT_COST
+        Estimate {
+            rows: entries * share,
+            cost: start + read * (1.0 + self.fetch_cost(source, candidate)),
+            ordered: candidate.ordered,
+            is_single: false,
+            share_overrun: self.overrun(source, candidate) / entries,
+        }
     }
 
     /// Notes a path that the plan takes. If its table is in doubt, its runs are to be checked.
@@ -180,80 +238,113 @@ impl Planner<'_> {
         source: &TableSource,
         chosen: &Candidate,
         conditions: &[Expr],
+        wish: InterestingOrder,
     ) -> Estimate {
-        let (read, rows) = if chosen.pointed {
-            let left = conditions.iter().enumerate().filter(|(at, _)| !chosen.settled.contains(at));
-            (chosen.rows, filtered(chosen.rows, left.map(|(_, condition)| condition)))
-        } else {
-            let selectivity = self.selectivity(source, self.is_ordering.get());
-            let (entries, share) = self.measure(source, &selectivity, chosen, conditions);
-            (entries.max(SEVERAL), (entries * share).max(SEVERAL))
+        if !chosen.pointed {
+            let selectivity = self.selectivity(source, self.is_deciding.get());
+            return self.weigh(source, &selectivity, chosen, conditions, wish);
+        }
+        let left = conditions.iter().enumerate().filter(|(at, _)| !chosen.narrowing.contains(at));
+        let left = Vec::from_iter(left.map(|(_, condition)| condition));
+        let share = match left.is_empty() {
+            true => 1.0,
+            false => self.selectivity(source, self.is_in_doubt(source)).of_all(left),
         };
-        // Reading a whole table locks it whole, however small it is.
-        let priced = if chosen.reads_everything() { read.max(chosen.rows) } else { read };
-        let (cost, ordered) = (SEEK_COST + priced * chosen.cost_per_row, chosen.ordered);
-        Estimate { rows, cost, ordered, share_overrun: self.overrun(source, chosen) / read }
+        let keys = chosen.path.stretches();
+        let read = self.rows_read(source, chosen, (keys, share), wish);
+        let cost = read * (GET_COST + self.fetch_cost(source, chosen));
+        Estimate { rows: keys * share, cost, ordered: chosen.ordered, ..Estimate::of_rows(keys) }
     }
 
-    /// One run of `relation` under `conditions`. It takes time in proportion to the relation's
-    /// size, because joins within it are not ordered but judged by their cheapest side.
+    /// One run of `relation` under `conditions`.
     pub(super) fn estimate(
         &self,
         relation: &Relation,
         conditions: &[Expr],
         wish: InterestingOrder,
     ) -> Estimate {
-        self.effort.update(|effort| effort + 1 + conditions.len());
-        match relation {
-            _ if self.is_spent() => Estimate {
-                rows: TABLE_ROWS_MIN,
-                cost: TABLE_ROWS_MIN,
-                ordered: false,
-                share_overrun: 0.0,
-            },
+        self.effort.update(|effort| effort + ESTIMATE_EFFORT + conditions.len());
+        let estimate = match relation {
+            _ if self.is_spent() => Estimate::of_rows(TABLE_ROWS_MIN),
             Relation::Table(source) => {
-                self.estimate_path(source, &self.path(source, conditions, wish), conditions)
+                let path = self.path(source, conditions, wish);
+                match self.union(source, &path, conditions, wish) {
+                    Some(union) => union.estimate,
+                    None => self.estimate_path(source, &path, conditions, wish),
+                }
             }
             Relation::Source(source) => {
                 let rows = filtered(source.plan.rows, conditions);
-                Estimate {
-                    rows,
-                    cost: source.plan.rows,
-                    ordered: wish.order.is_empty(),
-                    share_overrun: 0.0,
-                }
+                Estimate { rows, ..Estimate::of_rows(source.plan.rows) }
             }
             Relation::Filter(input, own) => self.estimate(input, &[own, conditions].concat(), wish),
-            Relation::Stage(input, stage) => {
-                let defined = self.defines(input);
-                let (early, late): (Vec<_>, Vec<_>) =
-                    conditions.iter().cloned().partition(|test| stage.lets_through(test, &defined));
-                let keeps_order = stage.keeps_order(wish.order);
-                let input = self.estimate(
-                    input,
-                    &early,
-                    if keeps_order { wish } else { InterestingOrder::default() },
-                );
-                let rows = stage.rows_from(input.rows);
-                let (cost, ordered) = (input.cost + rows, keeps_order && input.ordered);
-                Estimate { rows: filtered(rows, &late), cost, ordered, ..input }
+            Relation::Stage(input, stage) => self.estimate_stage(input, stage, conditions, wish),
+            Relation::Join { kind: JoinKind::Full, left, right, .. } => {
+                let [left, right] =
+                    [left, right].map(|it| self.estimate(it, &[], Default::default()));
+                let rows = filtered((left.rows + right.rows).max(SEVERAL), conditions);
+                Estimate { cost: left.cost + right.cost, ..Estimate::of_rows(rows) }
             }
-            Relation::Join { kind, left, right, .. } => {
-                let side = |side: &Relation, other: &Relation| {
-                    self.estimate(side, &without(conditions, &self.defines(other)), wish)
-                };
-                let (left, right) = (side(left, right), side(right, left));
-                let right_leads = *kind == JoinKind::Inner && right.cost < left.cost;
-                let leader = if right_leads { right } else { left };
-                let (rows, cost) = (leader.rows * SEVERAL, leader.cost * SEVERAL * SEVERAL);
-                Estimate {
-                    rows,
-                    cost,
-                    ordered: leader.ordered && *kind != JoinKind::Full,
-                    ..leader
-                }
-            }
+            Relation::Join { .. } => self.estimate_join(relation, conditions, wish),
+        };
+        let ordered = estimate.ordered || wish.order.is_empty();
+        Estimate { cost: self.dice.distort(estimate.cost), ordered, ..estimate }
+    }
+
+    fn estimate_stage(
+        &self,
+        input: &Relation,
+        stage: &Stage,
+        conditions: &[Expr],
+        wish: InterestingOrder,
+    ) -> Estimate {
+        let defined = self.defines(input);
+        let (early, late): (Vec<_>, Vec<_>) =
+            conditions.iter().cloned().partition(|test| stage.lets_through(test, &defined));
+        let (wish_below, keeps_order) = self.wish_below(input, stage, &early, wish);
+        let below = self.estimate(input, &early, wish_below);
+        let rows = stage.rows_from(below.planned_rows(), self.key_share(input, stage));
+        let read = wish_below.limit.filter(|_| below.ordered).unwrap_or(f64::MAX).min(below.rows);
+        Estimate {
+            rows: filtered(rows, &late),
+            cost: below.cost + read,
+            ordered: keeps_order && below.ordered,
+            is_single: rows <= 1.0,
+            ..below
         }
+    }
+
+    /// For a stage that leaves one row for each value of its keys: the share of the rows that have one value.
+    pub(super) fn key_share(&self, input: &Relation, stage: &Stage) -> f64 {
+        match stage {
+            Stage::Group(Grouping { keys, .. }) | Stage::Distinct(keys) => {
+                self.share_alike(input, keys.iter())
+            }
+            _ => 1.0,
+        }
+    }
+
+    /// The share of a relation's rows that agree with a usual one in `keys`.
+    pub(super) fn share_alike<'e>(
+        &self,
+        relation: &Relation,
+        keys: impl Iterator<Item = &'e Expr>,
+    ) -> f64 {
+        let mut tables = Vec::new();
+        relation.walk(&mut |part| {
+            if let Relation::Table(source) = part {
+                tables.push(source);
+            }
+        });
+        let share = |key: &Expr| {
+            let source = tables
+                .iter()
+                .find(|it| key.as_slot().and_then(|slot| it.row.position(slot)).is_some());
+            source.map_or(EQUAL_SHARE, |it| {
+                self.selectivity(it, self.is_deciding.get()).of_usual(key)
+            })
+        };
+        keys.take(KEYS_WEIGHED_MAX).map(share).product()
     }
 }
 

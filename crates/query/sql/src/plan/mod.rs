@@ -9,22 +9,32 @@
 //!
 //! The planner walks down the relation once (`planner`), taking along the conditions that may be
 //! tested early, the slots that are needed above, and the order that would save a sort. `path`
-//! chooses among a table's indexes, `scan` decides what to lock, and `join` orders the joins.
+//! chooses among a table's indexes, `scan` decides what to lock, `join_order` and `join` plan
+//! the joins, and `semi_join` the subqueries among the conditions.
 //!
 //! A plan is right for any parameters, but may be made for some. `selectivity` estimates from the
 //! size of each table and a sample of it (`crate::statistics`), and `feedback` checks the estimates.
 
+mod covered;
+mod dice;
 mod estimate;
 mod feedback;
 mod join;
+mod join_order;
+mod order;
 mod path;
 mod planner;
+mod read_ahead;
 mod relation;
 mod scan;
 mod selectivity;
+mod semi_join;
 mod stage;
 mod step;
+mod union;
 
+pub use covered::Covered;
+pub use dice::Dice;
 pub use feedback::{Evidence, Feedback, Watch};
 pub use path::{Choice, Edge, Path, Span, fixed_prefix};
 pub use planner::Planner;
@@ -35,6 +45,7 @@ pub use stage::{
     SetCall, SortKey, Stage, Window, WindowCall, WindowFunction,
 };
 pub use step::{
-    Append, CacheId, Combine, Computed, FullJoin, Hashed, Join, Locks, Output, Over, Plan, Query,
-    Recursion, Replay, RowLock, Rows, Scan, SearchOrder, Shared, Step, Values,
+    Aggregation, Append, CacheId, Combine, Computed, FullJoin, Hashed, Join, Locks, Lookup, Output,
+    Over, Pairing, Plan, Query, Recursion, Replay, RowLock, Rows, Scan, SearchOrder, Shared, Sort,
+    Step, Values,
 };

@@ -78,7 +78,7 @@ pub(super) struct Candidate {
     pub pointed: bool,
     /// Rows read. It is not rounded up to one, so that a longer prefix always compares as better.
     pub rows: f64,
-    pub cost_per_row: f64,
+    pub is_secondary: bool,
 }
 
 pub(super) enum Restriction {
@@ -86,6 +86,24 @@ pub(super) enum Restriction {
     Lower(Edge),
     Upper(Edge),
     Like(Edge),
+}
+
+impl Path {
+    /// A guess at how many keys or ranges it has.
+    pub(super) fn stretches(&self) -> f64 {
+        let of_choice = |it: &Choice| if let Choice::Any(list) = it { items(list) } else { 1.0 };
+        self.spans.iter().map(|span| span.equal.iter().map(of_choice).product::<f64>()).sum()
+    }
+}
+
+/// A guess at the length of a list. It is never one, which would be taken for certain.
+pub(super) fn items(list: &Expr) -> f64 {
+    let items = match list.as_apply() {
+        Some((Op::Array(_), items)) => items.len() as f64,
+        Some((Op::Subquery(subquery), _)) => subquery.plan.rows,
+        _ => LIST_ITEMS,
+    };
+    items.max(super::estimate::SEVERAL)
 }
 
 impl Span {
@@ -131,7 +149,8 @@ impl Candidate {
             (true, false) => ORDERED_SHARE,
             (true, true) => LIMITED_SHARE,
         };
-        (!self.pointed, self.rows * self.cost_per_row * share)
+        let cost_per_row = if self.is_secondary { SECONDARY_COST } else { 1.0 };
+        (!self.pointed, self.rows * cost_per_row * share)
     }
 
     pub fn reads_everything(&self) -> bool {
@@ -172,7 +191,7 @@ pub(super) fn candidates(
         ordered: order.is_empty(),
         pointed: false,
         rows: table_rows,
-        cost_per_row: 1.0,
+        is_secondary: false,
     }];
     let own = source.row.slots();
     let implied: Vec<_> = conditions.iter().flat_map(|test| implied_by(test, &own)).collect();
@@ -279,7 +298,6 @@ impl Matcher<'_> {
             spans,
             direction: direction.unwrap_or(Direction::Forward),
         };
-        let cost_per_row = if clustered { 1.0 } else { SECONDARY_COST };
         let is_irregular = !self.shape.predicate.is_empty();
         Candidate {
             path,
@@ -289,7 +307,7 @@ impl Matcher<'_> {
             ordered: direction.is_some(),
             pointed,
             rows,
-            cost_per_row,
+            is_secondary: !clustered,
         }
     }
 

@@ -11,19 +11,22 @@ use rookery_value::key::Order;
 use super::path::InterestingOrder;
 use super::scan::OpenClaim;
 use super::{
-    Append, CacheId, Computed, Doubts, Evidence, Feedback, Grouping, Limit, Over, Plan, Query,
-    Relation, SortKey, Stage, Step,
+    Aggregation, Append, CacheId, Computed, Dice, Doubts, Evidence, Feedback, Grouping, JoinKind,
+    Limit, Lookup, Over, Plan, Query, Relation, Sort, SortKey, Stage, Step,
 };
 use crate::Cache;
 use crate::expr::{Comparison, Expr, Op, SlotSet};
 
 /// The guess at how often a correlated subquery, or the step of a recursion, will run.
-pub(super) const CORRELATED_RUNS: f64 = 100.0;
+pub(super) const CORRELATED_RUNS: f64 = 10.0;
 
 pub struct Planner<'a> {
     pub(super) knowledge: Option<(&'a dyn Transaction, &'a Cache)>,
-    /// Set while it compares orders of joins, which is what a sample is worth taking for.
-    pub(super) is_ordering: Cell<bool>,
+    /// Set while it compares plans by estimates that a sample is worth taking for.
+    pub(super) is_deciding: Cell<bool>,
+    /// The slots that the statement may read anywhere, as far as it has been planned.
+    pub(super) read: SlotSet,
+    pub(super) dice: Dice,
     pub doubts: RefCell<Doubts>,
     pub(super) evidence: Evidence,
     pub feedback: Arc<Feedback>,
@@ -51,6 +54,15 @@ pub(super) struct Demand<'a> {
     pub direct: bool,
 }
 
+impl Demand<'_> {
+    /// All that are read above, or by its conditions.
+    pub fn slots(&self) -> SlotSet {
+        let mut slots = self.needed.clone();
+        self.conditions.iter().for_each(|condition| condition.add_slots(&mut slots));
+        slots
+    }
+}
+
 /// How often a plan runs, and which slots differ from one run to the next.
 #[derive(Clone, Default)]
 pub(super) struct Repeat {
@@ -66,10 +78,13 @@ pub(super) struct Planned {
 
 impl<'a> Planner<'a> {
     pub fn new(knowledge: Option<(&'a dyn Transaction, &'a Cache)>) -> Planner<'a> {
-        let (is_ordering, doubts, claims, effort, searched, caches) = Default::default();
+        let (is_deciding, read, dice, doubts, claims, effort, searched, caches) =
+            Default::default();
         Planner {
             knowledge,
-            is_ordering,
+            is_deciding,
+            read,
+            dice,
             doubts,
             evidence: Evidence::default(),
             feedback: Arc::default(),
@@ -81,8 +96,8 @@ impl<'a> Planner<'a> {
         }
     }
 
-    pub fn given(self, evidence: Evidence) -> Planner<'a> {
-        Planner { feedback: Arc::new(Feedback::after(&evidence.overruns)), evidence, ..self }
+    pub fn given(self, evidence: Evidence, dice: Dice) -> Planner<'a> {
+        Planner { feedback: Arc::new(Feedback::after(&evidence.overruns)), evidence, dice, ..self }
     }
 
     pub fn new_cache(&mut self) -> CacheId {
@@ -92,6 +107,7 @@ impl<'a> Planner<'a> {
 
     /// A plan that fills the `needed` slots. `limited` says that only its first rows matter.
     pub fn plan(&mut self, relation: Relation, needed: SlotSet, limited: bool) -> Plan {
+        self.read.extend(super::scan::slots_read(&relation).iter().chain(&needed));
         let varying = relation.free();
         let runs = if varying.is_empty() { 1.0 } else { CORRELATED_RUNS };
         let wish = InterestingOrder { order: &[], limit: limited.then_some(1.0) };
@@ -102,11 +118,14 @@ impl<'a> Planner<'a> {
     pub(super) fn meet(&mut self, relation: Relation, mut demand: Demand) -> Planned {
         match relation {
             Relation::Filter(input, mut conditions) => {
+                let count = conditions.len();
                 conditions.append(&mut demand.conditions);
-                self.meet(*input, Demand { conditions, ..demand })
+                demand.conditions = conditions;
+                self.choose_semi_joins(&input, count, &mut demand);
+                self.meet(*input, demand)
             }
             _ if self.is_worth_hashing(&relation, &demand) => self.hash(relation, demand).0,
-            Relation::Table(source) => self.scan(&source, demand),
+            Relation::Table(source) => self.table(&source, demand),
             Relation::Source(source) => {
                 let ordered = source.plan.rows <= 1.0;
                 let mut plan = source.plan.clone();
@@ -118,7 +137,10 @@ impl<'a> Planner<'a> {
                 }
                 Planned { plan: plan.filter(demand.conditions), ordered }
             }
-            Relation::Join { kind, left, right, on } => self.join(kind, *left, *right, on, demand),
+            Relation::Join { kind: JoinKind::Full, left, right, on } => {
+                self.full_join(*left, *right, on, demand)
+            }
+            Relation::Join { .. } => self.join(&relation, demand),
             Relation::Stage(input, stage) => self.stage(*input, stage, demand),
         }
     }
@@ -130,20 +152,18 @@ impl<'a> Planner<'a> {
         let mut needed = above.needed;
         late.iter().for_each(|condition| condition.add_slots(&mut needed));
         stage.prune(&needed);
-        let mut carried = needed.intersection(&defined).copied().collect();
+        let mut carried: Vec<_> = needed.intersection(&defined).copied().collect();
         stage.exprs().iter().for_each(|expr| expr.add_slots(&mut needed));
 
-        let keeps_order = stage.keeps_order(above.wish.order);
-        let wish = match &stage {
-            _ if keeps_order => above.wish,
-            Stage::Sort(keys) => InterestingOrder { order: keys, ..above.wish },
-            Stage::Limit(limit) => InterestingOrder {
-                order: &[],
-                limit: limit.count.as_ref().map(|_| self.wanted(limit)),
-            },
-            _ => InterestingOrder::default(),
+        let (wish, keeps_order) = self.wish_below(&input, &stage, &early, above.wish);
+        let key_share = self.key_share(&input, &stage);
+        let lookups = match &stage {
+            Stage::Compute(values) if !input.is_volatile() => {
+                values.iter().flat_map(|(_, expr)| Lookup::within(expr)).collect()
+            }
+            _ => Vec::new(),
         };
-        if let Stage::Window(_) = stage {
+        if let Stage::Window(_) | Stage::Compute(_) = stage {
             carried = needed.intersection(&defined).copied().collect();
         }
         let passes_all = matches!(stage, Stage::Compute(_) | Stage::Sort(_)) && late.is_empty();
@@ -157,16 +177,27 @@ impl<'a> Planner<'a> {
             _ => self.meet(input, below),
         };
 
-        let rows = stage.rows_from(input.rows);
+        let input = self.read_ahead(input, lookups, &carried);
+        let presorted =
+            Vec::from_iter(wish.order.iter().filter(|_| ordered).map(|key| key.expr.clone()));
+        let rows = stage.rows_from(input.rows, key_share);
         let step = match stage {
             Stage::Lock(_) => input.step,
-            Stage::Sort(_) if ordered => input.step,
+            Stage::Sort(keys) if presorted.len() == keys.len() => input.step,
             Stage::Compute(task) if task.is_empty() => input.step,
             Stage::Compute(task) => Step::Compute(Arc::new(Over { input, task, carried })),
             Stage::Expand(task) => Step::Expand(Arc::new(Over { input, task, carried })),
-            Stage::Group(task) => Step::Group(Arc::new(Over { input, task, carried })),
+            Stage::Group(grouping) => {
+                let keeps_order = !presorted.is_empty();
+                let presorted = if keeps_order { presorted } else { grouping.presorted_in(&input) };
+                let task = Aggregation { grouping, presorted, keeps_order };
+                Step::Group(Arc::new(Over { input, task, carried }))
+            }
             Stage::Window(task) => Step::Window(Arc::new(Over { input, task: *task, carried })),
-            Stage::Sort(task) => Step::Sort(Arc::new(Over { input, task, carried })),
+            Stage::Sort(keys) => {
+                let task = Sort { keys, presorted };
+                Step::Sort(Arc::new(Over { input, task, carried }))
+            }
             Stage::Distinct(task) => Step::Distinct(Arc::new(Over { input, task, carried })),
             Stage::Limit(task) => Step::Limit(Arc::new(Over { input, task: *task, carried })),
         };
@@ -208,8 +239,7 @@ impl Computed {
     fn by_name(&self, demand: &Demand) -> Option<Computed> {
         let covered = Vec::from_iter(self.rows.columns_by_name().iter().map(|&at| self.slots[at]));
         let column = Some(*covered.first()?);
-        let mut read = demand.needed.clone();
-        demand.conditions.iter().for_each(|condition| condition.add_slots(&mut read));
+        let read = demand.slots();
         if self.slots.iter().any(|slot| read.contains(slot) && !covered.contains(slot)) {
             return None;
         }

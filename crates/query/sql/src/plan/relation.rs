@@ -83,7 +83,7 @@ impl TableRow {
 
     /// The positions of the columns that are among `slots`.
     pub fn columns_in(&self, slots: &SlotSet) -> impl Iterator<Item = usize> {
-        slots.iter().filter_map(|&slot| self.position(slot))
+        slots.range(self.first..self.key()).filter_map(|&slot| self.position(slot))
     }
 
     pub fn column_set(&self, slots: &SlotSet) -> ColumnSet {

@@ -24,15 +24,16 @@ use std::sync::Arc;
 
 use rookery_kv::{Access, ColumnSet};
 
+use super::path::Candidate;
 use super::planner::{Demand, Planned};
 use super::step::cheap_first;
 use super::{
-    Claim, Contention, Locks, Over, Plan, Planner, Relation, RowLock, Scan, SearchOrder, SortKey,
-    Stage, Step, TableSource,
+    Claim, Contention, Covered, Locks, Over, Plan, Planner, Relation, RowLock, Scan, SearchOrder,
+    SortKey, Stage, Step, TableSource,
 };
 use crate::catalog::Index;
 use crate::catalog::row::POINTER;
-use crate::expr::SlotSet;
+use crate::expr::{Expr, SlotSet};
 
 pub(super) struct OpenClaim {
     lock: RowLock,
@@ -51,20 +52,39 @@ enum Aim {
 }
 
 impl Planner<'_> {
-    pub(super) fn scan(&mut self, source: &TableSource, demand: Demand) -> Planned {
-        let candidate = self.path(source, &demand.conditions, demand.wish);
-        let rows = self.estimate_path(source, &candidate, &demand.conditions).rows;
+    fn claim_on(&self, source: &TableSource) -> Option<&RowLock> {
+        self.claims.iter().map(|open| &open.lock).rfind(|lock| lock.row.first == source.row.first)
+    }
+
+    /// Whether it is read with SKIP LOCKED.
+    pub(super) fn is_searched(&self, source: &TableSource) -> bool {
+        self.claim_on(source).is_some_and(|claim| claim.contention == Contention::Skip)
+    }
+
+    pub(super) fn scan(
+        &mut self,
+        source: &TableSource,
+        candidate: Candidate,
+        demand: Demand,
+    ) -> Planned {
+        let rows =
+            self.estimate_path(source, &candidate, &demand.conditions, demand.wish).planned_rows();
         let watch = self.watch(source, &candidate, &demand.conditions, demand.wish);
         let conditions = demand.conditions.into_iter().enumerate();
         // Without locks, a row may have changed since its entry was read.
-        let claim = self.claims.iter().rfind(|open| open.lock.row.first == source.row.first);
-        let is_unlocked = claim.is_some_and(|claim| claim.lock.contention == Contention::Skip);
-        let unsettled = conditions.filter(|(at, _)| is_unlocked || !candidate.settled.contains(at));
+        let (is_plain, is_unlocked) = (self.claim_on(source).is_none(), self.is_searched(source));
+        let shape = source.indexes.iter().find(|it| Some(it.position) == candidate.path.index);
+        let is_settled = |(at, condition): &(usize, Expr)| {
+            candidate.settled.contains(at)
+                || is_plain && shape.is_some_and(|it| it.predicate.contains(condition))
+        };
+        let unsettled = conditions.filter(|it| is_unlocked || !is_settled(it));
         let filter = cheap_first(unsettled.map(|(_, condition)| condition).collect());
         let mut used = demand.needed;
         filter.iter().for_each(|condition| condition.add_slots(&mut used));
         let row = &source.row;
-        let decoded = row.column_set(&used);
+        let covered = Covered::of(source, &candidate.path, &used).filter(|_| is_plain);
+        let decoded = if covered.is_some() { ColumnSet::NONE } else { row.column_set(&used) };
         let mut scan = Scan {
             row: row.clone(),
             path: candidate.path,
@@ -73,6 +93,8 @@ impl Planner<'_> {
             cursor_access: None,
             impatient: false,
             decoded,
+            covered: covered.unwrap_or_default(),
+            is_plain,
             filter,
             keeps_key: used.contains(&row.key()),
             keeps_stored: false,
@@ -179,7 +201,7 @@ fn apply_claim(scan: &mut Scan, claim: &RowLock, aim: Aim) -> bool {
 }
 
 /// The slots that decide which rows `relation` gives, or what it computes of them.
-fn slots_read(relation: &Relation) -> SlotSet {
+pub(super) fn slots_read(relation: &Relation) -> SlotSet {
     let mut slots = SlotSet::new();
     relation.walk(&mut |part| match part {
         Relation::Source(source) => slots.extend(&source.free),

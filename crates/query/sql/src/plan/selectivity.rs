@@ -176,10 +176,17 @@ impl Selectivity<'_> {
         known().unwrap_or(test.guess())
     }
 
+    pub fn of_usual(&self, tested: &Expr) -> f64 {
+        self.of_test(tested, Test::Equal, &[])
+    }
+
     fn of_choice(&self, tested: &Expr, choice: &Choice) -> f64 {
         match choice {
             Choice::One(value) => self.of_test(tested, Test::Equal, &[value]),
             Choice::Null => self.of_test(tested, Test::Null, &[]),
+            Choice::Any(list) if !list.is_pure() => {
+                (self.of_usual(tested) * path::items(list)).min(1.0)
+            }
             Choice::Any(list) => self.of_test(tested, Test::Any, &[list]),
         }
     }

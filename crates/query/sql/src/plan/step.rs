@@ -6,7 +6,9 @@ use async_trait::async_trait;
 use rookery_kv::{Access, ColumnId, ColumnSet, IndexId};
 use rookery_value::{Result, Value};
 
-use super::{Contention, Expansion, Grouping, Limit, Path, SortKey, TableRow, Watch, Window};
+use super::{
+    Contention, Covered, Expansion, Grouping, Limit, Path, SortKey, TableRow, Watch, Window,
+};
 use crate::catalog::Oid;
 use crate::context::Context;
 use crate::expr::{Expr, Slot, SlotSet};
@@ -33,12 +35,34 @@ pub enum Step {
     Filter(Arc<Over<Vec<Expr>>>),
     Compute(Arc<Over<Vec<(Slot, Expr)>>>),
     Expand(Arc<Over<Expansion>>),
-    Group(Arc<Over<Grouping>>),
+    Group(Arc<Over<Aggregation>>),
     Window(Arc<Over<Window>>),
-    Sort(Arc<Over<Vec<SortKey>>>),
+    Sort(Arc<Over<Sort>>),
     Distinct(Arc<Over<Vec<Expr>>>),
     Limit(Arc<Over<Limit>>),
     Lock(Arc<Over<Locks>>),
+    /// Passes its rows on. In a split tenant it reads many first, and announces their lookups together.
+    ReadAhead(Arc<Over<Vec<Lookup>>>),
+}
+
+pub struct Aggregation {
+    pub grouping: Grouping,
+    /// Rows that are equal in these come together, and no group goes on past them.
+    pub presorted: Vec<Expr>,
+    /// The groups must go out in the order that their rows come in.
+    pub keeps_order: bool,
+}
+
+pub struct Sort {
+    pub keys: Vec<SortKey>,
+    /// The first of them, in whose order the input is already.
+    pub presorted: Vec<Expr>,
+}
+
+/// A scan that a later step will run for each row, and how many of its rows are wanted if not all.
+pub struct Lookup {
+    pub scan: Arc<Scan>,
+    pub count: Option<Expr>,
 }
 
 /// A plan, and what to make of each of its rows.
@@ -83,6 +107,9 @@ pub struct Scan {
     /// NOWAIT: fail rather than wait for those locks.
     pub impatient: bool,
     pub decoded: ColumnSet,
+    pub covered: Covered,
+    /// Its rows are only read, and not claimed.
+    pub is_plain: bool,
     pub filter: Vec<Expr>,
     pub keeps_key: bool,
     pub keeps_stored: bool,
@@ -210,10 +237,24 @@ pub struct Combine {
 pub struct Join {
     pub left: Plan,
     pub right: Plan,
-    /// For a left join: the slots to set to NULL when `right` gives no row.
-    pub padding: Option<Vec<Slot>>,
+    pub pairing: Pairing,
     /// Where `right` keeps volatile rows. They serve one run of the join, and no more.
     pub drawn: Option<CacheId>,
+    /// If this table of `right` goes to disk, the left rows may be sorted by their keys in it.
+    pub sorts_for: Option<Arc<Hashed>>,
+    /// The slots of `left` that are read by `right`, or above.
+    pub carried: Vec<Slot>,
+}
+
+/// What a join makes of a left row and its matches.
+pub enum Pairing {
+    Inner,
+    /// With the slots to set to NULL when there is no match.
+    Left(Vec<Slot>),
+    /// The row once, if it has any.
+    Semi,
+    /// The row, if it has none.
+    Anti,
 }
 
 pub struct FullJoin {
@@ -234,6 +275,8 @@ pub struct Hashed {
     /// The rows are dropped when one of these has changed.
     pub free: Vec<Slot>,
     pub cache: CacheId,
+    /// Later rows go to disk, even if there is memory for them.
+    pub kept_rows_max: usize,
 }
 
 impl Scan {

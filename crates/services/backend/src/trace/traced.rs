@@ -158,6 +158,14 @@ impl Spread for Traced {
         self.inner_spread().prefetch_reads(reads).await
     }
 
+    async fn prefetch_scans(
+        &mut self,
+        scans: Vec<Scan>,
+        rows: Option<(IndexId, Access)>,
+    ) -> Result<Vec<Vec<u8>>> {
+        self.inner_spread().prefetch_scans(scans, rows).await
+    }
+
     async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>> {
         self.note_scan(scan);
         let rows = self.inner_spread().sift(scan, fragment).await?;

@@ -8,6 +8,8 @@ use crate::schema::Schema;
 use crate::wire::{Answer, Block, Protocol, Wire};
 
 const LARGE_TABLE_ROWS: usize = 5000;
+/// Each query is asked again under so many plans that are left to chance.
+const RANDOM_PLANS: usize = 3;
 
 /// One transaction, so that it can be tried again.
 pub struct Episode {
@@ -142,7 +144,19 @@ impl Writer<'_> {
         if may_redefine && self.reference.block != Block::Failed {
             self.author.schema = Schema::read(self.reference)?;
         }
-        self.statements.push(Expected { sql, protocol, strictness, answer });
+        let by_chance =
+            |author: &mut Author| format!("/*+ random_plan({}) */ {sql}", author.below(1 << 30));
+        let (is_read, mut texts) =
+            (is_query(&sql) && !may_redefine && sql.contains("select "), vec![sql.clone()]);
+        match answer.state() {
+            None if is_read => texts.extend((0..RANDOM_PLANS).map(|_| by_chance(&mut self.author))),
+            None if !is_query(&sql) && !may_redefine && self.author.chance(0.5) => {
+                texts[0] = by_chance(&mut self.author)
+            }
+            _ => {}
+        }
+        let expected = |sql| Expected { sql, protocol, strictness, answer: answer.clone() };
+        self.statements.extend(texts.into_iter().map(expected));
         if self.reference.block == Block::Outside {
             let (statements, schema) =
                 (std::mem::take(&mut self.statements), self.author.schema.clone());
@@ -155,9 +169,12 @@ impl Writer<'_> {
 /// A script leaves out what PostgreSQL cannot do (or not with checks pending) or finish, and queries that fail on some row: another plan
 /// need not meet that row.
 fn is_fair(sql: &str, answer: &Answer) -> bool {
-    let is_query = !["insert ", "update ", "delete ", "alter "].iter().any(|it| sql.contains(it));
     let is_unfair = |it: &str| {
-        ["0A000", "55006", "57014", "XX000"].contains(&it) || is_query && it.starts_with("22")
+        ["0A000", "55006", "57014", "XX000"].contains(&it) || is_query(sql) && it.starts_with("22")
     };
     !answer.state().is_some_and(is_unfair)
+}
+
+fn is_query(sql: &str) -> bool {
+    !["insert ", "update ", "delete ", "alter "].iter().any(|it| sql.contains(it))
 }

@@ -1,0 +1,313 @@
+//! EXISTS and IN among a query's conditions: semi-joins, and for NOT EXISTS, anti-joins.
+//!
+//! There NULL is as good as false, so each has two forms, and the cheaper is taken:
+//! - a *probe*, run for each outer row: `EXISTS (SELECT FROM l WHERE l.o = o.id AND l.p = 9)`,
+//! - a *set*, made once, which can drive an index: `o.id IN (SELECT l.o FROM l WHERE l.p = 9)`.
+//!
+//! A subquery was planned when it was bound. A probe is planned again once it is known how often it runs.
+
+use std::sync::Arc;
+
+use rookery_value::Type;
+
+use super::estimate::{SEVERAL, filtered, rows_passed};
+use super::join::HASH_COST;
+use super::path::InterestingOrder;
+use super::planner::{Demand, Planned, Repeat};
+use super::{CacheId, Join, Lookup, Pairing, Plan, Planner, Relation, Stage, Step, TableSource};
+use crate::expr::{Comparison, Expr, Op, SlotSet, Subquery, Yield};
+
+const SETS_TRIED_MAX: usize = 4;
+
+/// `tested IN (SELECT item FROM relation)`.
+struct Set {
+    tested: Expr,
+    item: Expr,
+    relation: Relation,
+    /// Otherwise it only follows from the probe, which must be tested too.
+    is_exact: bool,
+}
+
+fn equal(left: &Expr, right: &Expr) -> Expr {
+    Expr::apply(Op::Compare(Comparison::Equal), vec![left.clone(), right.clone()], Type::Bool)
+}
+
+fn sides(condition: &Expr) -> Vec<(&Expr, &Expr)> {
+    match condition.as_apply() {
+        Some((Op::Compare(Comparison::Equal), [a, b]))
+            if condition.is_pure() && !condition.is_volatile() =>
+        {
+            vec![(a, b), (b, a)]
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn subquery_of(expr: &Expr) -> Option<(&Subquery, &Relation)> {
+    let (Op::Subquery(subquery), _) = expr.as_apply()? else { return None };
+    Some((subquery, subquery.relation.as_ref()?))
+}
+
+/// The rows of which one must exist for `condition` to hold, and the subquery that says so.
+fn probe_of(condition: &Expr) -> Option<(Relation, &Subquery)> {
+    let (Op::InSorted { row }, [tested, set]) = condition.as_apply()? else {
+        let (subquery, relation) = subquery_of(condition)?;
+        return Some((relation.clone(), subquery));
+    };
+    let (subquery @ Subquery { yields: Yield::Set { item, .. }, .. }, relation) = subquery_of(set)?
+    else {
+        return None;
+    };
+    let equalities = match row {
+        true => {
+            item.as_apply()?.1.iter().zip(tested.as_apply()?.1).map(|(a, b)| equal(a, b)).collect()
+        }
+        false => vec![equal(item, tested)],
+    };
+    (tested.is_pure() && !tested.is_volatile())
+        .then(|| (Relation::Filter(Box::new(relation.clone()), equalities), subquery))
+}
+
+/// The sets that follow from a probe, for rows that fill `outer` and meet `others`.
+fn sets_of(mut probe: &Relation, outer: &SlotSet, others: &[Expr]) -> Vec<Set> {
+    let (mut conditions, mut is_exact) = (Vec::new(), true);
+    loop {
+        probe = match probe {
+            Relation::Filter(input, own) => {
+                conditions.splice(0..0, own.iter().cloned());
+                input
+            }
+            Relation::Stage(input, Stage::Limit(_) | Stage::Sort(_)) if conditions.is_empty() => {
+                is_exact = false;
+                input
+            }
+            _ => break,
+        };
+    }
+    if !probe.free().is_disjoint(outer) {
+        return Vec::new();
+    }
+    let (correlated, mut fixed): (Vec<_>, Vec<_>) =
+        conditions.into_iter().partition(|it| it.reads_any(outer));
+    let (inner, mut pairs) = (probe.defines(), Vec::new());
+    for condition in &correlated {
+        let is_apart = |it: &(&Expr, &Expr)| !it.0.reads_any(&inner) && !it.1.reads_any(outer);
+        let Some((tested, item)) = sides(condition).into_iter().find(is_apart) else {
+            is_exact = false;
+            continue;
+        };
+        match others.iter().flat_map(sides).find(|it| it.0 == tested && !it.1.reads_any(outer)) {
+            Some((_, value)) => fixed.push(equal(item, value)),
+            None => pairs.push((tested.clone(), item.clone())),
+        }
+    }
+    let (relation, is_exact) =
+        (Relation::Filter(Box::new(probe.clone()), fixed), is_exact && pairs.len() == 1);
+    let set = |(tested, item)| Set { tested, item, relation: relation.clone(), is_exact };
+    pairs.into_iter().take(SETS_TRIED_MAX).map(set).collect()
+}
+
+impl Set {
+    fn condition(&self, plan: Plan, cache: CacheId) -> Expr {
+        let free = &(&self.item.slots() - &self.relation.defines()) | &self.relation.free();
+        let yields = Yield::Set { item: self.item.clone(), row: false };
+        let set = Subquery::steady(plan, yields, free, cache, None).into_expr(Type::Unknown);
+        Expr::apply(Op::InSorted { row: false }, vec![self.tested.clone(), set], Type::Bool)
+    }
+}
+
+impl Subquery {
+    fn steady(
+        plan: Plan,
+        yields: Yield,
+        free: SlotSet,
+        cache: CacheId,
+        relation: Option<Relation>,
+    ) -> Subquery {
+        let free = free.into_iter().collect();
+        Subquery { plan, yields, free, volatile: false, cache, original: cache, relation }
+    }
+
+    fn into_expr(self, ty: Type) -> Expr {
+        Expr::apply(Op::Subquery(Arc::new(self)), Vec::new(), ty)
+    }
+}
+
+impl Planner<'_> {
+    /// Gives the first `count` conditions of `demand` their cheaper forms.
+    pub(super) fn choose_semi_joins(
+        &mut self,
+        outer: &Relation,
+        count: usize,
+        demand: &mut Demand,
+    ) {
+        for at in 0..count {
+            let condition = demand.conditions[at].clone();
+            let Some((probe, subquery)) = probe_of(&condition).filter(|_| !self.is_spent()) else {
+                continue;
+            };
+            let (slots, mut others) = (self.defines(outer), demand.conditions.clone());
+            others.remove(at);
+            let is_probe = matches!(subquery.yields, Yield::Exists);
+            let is_single = self.estimate(outer, &others, InterestingOrder::default()).is_single;
+            if !condition.reads_any(&slots)
+                || is_probe && is_single
+                || !is_probe && subquery.plan.rows <= 1.0
+            {
+                continue;
+            }
+            let sets = sets_of(&probe, &slots, &others);
+            let others = Demand { conditions: others, ..demand.clone() };
+            let best =
+                self.deciding(|| self.best_set(outer, &probe, sets, &subquery.plan, &others));
+            let is_exact = best.as_ref().is_some_and(|set| set.is_exact);
+            let membership = best.map(|set| {
+                let plan = self
+                    .apart(|planner| planner.plan(set.relation.clone(), set.item.slots(), false));
+                set.condition(plan, self.new_cache())
+            });
+            match membership {
+                Some(membership) if is_exact => demand.conditions[at] = membership,
+                Some(membership) => demand.conditions.push(membership),
+                None if is_probe => {}
+                None => {
+                    let plan =
+                        self.apart(|planner| planner.plan(probe.clone(), SlotSet::new(), true));
+                    let exists = Subquery::steady(
+                        plan,
+                        Yield::Exists,
+                        probe.free(),
+                        self.new_cache(),
+                        Some(probe),
+                    );
+                    demand.conditions[at] = exists.into_expr(Type::Bool);
+                }
+            }
+        }
+    }
+
+    /// Plans a subquery, which has no part in the claims of the query around it.
+    fn apart<T>(&mut self, plan: impl FnOnce(&mut Self) -> T) -> T {
+        let claims = std::mem::take(&mut self.claims);
+        let planned = plan(self);
+        self.claims = claims;
+        planned
+    }
+
+    /// `None` if the probe alone is cheapest. `stand_in` is any plan.
+    fn best_set(
+        &self,
+        outer: &Relation,
+        probe: &Relation,
+        sets: Vec<Set>,
+        stand_in: &Plan,
+        demand: &Demand,
+    ) -> Option<Set> {
+        let Demand { conditions: others, wish, .. } = demand;
+        let all = self.estimate(outer, others, InterestingOrder::default());
+        let (mut inner, mut tests) = (probe, Vec::new());
+        while let Relation::Filter(input, own) = inner {
+            tests.extend_from_slice(own);
+            inner = input;
+        }
+        let probes = |runs: f64| {
+            let repeat = Repeat { varying: outer.defines(), runs: runs.max(1.0) };
+            self.repeated(inner, &tests, &repeat).0.cost
+        };
+        let mut share = 1.0_f64;
+        let costs = Vec::from_iter(sets.iter().map(|set| {
+            let once = self.estimate(&set.relation, &[], InterestingOrder::default());
+            let plan = Plan { rows: once.rows.max(SEVERAL), ..stand_in.clone() };
+            let conditions = [others, &[set.condition(plan, CacheId(0))][..]].concat();
+            let driven = self.estimate(outer, &conditions, *wish);
+            share = share.min(driven.rows / all.rows);
+            let tested = if set.is_exact { 0.0 } else { probes(driven.rows) };
+            once.cost + once.rows * HASH_COST + driven.cost_in_order() + tested
+        }));
+        let limit = wish.limit.map(|limit| rows_passed(all.rows.max(1.0), share, limit));
+        let first = self.estimate(outer, others, InterestingOrder { limit, ..*wish });
+        let runs =
+            limit.filter(|_| first.ordered).unwrap_or(all.rows).max(first.share_overrun * all.rows);
+        let probing = first.cost_in_order() + probes(runs);
+        let (cost, set) = costs.into_iter().zip(sets).min_by(|a, b| a.0.total_cmp(&b.0))?;
+        self.dice.or(cost < probing).then_some(set)
+    }
+
+    /// Reads a table. If that gives several rows, its probes become joins.
+    pub(super) fn table(&mut self, source: &TableSource, mut demand: Demand) -> Planned {
+        if demand.conditions.iter().all(Expr::is_pure)
+            || demand.conditions.iter().any(Expr::is_volatile)
+        {
+            return self.read_table(source, demand);
+        }
+        let own = source.row.slots();
+        let is_probe = |test: &Expr| test.reads_any(&own) && existence(test).is_some();
+        let (probes, others): (Vec<_>, Vec<_>) =
+            demand.conditions.iter().cloned().partition(is_probe);
+        let estimate = || {
+            self.estimate_path(
+                source,
+                &self.path(source, &others, demand.wish),
+                &others,
+                demand.wish,
+            )
+        };
+        if probes.is_empty() || self.is_spent() || estimate().is_single {
+            return self.read_table(source, demand);
+        }
+        let outer = self.deciding(estimate);
+        let wanted = demand.wish.limit.filter(|_| outer.ordered);
+        let runs = wanted.map_or(outer.rows, |it| rows_passed(outer.rows.max(1.0), 0.5, it));
+        let repeat =
+            demand.repeat.within(&own, runs.max(outer.share_overrun * outer.rows).max(SEVERAL));
+        let mut planned = Vec::new();
+        for (relation, is_negated) in probes.iter().filter_map(existence) {
+            let wish = InterestingOrder { order: &[], limit: Some(1.0) };
+            let below = Demand { wish, repeat: repeat.clone(), ..Demand::default() };
+            planned.push((
+                self.apart(|it| it.meet(relation.clone(), below)).plan,
+                relation.free(),
+                is_negated,
+            ));
+        }
+        // What a scan locks for a claim depends on all its conditions.
+        if !self.claims.is_empty() {
+            demand.conditions = others;
+            for (plan, free, is_negated) in planned {
+                let exists = Subquery::steady(plan, Yield::Exists, free, self.new_cache(), None);
+                demand.conditions.push(exists.into_expr(Type::Bool).negated_if(is_negated));
+            }
+            return self.read_table(source, demand);
+        }
+        probes.iter().for_each(|probe| probe.add_slots(&mut demand.needed));
+        let (carried, may_reorder) =
+            (Vec::from_iter(&demand.needed & &own), demand.wish.order.is_empty());
+        let Planned { mut plan, ordered } =
+            self.read_table(source, Demand { conditions: others, ..demand });
+        for (right, _, is_negated) in planned {
+            let rows = filtered(plan.rows, &probes[..1]);
+            let left = self.read_ahead(plan, right.first_lookup(Lookup::one_row()), &carried);
+            let pairing = if is_negated { Pairing::Anti } else { Pairing::Semi };
+            let (sorts_for, carried) = (right.hashed().filter(|_| may_reorder), carried.clone());
+            let join = Join { left, right, pairing, drawn: None, sorts_for, carried };
+            plan = Plan { step: Step::Join(Arc::new(join)), rows };
+        }
+        Planned { plan, ordered }
+    }
+
+    fn read_table(&mut self, source: &TableSource, demand: Demand) -> Planned {
+        let path = self.path(source, &demand.conditions, demand.wish);
+        match self.union(source, &path, &demand.conditions, demand.wish) {
+            Some(union) => self.unite(source, union, demand),
+            None => self.scan(source, path, demand),
+        }
+    }
+}
+
+/// The relation of an EXISTS, and whether it is negated.
+fn existence(condition: &Expr) -> Option<(&Relation, bool)> {
+    match condition.as_apply()? {
+        (Op::Not, [test]) => existence(test).map(|(relation, is_negated)| (relation, !is_negated)),
+        _ => subquery_of(condition).map(|(_, relation)| (relation, false)),
+    }
+}

@@ -29,6 +29,7 @@ mod sequence;
 mod session;
 mod statistics;
 mod system;
+mod terms;
 mod tree;
 mod variants;
 mod write;

@@ -255,7 +255,7 @@ impl<'a> Resolver<'a> {
                 continue;
             };
             let starts_so = |index: &&Index| {
-                let parts = index.parts.iter().map(|part| (part.column(), row::order(part)));
+                let parts = index.key_parts().iter().map(|part| (part.column(), row::order(part)));
                 parts
                     .take(columns.len())
                     .eq(columns.iter().map(|it| (Some(it.column), it.field.order)))
@@ -312,7 +312,8 @@ impl<'a> Resolver<'a> {
 
 /// The placement by an index's key, if all of `columns` are in it, ahead of any expression.
 fn by_key(table: &Table, index: &Index, columns: &[ColumnId], map: usize) -> Option<Placement> {
-    let position = |&id: &ColumnId| index.parts.iter().position(|part| part.column() == Some(id));
+    let position =
+        |&id: &ColumnId| index.key_parts().iter().position(|part| part.column() == Some(id));
     let family: Vec<usize> = columns.iter().map(position).collect::<Option<_>>()?;
     let leading = index.parts[..=*family.iter().max()?].iter();
     let fields =

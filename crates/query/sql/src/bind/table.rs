@@ -205,7 +205,7 @@ impl Binder<'_> {
             .indexes
             .iter()
             .enumerate()
-            .filter(|it| it.1.is_valid && !it.1.is_stale && it.1.method.has_entries());
+            .filter(|it| it.1.is_complete() && !it.1.is_stale && it.1.has_entries());
         let shapes = indexes.map(|(position, index)| self.index_shape(row, position, index));
         let indexes = shapes.collect::<Result<_>>()?;
         Ok(Relation::Table(Arc::new(TableSource { row: row.clone(), indexes })))

@@ -17,6 +17,11 @@ enum Extension {
     StaleIndex(Oid),
     AbandonedIndex(Oid),
     ColumnTuning(ColumnId, Tuning),
+    /// Since format 6.
+    InvertedIndex {
+        oid: Oid,
+        is_filling: bool,
+    },
 }
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
@@ -32,6 +37,10 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
             match extension {
                 Extension::StaleIndex(oid) => table.index_mut(oid).is_stale = true,
                 Extension::AbandonedIndex(oid) => table.index_mut(oid).is_abandoned = true,
+                Extension::InvertedIndex { oid, is_filling } => {
+                    let index = table.index_mut(oid);
+                    (index.has_terms, index.is_filling) = (true, is_filling);
+                }
                 Extension::ColumnTuning(id, tuning) => table.column_mut(id).tuning = tuning,
             }
         }
@@ -47,14 +56,19 @@ pub(super) fn encode(entry: &Entry) -> Vec<u8> {
     }
     let stale = table.indexes.iter().filter(|index| index.is_stale);
     extensions.extend(stale.map(|index| Extension::StaleIndex(index.oid)));
-    format::encode_in(Format::FIVE, &(entry, extensions))
+    let has_terms = table.indexes.iter().any(|index| index.has_terms);
+    format::encode_in(if has_terms { Format::SIX } else { Format::FIVE }, &(entry, extensions))
 }
 
 /// Those that no earlier format can express. Nothing sets them until format 5 is in force.
 fn extensions_of(table: &Table) -> Vec<Extension> {
     let abandoned = table.indexes.iter().filter(|index| index.is_abandoned);
     let tuned = table.columns.iter().filter(|column| column.tuning != Tuning::default());
+    let inverted = table.indexes.iter().filter(|index| index.has_terms);
     (abandoned.map(|index| Extension::AbandonedIndex(index.oid)))
+        .chain(
+            inverted.map(|it| Extension::InvertedIndex { oid: it.oid, is_filling: it.is_filling }),
+        )
         .chain(tuned.map(|column| Extension::ColumnTuning(column.id, column.tuning.clone())))
         .collect()
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use rookery_kv::{ColumnId, IndexId};
+use rookery_runtime::format::Format;
 use rookery_value::{Error, Result, SqlState, Type, Typmod};
 use serde::{Deserialize, Serialize};
 
@@ -120,6 +121,12 @@ pub struct Index {
     /// PostgreSQL calls that "not ready".
     #[serde(skip)]
     pub is_abandoned: bool,
+    /// It is a GIN index with entries: see [`crate::terms`]. Those that were made before format 6 have none.
+    #[serde(skip)]
+    pub has_terms: bool,
+    /// Such a one is being given them. Writers keep it up, and no query reads it, but it counts as valid.
+    #[serde(skip)]
+    pub is_filling: bool,
 }
 
 /// What USING asked for.
@@ -128,8 +135,8 @@ pub enum Method {
     Btree,
     /// Ordered all the same.
     Hash,
-    /// These two can only make a query faster, so they are kept in the schema and get no entries.
     Gin,
+    /// It could only make a query faster, so it is kept in the schema and gets no entries.
     Brin,
 }
 
@@ -150,7 +157,8 @@ impl Method {
         Method::ALL[self as usize].2
     }
 
-    pub fn has_entries(self) -> bool {
+    /// Whether each row has one entry, under the values of the parts.
+    pub fn is_ordered(self) -> bool {
         matches!(self, Method::Btree | Method::Hash)
     }
 }
@@ -290,7 +298,7 @@ impl Table {
 
     /// Those, and the abandoned ones.
     pub(crate) fn buildable(&self) -> impl Iterator<Item = &Index> {
-        self.indexes.iter().filter(|index| index.entries != self.rows && index.method.has_entries())
+        self.indexes.iter().filter(|index| index.entries != self.rows && index.has_entries())
     }
 
     /// Where its rows and its indexes' entries are kept.
@@ -421,12 +429,35 @@ impl Index {
             options: Vec::new(),
             is_stale: false,
             is_abandoned: false,
+            has_terms: false,
+            is_filling: false,
         }
     }
 
     /// For one that is about to be built in full.
     pub(crate) fn set_valid(&mut self) {
         (self.is_valid, self.is_abandoned, self.is_stale) = (true, false, false);
+        self.is_filling = false;
+    }
+
+    pub fn has_entries(&self) -> bool {
+        self.method.is_ordered() || self.has_terms
+    }
+
+    /// Whether every row has the entries that it should.
+    pub fn is_complete(&self) -> bool {
+        self.is_valid && !self.is_filling
+    }
+
+    /// For one that is getting new storage.
+    pub(crate) fn adopt(&mut self, format: Format) {
+        self.has_terms |= self.method == Method::Gin && format >= Format::SIX;
+        self.is_filling = false;
+    }
+
+    /// Those whose values its keys begin with.
+    pub fn key_parts(&self) -> &[IndexPart] {
+        if self.method.is_ordered() { &self.parts } else { &[] }
     }
 
     pub fn is_primary(&self) -> bool {

@@ -120,6 +120,8 @@ async fn fill(context: &mut Context<'_>, index: Oid, rest: KeyRange, failures: u
         context.take_turns(WRITE_STEPS).await;
         let (mut values, mut key) = (vec![Value::Null; table.columns.len()], Vec::new());
         row::decode(table, stored, own.inputs, &mut values)?;
+        let terms = own.term_entries(context, &values, row_key)?;
+        wanted.extend(terms.into_iter().map(|key| (key, row_key, Vec::new())));
         wanted.extend(
             own.entry(context, &values, row_key, &mut key)?.map(|_| (key, row_key, values)),
         );

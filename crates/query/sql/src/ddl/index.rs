@@ -49,7 +49,8 @@ impl Editor<'_, '_> {
         let mut index = Index::new(&create.idxname, parts.collect::<Result<_>>()?);
         (index.unique, index.nulls_distinct) = (create.unique, !create.nulls_not_distinct);
         (index.method, index.options) = (method, options);
-        index.is_valid = !create.concurrent || !method.has_entries();
+        index.adopt(self.context.session.format());
+        index.is_valid = !create.concurrent || !index.has_entries();
         for element in each!(IndexElem in create.index_including_params) {
             if element.expr.is_some() {
                 return Err(Error::unsupported("an expression in INCLUDE"));
@@ -149,6 +150,7 @@ impl Editor<'_, '_> {
         self.admit_relation_name(table.schema, &index.name)?;
         (index.oid, index.entries) = (self.catalog.new_oid()?, self.catalog.new_index_id()?);
         index.is_stale = false;
+        index.adopt(self.context.session.format());
         if let Some(constraint) = &mut index.constraint {
             admit_constraint_name(&table, &index.name)?;
             constraint.oid = self.catalog.new_oid()?;
@@ -220,6 +222,7 @@ impl Editor<'_, '_> {
             index.entries =
                 if clusters(index) { table.rows } else { self.catalog.new_index_id()? };
             index.is_stale = false;
+            index.adopt(self.context.session.format());
         }
         self.change_table(oid, |old| *old = table);
         Ok(())

@@ -1,6 +1,6 @@
 //! The passes over a table's rows that a change of its schema calls for.
 //!
-//! They hold nothing for each row. The table is locked through the catalog, and a new index is
+//! The table is locked through the catalog, and a new index is
 //! locked whole, so no row needs a lock of its own.
 
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use crate::Context;
 use crate::bind::Clause;
 use crate::catalog::{Oid, Table, row};
 use crate::error::KvResult;
-use crate::execute::{Frame, Shape};
+use crate::execute::{ByteSorter, Frame, Shape};
 use crate::expr::Expr;
 use crate::plan::TableRow;
 use crate::write::{
@@ -246,26 +246,88 @@ async fn rewrite(
     fresh.flush(context).await
 }
 
+/// In a whole tenant the entries are sorted first, so that they go in together. In a split one each goes
+/// beside its row, whose partition is known only while the scan is at it.
 async fn build(context: &mut Context<'_>, table: &Table, index: &IndexWriter) -> Result<()> {
     let mut rows = Rows::of(table, table.rows, index.inputs);
     let mut fresh = Fresh::open(context, index.index.entries).await?;
     let (mut key, mut checks) = (Vec::new(), repeat_checks(Some(index)));
+    let mut sorter = context.kv.spread().is_none().then(|| ByteSorter::new(context));
     while let Some((row_key, _)) = rows.next_with(context, &mut checks).await? {
-        let Some(entry) = index.entry(context, &rows.values, &row_key, &mut key)? else { continue };
-        let repeats = match entry.uniqueness {
-            Uniqueness::Free => false,
-            Uniqueness::ByKey => fresh.repeats(context, &key).await?,
-            Uniqueness::Eventual => {
+        let terms = index.term_entries(context, &rows.values, &row_key)?;
+        let unique_bytes = index
+            .entry(context, &rows.values, &row_key, &mut key)?
+            .map(|entry| if entry.uniqueness == Uniqueness::Free { 0 } else { entry.parts_bytes });
+        for key in terms.iter().chain(unique_bytes.is_some().then_some(&key)) {
+            let entry =
+                NewEntry { key, row_key: &row_key, unique_bytes: unique_bytes.unwrap_or(0) };
+            match &mut sorter {
+                Some(sorter) => sorter.push(&[key, &row_key, &entry.lengths()], context).await?,
+                None => entry.add(context, table, index, &mut fresh).await?,
+            }
+        }
+    }
+    while let Some(sorter) = &mut sorter
+        && let Some(record) = sorter.pop(context).await?
+    {
+        NewEntry::of(record).add(context, table, index, &mut fresh).await?;
+    }
+    fresh.flush(context).await
+}
+
+struct NewEntry<'a> {
+    key: &'a [u8],
+    row_key: &'a [u8],
+    /// No other's key may begin with so many bytes of this one's, unless that is zero.
+    unique_bytes: usize,
+}
+
+impl NewEntry<'_> {
+    fn lengths(&self) -> [u8; 8] {
+        ((self.key.len() as u64) << 32 | self.unique_bytes as u64).to_le_bytes()
+    }
+
+    /// From its key, its row's and its lengths, one after another.
+    fn of(record: &[u8]) -> NewEntry<'_> {
+        let (keys, lengths) = record.split_last_chunk().expect("it ends with its lengths");
+        let lengths = u64::from_le_bytes(*lengths);
+        let (key, row_key) = keys.split_at((lengths >> 32) as usize);
+        NewEntry { key, row_key, unique_bytes: lengths as u32 as usize }
+    }
+
+    async fn add(
+        &self,
+        context: &mut Context<'_>,
+        table: &Table,
+        index: &IndexWriter,
+        fresh: &mut Fresh,
+    ) -> Result<()> {
+        let repeats = match self.unique_bytes {
+            0 => false,
+            bytes if bytes == self.key.len() => fresh.repeats(context, self.key).await?,
+            bytes => {
                 fresh.flush(context).await?;
-                index.count(context, &key[..entry.parts_bytes], 1).await? > 0
+                index.count(context, &self.key[..bytes], 1).await? > 0
             }
         };
         if repeats {
-            return Err(duplicated(context, table, index, &rows.values)?);
+            let stored = context.kv.get(
+                table.rows,
+                self.row_key,
+                Access::read(index.inputs),
+                Sees::Everything,
+            );
+            let mut values = vec![Value::Null; table.columns.len()];
+            row::decode(
+                table,
+                &stored.await.sql()?.unwrap_or_default(),
+                index.inputs,
+                &mut values,
+            )?;
+            return Err(duplicated(context, table, index, &values)?);
         }
-        fresh.add(context, &key, &cells::single(&row_key)).await?;
+        fresh.add(context, self.key, &cells::single(self.row_key)).await
     }
-    fresh.flush(context).await
 }
 
 async fn verify_check(context: &mut Context<'_>, table: &Arc<Table>, oid: Oid) -> Result<()> {

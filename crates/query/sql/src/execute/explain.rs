@@ -189,6 +189,7 @@ fn scan_title(scan: &Scan) -> String {
         format!("{} equal{}", span.equal.len(), if has_range { ", range" } else { "" })
     };
     let spans = match &scan.path.spans[..] {
+        [] => "terms".to_owned(),
         [only] => span(only),
         several => format!("{} spans", several.len()),
     };

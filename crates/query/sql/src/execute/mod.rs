@@ -13,6 +13,7 @@
 //! giving other tenants a turn. In a split tenant a scan sends its filter, and the sort or the
 //! grouping just above it, to the partitions that have the rows (`pushdown`, `fragment`).
 
+mod byte_sort;
 mod explain;
 mod fragment;
 mod frame;
@@ -21,6 +22,7 @@ mod hash;
 mod join;
 mod key_table;
 mod lock;
+mod postings;
 mod pushdown;
 mod range;
 mod read_ahead;
@@ -39,6 +41,7 @@ mod window;
 use async_trait::async_trait;
 use rookery_value::{Result, Value};
 
+pub use byte_sort::ByteSorter;
 pub use explain::describe;
 pub use fragment::evaluate_fragment;
 pub use frame::{Frame, Shape};

@@ -6,6 +6,7 @@ use async_trait::async_trait;
 use rookery_kv::{self as kv, Access, IndexId, KeyRange, Pair, Read, Sees, Stretch, Wait};
 use rookery_value::{Error, Result, SqlState, Value};
 
+use super::postings::Postings;
 use super::pushdown::Packer;
 use super::range::{self, Stretches};
 use super::search::{Look, Search};
@@ -28,6 +29,8 @@ pub(super) struct Scanning {
     /// `None` until the first row is asked for.
     stretches: Option<Stretches>,
     open: Option<kv::Scan>,
+    /// In place of stretches, if the index has terms.
+    postings: Option<Box<Postings>>,
     batch: std::vec::IntoIter<Pair>,
     /// The rows that the first entries of the batch point to.
     rows: std::vec::IntoIter<Option<Vec<u8>>>,
@@ -62,6 +65,7 @@ impl Scanning {
             plan: plan.clone(),
             stretches,
             open,
+            postings: None,
             batch,
             rows: Default::default(),
             passed: None,
@@ -110,6 +114,11 @@ impl Scanning {
         let is_ahead_of_fetches = frame.rows_to_fetch.is_some() && !self.is_fetched;
         if let Some(access) = self.plan.cursor_access.filter(|_| is_ahead_of_fetches) {
             Arc::make_mut(&mut self.plan).access = access;
+        }
+        if !self.plan.path.terms.is_empty() {
+            let like = self.kv_scan(KeyRange::EMPTY);
+            self.postings =
+                Some(Box::new(Box::pin(Postings::open(&self.plan, &like, context, frame)).await?));
         }
         let stretches = self.stretches.insert(range::stretches(&self.plan, context, frame).await?);
         if let Some(cache) = self.plan.search {
@@ -188,6 +197,19 @@ impl Scanning {
         Ok(true)
     }
 
+    async fn fetch_postings(&mut self, context: &mut Context<'_>) -> Result<()> {
+        let Some(mut postings) = self.postings.take() else { return Ok(()) };
+        self.batch =
+            postings.batch(self.batch_rows, self.snapshot.as_deref(), context).await?.into_iter();
+        self.postings = Some(postings).filter(|_| self.batch.len() > 0);
+        self.batch_rows = self.batch_rows.and_then(|rows| self.next_batch_rows(rows));
+        if context.kv.spread().is_some() {
+            context.prefetch_reads(self.fetches()).await
+        } else {
+            Ok(())
+        }
+    }
+
     fn count_entry(&mut self, context: &Context<'_>, frame: &mut Frame) {
         self.rows_read += 1;
         frame.count_row(Arc::as_ptr(&self.plan).addr());
@@ -246,6 +268,10 @@ impl Scanning {
                     self.batch_rows = self.batch_rows.and_then(|rows| self.next_batch_rows(rows));
                     continue;
                 }
+            }
+            if self.postings.is_some() {
+                Box::pin(self.fetch_postings(context)).await?;
+                continue;
             }
             self.open = None;
             let left = self.stretches.as_ref().map_or(0, Stretches::len);
@@ -411,6 +437,7 @@ impl Operator for Scanning {
         }
         let has_ended = self.batch.len() == 0
             && self.look.is_none()
+            && self.postings.is_none()
             && self.open.as_ref().is_none_or(|scan| scan.range.is_empty())
             && self.stretches.as_ref().is_some_and(Stretches::is_empty);
         Ok(has_ended.then_some(false))

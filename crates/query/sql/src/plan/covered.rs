@@ -46,7 +46,7 @@ impl Covered {
 }
 
 fn fields(table: &Table, index: &Index) -> Vec<Field> {
-    Vec::from_iter(index.parts.iter().map_while(|part| {
+    Vec::from_iter(index.key_parts().iter().map_while(|part| {
         let position = table.position(part.column()?);
         let ty = table.columns[position].ty;
         key::is_lossless(ty).then_some((ty, row::order(part), position))

@@ -117,6 +117,8 @@ impl Planner<'_> {
     ) -> Candidate {
         let rows = (self.rows(source.row.table.rows) as f64).max(TABLE_ROWS_MIN);
         let mut candidates = path::candidates(source, rows, conditions, wish.order);
+        // Only a range can be locked without waiting, or be validated later.
+        candidates.retain(|it| it.path.terms.is_empty() || self.may_wait(source));
         let mut best = path::likeliest(&candidates, wish);
         let is_sampled = self.is_deciding.get() || self.is_in_doubt(source);
         let is_open = candidates[best].is_in_doubt_among(&candidates, wish)
@@ -158,7 +160,7 @@ impl Planner<'_> {
                 && shape.is_none_or(|shape| !shape.predicate.contains(condition))
         };
         let left = conditions.iter().enumerate().filter(is_left).map(|(_, condition)| condition);
-        let entries = selectivity.entries(shape, &path.spans);
+        let entries = selectivity.entries(shape, path);
         let entries = match &selectivity.statistics {
             Some(_) => entries,
             // The plan will be made again when the table has grown.

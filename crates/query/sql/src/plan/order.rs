@@ -118,7 +118,7 @@ impl Plan {
                     }
                     _ => 0,
                 };
-                let parts = index.into_iter().flat_map(|index| &index.parts[fixed..]);
+                let parts = index.into_iter().flat_map(|index| &index.key_parts()[fixed..]);
                 parts
                     .map_while(|part| Some(scan.row.slot(table.position(part.column()?))))
                     .collect()

@@ -8,6 +8,7 @@ use rookery_value::{Type, Value};
 use super::{IndexShape, SortKey, TableSource};
 use crate::catalog::{Index, IndexPart};
 use crate::expr::{Comparison, Expr, Op, SlotSet};
+use crate::terms::{self, TermClass};
 
 /// The share of an index that one more equal part leaves, and that one or two edges leave.
 pub(super) const EQUAL_SHARE: f64 = 0.01;
@@ -30,7 +31,17 @@ pub struct Path {
     pub index: Option<usize>,
     /// They may overlap and come in any order: the scan sorts and merges them.
     pub spans: Vec<Span>,
+    /// What an index with terms is searched for. It has no spans.
+    pub terms: Vec<TermTest>,
     pub direction: Direction,
+}
+
+#[derive(Clone)]
+pub struct TermTest {
+    pub part: usize,
+    pub class: &'static dyn TermClass,
+    pub operator: &'static str,
+    pub operand: Expr,
 }
 
 /// The entries whose first parts are `equal` to something, and whose next lies between two edges.
@@ -184,7 +195,12 @@ pub(super) fn candidates(
     order: &[SortKey],
 ) -> Vec<Candidate> {
     let mut all = vec![Candidate {
-        path: Path { index: None, spans: vec![Span::default()], direction: Direction::Forward },
+        path: Path {
+            index: None,
+            spans: vec![Span::default()],
+            terms: Vec::new(),
+            direction: Direction::Forward,
+        },
         settled: Vec::new(),
         narrowing: Vec::new(),
         is_irregular: false,
@@ -200,6 +216,10 @@ pub(super) fn candidates(
             continue;
         }
         let matcher = Matcher { source, shape, own: &own, table_rows };
+        if matcher.index().has_terms {
+            all.extend(matcher.by_terms(conditions, order));
+            continue;
+        }
         let (span, narrowing) = matcher.span(conditions.iter().chain(&implied));
         // A pattern, which comes last, is only approximated.
         let settled = narrowing[..narrowing.len() - usize::from(span.has_pattern())].to_vec();
@@ -296,6 +316,7 @@ impl Matcher<'_> {
         let path = Path {
             index: Some(self.shape.position),
             spans,
+            terms: Vec::new(),
             direction: direction.unwrap_or(Direction::Forward),
         };
         let is_irregular = !self.shape.predicate.is_empty();
@@ -309,6 +330,46 @@ impl Matcher<'_> {
             rows,
             is_secondary: !clustered,
         }
+    }
+
+    fn by_terms(&self, conditions: &[Expr], order: &[SortKey]) -> Option<Candidate> {
+        let tests =
+            conditions.iter().enumerate().filter_map(|(at, it)| Some((at, self.term_test(it)?)));
+        let (narrowing, terms): (Vec<_>, Vec<_>) = tests.unzip();
+        (!terms.is_empty()).then(|| Candidate {
+            path: Path {
+                index: Some(self.shape.position),
+                spans: Vec::new(),
+                terms,
+                direction: Direction::Forward,
+            },
+            settled: Vec::new(),
+            narrowing,
+            is_irregular: !self.shape.predicate.is_empty(),
+            ordered: order.is_empty(),
+            pointed: false,
+            rows: 2.0 * EQUAL_ROWS_MAX,
+            is_secondary: true,
+        })
+    }
+
+    fn term_test(&self, condition: &Expr) -> Option<TermTest> {
+        let (Op::Call(call), [left, right]) = condition.as_apply()? else { return None };
+        let commuted = match call.name() {
+            "<@" => Some("@>"),
+            name @ ("&&" | "@@") => Some(name),
+            _ => None,
+        };
+        [(left, Some(call.name()), right), (right, commuted, left)].into_iter().find_map(
+            |(tested, name, operand)| {
+                let part = self.shape.parts.iter().position(|part| part == tested)?;
+                let class = terms::class_of(&self.index().parts[part], self.shape.parts[part].ty)?;
+                let operator =
+                    *class.operators().iter().find(|&&operator| Some(operator) == name)?;
+                let is_known = !operand.is_volatile() && !operand.reads_any(self.own);
+                is_known.then(|| TermTest { part, class, operator, operand: operand.clone() })
+            },
+        )
     }
 
     /// The narrowest span that holds every row that meets `conditions`, and those that make it so.

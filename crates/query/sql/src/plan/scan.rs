@@ -56,6 +56,10 @@ impl Planner<'_> {
         self.claims.iter().map(|open| &open.lock).rfind(|lock| lock.row.first == source.row.first)
     }
 
+    pub(super) fn may_wait(&self, source: &TableSource) -> bool {
+        self.claim_on(source).is_none_or(|claim| claim.contention == Contention::Wait)
+    }
+
     /// Whether it is read with SKIP LOCKED.
     pub(super) fn is_searched(&self, source: &TableSource) -> bool {
         self.claim_on(source).is_some_and(|claim| claim.contention == Contention::Skip)

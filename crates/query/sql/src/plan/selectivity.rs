@@ -13,7 +13,7 @@ use rookery_value::Value;
 use super::path::{
     self, Choice, EDGE_SHARES, EQUAL_ROWS_MAX, EQUAL_SHARE, LIST_ITEMS, Restriction,
 };
-use super::{Edge, IndexShape, Limit, Planner, Span, TableSource};
+use super::{Edge, IndexShape, Limit, Path, Planner, Span, TableSource};
 use crate::catalog::Oid;
 use crate::expr::{Comparison, Expr, Op, SlotSet};
 use crate::statistics::{Distribution, Statistics};
@@ -24,6 +24,8 @@ const ITEMS_WEIGHED_MAX: usize = 64;
 /// What is left by a condition of which nothing is known, and at most by a pattern.
 pub(super) const UNKNOWN_SHARE: f64 = 0.3;
 const PATTERN_SHARE: f64 = 0.1;
+/// And by a test of what an array or a document contains.
+const CONTAINED_SHARE: f64 = 0.002;
 pub(super) const LIMIT_ROWS: f64 = 10.0;
 
 #[derive(Clone, PartialEq)]
@@ -201,8 +203,8 @@ impl Selectivity<'_> {
         }
     }
 
-    /// The entries that `spans` hold, of an index or else of the table.
-    pub fn entries(&self, shape: Option<&IndexShape>, spans: &[Span]) -> f64 {
+    /// The entries on a path, of an index or else of the table.
+    pub fn entries(&self, shape: Option<&IndexShape>, path: &Path) -> f64 {
         let Some(shape) = shape else { return self.rows };
         let of_equal = |(choice, part): (&Choice, &Expr)| match part.as_slot() {
             Some(_) => self.of_choice(part, choice),
@@ -222,7 +224,10 @@ impl Selectivity<'_> {
                 self.planner.rows(self.source.row.table.indexes[shape.position].entries) as f64
             }
         };
-        entries * spans.iter().map(of_span).sum::<f64>().min(1.0)
+        match path.terms.len() {
+            0 => entries * path.spans.iter().map(of_span).sum::<f64>().min(1.0),
+            tests => entries * CONTAINED_SHARE.powi(tests as i32),
+        }
     }
 
     /// The conditions are taken to be independent, but for the two edges of one column.
@@ -269,6 +274,11 @@ impl Selectivity<'_> {
             }
             Some((Op::IsNotNull, tested)) => opposite(Op::IsNull, tested),
             Some((Op::Not, [test])) => (1.0 - self.of_all([test])).max(1.0 / self.rows),
+            Some((Op::Call(call), _))
+                if ["@>", "<@", "&&", "?", "?|", "?&"].contains(&call.name()) =>
+            {
+                CONTAINED_SHARE
+            }
             _ => UNKNOWN_SHARE,
         }
     }

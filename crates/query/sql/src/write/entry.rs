@@ -1,5 +1,8 @@
 //! Where a row stands in one index.
 
+use std::collections::BTreeSet;
+
+use rookery_budget::checkpoint;
 use rookery_kv::ColumnSet;
 use rookery_value::{Error, Result, SqlState, Value};
 
@@ -8,6 +11,7 @@ use crate::bind::{Binder, Clause};
 use crate::catalog::{Index, PartSource, row};
 use crate::expr::Expr;
 use crate::plan::TableRow;
+use crate::terms::{self, Term};
 
 pub struct IndexWriter {
     pub index: Index,
@@ -51,7 +55,35 @@ impl IndexWriter {
         Ok(IndexWriter { index: index.clone(), inputs: index.inputs().collect(), parts, predicate })
     }
 
-    /// Puts the key of a row's entry in `key`. `None` means that the predicate leaves the row out.
+    fn takes(&self, context: &mut Context<'_>, values: &[Value]) -> Result<bool> {
+        let Some(predicate) = &self.predicate else { return Ok(true) };
+        Ok(predicate.eval_row(context, values)?.as_bool() == Some(true))
+    }
+
+    /// The keys of a row's entries, if the index has terms.
+    pub fn term_entries(
+        &self,
+        context: &mut Context<'_>,
+        values: &[Value],
+        row_key: &[u8],
+    ) -> Result<BTreeSet<Vec<u8>>> {
+        let mut keys = BTreeSet::new();
+        if !self.index.has_terms || !self.takes(context, values)? {
+            return Ok(keys);
+        }
+        for (number, (expr, part)) in self.parts.iter().zip(&self.index.parts).enumerate() {
+            let Some(class) = terms::class_of(part, expr.ty) else { continue };
+            let (value, mut found) = (expr.eval_row(context, values)?, BTreeSet::new());
+            if !value.is_null() {
+                class.terms(&value, &mut found);
+            }
+            let key = |term: Term| [&terms::prefix(number, &term), row_key].concat();
+            keys.extend(found.into_iter().inspect(|_| checkpoint()).map(key));
+        }
+        Ok(keys)
+    }
+
+    /// Puts the key of a row's entry in `key`. `None` if the predicate leaves the row out, or the index has terms.
     pub fn entry(
         &self,
         context: &mut Context<'_>,
@@ -66,9 +98,7 @@ impl IndexWriter {
             return Err(error.with_hint("An earlier release filled it. REINDEX its table."));
         }
         key.clear();
-        if let Some(predicate) = &self.predicate
-            && predicate.eval_row(context, values)?.as_bool() != Some(true)
-        {
+        if self.index.has_terms || !self.takes(context, values)? {
             return Ok(None);
         }
         let mut has_null = false;

@@ -101,7 +101,7 @@ impl Link {
         };
         let whole = child
             .valid_indexes()
-            .filter(|index| index.predicate.is_none() && index.method.has_entries());
+            .filter(|index| index.predicate.is_none() && index.method.is_ordered());
         let mut routes = Vec::from_iter(whole.map(|index| Route::through(index, place_in_child)));
         routes.push(Route { entries: child.rows, parts: Vec::new() });
         routes.sort_by_key(|route| (route.parts.len(), route.entries == child.rows));

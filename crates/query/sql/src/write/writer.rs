@@ -207,7 +207,9 @@ impl TableWriter {
     ) -> Result<()> {
         context.take_turns(WRITE_STEPS).await;
         for index in &self.secondary {
-            if let Some(entry) = index.entry(context, values, row_key, key)? {
+            if index.index.has_terms {
+                Box::pin(index.change_terms(context, None, Some((row_key, values)))).await?;
+            } else if let Some(entry) = index.entry(context, values, row_key, key)? {
                 self.insert_entry(context, index, (key, entry), row_key, values).await?;
             }
         }
@@ -259,6 +261,11 @@ impl TableWriter {
             if !moved && !index.inputs.overlaps(change.written) {
                 continue;
             }
+            if index.index.has_terms {
+                let (old, new) = (Some((old.key, old.values)), Some((row_key, &*new)));
+                Box::pin(index.change_terms(context, old, new)).await?;
+                continue;
+            }
             let before = index.entry(context, old.values, old.key, old_key)?;
             let after = index.entry(context, new, row_key, key)?;
             if !moved && before == after && old_key == key {
@@ -292,7 +299,9 @@ impl TableWriter {
         context.before_change(self, old.key).await?;
         context.delete(self.table.rows, old.key, old.stored).await?;
         for index in &self.secondary {
-            if index.entry(context, old.values, old.key, &mut buffers.key)?.is_some() {
+            if index.index.has_terms {
+                Box::pin(index.change_terms(context, Some((old.key, old.values)), None)).await?;
+            } else if index.entry(context, old.values, old.key, &mut buffers.key)?.is_some() {
                 index.remove(context, &buffers.key, old.key).await?;
             }
         }
@@ -418,11 +427,39 @@ impl Context<'_> {
     }
 }
 
+/// A row's key and values, unless there is no row.
+type Version<'a> = Option<(&'a [u8], &'a [Value])>;
+
 impl IndexWriter {
+    /// Writes only the entries that differ.
+    async fn change_terms(
+        &self,
+        context: &mut Context<'_>,
+        old: Version<'_>,
+        new: Version<'_>,
+    ) -> Result<()> {
+        let mut entries = |row: Version| {
+            row.map(|(key, values)| self.term_entries(context, values, key)).transpose()
+        };
+        let (before, after) =
+            (entries(old)?.unwrap_or_default(), entries(new)?.unwrap_or_default());
+        for key in before.difference(&after) {
+            context.take_turns(WRITE_STEPS).await;
+            self.remove(context, key, old.unwrap_or_default().0).await?;
+        }
+        for key in after.difference(&before) {
+            context.take_turns(WRITE_STEPS).await;
+            context
+                .insert(self.index.entries, key, cells::single(new.unwrap_or_default().0))
+                .await?;
+        }
+        Ok(())
+    }
+
     /// In an index that is being built, the row may have no entry yet, and its key be another's.
     async fn remove(&self, context: &mut Context<'_>, key: &[u8], row_key: &[u8]) -> Result<()> {
         let (entries, pointer) = (self.index.entries, cells::single(row_key));
-        if !self.index.is_valid {
+        if !self.index.is_complete() {
             let entry = context.kv.get(entries, key, Access::EXCLUSIVE, Sees::Everything).await;
             if entry.sql()?.as_ref() != Some(&pointer) {
                 return Ok(());

@@ -71,6 +71,42 @@ fn a_statement_reads_by_the_index_that_leaves_the_fewest_rows() {
     });
 }
 
+const DOCUMENTS: &str = "
+    create table doc (id int primary key, tags int[], body jsonb); create index on doc using gin (tags, body);
+    insert into doc select n, array[n % 2, n + 10], jsonb_build_object('a', n % 500, 'b', n % 3)
+        from generate_series(1, 3000) n";
+
+#[test]
+fn joins_groups_and_subqueries_read_little_more_than_they_give() {
+    on_both(|url| {
+        sql(url, SHOP);
+        sql(url, DOCUMENTS);
+        let counted = "select s.*, count(l.id) from sale s left join line l on l.sale = s.id";
+        let with_line = "select * from sale s where exists (select from line where sale = s.id";
+        for (statement, rows_max) in [
+            (&*format!("{counted} group by s.id order by s.id limit 5"), 20),
+            (&format!("{counted} group by s.id order by s.at limit 5"), 20),
+            (&format!("{with_line} and id = 9)"), 2),
+            (&format!("{with_line} and id = 9 limit 1)"), 3),
+            ("select * from sale where buyer = 70 and id in (select sale from line)", 8),
+            ("select * from sale where at = 50 or code = 'c77'", 2),
+            ("update sale set shop = 1 where at = 50 or code = 'c77'", 2),
+            ("select * from sale order by at, code limit 5", 6),
+            ("select l.id from line l left join sale s on s.id = l.sale where l.id < 6", 5),
+            (
+                "select * from line l left join doc d on d.id = l.id join sale s on s.id = l.sale where s.code = 'c77'",
+                5,
+            ),
+            ("select * from doc where tags && array[20, 30]", 2),
+            ("select * from doc where tags @> array[1, 21]", 1),
+            (r#"delete from doc where body @> '{"a": 7, "b": 1}'"#, 2),
+        ] {
+            let read = rows_read(url, statement);
+            assert!((1..=rows_max).contains(&read), "{statement} read {read} rows");
+        }
+    });
+}
+
 #[test]
 fn a_plan_follows_the_data() {
     on_both(|url| {
@@ -167,11 +203,86 @@ fn each_path_keeps_out_phantoms_and_lets_other_rows_in() {
                 sale("0, 1, 71, 1, '', ''"),
             ),
         ] {
-            // One that has written does not give way.
-            let mut reader = open_write(url, &format!("insert into mark values (1); {query}"));
-            sql(url, &format!("begin; {other}; rollback"));
-            phantoms.iter().for_each(|it| assert!(waits(url, it), "{query} let in {it}"));
-            reader.batch_execute("rollback").unwrap();
+            assert_guarded(url, query, &phantoms, &other);
+        }
+    });
+}
+
+fn assert_guarded(url: &str, query: &str, phantoms: &[impl AsRef<str>], other: &str) {
+    // One that has written does not give way.
+    let mut reader = open_write(url, &format!("insert into mark values (1); {query}"));
+    sql(url, &format!("begin; set local lock_timeout = '20s'; {other}; rollback"));
+    for phantom in phantoms.iter().map(AsRef::as_ref) {
+        assert!(waits(url, phantom), "{query} let in {phantom}");
+    }
+    reader.batch_execute("rollback").unwrap();
+}
+
+#[test]
+fn unions_semi_joins_and_terms_keep_out_phantoms_and_let_other_rows_in() {
+    on_both(|url| {
+        sql(url, &format!("{SHOP}; {DOCUMENTS}; create table mark (n int)"));
+        for (query, phantoms, other) in [
+            (
+                "select id, buyer from sale where buyer between 70 and 71",
+                [
+                    "update sale set buyer = 72 where id = 281",
+                    "update sale set id = 0 where id = 281",
+                ],
+                "update sale set at = 0 where id = 281",
+            ),
+            (
+                "select * from sale where at = 55 or code = 'c77'",
+                [
+                    "update sale set at = 55 where id = 9",
+                    "update sale set code = 'c77' where id = 9",
+                ],
+                "update sale set at = 56, code = 'c78' where id = 9",
+            ),
+            (
+                "select * from sale order by at, code limit 2",
+                [
+                    "update sale set at = 20 where id = 900",
+                    "update sale set code = '' where id = 2",
+                ],
+                "update sale set at = 9001 where id = 900",
+            ),
+            (
+                "select * from sale s where exists (select from line where sale = s.id and id < 4)",
+                ["insert into line values (0, 1, 900)", "update line set sale = 900 where id = 2"],
+                "insert into line values (9000, 1, 900)",
+            ),
+            (
+                "select * from sale s where id > 5990 and not exists (select from line where sale = s.id)",
+                [
+                    "insert into line values (0, 1, 5995)",
+                    "update line set sale = 6000 where id = 2",
+                ],
+                "insert into line values (0, 1, 5990)",
+            ),
+            (
+                "select s.id, sum(l.shop) from sale s join line l on l.sale = s.id group by 1 order by 1 limit 3",
+                ["insert into line values (0, 1, 3)", "update line set shop = 2 where id = 4"],
+                "insert into line values (0, 1, 900)",
+            ),
+            (
+                "select * from doc where tags && array[20, -1]",
+                [
+                    "insert into doc values (0, '{-1}')",
+                    "update doc set tags = '{20}' where id = 900",
+                ],
+                "insert into doc values (0, '{21}')",
+            ),
+            (
+                r#"select * from doc where body @> '{"a": 7, "b": 1}'"#,
+                [
+                    r#"update doc set body = body || '{"b": 1}' where id = 507"#,
+                    r#"update doc set body = body || '{"a": 7}' where id = 2998"#,
+                ],
+                r#"insert into doc values (0, null, '{"a": 8, "b": 2}')"#,
+            ),
+        ] {
+            assert_guarded(url, query, &phantoms, other);
         }
     });
 }

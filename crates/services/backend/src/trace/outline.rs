@@ -25,7 +25,7 @@ fn table(catalog: &Catalog, numbers: &FxHashMap<Oid, usize>, table: &catalog::Ta
         Index { id, parts: parts.collect(), size: IndexSize::default() }
     };
     let mut indexes = vec![index(table.rows, table.clustered().map_or(&[], |key| &key.parts))];
-    indexes.extend(table.secondary().map(|it| index(it.entries, &it.parts)));
+    indexes.extend(table.secondary().map(|it| index(it.entries, it.key_parts())));
     let link = |key: &catalog::ForeignKey| {
         // A restore can have left a key whose parent is gone.
         let parent = *numbers.get(&key.parent)?;

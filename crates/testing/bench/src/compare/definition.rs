@@ -88,6 +88,20 @@ impl Author {
 
     pub fn create_index(&mut self, table: &Table) -> String {
         let scope = scope_of(table, "");
+        let compound = Vec::from_iter(scope.iter().filter(|it| "aj".contains(it.1.0)).cloned());
+        if !compound.is_empty() && self.chance(0.6) {
+            let columns = self.some(&compound, 2);
+            let parts = self.each(columns, |author, (name, kind)| {
+                name + &author
+                    .maybe(if kind.0 == 'j' { 0.4 } else { 0.0 }, |_| " jsonb_path_ops".into())
+            });
+            let how = self.pick(&["", "", "concurrently "]);
+            return format!(
+                "create index {how}{} on {} using gin ({parts})",
+                self.name("x"),
+                table.name
+            );
+        }
         let mut columns = self.some(&scope, 3);
         if !table.references.is_empty() && self.chance(0.4) {
             let key = &self.pick(&table.references).columns;

@@ -21,12 +21,41 @@ const FRAMES: [&str; 7] = [
 impl Author {
     /// A whole statement, and whether its rows are in a total order.
     pub fn query(&mut self) -> (String, bool) {
+        if self.chance(0.3) {
+            return (self.listing(), true);
+        }
         let (views, kinds) = (self.views.len(), self.kinds());
         let with = self.maybe(if self.may_nest() { 0.25 } else { 0.0 }, Author::with);
         let body = self.body(&kinds, &Scope::new());
         self.views.truncate(views);
         let order = self.maybe(0.5, |author| author.ending(kinds.len()));
         (format!("{with}{body}{order}"), !order.is_empty())
+    }
+
+    /// A page as applications ask for it: of plain columns, so that indexes can give its order and its groups.
+    fn listing(&mut self) -> String {
+        let (from, own) = self.from(&Scope::new());
+        let mut filter = self.maybe(0.3, |author| format!("{} and ", author.condition(&own)));
+        while self.chance(0.4) {
+            let ((item, inner), not) = (self.item(&Scope::new()), self.pick(&["", "", "not "]));
+            let (links, limit) = (1 + self.below(3) / 2, self.pick(&["", " limit 1"]));
+            let link = self.list(links, " and ", |author| author.link(&own, &inner));
+            let test = self.maybe(0.5, |author| format!(" and {}", author.condition(&inner)));
+            filter += &match link.split_once(" = ").filter(|_| links == 1 && self.chance(0.4)) {
+                Some((tested, shown)) => {
+                    format!("{tested} {not}in (select {shown} from {item} where true{test}) and ")
+                }
+                None => format!("{not}exists (select from {item} where {link}{test}{limit}) and "),
+            };
+        }
+        let keys = self.some(&own, 3);
+        let (list, mut count) = (self.each(&keys, |_, key| key.0.clone()), keys.len());
+        let (mut outputs, mut tail) = (list.clone(), String::new());
+        if self.chance(0.4) {
+            outputs = format!("{list}, {}", self.aggregate(Kind::INTEGER, &own, ""));
+            (tail, count) = (format!(" group by {list}"), count + self.below(2));
+        }
+        format!("select {outputs} from {from} where {filter}true{tail}{}", self.ending(count))
     }
 
     /// A query that locks its rows, which nobody else wants.

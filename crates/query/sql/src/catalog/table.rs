@@ -437,7 +437,6 @@ impl Index {
     /// For one that is about to be built in full.
     pub(crate) fn set_valid(&mut self) {
         (self.is_valid, self.is_abandoned, self.is_stale) = (true, false, false);
-        self.is_filling = false;
     }
 
     pub fn has_entries(&self) -> bool {

@@ -248,7 +248,12 @@ impl Editor<'_, '_> {
             Relation::Index(table, index) if of_index => (table.clone(), Some(index.oid)),
             other => return Err(other.is_not(if of_index { "an index" } else { "a table" })),
         };
-        for old in table.buildable().filter(|index| only.is_none_or(|oid| oid == index.oid)) {
+        let unfilled = table.indexes.iter().filter(|it| it.method == Method::Gin && !it.has_terms);
+        for old in table
+            .buildable()
+            .chain(unfilled)
+            .filter(|index| only.is_none_or(|oid| oid == index.oid))
+        {
             if is_concurrent && !of_index && !old.is_valid {
                 let name = format!("{}.{}", self.catalog.schema(table.schema).name, old.name);
                 let message =
@@ -281,9 +286,10 @@ impl Editor<'_, '_> {
         if let Some(stale) = old.indexes.iter().find(|it| it.oid == index && it.is_stale) {
             self.require_still_immutable(&old, stale)?;
         }
-        let entries = self.catalog.new_index_id()?;
+        let (entries, format) = (self.catalog.new_index_id()?, self.context.session.format());
         self.change_table(table, |table| {
             let index = table.index_mut(index);
+            index.adopt(format);
             index.entries = entries;
             index.set_valid();
         });

@@ -13,7 +13,12 @@ const ROWS: &str = "
     FROM generate_series(0, 39999) n";
 
 /// Each gives 0 to 19,999 in order. `$` is the number in `wide`.
-const QUERIES: [&str; 9] = [
+const QUERIES: [&str; 12] = [
+    "SELECT $ FROM t a JOIN t b USING (wide) WHERE a.id < b.id GROUP BY 1 HAVING count(*) = 1 ORDER BY 1",
+    "SELECT $ FROM t a WHERE NOT EXISTS (SELECT FROM t b WHERE b.wide = a.wide AND b.id < a.id)
+     GROUP BY 1 HAVING count(*) = 1 ORDER BY 1",
+    "SELECT $ FROM (SELECT wide AS other, id FROM t WHERE id < 50) a FULL JOIN t b ON wide = other AND a.id = b.id
+     GROUP BY 1 HAVING count(*) = 2 ORDER BY 1",
     "SELECT $ FROM (SELECT wide, id FROM t ORDER BY wide, id OFFSET 0) s WHERE id < 20000",
     "SELECT $ FROM (SELECT wide FROM t ORDER BY wide LIMIT 39999) s GROUP BY 1",
     "SELECT $ FROM (SELECT DISTINCT ON (wide) wide, id FROM t ORDER BY wide, id DESC) s

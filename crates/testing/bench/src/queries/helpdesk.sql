@@ -100,4 +100,4 @@ SELECT agent_id, rank() OVER (ORDER BY count(*) DESC) FROM ticket WHERE state = 
 SELECT DISTINCT label FROM ticket_label
 
 -- claiming jobs
-BEGIN; UPDATE job SET is_done = true WHERE id IN (SELECT id FROM job WHERE NOT is_done ORDER BY run_at LIMIT 5 FOR UPDATE SKIP LOCKED) RETURNING id; ROLLBACK
+BEGIN; UPDATE job SET is_done = true WHERE id IN (SELECT id FROM job WHERE NOT is_done ORDER BY run_at LIMIT 5 FOR UPDATE SKIP LOCKED) RETURNING id <= 500; ROLLBACK

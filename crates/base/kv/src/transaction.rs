@@ -1,5 +1,6 @@
 //! What a statement can do inside a transaction. Beginning and ending one is not its business.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -56,6 +57,12 @@ pub trait Transaction: Send {
 
     /// Returns the next rows of a scan and moves it past them. No rows means that it is over.
     async fn scan(&mut self, scan: &mut Scan) -> Result<Vec<Pair>>;
+
+    /// Locks the rest of a scan that only reads, and lets other threads read it. `None` if that cannot be, or would be
+    /// unfair to other tenants. What they read stays true, but the reader must not be kept for long.
+    async fn share(&mut self, _scan: &Scan) -> Result<Option<Arc<dyn RangeReader>>> {
+        Ok(None)
+    }
 
     /// Only a split tenant has this.
     fn spread(&mut self) -> Option<&mut dyn Spread> {
@@ -282,4 +289,10 @@ pub async fn get_each(
         rows.push(row);
     }
     Ok(rows)
+}
+
+/// See [`Transaction::share`].
+pub trait RangeReader: Send + Sync {
+    /// The first rows of a part of the range, and the key that follows them in all of it. It blocks.
+    fn read(&self, part: &KeyRange, size_max: IndexSize) -> Result<(PackedRows, Option<Vec<u8>>)>;
 }

@@ -23,6 +23,8 @@ const PLAN_TEXT_BYTES_MAX: usize = 512 << 10;
 
 #[derive(Default)]
 pub struct Cache {
+    /// Each job of the tenant's parallel scans holds a copy while it runs.
+    pub(crate) scan_jobs: Arc<()>,
     newest: RwLock<Option<Arc<Generation>>>,
     /// By where each table keeps its rows. They outlive changes of the schema.
     statistics: RwLock<FxHashMap<IndexId, Arc<Statistics>>>,

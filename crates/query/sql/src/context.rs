@@ -340,6 +340,23 @@ impl Context<'_> {
         }
     }
 
+    /// Starts `work` on another thread. If it is stopped or panics, so does whoever awaits it.
+    pub(crate) fn aside<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+        &self,
+        work: F,
+    ) -> impl Future<Output = T> + use<T, F> {
+        let (sender, receiver) = futures::channel::oneshot::channel();
+        let work = std::panic::AssertUnwindSafe(|| rookery_budget::interruptible(work));
+        self.session.offload(Box::new(move || drop(sender.send(std::panic::catch_unwind(work)))));
+        async {
+            // It is dropped unrun only when the node stops.
+            let Ok(outcome) = receiver.await else { return std::future::pending().await };
+            outcome
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+                .unwrap_or_else(|stop| stop.unwind())
+        }
+    }
+
     /// Counts work, and says whether [`Context::take_turns`] is due.
     #[inline]
     pub(crate) fn is_turn_over(&mut self, steps: usize) -> bool {

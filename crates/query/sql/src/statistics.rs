@@ -172,7 +172,10 @@ impl Distribution {
             (seen.len().pow(2) - within.sum::<usize>()) as f64
         };
         let in_order = Vec::from_iter(seen.iter().filter(|seen| is_rare(seen)));
-        let agreeing: f64 = sorted.chunk_by(|a, b| a.value == b.value).map(pairs_apart).sum();
+        // One run may begin where the last has ended, amid a value that lies together.
+        let is_scattered = |seen: &&[&Seen]| seen[seen.len() - 1].run > seen[0].run + 1;
+        let agreeing: f64 =
+            sorted.chunk_by(|a, b| a.value == b.value).filter(is_scattered).map(pairs_apart).sum();
         let everywhere = rest * agreeing / pairs_apart(&in_order).max(1.0);
         let neighbours = || in_order.windows(2).filter(|pair| pair[0].run == pair[1].run);
         let changes = neighbours().filter(|pair| pair[0].value != pair[1].value).count();

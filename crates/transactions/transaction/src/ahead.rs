@@ -3,15 +3,20 @@
 //! The scan has locked all that it has yet to read, so what it may use of those rows is the same in
 //! every later view. They are taken only if the transaction has written nothing in their index.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use rookery_kv::{self as kv, Access, Pair, Scan};
+use rookery_kv::{
+    self as kv, Access, Direction, IndexId, IndexSize, KeyRange, PackedRows, Pair, RangeReader,
+    Scan,
+};
 use rookery_multiraft::{Space, View};
 use rookery_storage::{self as storage, Reach};
 use tokio::sync::oneshot;
 
-use crate::LocalTransaction;
-use crate::read::{BATCH_ROWS_MAX, Batch, disk_error};
+use crate::locks::LockRequest;
+use crate::read::{BATCH_ROWS_MAX, Batch, Reader, disk_error};
+use crate::{Leader, LocalTransaction};
 
 pub(crate) struct ReadAhead {
     scan: Scan,
@@ -25,7 +30,7 @@ impl LocalTransaction {
         scan: &mut Scan,
         view: Arc<View>,
     ) -> kv::Result<Vec<Pair>> {
-        let Scan { index, direction, access, sees, .. } = *scan;
+        let Scan { index, direction, sees, .. } = *scan;
         let is_plain = !self.buffer.layers.iter().any(|layer| layer.writes_to(index));
         let ahead = self.ahead.take_if(|ahead| is_plain && ahead.scan == *scan);
         let reader = self.reader(&view, sees);
@@ -39,14 +44,7 @@ impl LocalTransaction {
             None => reader.scan(index, &scan.range, direction, BATCH_ROWS_MAX).await?,
         };
         batch.take_from(&mut scan.range, direction);
-        // Among neighbours a statement keeps to its own turns.
-        let may_look_ahead = !scan.range.is_empty()
-            && is_plain
-            && !reader.has_overflow(index)
-            && access != Access::UNLOCKED
-            && access.writes().is_empty()
-            && self.leader.allowance.get().is_some_and(|it| !it.is_crowded());
-        if may_look_ahead {
+        if !scan.range.is_empty() && self.may_read_aside(scan, &view) {
             let ((sender, rows), range) = (oneshot::channel(), scan.range.clone());
             self.leader.env.offload_boxed(Box::new(move || {
                 let space = Space::Committed(index);
@@ -55,5 +53,58 @@ impl LocalTransaction {
             self.ahead = Some(Box::new(ReadAhead { scan: scan.clone(), rows }));
         }
         Ok(batch.rows)
+    }
+
+    /// Among neighbours a statement keeps to its own turns.
+    fn may_read_aside(&self, &Scan { index, access, .. }: &Scan, view: &Arc<View>) -> bool {
+        !self.buffer.layers.iter().any(|layer| layer.writes_to(index))
+            && !Reader::committed(&self.leader, view).has_overflow(index)
+            && access != Access::UNLOCKED
+            && access.writes().is_empty()
+            && self.leader.allowance.get().is_some_and(|it| !it.is_crowded())
+    }
+
+    pub(crate) async fn share_range(
+        &mut self,
+        scan: &Scan,
+    ) -> kv::Result<Option<Arc<dyn RangeReader>>> {
+        let (index, end) = (scan.index, scan.range.end.clone());
+        let view = self.acquire(LockRequest::range(index, scan.range.clone(), scan.access)).await?;
+        let (may_share, leader) = (self.may_read_aside(scan, &view), self.leader.clone());
+        Ok(may_share.then(|| Arc::new(SharedRange { leader, view, index, end }) as _))
+    }
+}
+
+struct SharedRange {
+    leader: Arc<Leader>,
+    view: Arc<View>,
+    index: IndexId,
+    end: Option<Vec<u8>>,
+}
+
+impl RangeReader for SharedRange {
+    fn read(
+        &self,
+        part: &KeyRange,
+        size_max: IndexSize,
+    ) -> kv::Result<(PackedRows, Option<Vec<u8>>)> {
+        let range = KeyRange { start: part.start.clone(), end: self.end.clone() };
+        let (space, mut rows, mut next) =
+            (Space::Committed(self.index), PackedRows::default(), None);
+        let take = |key: &[u8], row: &[u8]| {
+            let is_full = rows.size().rows >= size_max.rows || rows.size().bytes >= size_max.bytes;
+            if is_full || part.end.as_deref().is_some_and(|end| key >= end) {
+                next = Some(key.to_vec());
+                return ControlFlow::Break(());
+            }
+            rows.push(key, row);
+            ControlFlow::Continue(())
+        };
+        self.view
+            .visit(space, &range, Direction::Forward, Reach::Disk, take)
+            .map_err(disk_error)?;
+        let reader = Reader::committed(&self.leader, &self.view);
+        rows.iter().for_each(|(key, row)| reader.touch(space, key, row));
+        Ok((rows, next))
     }
 }

@@ -989,6 +989,10 @@ impl Transaction for LocalTransaction {
         self.read_many(index, keys, access).await
     }
 
+    async fn share(&mut self, scan: &Scan) -> kv::Result<Option<Arc<dyn kv::RangeReader>>> {
+        self.share_range(scan).await
+    }
+
     fn rivals(&self, index: IndexId, key: &[u8]) -> &[Vec<u8>] {
         self.dependencies.rivals(index, key)
     }

@@ -1,10 +1,8 @@
 //! From records to values. That is half of a load's work and needs no transaction, so on a node that
 //! has no neighbours to spare, the later pieces of a chunk are parsed on other threads.
 
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
-use futures::channel::oneshot;
 use rookery_value::cast::{self, CastContext};
 use rookery_value::{Error, Result, Settings, SqlState, Value, binary, text};
 
@@ -65,17 +63,8 @@ impl Parser {
         mut piece: Reader,
         bytes_max: usize,
     ) -> impl Future<Output = (Parsed, Reader)> + use<> {
-        let (parser, (sender, receiver)) = (self.clone(), oneshot::channel());
-        let parse = move || (parser.parse(&mut piece, false, bytes_max), piece);
-        let parse = AssertUnwindSafe(|| rookery_budget::interruptible(parse));
-        context.session.offload(Box::new(move || drop(sender.send(catch_unwind(parse)))));
-        async {
-            // It is dropped unrun only when the node stops.
-            let Ok(outcome) = receiver.await else { return std::future::pending().await };
-            outcome
-                .unwrap_or_else(|panic| resume_unwind(panic))
-                .unwrap_or_else(|stop| stop.unwind())
-        }
+        let parser = self.clone();
+        context.aside(move || (parser.parse(&mut piece, false, bytes_max), piece))
     }
 
     fn parse_record(

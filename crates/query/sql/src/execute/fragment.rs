@@ -3,7 +3,6 @@
 //! Sifting only saves sending rows: the query tests and sorts whatever arrives, so a fragment may
 //! always let a row through, and does if it meets an error. Folding is exact, and reports its errors.
 
-use std::collections::BTreeMap;
 use std::pin::pin;
 
 use futures::future::BoxFuture;
@@ -15,6 +14,7 @@ use rookery_value::key::Order;
 use rookery_value::{Error, Result, Settings, Type, Value, cell};
 use serde::{Deserialize, Serialize};
 
+use super::key_table::KeyTable;
 use super::sort::Ranked;
 use crate::expr::{Expr, NoSession, Portable, by_name};
 
@@ -97,7 +97,7 @@ fn exprs(portables: impl IntoIterator<Item = Portable>) -> Vec<Expr> {
     portables.into_iter().map(Expr::from).collect()
 }
 
-fn all_hold(tests: &[Expr], session: &mut NoSession, row: &[Value]) -> Result<bool> {
+pub(super) fn all_hold(tests: &[Expr], session: &mut NoSession, row: &[Value]) -> Result<bool> {
     for test in tests {
         if test.eval_alone(session, row)?.as_bool() != Some(true) {
             return Ok(false);
@@ -208,11 +208,13 @@ async fn sift(
     Ok(kept.into_iter().map(|(.., pair)| pair).chain(placeholder).map(strip).collect())
 }
 
-struct Folder {
+#[derive(Default)]
+pub(super) struct Folder {
     keys: Vec<Expr>,
     /// Each aggregate, with its arguments and its filter.
     calls: Vec<(Call, Vec<Expr>, Vec<Expr>)>,
-    groups: BTreeMap<Vec<Value>, Partial<Box<dyn Accumulator>>>,
+    positions: KeyTable,
+    groups: Vec<Partial<Box<dyn Accumulator>>>,
     scratch: Vec<Value>,
     settings: Settings,
 }
@@ -237,22 +239,30 @@ async fn fold(
             }
         }
     }
-    let partial = |Partial { row, states }: Partial<Box<dyn Accumulator>>| Partial {
-        row,
-        states: states.iter().map(|state| state.partial()).collect(),
-    };
-    Ok(Ok(folder.groups.into_values().map(partial).collect()))
+    Ok(Ok(folder.partials().collect()))
 }
 
 impl Folder {
-    fn new(keys: Vec<Portable>, calls: Vec<FoldCall>) -> Folder {
+    pub fn new(keys: Vec<Portable>, calls: Vec<FoldCall>) -> Folder {
         let calls =
             calls.into_iter().map(|it| (it.aggregate, exprs(it.arguments), exprs(it.filter)));
-        let (groups, scratch, settings) = Default::default();
-        Folder { keys: exprs(keys), calls: calls.collect(), groups, scratch, settings }
+        Folder { keys: exprs(keys), calls: calls.collect(), ..Folder::default() }
     }
 
-    fn add(&mut self, session: &mut NoSession, row: &[Value]) -> Result<()> {
+    /// Another that has no groups yet.
+    pub fn anew(&self) -> Folder {
+        Folder { keys: self.keys.clone(), calls: self.calls.clone(), ..Folder::default() }
+    }
+
+    /// In the order that their first rows came in.
+    pub fn partials(self) -> impl Iterator<Item = Partial> {
+        self.groups.into_iter().map(|Partial { row, states }| Partial {
+            row,
+            states: states.iter().map(|state| state.partial()).collect(),
+        })
+    }
+
+    pub fn add(&mut self, session: &mut NoSession, row: &[Value]) -> Result<()> {
         let refill = |values: &mut Vec<Value>, exprs: &[Expr], session: &mut NoSession| {
             values.clear();
             exprs
@@ -260,19 +270,16 @@ impl Folder {
                 .try_for_each(|expr| expr.eval_alone(session, row).map(|value| values.push(value)))
         };
         refill(&mut self.scratch, &self.keys, session)?;
-        let group = match self.groups.get_mut(&self.scratch) {
-            Some(group) => group,
-            None => {
-                let states = self
-                    .calls
-                    .iter()
-                    .map(|(call, ..)| call.accumulator())
-                    .collect::<Result<_>>()?;
+        let position = match self.positions.find(&self.scratch) {
+            Ok(position) => position,
+            Err(vacancy) => {
+                let states = self.calls.iter().map(|(call, ..)| call.accumulator());
                 self.groups
-                    .entry(self.scratch.clone())
-                    .or_insert(Partial { row: row.to_vec(), states })
+                    .push(Partial { row: row.to_vec(), states: states.collect::<Result<_>>()? });
+                self.positions.insert(vacancy, &self.scratch)
             }
         };
+        let group = &mut self.groups[position];
         for (state, (_, arguments, filter)) in group.states.iter_mut().zip(&self.calls) {
             if all_hold(filter, session, row)? {
                 refill(&mut self.scratch, arguments, session)?;

@@ -96,6 +96,11 @@ impl Grouper {
                 let rest = Box::pin(self.gather_elsewhere(scan, context, frame)).await?;
                 plan.input.cursor(Box::new(rest))
             }
+            Step::Scan(scan) => {
+                let mut scanning = Scanning::new(scan, self.appetite);
+                scanning.grouping = Some(plan.clone());
+                plan.input.cursor(Box::new(scanning))
+            }
             _ => plan.input.open_for(self.appetite),
         }))
     }
@@ -111,7 +116,7 @@ impl Grouper {
         let plan = self.plan.clone();
         let presorted = if self.has_folded { &[] } else { &plan.task.presorted[..] };
         while input.next((presorted, &plan.carried), context, frame).await? {
-            self.add(&[], context, frame).await?;
+            self.add(input.states(), context, frame).await?;
         }
         self.input = Some(input);
         Ok(())

@@ -22,6 +22,7 @@ mod hash;
 mod join;
 mod key_table;
 mod lock;
+mod parallel;
 mod postings;
 mod pushdown;
 mod range;
@@ -69,6 +70,11 @@ trait Operator: Send {
     /// The same, or `None` if `next` must go on from here.
     fn ready(&mut self, _: &mut Context<'_>, _: &mut Frame) -> Result<Option<bool>> {
         Ok(None)
+    }
+
+    /// If its last row stands for several that it has grouped, the states of their aggregates.
+    fn states(&self) -> &[Value] {
+        &[]
     }
 
     /// Makes it as good as new, if that is cheaper than opening another.

@@ -58,10 +58,14 @@ impl<'a, 'c> Packer<'a, 'c> {
         if self.scan.reads_entries() && has_columns || self.scan.keeps_key {
             return None;
         }
-        let (filter, keys) = (self.exprs(&self.scan.filter)?, self.exprs(&grouping.keys)?);
+        let (filter, (keys, calls)) = (self.exprs(&self.scan.filter)?, self.grouping(grouping)?);
+        self.pack(filter, Task::Fold { keys, calls })
+    }
+
+    pub fn grouping(&mut self, grouping: &Grouping) -> Option<(Vec<Portable>, Vec<FoldCall>)> {
         let calls =
             grouping.calls.iter().map(|(_, call)| self.call(call)).collect::<Option<_>>()?;
-        self.pack(filter, Task::Fold { keys, calls })
+        Some((self.exprs(&grouping.keys)?, calls))
     }
 
     fn call(&mut self, call: &AggregateCall) -> Option<FoldCall> {
@@ -76,7 +80,7 @@ impl<'a, 'c> Packer<'a, 'c> {
         Some(FoldCall { aggregate: aggregate.clone(), arguments, filter })
     }
 
-    fn expr(&mut self, expr: &Expr) -> Option<Portable> {
+    pub fn expr(&mut self, expr: &Expr) -> Option<Portable> {
         if expr.reads_any(&[self.scan.row.key()].into()) {
             return None;
         }

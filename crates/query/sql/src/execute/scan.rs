@@ -6,6 +6,7 @@ use async_trait::async_trait;
 use rookery_kv::{self as kv, Access, IndexId, KeyRange, Pair, Read, Sees, Stretch, Wait};
 use rookery_value::{Error, Result, SqlState, Value};
 
+use super::parallel::Parallel;
 use super::postings::Postings;
 use super::pushdown::Packer;
 use super::range::{self, Stretches};
@@ -14,7 +15,7 @@ use super::{Appetite, Frame, Operator, Snapshot, Tested, all_hold, test_now};
 use crate::catalog::{Table, row};
 use crate::context::Context;
 use crate::error::KvResult;
-use crate::plan::{Over, Scan, Sort};
+use crate::plan::{Aggregation, Over, Scan, Sort};
 use crate::tree;
 
 /// A reader that has come back for this many rows is given the rest without a limit.
@@ -22,6 +23,7 @@ const LIMITED_BATCH_ROWS_MAX: usize = 4096;
 const POINTS_ANNOUNCED_MAX: usize = 512;
 /// After this many rows, other partitions are asked for more at once, and for fewer of their columns.
 const LONG_SCAN_ROWS: u64 = 256;
+const PARALLEL_AFTER_ROWS: u64 = 1024;
 const FIRST_REREAD_ROWS: usize = 16;
 
 pub(super) struct Scanning {
@@ -44,6 +46,12 @@ pub(super) struct Scanning {
     unannounced: usize,
     /// The sort that its rows go straight to, and how many of them will be read from there.
     pub best: Option<(Arc<Over<Sort>>, usize)>,
+    /// Likewise the grouping.
+    pub grouping: Option<Arc<Over<Aggregation>>>,
+    /// It reads the open range for as long as it can.
+    parallel: Option<Box<Parallel>>,
+    /// The count of rows read at which that is tried for the open range.
+    parallel_from: Option<u64>,
     /// What other partitions sift their rows with.
     fragment: Option<Vec<u8>>,
     /// Where it notes what it has seen, if it takes no locks.
@@ -66,6 +74,9 @@ impl Scanning {
             stretches,
             open,
             postings: None,
+            grouping: None,
+            parallel: None,
+            parallel_from: None,
             batch,
             rows: Default::default(),
             passed: None,
@@ -210,6 +221,50 @@ impl Scanning {
         }
     }
 
+    /// False if the rest of the open range is not to be read so.
+    async fn next_in_parallel(
+        &mut self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<bool> {
+        while let Some(scan) = self.open.as_mut().filter(|_| context.kv.spread().is_none()) {
+            let grouping = self.grouping.as_ref().map(|over| &over.task.grouping);
+            let new = || {
+                Box::new(Parallel::new(&self.plan, grouping, scan.range.clone(), context, frame))
+            };
+            let parallel = self.parallel.get_or_insert_with(new);
+            while let Some(passed) = parallel.give(frame) {
+                if all_hold(&self.plan.filter[passed..], context, frame).await? {
+                    return Ok(true);
+                }
+                frame.take_turns(context).await;
+            }
+            let Some(rows) = parallel.advance(scan, context).await? else { break };
+            (0..rows).for_each(|_| self.count_entry(context, frame));
+        }
+        (self.parallel, self.parallel_from) = (None, None);
+        Ok(false)
+    }
+
+    /// Puts the next row in the frame if it is at hand, and says how many tests it has passed.
+    #[inline]
+    fn load(&mut self, context: &Context<'_>, frame: &mut Frame) -> Result<Option<usize>> {
+        if let Some(parallel) = &mut self.parallel {
+            return Ok(parallel.give(frame));
+        }
+        while self.is_plain()
+            && (self.rows.len() > 0 || !self.follows_entries())
+            && let Some((entry_key, entry)) = self.batch.next()
+        {
+            self.count_entry(context, frame);
+            let key = if self.plan.reads_entries() { row::pointer(&entry) } else { &entry_key };
+            if let Some(stored) = self.rows.next().as_ref().map_or(Some(&entry), Option::as_ref) {
+                return self.plan.decode(&entry_key, (key, stored), frame).map(|()| Some(0));
+            }
+        }
+        Ok(None)
+    }
+
     fn count_entry(&mut self, context: &Context<'_>, frame: &mut Frame) {
         self.rows_read += 1;
         frame.count_row(Arc::as_ptr(&self.plan).addr());
@@ -299,6 +354,10 @@ impl Scanning {
                     if self.plan.impatient || may_overreach {
                         Box::pin(self.narrow(&mut scan, context)).await?;
                     }
+                    let may_share = self.is_plain()
+                        && !self.plan.keeps_key
+                        && scan.direction == kv::Direction::Forward;
+                    self.parallel_from = may_share.then_some(self.rows_read + PARALLEL_AFTER_ROWS);
                     self.open = Some(scan);
                 }
             }
@@ -374,6 +433,11 @@ impl Operator for Scanning {
                     None => continue,
                 }
             }
+            let is_long = self.batch_rows.is_none()
+                && self.parallel_from.is_some_and(|it| self.rows_read >= it);
+            if is_long && Box::pin(self.next_in_parallel(context, frame)).await? {
+                return Ok(true);
+            }
             if self.may_sift && self.rows_read >= LONG_SCAN_ROWS {
                 self.push_down(context, frame);
             }
@@ -415,23 +479,12 @@ impl Operator for Scanning {
         if self.passed.is_some() {
             return Ok(None);
         }
-        let (reads_entries, follows_entries) = (self.plan.reads_entries(), self.follows_entries());
-        while self.is_plain()
-            && (!follows_entries || self.rows.len() > 0)
-            && let Some((entry_key, entry)) = self.batch.next()
-        {
-            self.count_entry(context, frame);
-            let fetched = self.rows.next();
-            let Some(stored) = fetched.as_ref().map_or(Some(&entry), Option::as_ref) else {
-                continue;
-            };
-            let key = if reads_entries { row::pointer(&entry) } else { &entry_key };
-            self.plan.decode(&entry_key, (key, stored), frame)?;
-            match test_now(&self.plan.filter, context, frame)? {
+        while let Some(passed) = self.load(context, frame)? {
+            match test_now(&self.plan.filter[passed..], context, frame)? {
                 Tested::All(true) => return Ok(Some(true)),
                 Tested::All(false) if !frame.is_turn_over(context) => continue,
                 Tested::All(false) => {}
-                Tested::Some(passed) => self.passed = Some(passed),
+                Tested::Some(more) => self.passed = Some(passed + more),
             }
             return Ok(None);
         }
@@ -442,9 +495,26 @@ impl Operator for Scanning {
             && self.stretches.as_ref().is_some_and(Stretches::is_empty);
         Ok(has_ended.then_some(false))
     }
+
+    fn states(&self) -> &[Value] {
+        self.parallel.as_ref().map_or(&[], |parallel| &parallel.states)
+    }
 }
 
 impl Scan {
+    #[inline]
+    pub(super) fn decode_into(
+        &self,
+        entry_key: &[u8],
+        (key, stored): (&[u8], &[u8]),
+        values: &mut [Value],
+    ) -> Result<()> {
+        match self.decoded.is_empty() {
+            true => self.covered.decode(entry_key, key, values),
+            false => row::decode(&self.row.table, stored, self.decoded, values),
+        }
+    }
+
     #[inline]
     fn decode(
         &self,
@@ -452,10 +522,7 @@ impl Scan {
         (key, stored): (&[u8], &[u8]),
         frame: &mut Frame,
     ) -> Result<()> {
-        match self.decoded.is_empty() {
-            true => self.covered.decode(entry_key, key, frame.row_mut(&self.row))?,
-            false => row::decode(&self.row.table, stored, self.decoded, frame.row_mut(&self.row))?,
-        }
+        self.decode_into(entry_key, (key, stored), frame.row_mut(&self.row))?;
         if self.keeps_key {
             frame[self.row.key()] = Value::from(key);
         }

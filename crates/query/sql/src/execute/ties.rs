@@ -21,6 +21,10 @@ impl Ties {
         Ties { input, key: Vec::new(), last_key: Vec::new(), ahead: Vec::new(), is_ahead: false }
     }
 
+    pub fn states(&self) -> &[Value] {
+        self.input.operator.states()
+    }
+
     pub fn has_ended(&self) -> bool {
         self.input.has_ended
     }

@@ -35,6 +35,10 @@ impl Covered {
         self.0.iter().all(Vec::is_empty)
     }
 
+    pub fn has(&self, position: usize) -> bool {
+        self.0.iter().flatten().any(|field| field.2 == position)
+    }
+
     pub fn decode(&self, entry_key: &[u8], row_key: &[u8], values: &mut [Value]) -> Result<()> {
         for (fields, mut bytes) in self.0.iter().zip([entry_key, row_key]) {
             for &(ty, order, position) in fields {

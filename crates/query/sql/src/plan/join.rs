@@ -10,7 +10,7 @@ use super::{CacheId, FullJoin, Hashed, Join, Pairing, Plan, Planner, Relation, S
 use crate::expr::{Comparison, Expr, Op, SlotSet};
 
 /// What it costs to put a row in a hash table, and in one that goes to disk.
-pub(super) const HASH_COST: f64 = 2.0;
+pub(super) const HASH_COST: f64 = 3.0;
 const SPILLED_HASH_COST: f64 = 12.0;
 /// The guess at how many hashed rows share a key.
 const MATCHES: f64 = 2.0;

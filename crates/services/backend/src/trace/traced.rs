@@ -217,6 +217,14 @@ impl Transaction for Traced {
         Ok(rows)
     }
 
+    /// The scan has been noted at its first step.
+    async fn share(
+        &mut self,
+        scan: &Scan,
+    ) -> Result<Option<std::sync::Arc<dyn rookery_kv::RangeReader>>> {
+        if self.reconnaissance.is_some() { Ok(None) } else { self.inner.kv().share(scan).await }
+    }
+
     fn set_plain_read(&mut self, is_plain: bool) {
         self.inner.kv().set_plain_read(is_plain);
     }

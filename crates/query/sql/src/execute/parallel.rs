@@ -198,6 +198,10 @@ impl Work {
         let (mut row, reads_entries) =
             (vec![Value::Null; plan.row.table.columns.len()], plan.reads_entries());
         for (key, stored) in entries.iter() {
+            if morsel.is_stuck {
+                morsel.next = Some(key.to_vec());
+                break;
+            }
             let row_key =
                 if reads_entries && !self.columns.is_empty() { row::pointer(stored) } else { key };
             let mut take = || -> Result<()> {
@@ -209,22 +213,15 @@ impl Work {
                 }
                 Ok(())
             };
-            let is_taken = morsel.is_stuck.then_some(false).or_else(|| take().ok().map(|()| true));
-            match is_taken {
-                // Its groups may have taken a part of the row, so the scan must read all of it again.
-                None => {
-                    return Ok(Morsel {
-                        next: entries.iter().next().map(|it| it.0.to_vec()),
-                        is_stuck: true,
-                        ..Morsel::default()
-                    });
-                }
-                Some(true) => morsel.rows_read += 1,
-                Some(false) => {
-                    morsel.next = Some(key.to_vec());
-                    break;
-                }
+            // Its groups may have taken a part of the row, so the scan must read the whole morsel again.
+            if take().is_err() {
+                return Ok(Morsel {
+                    next: entries.iter().next().map(|it| it.0.to_vec()),
+                    is_stuck: true,
+                    ..Morsel::default()
+                });
             }
+            morsel.rows_read += 1;
             if session.effort.is_turn_over() {
                 morsel.is_stuck = morsel.rows_read - turn_began < COSTLY_ROWS;
                 (session.effort, turn_began) = (Effort::default(), morsel.rows_read);

@@ -15,7 +15,7 @@ use super::{Appetite, Cursor, Frame, Operator, range};
 use crate::catalog::row;
 use crate::context::Context;
 use crate::error::KvResult;
-use crate::plan::{Lookup, Over};
+use crate::plan::{Lookup, Over, Scan};
 
 const BATCH_ROWS_MAX: usize = 1024;
 const BATCH_BYTES_MAX: usize = 1 << 20;
@@ -85,22 +85,27 @@ impl ReadingAhead {
         self.values.extend(frame.copies(carried));
         self.batch_rows = (2 * self.batch_rows).min(BATCH_ROWS_MAX);
         for (lookup, stretches) in lookups.iter().zip(stretches).filter(|it| it.1.len() > 1) {
-            lookup.announce(stretches, context, frame).await?;
+            let count =
+                lookup.count.as_ref().and_then(|count| count.eval(context, frame).ok()?.as_int());
+            lookup
+                .scan
+                .announce(stretches, count.map(|count| count.max(1) as usize), context)
+                .await?;
         }
         Ok(())
     }
 }
 
-impl Lookup {
-    async fn announce(
-        &self,
+impl Scan {
+    /// Announces that it will read `stretches`, or the first `limit` rows of each.
+    pub(super) async fn announce(
+        self: &Arc<Scan>,
         stretches: Vec<Stretch>,
+        limit: Option<usize>,
         context: &mut Context<'_>,
-        frame: &Frame,
     ) -> Result<()> {
-        let count = self.count.as_ref().and_then(|count| count.eval(context, frame).ok()?.as_int());
-        let like = Scanning::new(&self.scan, Appetite::All).kv_scan(kv::KeyRange::EMPTY);
-        let like = kv::Scan { limit: count.map(|count| count.max(1) as usize), ..like };
+        let like =
+            kv::Scan { limit, ..Scanning::new(self, Appetite::All).kv_scan(kv::KeyRange::EMPTY) };
         let (mut keys, mut scans) = (Vec::new(), Vec::new());
         for stretch in stretches {
             match stretch {
@@ -108,8 +113,8 @@ impl Lookup {
                 Stretch::Range(range) => scans.push(kv::Scan { range, ..like }),
             }
         }
-        let rows = (self.scan.row.table.rows, self.scan.access);
-        let rows = Some(rows).filter(|rows| self.scan.reads_entries() && rows.1 != Access::EXISTS);
+        let rows = (self.row.table.rows, self.access);
+        let rows = Some(rows).filter(|rows| self.reads_entries() && rows.1 != Access::EXISTS);
         let mut entries = Vec::new();
         context
             .prefetch_reads(Scanning::reads(

@@ -273,18 +273,20 @@ impl Scanning {
         }
     }
 
-    /// The next of a list of keys. Write locks are left to be taken in its order, as clients expect.
-    fn points(&self) -> Vec<Read> {
+    /// The next of a list of stretches. Write locks are left to be taken in its order, as clients expect.
+    async fn announce(&mut self, context: &mut Context<'_>) -> Result<()> {
         let (index, access) = self.index();
+        let next =
+            self.stretches.as_deref().unwrap_or_default().iter().rev().take(POINTS_ANNOUNCED_MAX);
         if !access.writes().is_empty() || self.batch_rows.is_some() {
-            return Vec::new();
+            return Ok(());
         }
-        let next = self.stretches.iter().flatten().rev().take(POINTS_ANNOUNCED_MAX);
-        let keys = next.filter_map(|stretch| match stretch {
-            Stretch::Point(key) => Some(&key[..]),
-            Stretch::Range(_) => None,
-        });
-        Scanning::reads(index, access, keys)
+        if self.plan.is_plain {
+            return self.plan.announce(next.cloned().collect(), None, context).await;
+        }
+        let keys = next.filter(|stretch| matches!(stretch, Stretch::Point(_))).map(Stretch::start);
+        let reads = Scanning::reads(index, access, keys);
+        context.prefetch_reads(reads).await
     }
 
     pub fn reads<'a>(
@@ -332,7 +334,7 @@ impl Scanning {
             let left = self.stretches.as_ref().map_or(0, Stretches::len);
             if left > 1 && left <= self.unannounced && context.kv.spread().is_some() {
                 self.unannounced = left.saturating_sub(POINTS_ANNOUNCED_MAX);
-                Box::pin(context.prefetch_reads(self.points())).await?;
+                Box::pin(self.announce(context)).await?;
             }
             let is_listed = left > 1 && self.is_plain() && self.batch_rows.is_none();
             if is_listed && Box::pin(self.fetch_points(context)).await? {

@@ -7,7 +7,7 @@ use rookery_kv::IndexId;
 
 use super::feedback::PathId;
 use super::path::{self, Candidate, EQUAL_SHARE, InterestingOrder};
-use super::selectivity::{LIMIT_ROWS, Selectivity, UNKNOWN_SHARE};
+use super::selectivity::{Selectivity, UNKNOWN_SHARE};
 use super::{Covered, Grouping, JoinKind, Planner, Relation, Stage, TableSource, Watch};
 use crate::expr::{Comparison, Expr, Op, SlotSet};
 
@@ -74,12 +74,12 @@ pub(super) fn filtered<'a>(rows: f64, conditions: impl IntoIterator<Item = &'a E
 }
 
 impl Stage {
-    pub(super) fn rows_from(&self, input: f64, key_share: f64) -> f64 {
+    pub(super) fn rows_from(&self, input: f64, most: f64) -> f64 {
         match self {
             Stage::Expand(_) => input * EXPANSION_ROWS,
             Stage::Group(grouping) if grouping.keys.is_empty() => 1.0,
-            Stage::Group(_) | Stage::Distinct(_) => key_share.recip().max(SEVERAL).min(input),
-            Stage::Limit(limit) if limit.count.is_some() => input.min(LIMIT_ROWS),
+            Stage::Limit(limit) if limit.count.is_none() => input,
+            Stage::Group(_) | Stage::Distinct(_) | Stage::Limit(_) => most.max(SEVERAL).min(input),
             _ => input,
         }
     }
@@ -305,7 +305,7 @@ impl Planner<'_> {
             conditions.iter().cloned().partition(|test| stage.lets_through(test, &defined));
         let (wish_below, keeps_order) = self.wish_below(input, stage, &early, wish);
         let below = self.estimate(input, &early, wish_below);
-        let rows = stage.rows_from(below.planned_rows(), self.key_share(input, stage));
+        let rows = stage.rows_from(below.planned_rows(), self.rows_left(input, stage));
         let read = wish_below.limit.filter(|_| below.ordered).unwrap_or(f64::MAX).min(below.rows);
         Estimate {
             rows: filtered(rows, &late),
@@ -316,13 +316,14 @@ impl Planner<'_> {
         }
     }
 
-    /// For a stage that leaves one row for each value of its keys: the share of the rows that have one value.
-    pub(super) fn key_share(&self, input: &Relation, stage: &Stage) -> f64 {
+    /// How many rows a stage leaves, however many it is given.
+    pub(super) fn rows_left(&self, input: &Relation, stage: &Stage) -> f64 {
         match stage {
             Stage::Group(Grouping { keys, .. }) | Stage::Distinct(keys) => {
-                self.share_alike(input, keys.iter())
+                self.share_alike(input, keys.iter()).recip()
             }
-            _ => 1.0,
+            Stage::Limit(limit) if limit.count.is_some() => self.wanted(limit),
+            _ => f64::MAX,
         }
     }
 

@@ -156,7 +156,7 @@ impl<'a> Planner<'a> {
         stage.exprs().iter().for_each(|expr| expr.add_slots(&mut needed));
 
         let (wish, keeps_order) = self.wish_below(&input, &stage, &early, above.wish);
-        let key_share = self.key_share(&input, &stage);
+        let rows_left = self.rows_left(&input, &stage);
         let lookups = match &stage {
             Stage::Compute(values) if !input.is_volatile() => {
                 values.iter().flat_map(|(_, expr)| Lookup::within(expr)).collect()
@@ -180,7 +180,7 @@ impl<'a> Planner<'a> {
         let input = self.read_ahead(input, lookups, &carried);
         let presorted =
             Vec::from_iter(wish.order.iter().filter(|_| ordered).map(|key| key.expr.clone()));
-        let rows = stage.rows_from(input.rows, key_share);
+        let rows = stage.rows_from(input.rows, rows_left);
         let step = match stage {
             Stage::Lock(_) => input.step,
             Stage::Sort(keys) if presorted.len() == keys.len() => input.step,

@@ -26,7 +26,7 @@ pub(super) const UNKNOWN_SHARE: f64 = 0.3;
 const PATTERN_SHARE: f64 = 0.1;
 /// And by a test of what an array or a document contains.
 const CONTAINED_SHARE: f64 = 0.002;
-pub(super) const LIMIT_ROWS: f64 = 10.0;
+const LIMIT_ROWS: f64 = 10.0;
 
 #[derive(Clone, PartialEq)]
 pub struct Question {

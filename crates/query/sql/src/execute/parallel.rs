@@ -120,7 +120,8 @@ impl Parallel {
         scan: &mut kv::Scan,
         context: &mut Context<'_>,
     ) -> Result<Option<usize>> {
-        if self.parts.is_empty() || scan.range.is_empty() || rookery_budget::is_memory_tight() {
+        let is_over = self.parts.is_empty() || scan.range.is_empty();
+        if is_over || context.state.nesting.never_waits || rookery_budget::is_memory_tight() {
             return Ok(None);
         }
         let Some(reader) = context.kv.share(scan).await.sql()? else { return Ok(None) };

@@ -71,7 +71,8 @@ struct Morsel {
     /// The first key that it has not dealt with, unless the scan has no more.
     next: Option<Vec<u8>>,
     is_stuck: bool,
-    better_width: Option<f64>,
+    /// The least and the most that it suggests for the next.
+    widths: [f64; 2],
 }
 
 impl Parallel {
@@ -128,7 +129,7 @@ impl Parallel {
         self.start_jobs(&reader, context);
         let Some((part, Some(job))) = self.parts.pop_front() else { return Ok(None) };
         let morsel = job.await.sql()?;
-        self.width = morsel.better_width.unwrap_or(self.width + 1.0);
+        self.width = self.width.max(morsel.widths[0]).min(morsel.widths[1]);
         self.folds &= 4 * morsel.rows < morsel.rows_read + COSTLY_ROWS;
         (self.rows, self.values, self.state_count) =
             (morsel.rows, morsel.values.into_iter(), morsel.state_count);
@@ -191,9 +192,14 @@ impl Work {
         let fullness =
             (size.rows as f64 / most.rows as f64).max(size.bytes as f64 / most.bytes as f64);
         let ends = entries.iter().next().zip(entries.iter().skip(1).last());
-        let better_width =
-            ends.map(|(first, last)| log_distance(first.0, last.0) - (2.0 * fullness).log2());
-        let mut morsel = Morsel { next, better_width, ..Morsel::default() };
+        let widths = match (ends, &part.end) {
+            (Some((first, last)), _) if fullness >= 1.0 => [log_distance(first.0, last.0) - 1.0; 2],
+            (_, Some(end)) => {
+                [log_distance(&part.start, end) - (2.0 * fullness).max(0.25).log2(), 0.0]
+            }
+            (_, None) => [f64::MIN, 0.0],
+        };
+        let mut morsel = Morsel { next, widths, ..Morsel::default() };
         let mut folder = self.folder.as_ref().filter(|_| folds).map(Folder::anew);
         let (plan, mut session, mut turn_began) = (&*self.plan, NoSession::default(), 0);
         let (mut row, reads_entries) =

@@ -357,7 +357,7 @@ impl Scanning {
                         Box::pin(self.narrow(&mut scan, context)).await?;
                     }
                     let may_share = self.is_plain()
-                        && !self.plan.keeps_key
+                        && !(self.plan.keeps_key || self.follows_entries())
                         && scan.direction == kv::Direction::Forward;
                     self.parallel_from = may_share.then_some(self.rows_read + PARALLEL_AFTER_ROWS);
                     self.open = Some(scan);

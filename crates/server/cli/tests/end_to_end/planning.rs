@@ -290,18 +290,19 @@ fn unions_semi_joins_and_terms_keep_out_phantoms_and_let_other_rows_in() {
 #[test]
 fn a_long_scan_gives_each_row_once_and_in_order_however_its_keys_lie() {
     on_both(|url| {
-        let rows = "select n * n / 9000000 as a, repeat('k', n % 5 * 9) as b, n::int8 * n * n as c, nullif(n % 7, 0) as v
+        let rows = "select n * n / 9000000 as a, repeat('k', n % 5 * 9) as b, n::int8 * n * n as c, nullif(n % 7, 0) as v, -n as w
             from generate_series(-20000, 20000) n";
         sql(
             url,
             &format!(
-                "create table t (a int, b text, c int8, v int, primary key (a, b, c));
+                "create table t (a int, b text, c int8, v int, w int, primary key (a, b, c));
             insert into t {rows}; create index on t (v)"
             ),
         );
         for query in [
             "select md5(string_agg(c::text, '')) from (select c from # where v <> 3 order by a, b, c) s",
             "select v, count(*), sum(c), max(b) from # where c % 11 > 0 group by 1 order by 1",
+            "select count(w), sum(w) from # where v between 2 and 4",
             "select a, count(v), min(c) from # group by 1 order by 1",
             "select count(*), sum(c) from # where v > 2 and c in (select generate_series(1, 9000))",
             "select count(*), sum(n) from (select c / 2, count(*) as n from # group by 1) s",

@@ -39,6 +39,7 @@ mod disks;
 mod early_release;
 mod expiry;
 mod folding;
+mod get_many;
 mod handover;
 mod idle;
 mod latency;

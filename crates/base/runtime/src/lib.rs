@@ -11,11 +11,13 @@
 mod cluster_id;
 mod env;
 pub mod format;
+mod future;
 mod network;
 pub mod panic;
 
 pub use cluster_id::ClusterId;
 pub use env::{Elapsed, Env, Moment, SharedEnv, UnixMicros};
+pub use future::boxed;
 pub use network::{
     CallError, Caller, CellId, FAR_IDLE_MAX, Link, MESSAGE_BYTES_MAX, Network, NodeId, NodeInfo,
     Service, ServiceId, SharedNetwork, heartbeat_interval,

@@ -9,7 +9,8 @@ use futures::future::{OptionFuture, maybe_done, pending, poll_fn};
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::EmptyQueryResponse;
 use rookery_backend::protocol::{
-    self, Arguments, DdlContinuation, Effects, PortalId, Progress, Query, Reply, SessionView, Work,
+    self, Arguments, DdlContinuation, Effects, PortalId, Progress, Query, Reply, SessionView, Step,
+    Work,
 };
 use rookery_backend::wire::{self, Column, Formats, Preface};
 use rookery_syntax::{Class, Discard, Piece};
@@ -490,7 +491,7 @@ impl Session {
             settings: self.settings.current().borrowed(),
             in_block: self.block.is_shared(),
             follows_command: self.block.has_run_command,
-            drawn: self.drawn.clone(),
+            drawn: std::mem::take(&mut self.drawn),
             holds_locks: self.remote.holds_locks(),
             temporary_schema: self.temporary_schema.as_deref(),
             transaction_start: self.block.start.unwrap_or(self.statement_start),
@@ -500,13 +501,17 @@ impl Session {
         let watch = Watch { env, signal, deadline: self.statement_deadline };
         let client = (!self.has_parted).then_some(&mut self.client);
         let login = Login { database: &self.database, user: &self.user, verifier: &self.verifier };
+        let mut step = Step::new(view, work, following);
         let reply = tokio::select! {
             biased;
-            reply = self.remote.step(view, (work, following), ending, watch, client) => reply,
+            reply = self.remote.step(&mut step, ending, watch, client) => reply,
             never = login.enforce(&self.gateway, signal), if !self.has_parted => match never {},
-        }?;
-        reply.result.as_ref().inspect_err(|error| login.heed(&self.gateway, signal, error)).ok();
-        Ok(reply)
+        };
+        self.drawn = std::mem::take(&mut step.session.drawn);
+        if let Ok(Reply { result: Err(error), .. }) = &reply {
+            login.heed(&self.gateway, signal, error);
+        }
+        reply
     }
 
     pub fn absorb(&mut self, mut reply: Reply) -> Result<Progress> {

@@ -47,7 +47,7 @@ use std::time::Duration;
 
 use rookery_admission::Shares;
 use rookery_auth::{Certificates, Origin, PreAuthLimiter};
-use rookery_backend::Owners;
+use rookery_backend::Backend;
 use rookery_cluster::Cluster;
 use rookery_control::{Connections, Control, Strikes, Tenants};
 use rookery_runtime::panic::Panicked;
@@ -82,6 +82,8 @@ const SUSPENDED: &str = "because its database has been suspended";
 pub struct Gateway {
     env: SharedEnv,
     cluster: Arc<Cluster>,
+    /// This node's.
+    backend: Arc<Backend>,
     tenants: Arc<Tenants>,
     tls: Option<Certificates>,
     shares: Arc<Shares>,
@@ -105,7 +107,7 @@ impl Gateway {
         cluster: Arc<Cluster>,
         control: &Control,
         shares: Arc<Shares>,
-        owners: Arc<Owners>,
+        backend: Arc<Backend>,
         tls: Option<Certificates>,
     ) -> Arc<Gateway> {
         let (env, tenants) = (cluster.env().clone(), control.tenants());
@@ -129,7 +131,7 @@ impl Gateway {
             tenants: tenants.clone(),
             registry: registry.clone(),
             statistics: statistics.clone(),
-            owners,
+            owners: backend.owners().clone(),
             queues: Default::default(),
         };
         cluster.network().serve(ServiceId::Survey, Arc::new(surveys));
@@ -151,6 +153,7 @@ impl Gateway {
             route_cache: RouteCache::default(),
             env,
             cluster,
+            backend,
             tenants,
             registry,
         })

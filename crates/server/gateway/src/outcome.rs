@@ -26,8 +26,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rookery_backend::protocol::{
-    Action, Backlog, Need, Reply, Request, SessionView, Step, StepId, Then, TxnOutcome, Verdict,
-    Work,
+    Action, Backlog, Need, Reply, Request, Step, StepId, Then, TxnOutcome, Verdict, Work,
 };
 use rookery_backend::replay_log::ReplayedStep;
 use rookery_backend::resend::{asks_to_send_once, seems_lasting};
@@ -181,10 +180,10 @@ impl RemoteTransaction {
         }
     }
 
+    /// Completes a [`Step::new`], and takes it.
     pub async fn step(
         &mut self,
-        session: SessionView<'_>,
-        (work, following): (Work<'_>, Vec<Work<'_>>),
+        step: &mut Step<'_>,
         ending: Ending,
         watch: Watch<'_>,
         mut client: Option<&mut Client>,
@@ -193,39 +192,27 @@ impl RemoteTransaction {
             State::Open { transaction, .. } => Some(transaction),
             _ => self.check_not_lost().map(|()| None)?,
         };
-        let backlog = self.backlog.clone();
-        let leaves = ending == Ending::AsFound && transaction.is_none() && backlog.savepoints == 0;
-        let then = if leaves { Then::Leave } else { Then::Stay };
-        let Route { partition, is_guess, layout } = match &work {
+        step.backlog.clone_from(&self.backlog);
+        let leaves =
+            ending == Ending::AsFound && transaction.is_none() && self.backlog.savepoints == 0;
+        step.then = if leaves { Then::Leave } else { Then::Stay };
+        let Route { partition, is_guess, layout } = match &step.work {
             Work::Execute(query, _) if transaction.is_none() || !self.replay_log.is_empty() => {
                 self.gateway.route_cache.consult(self.tenant.account.tenant, query, self.anchor)
             }
             _ => Route::towards(self.anchor),
         };
         let is_sent_once = (transaction.is_none() || !self.replay_log.is_empty())
-            && [&work].into_iter().chain(&following).any(seems_lasting);
-        self.guess_at_writes(&work, &following);
-        let mut step = Step {
-            id: self.last_step,
-            transaction,
-            loose: !self.holds_locks() && !is_sent_once,
-            layout,
-            witness: None,
-            is_resent: false,
-            is_sent_once,
-            needs_consent: Need::IfLong,
-            replay_log: Vec::new(),
-            session,
-            backlog,
-            work,
-            following,
-            then,
-        };
+            && step.works().any(seems_lasting);
+        // O1.
+        self.may_write = self.is_begun() && self.may_write || step.works().any(seems_to_write);
+        (step.transaction, step.layout, step.is_sent_once) = (transaction, layout, is_sent_once);
+        step.loose = !self.holds_locks() && !is_sent_once;
         if transaction.is_none() {
             self.anchor = self.locks_at.unwrap_or(partition);
         } else if (partition != self.anchor || is_guess) && !is_sent_once {
             // Even where it is already, since only a beginning can be sent on to the right place.
-            let shift = self.shift(partition, &mut step, ending, watch, client.as_deref_mut());
+            let shift = self.shift(partition, step, ending, watch, client.as_deref_mut());
             if let Some(reply) = Box::pin(shift).await? {
                 return Ok(reply);
             }
@@ -234,13 +221,13 @@ impl RemoteTransaction {
         let fatal_panics = self.gateway.registry.fatal_panics();
         loop {
             self.follow_tenant()?;
-            let mut reply = self.attempt(&mut step, ending, watch, client.as_deref_mut()).await;
-            self.learn(&step, &mut reply);
+            let mut reply = self.attempt(step, ending, watch, client.as_deref_mut()).await;
+            self.learn(step, &mut reply);
             let may_retry = transaction.is_none()
                 && !reply.effects.refused
                 && fatal_panics == self.gateway.registry.fatal_panics();
             if !may_retry || !reply.result.as_ref().is_err_and(is_retryable) {
-                self.extend_prelude(&step, &reply);
+                self.extend_prelude(step, &reply);
                 return Ok(reply);
             }
             // After any other failure the home is the one partition that is sure to exist.
@@ -259,12 +246,6 @@ impl RemoteTransaction {
             pause = (pause * 2).clamp(Duration::from_millis(1), PAUSE_MAX);
             watch.check()?;
         }
-    }
-
-    /// O1.
-    fn guess_at_writes(&mut self, work: &Work<'_>, following: &[Work<'_>]) {
-        self.may_write = self.is_begun() && self.may_write
-            || [work].into_iter().chain(following).any(seems_to_write);
     }
 
     /// Begins a transaction that is adrift again at `anchor`, with this step. `None` if that came to
@@ -358,15 +339,12 @@ impl RemoteTransaction {
         }
 
         self.may_owe_outcome |= ticket.is_some();
-        let transaction = step.transaction.unwrap_or(step.id);
-        self.in_flight = Some(transaction);
+        self.in_flight = Some(step.transaction.unwrap_or(step.id));
 
-        let request = self.encode(Action::Step(step));
-        let (mut alarm, is_too_large) = (None, request.len() > REQUEST_BYTES_MAX);
-        let mut was_withdrawn = false;
+        let (mut alarm, mut was_withdrawn, mut is_too_large) = (None, false, false);
         let answer = tokio::select! {
             biased;
-            answer = self.send_step(request, watch) => answer,
+            answer = self.take_step(step, watch, &mut is_too_large) => answer,
             never = async {
                 alarm = Some(watch.alarm_or_hang_up(client).await);
                 Box::pin(self.keep_cancelling(&mut was_withdrawn)).await
@@ -380,7 +358,7 @@ impl RemoteTransaction {
             return reply;
         }
         let was_lost = matches!(answer, Err(RouteError::Lost));
-        let (node, mut reply) = self.read_answer(answer, transaction, is_too_large);
+        let (node, mut reply) = self.read_answer(answer, step, is_too_large);
         if reply.fate == TxnOutcome::Unknown {
             let if_aborted = match reply.result {
                 Err(error) if reply.effects.refused => {
@@ -417,8 +395,8 @@ impl RemoteTransaction {
     /// Returns the node that answered, if one did, and its reply or what stands in for that.
     fn read_answer(
         &mut self,
-        answer: Result<(NodeId, Bytes), RouteError>,
-        transaction: StepId,
+        answer: Result<(NodeId, Reply), RouteError>,
+        step: &Step<'_>,
         is_too_large: bool,
     ) -> (Option<NodeId>, Reply) {
         if matches!(answer, Err(RouteError::Gone | RouteError::Unavailable)) {
@@ -433,14 +411,10 @@ impl RemoteTransaction {
         if (was_lost || answer.is_err() && self.is_begun())
             && let Some(node) = *self.asked.get_mut()
         {
-            self.roll_back_later(node, self.anchor, transaction);
+            self.roll_back_later(node, self.anchor, step.transaction.unwrap_or(step.id));
         }
         match answer {
-            Ok((node, bytes)) => {
-                let reply = Reply::decode(bytes)
-                    .inspect_err(|_| self.gateway.cluster.network().sever(node));
-                (Some(node), reply.unwrap_or_else(|_| unknown()))
-            }
+            Ok((node, reply)) => (Some(node), reply),
             Err(RouteError::Lost) => (None, unknown()),
             Err(RouteError::Gone) if self.anchor != self.tenant.home => (None, failed_over()),
             Err(RouteError::Gone) => (None, Reply::failure(self.dropped())),
@@ -564,6 +538,30 @@ impl RemoteTransaction {
         self.state = State::Unbegun;
         self.replay_log.clear();
         self.backlog = Backlog::default();
+    }
+
+    /// By a plain call if its leader is on this node, and otherwise as a message.
+    async fn take_step(
+        &self,
+        step: &Step<'_>,
+        watch: Watch<'_>,
+        is_too_large: &mut bool,
+    ) -> Result<(NodeId, Reply), RouteError> {
+        let Gateway { cluster, backend, .. } = &*self.gateway;
+        let me = cluster.network().me();
+        let leader = match self.state {
+            State::Open { node, .. } if node != me => None,
+            state => cluster.ready_leader(self.anchor, matches!(state, State::Open { .. })),
+        };
+        if let Some(leader) = leader {
+            *self.asked.lock() = Some(me);
+            return Ok((me, backend.step_here(&leader, &self.tenant.account, step).await));
+        }
+        let request = self.encode(Action::Step(step));
+        *is_too_large = request.len() > REQUEST_BYTES_MAX;
+        let (node, bytes) = self.send_step(request, watch).await?;
+        let reply = Reply::decode(bytes).inspect_err(|_| cluster.network().sever(node));
+        Ok((node, reply.unwrap_or_else(|_| unknown())))
     }
 
     /// To the node that holds the transaction, or to the leader if none does.

@@ -44,7 +44,7 @@ impl Node {
         let shares = Shares::start(env.clone(), network.clone(), resources);
         let cluster = Cluster::start(env, network, log, store.clone(), origin);
         let coordinator = Coordinator::start(&cluster);
-        let owners = Backend::start(
+        let backend = Backend::start(
             &cluster,
             coordinator.clone(),
             shares.clone(),
@@ -52,7 +52,7 @@ impl Node {
             parts.is_tracing,
         );
         let control = Control::start(cluster.clone(), coordinator.clone(), store, settings)?;
-        let gateway = Gateway::start(cluster.clone(), &control, shares.clone(), owners, tls);
+        let gateway = Gateway::start(cluster.clone(), &control, shares.clone(), backend, tls);
         Ok(Node { cluster, coordinator, control, gateway, shares })
     }
 

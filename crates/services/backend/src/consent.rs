@@ -21,17 +21,22 @@ use rookery_transaction::CommitToken;
 use rookery_value::Result;
 
 use crate::Backend;
-use crate::protocol::Need;
+use crate::protocol::{Need, Step, Then};
 
 const LONG_STEP: Duration = Duration::from_millis(250);
 
 pub(crate) struct Consent {
-    pub gateway: NodeId,
-    pub ticket: Option<CommitToken>,
+    gateway: NodeId,
+    ticket: Option<CommitToken>,
     pub need: Need,
 }
 
 impl Consent {
+    pub fn to(step: &Step<'_>, gateway: NodeId) -> Consent {
+        let ticket = if let Then::Commit(ticket) = step.then { ticket } else { None };
+        Consent { gateway, ticket, need: step.needs_consent }
+    }
+
     /// Runs beside the step's work.
     pub async fn require_if_long(&mut self, backend: &Backend) -> Infallible {
         if let Some(ticket) = self.ticket.filter(|_| self.need == Need::IfLong) {

@@ -82,8 +82,7 @@ impl Backend {
         account: Account,
         step: Step<'_>,
     ) -> Option<Result<(), Error>> {
-        let reply = Box::pin(self.step(leader, caller, account, step)).await;
-        let Reply { result, fate, .. } = Reply::decode(reply).ok()?;
+        let Reply { result, fate, .. } = self.step(leader, caller, &account, &step).await;
         match result {
             Ok(_) if fate == TxnOutcome::Committed => Some(Ok(())),
             Err(error) if !is_passing(error.state) => Some(Err(error)),

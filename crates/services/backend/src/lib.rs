@@ -1,6 +1,7 @@
 //! The service at a partition's leader that runs statements for gateways.
 //!
-//! A gateway sends a transaction as a series of steps (`protocol`). Each step takes its
+//! A gateway sends a transaction as a series of steps (`protocol`). One on this node calls
+//! [`Backend::step_here`], and any other's is decoded and takes the same way. Each step takes its
 //! transaction off the `open_txns`, runs on it (`step`, `work`), and puts it back or ends it. A step may hold a
 //! `pipeline` of statements. Rows leave
 //! as the bytes that the client will read (`rows`, `wire`), a bounded batch at a time. Some
@@ -37,6 +38,7 @@ mod rows;
 mod session;
 pub mod settings;
 mod step;
+mod supervision;
 pub mod survey;
 mod trace;
 pub mod wire;
@@ -59,7 +61,7 @@ pub use declared::resolve_layout;
 pub use leftovers::discard_leftovers;
 use open_txns::OpenTransactions;
 pub use owners::Owners;
-use protocol::{Action, Request, Step, Verdict};
+use protocol::{Action, Reply, Request, Step, Verdict};
 use trace::Traces;
 
 pub struct Backend {
@@ -73,21 +75,22 @@ pub struct Backend {
     waiters: advisory::Waiters,
     owners: Arc<Owners>,
     network: SharedNetwork,
+    /// This node's own gateway, whose link never breaks.
+    own_gateway: Caller,
     traces: Arc<Traces>,
     /// Locked while it runs, so that a node makes one cut at a time.
     cutter: tokio::sync::Mutex<Cutter>,
 }
 
 impl Backend {
-    /// Serves [`ServiceId::Backend`] for every partition that this node leads. Returns who its
-    /// transactions belong to, for a [`survey`].
+    /// Serves [`ServiceId::Backend`] for every partition that this node leads.
     pub fn start(
         cluster: &Arc<Cluster>,
         coordinator: Arc<Coordinator>,
         shares: Arc<Shares>,
         cutter: Cutter,
         is_tracing: bool,
-    ) -> Arc<Owners> {
+    ) -> Arc<Backend> {
         coordinator.evaluate_with(rookery_sql::evaluate_fragment);
         coordinator.pace_with(shares.clone());
         let env = cluster.env().clone();
@@ -96,8 +99,7 @@ impl Backend {
         let (network, pace) = (cluster.network().clone(), cluster.pace().clone());
         network.serve(ServiceId::Trace, traces.clone());
         let (waiters, cutter) = (Default::default(), cutter.into());
-        let owners = Arc::<Owners>::default();
-        let backend = Backend {
+        let backend = Arc::new(Backend {
             env,
             coordinator,
             shares,
@@ -106,13 +108,29 @@ impl Backend {
             latencies: cluster.latencies().clone(),
             delays: cluster.delays().clone(),
             waiters,
-            owners: owners.clone(),
+            owners: Arc::default(),
+            own_gateway: Caller { node: network.me(), link: Default::default() },
             network,
             traces,
             cutter,
-        };
-        cluster.serve(ServiceId::Backend, Arc::new(backend));
-        owners
+        });
+        cluster.serve(ServiceId::Backend, backend.clone());
+        backend
+    }
+
+    /// Who its transactions belong to, for a [`survey`].
+    pub fn owners(&self) -> &Arc<Owners> {
+        &self.owners
+    }
+
+    /// Takes a step for this node's gateway, on its session's task. Dropping it is like a panic in it (B4).
+    pub fn step_here<'a>(
+        &'a self,
+        leader: &'a Arc<Leader>,
+        account: &'a Account,
+        step: &'a Step<'_>,
+    ) -> impl Future<Output = Reply> {
+        leader.meter().time(&*self.env, self.step(leader, &self.own_gateway, account, step))
     }
 
     /// Runs the control plane's work on a tenant's catalog. The error is for the operator.
@@ -136,15 +154,9 @@ impl LeaderService for Backend {
                 Action::Step(step) => {
                     let _request = match self.charge_request(&caller, account, &step, &request) {
                         Ok(reservation) => reservation,
-                        Err(reply) => return reply,
+                        Err(error) => return Reply::failure(error).encode(),
                     };
-                    let began = self.env.now();
-                    let reply = self.step(&leader, &caller, account, step).await;
-                    // Or the writers that wait for a copy would slow it down.
-                    if !leader.is_throttled() {
-                        self.pace.observe(self.env.now() - began);
-                    }
-                    return reply;
+                    return self.step(&leader, &caller, &account, &step).await.encode();
                 }
                 Action::Cancel(step) => {
                     self.open_txns.cancel(step, &self.shares.memory().tenant(account.tenant.0))

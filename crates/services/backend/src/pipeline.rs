@@ -22,17 +22,22 @@ pub fn latest_start(statement_timeout: Option<Duration>) -> Duration {
 
 impl Worker<'_, '_, '_> {
     /// Returns how far the last statement that it began has come. Those before are in the effects.
-    pub async fn work_through(
+    pub async fn work_through<'w>(
         &mut self,
-        mut work: Work<'_>,
-        following: Vec<Work<'_>>,
+        mut work: &'w Work<'w>,
+        following: &'w [Work<'w>],
         then: Then,
     ) -> Result<Progress> {
-        let (env, mut wire_bytes) = (self.session.env, 0);
-        let mut began = env.now();
-        let cutoff = began + latest_start(self.session.settings().timeout("statement_timeout"));
-        for next in following {
-            let progress = self.work(work, None).await;
+        let (env, mut wire_bytes, mut following) = (self.session.env, 0, following.iter());
+        let (mut began, mut cutoff) = Default::default();
+        if following.len() > 0 {
+            began = env.now();
+            cutoff = began + latest_start(self.session.settings().timeout("statement_timeout"));
+        }
+        loop {
+            let next = following.next();
+            let progress = self.work(work, next.is_none().then_some(then)).await;
+            let Some(next) = next else { return progress };
             let now = env.now();
             let Ok(Progress::Done { tag, .. }) = &progress else { return progress };
             if now > cutoff || !self.may_go_on(&progress) {
@@ -50,7 +55,6 @@ impl Worker<'_, '_, '_> {
             (work, began, wire_bytes) = (next, now, self.wire.len());
             self.begins = false;
         }
-        self.work(work, Some(then)).await
     }
 
     /// Whether the statement has left the session, and the transaction's anchor, as they were.

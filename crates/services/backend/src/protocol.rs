@@ -117,6 +117,32 @@ pub enum Need {
 }
 
 impl<'a> Step<'a> {
+    /// One that begins a transaction and leaves it open, and has yet to be given its id.
+    #[inline]
+    pub fn new(session: SessionView<'a>, work: Work<'a>, following: Vec<Work<'a>>) -> Step<'a> {
+        Step {
+            id: StepId { session: 0, number: 0 },
+            transaction: None,
+            loose: false,
+            layout: None,
+            witness: None,
+            is_resent: false,
+            is_sent_once: false,
+            needs_consent: Need::IfLong,
+            replay_log: Vec::new(),
+            session,
+            backlog: Backlog::default(),
+            work,
+            following,
+            then: Then::Stay,
+        }
+    }
+
+    /// All that it is to do, in order.
+    pub fn works(&self) -> impl Iterator<Item = &Work<'a>> {
+        std::iter::once(&self.work).chain(&self.following)
+    }
+
     /// The work that the reply's result is of.
     pub fn last_begun(&self, reply: &Reply) -> &Work<'a> {
         let position = reply.effects.finished.len().checked_sub(1);
@@ -375,6 +401,12 @@ impl Reply {
         let wire_bytes = wire.len() as u32;
         format::append(wire, self);
         wire.put_u32(wire_bytes);
+    }
+
+    pub fn encode(mut self) -> Bytes {
+        let mut wire = std::mem::take(&mut self.wire).into();
+        self.append_to(&mut wire);
+        wire.into()
     }
 
     pub fn decode(mut bytes: Bytes) -> Result<Reply, FormatError> {

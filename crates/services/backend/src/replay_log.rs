@@ -79,7 +79,7 @@ async fn agrees(
     for (earlier, number) in replay_log.iter().zip(0..) {
         let step: Step<'_> = format::decode(&earlier.step).ok()?;
         let (mut session, mut wire) =
-            (Session::new(env, step.session, advisory_locks).ok()?, Vec::new());
+            (Session::new(env, &step.session, advisory_locks).ok()?, Vec::new());
         let mut worker = Worker {
             open,
             session: &mut session,
@@ -88,8 +88,8 @@ async fn agrees(
             witness: None,
             known_layout: step.layout,
         };
-        worker.catch_up(step.backlog).ok()?;
-        let progress = worker.work(step.work, Some(Then::Stay)).await;
+        worker.catch_up(&step.backlog).ok()?;
+        let progress = worker.work(&step.work, Some(Then::Stay)).await;
         (matches!(progress, Ok(Progress::Done { .. })) && wire == *earlier.wire).then_some(())?;
     }
     Some(())

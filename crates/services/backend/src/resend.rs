@@ -7,8 +7,6 @@
 //! What no rollback undoes, such as `setval`, must not be done twice. A gateway that loses a reply
 //! cannot know whether it was, so it is done only in a step that the gateway has promised to send once.
 
-use std::future::poll_fn;
-use std::pin::Pin;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -35,26 +33,24 @@ impl Resent {
         Resent { time_left: TIME_MAX }
     }
 
-    pub async fn limit<T>(
+    /// Runs one poll of the step.
+    pub fn limit<T>(
         &mut self,
         env: &dyn Env,
         budget: &Budget,
-        mut work: Pin<&mut impl Future<Output = Result<T, Stop>>>,
-    ) -> Result<T, Stop> {
-        poll_fn(|context| {
-            let began = env.now();
-            budget.limit_memory(Some(MEMORY_BYTES_MAX));
-            budget.limit_time(Some((began + self.time_left).0));
-            let progress = work.as_mut().poll(context);
-            budget.limit_memory(None);
-            budget.limit_time(None);
-            self.time_left = self.time_left.saturating_sub(env.running_time(env.now() - began));
-            match progress {
-                Poll::Pending if self.time_left.is_zero() => Poll::Ready(Err(Stop::TooLong)),
-                progress => progress,
-            }
-        })
-        .await
+        poll: &mut dyn FnMut() -> Poll<Result<T, Stop>>,
+    ) -> Poll<Result<T, Stop>> {
+        let began = env.now();
+        budget.limit_memory(Some(MEMORY_BYTES_MAX));
+        budget.limit_time(Some((began + self.time_left).0));
+        let progress = poll();
+        budget.limit_memory(None);
+        budget.limit_time(None);
+        self.time_left = self.time_left.saturating_sub(env.running_time(env.now() - began));
+        match progress {
+            Poll::Pending if self.time_left.is_zero() => Poll::Ready(Err(Stop::TooLong)),
+            progress => progress,
+        }
     }
 }
 

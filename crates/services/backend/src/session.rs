@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use rookery_function::Effort;
 use rookery_kv::{self as kv, Spilled, Wait};
-use rookery_runtime::Env;
 use rookery_runtime::format::Format;
+use rookery_runtime::{Env, UnixMicros};
 use rookery_sql::activity::{Activity, Interruption, Sessions, StatementStatistics};
 use rookery_sql::{AdvisoryLock, Drawn};
 use rookery_value::{self as value, Error, Notice, Result, SqlState, Timestamp};
@@ -26,11 +26,13 @@ static PUBLIC: LazyLock<Arc<[String]>> = LazyLock::new(|| Arc::new(["public".to_
 pub(crate) struct Session<'a, 'k> {
     advisory_locks: &'a mut AdvisoryLocks<'k>,
     pub env: &'a dyn Env,
-    view: SessionView<'a>,
+    view: &'a SessionView<'a>,
     /// The settings, if `set_config` has changed them.
     changed: Option<Settings>,
     search_path: Option<Arc<[String]>>,
-    drew: bool,
+    /// The view's, once the step has used them.
+    drawn: Option<Drawn>,
+    statement_start: UnixMicros,
     /// A portal is making rows that its client has not asked for, and may never.
     pub is_reading_ahead: bool,
     /// What is written now was asked for while the transaction could write.
@@ -50,7 +52,7 @@ pub(crate) struct Session<'a, 'k> {
 impl<'a, 'k> Session<'a, 'k> {
     pub fn new(
         env: &'a dyn Env,
-        view: SessionView<'a>,
+        view: &'a SessionView<'a>,
         advisory_locks: &'a mut AdvisoryLocks<'k>,
     ) -> Result<Self> {
         Ok(Session {
@@ -58,9 +60,10 @@ impl<'a, 'k> Session<'a, 'k> {
             for_values: view
                 .settings
                 .for_values(Timestamp::from_unix_micros(view.transaction_start.0))?,
-            search_path: search_path(&view, view.settings),
+            search_path: search_path(view, view.settings),
             changed: None,
-            drew: false,
+            drawn: None,
+            statement_start: view.statement_start,
             is_reading_ahead: false,
             is_committing: false,
             effort: Effort::default(),
@@ -80,7 +83,7 @@ impl<'a, 'k> Session<'a, 'k> {
 
     /// After one of the same step, which `took` this long.
     pub fn begin_next_statement(&mut self, took: Duration) {
-        self.view.statement_start.0 += took.as_micros() as i64;
+        self.statement_start.0 += took.as_micros() as i64;
         (self.activity, self.statements, self.effects.rejected) = (None, None, false);
     }
 
@@ -135,7 +138,7 @@ impl<'a, 'k> Session<'a, 'k> {
     }
 
     pub fn into_effects(self) -> Effects {
-        Effects { drawn: self.drew.then_some(self.view.drawn), ..self.effects }
+        Effects { drawn: self.drawn, ..self.effects }
     }
 }
 
@@ -211,8 +214,7 @@ impl rookery_sql::Session for Session<'_, '_> {
     }
 
     fn drawn(&mut self) -> &mut Drawn {
-        self.drew = true;
-        &mut self.view.drawn
+        self.drawn.get_or_insert_with(|| self.view.drawn.clone())
     }
 
     fn leave(&mut self, sequel: rookery_sql::DdlContinuation) {
@@ -302,7 +304,7 @@ impl rookery_function::Context for Session<'_, '_> {
     }
 
     fn statement_start(&self) -> Timestamp {
-        Timestamp::from_unix_micros(self.view.statement_start.0)
+        Timestamp::from_unix_micros(self.statement_start.0)
     }
 
     fn wall_clock(&self) -> Timestamp {
@@ -346,7 +348,7 @@ impl rookery_function::Context for Session<'_, '_> {
         let shown = changed.get(name).unwrap_or_default().to_owned();
         self.for_values = changed.for_values(self.for_values.now)?;
         if name.eq_ignore_ascii_case("search_path") {
-            self.search_path = search_path(&self.view, changed.borrowed());
+            self.search_path = search_path(self.view, changed.borrowed());
         }
         self.changed = Some(changed);
         // Only the last change of each kind counts, which bounds them as the settings are bounded.

@@ -1,23 +1,21 @@
 //! One step of a transaction, from finding it to deciding its fate. Rules B1 to B7 are kept here.
 
 use std::collections::BTreeMap;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::{OptionFuture, poll_fn};
+use futures::future::{BoxFuture, OptionFuture};
 use rookery_admission::{Permit, RequestKind};
-use rookery_budget::{Budget, Reservation, Stop, interruptible_polls, reserve};
+use rookery_budget::{Budget, Reservation, Stop, reserve};
 use rookery_coordinator::Begun;
 use rookery_kv as kv;
 use rookery_layout::{Account, PartitionId};
 use rookery_memory::Shortage;
 use rookery_runtime::panic::Panicked;
-use rookery_runtime::{Caller, Link, Moment};
+use rookery_runtime::{Caller, Link, Moment, boxed};
 use rookery_sql::{self as sql, kv_error};
-use rookery_transaction::{CommitRecord, CommitToken, Leader, NOTE_BYTES_MAX};
+use rookery_transaction::{CommitRecord, Leader, NOTE_BYTES_MAX};
 use rookery_value::{Error, Result, SqlState};
 
 use crate::Backend;
@@ -46,6 +44,43 @@ const MEMORY_PAUSE: Duration = Duration::from_secs(1);
 const STOP_GRACE: Duration = Duration::from_secs(2);
 /// A partition that is slower than this to hear of a rollback to a savepoint hears with the next step.
 const UNDO_MAX: Duration = Duration::from_secs(1);
+
+/// The reply to a step that has taken its transaction with it. Unlike a statement's error, it says nothing about data.
+type Failure = Box<Reply>;
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Failure {
+        Box::new(error.into())
+    }
+}
+
+/// A reply while its step runs.
+struct Draft {
+    reply: Reply,
+    /// Becomes [`Reply::wire`].
+    wire: Vec<u8>,
+    began: Moment,
+    is_committing: bool,
+}
+
+impl Draft {
+    fn new(step: &Step<'_>, began: Moment) -> Draft {
+        let (wire, effects) = Default::default();
+        let reply =
+            Reply { wire, result: Ok(Progress::BatchFull), fate: TxnOutcome::RolledBack, effects };
+        let wire_bytes = if matches!(step.work, Work::Nothing) { 0 } else { REPLY_BYTES };
+        Draft { reply, wire: Vec::with_capacity(wire_bytes), began, is_committing: false }
+    }
+
+    /// The encoded reply, if that fits a receipt.
+    fn note(&self) -> Option<Vec<u8>> {
+        let wire = Some(&self.wire).filter(|it| it.len() <= NOTE_BYTES_MAX)?;
+        let mut note = Vec::with_capacity(wire.len() + REPLY_BYTES / 4);
+        note.extend_from_slice(wire);
+        self.reply.append_to(&mut note);
+        Some(note).filter(|it| it.len() <= NOTE_BYTES_MAX)
+    }
+}
 
 /// What a leader keeps for its tenant while it is busy.
 #[derive(Default)]
@@ -150,31 +185,43 @@ impl Backend {
         self.open_txns.put(transaction, open);
     }
 
-    /// The error is the reply to a step for which there is no room, and which ends its transaction.
+    /// A step for which there is no room ends its transaction.
     pub(crate) fn charge_request(
         &self,
         caller: &Caller,
         account: Account,
         step: &Step<'_>,
         request: &[u8],
-    ) -> Result<Option<Reservation>, Bytes> {
+    ) -> Result<Option<Reservation>> {
         if request.len() <= UNCHARGED_REQUEST_BYTES_MAX || caller.node == self.network.me() {
             return Ok(None);
         }
         let budget = self.shares.budget(account.tenant);
         budget.charge(|| reserve(request.len())).map(Some).map_err(|stop| {
             drop(step.transaction.and_then(|transaction| self.withdraw(transaction)));
-            encoded(&Reply::failure(stop.into())).into()
+            stop.into()
         })
     }
 
-    pub(crate) async fn step(
+    /// The future is large and little of it is touched, so it has a block of its own, and no session keeps that.
+    pub(crate) fn step<'a>(
+        &'a self,
+        leader: &'a Arc<Leader>,
+        caller: &'a Caller,
+        account: &'a Account,
+        step: &'a Step<'_>,
+    ) -> BoxFuture<'a, Reply> {
+        boxed(|| self.answer_step(leader, caller, account, step))
+    }
+
+    async fn answer_step(
         &self,
         leader: &Arc<Leader>,
         caller: &Caller,
-        account: Account,
-        step: Step<'_>,
-    ) -> Bytes {
+        &account: &Account,
+        step: &Step<'_>,
+    ) -> Reply {
+        let began = self.env.now();
         let session = step.id.session;
         let holdings =
             step.session.holds_locks.then(|| self.open_txns.take_locks(session)).flatten();
@@ -193,85 +240,79 @@ impl Backend {
             },
             transaction: None,
         };
-        let (transaction, mut is_committing) = (step.transaction.unwrap_or(step.id), false);
-        let reply = self
-            .env
-            .contain(pin!(self.conclude(&mut advisory_locks, step, &mut is_committing)))
-            .await;
-        let reply = Bytes::from(reply.unwrap_or_else(|Panicked| {
-            drop(self.withdraw(transaction));
-            encoded(&panicked(is_committing))
-        }));
-        let reply =
-            if advisory_locks.repetition == Repetition::Barred { refused(reply) } else { reply };
-        let is_told =
-            || Reply::decode(reply.clone()).is_ok_and(|it| it.effects.holds_locks.is_some());
-        if let Some(holdings) =
-            advisory_locks.holdings.and_then(|holdings| holdings.settle(is_told()))
-        {
+        let mut draft = Draft::new(step, began);
+        let ending = {
+            let conclusion = pin!(self.conclude(&mut advisory_locks, step, &mut draft));
+            self.env.contain(conclusion).await
+        };
+        let Draft { mut reply, wire, is_committing, .. } = draft;
+        match ending {
+            Ok(Ok(())) => reply.wire = wire.into(),
+            Ok(Err(failure)) => reply = *failure,
+            Err(Panicked) => {
+                drop(self.withdraw(step.transaction.unwrap_or(step.id)));
+                reply = panicked(is_committing);
+            }
+        }
+        reply.effects.refused |= advisory_locks.repetition == Repetition::Barred;
+        let is_told = reply.effects.holds_locks.is_some();
+        if let Some(holdings) = advisory_locks.holdings.and_then(|it| it.settle(is_told)) {
             self.open_txns.put_locks(session, holdings);
+        }
+        // Or the writers that wait for a copy would slow it down.
+        if !leader.is_throttled() {
+            self.pace.observe(self.env.now() - began);
         }
         reply
     }
 
+    /// Runs the step, and then commits its transaction, shelves it or ends it.
     async fn conclude(
         &self,
         advisory_locks: &mut AdvisoryLocks<'_>,
-        step: Step<'_>,
-        is_committing: &mut bool,
-    ) -> Vec<u8> {
-        let mut wire = Vec::with_capacity(REPLY_BYTES);
-        let (id, transaction, then) = (step.id, step.transaction.unwrap_or(step.id), step.then);
-        let following = step.following.len();
-        let ends_block = matches!(step.following.last(), Some(Work::Nothing));
-        let may_commit_work =
-            matches!(then, Then::Commit(Some(_))) && !matches!(step.work, Work::Nothing);
-        let began = may_commit_work.then(|| self.env.now());
-        let (mut open, mut reply) =
-            match self.run_if_logged_in(advisory_locks, step, &mut wire).await {
-                Ok(ran) => ran,
-                Err(reply) => return encoded(&reply),
-            };
-        reply.effects.has_run_statement = open.has_run_statement;
-        let budget = open.budget.clone();
-        let then = if reply.effects.finished.len() == following { then } else { Then::Stay };
-        if let (Then::Commit(ticket), Ok(Progress::Done { .. } | Progress::Suspended { .. })) =
-            (then, &reply.result)
-        {
-            let wire_bytes = wire.len();
-            reply.fate = TxnOutcome::Committed;
-            reply.append_to(&mut wire);
-            // The gateway may have no room for a large reply, and must not fail after a COMMIT.
-            let fits = wire.len() <= NOTE_BYTES_MAX;
-            let writes = open.kv.has_writes();
-            let is_slow = began.is_some_and(|it| self.env.now() - it > COMMITTING_STEP_MAX);
-            let commits = match writes {
-                true => ticket.is_some() && fits && !is_slow && !advisory_locks.has_news(),
-                false => fits || !ends_block,
-            };
-            if commits {
-                if writes && let Err(error) = self.pass_gate(id, &mut open).await {
-                    Box::pin(self.roll_back(open)).await;
-                    return encoded(&Reply::failure(error));
-                }
-                *is_committing = true;
-                // Boxed, since it would otherwise be most of the future of every step.
-                let mut commit = Box::pin(self.commit(open, ticket.filter(|_| writes), wire));
-                let commit = budget.charge_polls(commit.as_mut());
-                if writes {
-                    return commit.await;
-                }
-                let reply = self.unless_stopped(id, &budget, STOP_GRACE, commit).await;
-                return reply.unwrap_or_else(|error| encoded(&error.into()));
-            }
-            wire.truncate(wire_bytes);
+        step: &Step<'_>,
+        draft: &mut Draft,
+    ) -> Result<(), Failure> {
+        let (id, leader) = (step.id, advisory_locks.leader);
+        if let Err(error) = check_login(leader, step) {
+            let open = step.transaction.and_then(|it| self.withdraw(it));
+            return Err(Box::pin(self.abort(open, error)).await);
         }
-        let confirmed = {
-            let confirm = pin!(open.kv.confirm());
-            self.unless_stopped(id, &budget, STOP_GRACE, budget.charge_polls(confirm)).await
+        let mut consent = Consent::to(step, advisory_locks.caller.node);
+        let mut open = tokio::select! {
+            biased;
+            open = self.run(advisory_locks, step, draft) => open?,
+            never = consent.require_if_long(self) => match never {},
         };
-        if let Err(error) = confirmed.and_then(|it| it.map_err(kv_error)) {
-            return encoded(&Reply::failure(error));
+        let (budget, writes) = (open.budget.clone(), open.kv.has_writes());
+        let mut permission = Ok(());
+        if consent.need == Need::Always && draft.reply.result.is_ok() && writes {
+            let asking = Box::pin(consent.obtain(self));
+            permission = self.unless_stopped(id, &budget, Duration::ZERO, asking).await.flatten();
+        }
+        if let Err(error) = permission.and_then(|()| check_login(leader, step)) {
+            return Err(Box::pin(self.abort(Some(open), error)).await);
+        }
+
+        let is_whole = draft.reply.effects.finished.len() == step.following.len();
+        let then = if is_whole { step.then } else { Then::Stay };
+        if let Some(receipt) = self.decide_to_commit(then, step, writes, advisory_locks, draft) {
+            if writes && let Err(error) = self.pass_gate(id, &mut open).await {
+                return Err(Box::pin(self.abort(Some(open), error)).await);
+            }
+            draft.is_committing = true;
+            let commit = pin!(self.commit(open, receipt));
+            let commit = budget.charge_polls(commit);
+            return match writes {
+                true => commit.await,
+                false => self.unless_stopped(id, &budget, STOP_GRACE, commit).await?,
+            };
+        }
+        let reply = &mut draft.reply;
+        {
+            let confirm = pin!(open.kv.confirm());
+            let confirm = budget.charge_polls(confirm);
+            self.unless_stopped(id, &budget, STOP_GRACE, confirm).await?.map_err(kv_error)?;
         }
         let stays = match reply.result {
             Ok(_) => !matches!(then, Then::Leave),
@@ -279,12 +320,44 @@ impl Backend {
         };
         reply.fate = if stays { TxnOutcome::Open } else { TxnOutcome::RolledBack };
         if stays {
-            self.open_txns.put(transaction, open);
+            self.open_txns.put(step.transaction.unwrap_or(id), open);
         } else if reply.result.is_err() {
             Box::pin(self.roll_back(open)).await;
         }
-        reply.append_to(&mut wire);
-        wire
+        Ok(())
+    }
+
+    /// `None` leaves the commit to a later step. Otherwise it has the receipt, if the transaction `writes` (B2).
+    fn decide_to_commit(
+        &self,
+        then: Then,
+        step: &Step<'_>,
+        writes: bool,
+        advisory_locks: &AdvisoryLocks<'_>,
+        draft: &mut Draft,
+    ) -> Option<Option<CommitRecord>> {
+        let (Then::Commit(ticket), Ok(Progress::Done { .. } | Progress::Suspended { .. })) =
+            (then, &draft.reply.result)
+        else {
+            return None;
+        };
+        draft.reply.fate = TxnOutcome::Committed;
+        if !writes {
+            // The gateway may have no room for a large reply, and must not fail after a COMMIT.
+            let ends_block = matches!(step.following.last(), Some(Work::Nothing));
+            return (!ends_block || draft.note().is_some()).then_some(None);
+        }
+        let is_slow = !matches!(step.work, Work::Nothing)
+            && self.env.now() - draft.began > COMMITTING_STEP_MAX;
+        let ticket = ticket.filter(|_| !advisory_locks.has_news() && !is_slow)?;
+        Some(Some(CommitRecord { ticket, note: draft.note()? }))
+    }
+
+    async fn abort(&self, open: Option<Box<Open>>, error: Error) -> Failure {
+        if let Some(open) = open {
+            self.roll_back(open).await;
+        }
+        error.into()
     }
 
     /// B5. A snapshot may keep the gate closed for seconds, and until then nothing is committed.
@@ -295,64 +368,13 @@ impl Backend {
         self.unless_stopped(step, budget, Duration::ZERO, passing).await?.map_err(kv_error)
     }
 
-    /// B6.
-    async fn run_if_logged_in(
-        &self,
-        advisory_locks: &mut AdvisoryLocks<'_>,
-        step: Step<'_>,
-        wire: &mut Vec<u8>,
-    ) -> Result<(Box<Open>, Reply), Reply> {
-        let password = step.session.password;
-        let leader = advisory_locks.leader;
-        let withdrawal = || password.and_then(|it| leader.withdrawal(it));
-        let (open, withdrawal) = match withdrawal() {
-            Some(withdrawal) => (step.transaction.and_then(|it| self.withdraw(it)), withdrawal),
-            None => {
-                let (open, reply) = self.run_with_consent(advisory_locks, step, wire).await?;
-                let Some(withdrawal) = withdrawal() else { return Ok((open, reply)) };
-                (Some(open), withdrawal)
-            }
-        };
-        if let Some(open) = open {
-            Box::pin(self.roll_back(open)).await;
-        }
-        Err(withdrawn(withdrawal).into())
-    }
-
-    /// B7.
-    async fn run_with_consent(
-        &self,
-        advisory_locks: &mut AdvisoryLocks<'_>,
-        step: Step<'_>,
-        wire: &mut Vec<u8>,
-    ) -> Result<(Box<Open>, Reply), Reply> {
-        let (id, gateway) = (step.id, advisory_locks.caller.node);
-        let ticket = if let Then::Commit(ticket) = step.then { ticket } else { None };
-        let mut consent = Consent { gateway, ticket, need: step.needs_consent };
-        let (open, reply) = tokio::select! {
-            biased;
-            ran = self.run(advisory_locks, step, wire) => ran?,
-            never = consent.require_if_long(self) => match never {},
-        };
-        if consent.need == Need::Always && reply.result.is_ok() && open.kv.has_writes() {
-            let (asking, budget) = (Box::pin(consent.obtain(self)), open.budget.clone());
-            let given = self.unless_stopped(id, &budget, Duration::ZERO, asking).await;
-            if let Err(error) = given.flatten() {
-                Box::pin(self.roll_back(open)).await;
-                return Err(error.into());
-            }
-        }
-        Ok((open, reply))
-    }
-
-    /// Does the step's work. An error here, unlike one in the reply, takes the transaction with it,
-    /// and says nothing about data.
+    /// Does the step's work, and drafts its reply.
     async fn run(
         &self,
         advisory_locks: &mut AdvisoryLocks<'_>,
-        step: Step<'_>,
-        wire: &mut Vec<u8>,
-    ) -> Result<(Box<Open>, Reply), Reply> {
+        step: &Step<'_>,
+        Draft { reply, wire, began, .. }: &mut Draft,
+    ) -> Result<Box<Open>, Failure> {
         let (caller, holds_locks) = (advisory_locks.caller, step.session.holds_locks);
         if holds_locks {
             advisory_locks.require()?;
@@ -360,24 +382,24 @@ impl Backend {
         let lost = || kv_error(kv::Error::LeaderLost);
         let begins = step.transaction.is_none();
         let mut open = match step.transaction {
-            Some(transaction) => self.take(transaction, &step)?,
-            None => self.begin(advisory_locks, &step).await?,
+            Some(transaction) => self.take(transaction, step)?,
+            None => self.begin(advisory_locks, step, *began).await?,
         };
         open.kv.set_size(advisory_locks.account.quota.size_bytes);
         // Not the leader that let this step in: the node may have led again since a reader began.
         let (leader, owner) = (open.leader.clone(), open.kv.owner());
         advisory_locks.prolonged = std::mem::take(&mut open.prolonged);
         let _bond = advisory_locks.attend(owner);
-        let mut session = Session::new(&*self.env, step.session, advisory_locks)?;
+        let mut session = Session::new(&*self.env, &step.session, advisory_locks)?;
         // A step that only ends the transaction is never held up (R10).
         let mut permit = open.permit.take_if(|_| !matches!(step.work, Work::Nothing));
         let (budget, mut resent) = (open.budget.clone(), open.resent.take());
         let (witness, known_layout) = (step.witness.map(|term| (caller.node, term)), step.layout);
         let mut worker =
             Worker { open: &mut open, session: &mut session, wire, begins, witness, known_layout };
-        budget.charge(|| worker.catch_up(step.backlog))?;
+        budget.charge(|| worker.catch_up(&step.backlog))?;
         let work = async {
-            let work = pin!(worker.work_through(step.work, step.following, step.then));
+            let work = pin!(worker.work_through(&step.work, &step.following, step.then));
             self.supervise(work, &budget, permit.as_mut(), resent.as_mut()).await
         };
         let result = {
@@ -396,7 +418,7 @@ impl Backend {
         open.permit = open.permit.take().or(permit);
         if let Some(partition) = open.pin_anchor(&result, &mut session.effects.is_relocatable) {
             let effects = Effects { hint: session.into_effects().hint, ..Effects::default() };
-            return Err(Reply { effects, ..Reply::elsewhere(partition) });
+            return Err(Box::new(Reply { effects, ..Reply::elsewhere(partition) }));
         }
         match result {
             Err(error) if begins && is_short_of_memory(&error) => {
@@ -413,15 +435,17 @@ impl Backend {
                 if result.is_err() {
                     open.abandon_statement(wire, finished_bytes);
                 }
-                let (fate, mut effects) = (TxnOutcome::RolledBack, session.into_effects());
+                reply.effects = session.into_effects();
                 if holds_locks || !advisory_locks.prolonged.is_empty() {
                     let confirm = Box::pin(advisory_locks.confirm(holds_locks));
                     self.unless_stopped(step.id, &budget, STOP_GRACE, confirm).await??;
                 }
                 open.prolonged = std::mem::take(&mut advisory_locks.prolonged);
-                effects.holds_locks = advisory_locks.holds_any();
-                effects.lingers = open.kv.is_split() && result.is_ok();
-                Ok((open, Reply { wire: Default::default(), result, fate, effects }))
+                reply.effects.holds_locks = advisory_locks.holds_any();
+                reply.effects.lingers = open.kv.is_split() && result.is_ok();
+                reply.effects.has_run_statement = open.has_run_statement;
+                reply.result = result;
+                Ok(open)
             }
         }
     }
@@ -444,86 +468,16 @@ impl Backend {
         Ok(open)
     }
 
-    /// Runs `work` unless the step is cancelled or evicted first, and then frees what it held.
-    async fn until_stopped<T>(
-        &self,
-        step: StepId,
-        budget: &Budget,
-        mut work: Pin<&mut OptionFuture<impl Future<Output = Result<T, Stop>>>>,
-    ) -> Result<T, Stop> {
-        budget.label(step.label());
-        let (mut stopped, mut has_waited) = (pin!(self.open_txns.stopped(step, budget)), false);
-        let outcome = poll_fn(|context| {
-            if std::mem::replace(&mut has_waited, true)
-                && let Poll::Ready(stop) = stopped.as_mut().poll(context)
-            {
-                return Poll::Ready(Err(stop));
-            }
-            match work.as_mut().poll(context) {
-                Poll::Ready(Some(result)) => Poll::Ready(Ok(result)),
-                _ => stopped.as_mut().poll(context).map(Err),
-            }
-        });
-        let stop = match outcome.await {
-            Ok(result) => return result,
-            Err(stop) => stop,
-        };
-        Box::pin(self.shares.free(budget, || work.set(None.into()))).await;
-        Err(stop)
-    }
-
-    /// B5, for the waits before and after a step's work. If this fails, its transaction must end.
-    async fn unless_stopped<T>(
-        &self,
-        step: StepId,
-        budget: &Budget,
-        grace: Duration,
-        wait: impl Future<Output = T>,
-    ) -> Result<T> {
-        let stopped = async {
-            let stop = self.open_txns.stopped(step, budget).await;
-            self.env.sleep(grace).await;
-            stop
-        };
-        tokio::select! {
-            biased;
-            outcome = wait => Ok(outcome),
-            stop = stopped => Err(stop.into()),
-        }
-    }
-
-    /// B5.
-    async fn supervise<T>(
-        &self,
-        work: Pin<&mut impl Future<Output = T>>,
-        budget: &Budget,
-        permit: Option<&mut Permit>,
-        resent: Option<&mut Resent>,
-    ) -> Result<T, Stop> {
-        let work = pin!(interruptible_polls(work));
-        let work = pin!(budget.charge_polls(work));
-        let work = pin!(async {
-            match resent {
-                Some(resent) => resent.limit(&*self.env, budget, work).await,
-                None => work.await,
-            }
-        });
-        match permit {
-            Some(permit) => permit.pace(work).await,
-            None => work.await,
-        }
-    }
-
     async fn begin(
         &self,
         advisory_locks: &mut AdvisoryLocks<'_>,
         step: &Step<'_>,
-    ) -> Result<Box<Open>, Reply> {
+        began: Moment,
+    ) -> Result<Box<Open>, Failure> {
         let &mut AdvisoryLocks { leader, caller, account, .. } = advisory_locks;
         if matches!(step.then, Then::Stay) && self.open_txns.is_full(step.id) {
             return Err(kv_error(kv::Error::Overloaded("too many open transactions".into())).into());
         }
-        let began = self.env.now();
         let permit = self.admit(leader, caller, account, step).await?;
         let begun = {
             let begin = pin!(self.coordinator.begin(leader, account, step.loose));
@@ -531,7 +485,7 @@ impl Backend {
         };
         let mut kv = match begun.map_err(kv_error)? {
             Begun::Here(transaction) => transaction,
-            Begun::Elsewhere(home) => return Err(Reply::elsewhere(home)),
+            Begun::Elsewhere(home) => return Err(Reply::elsewhere(home).into()),
         };
         step.witness.inspect(|&term| kv.hear_witness(caller.node, term));
         let mut open = Box::new(Open {
@@ -567,7 +521,7 @@ impl Backend {
         caller: &Caller,
         account: Account,
         step: &Step<'_>,
-    ) -> Result<Permit, Reply> {
+    ) -> Result<Permit, Failure> {
         let permit = self.shares.permit(account, Some(leader), caller.node);
         // One with a prelude has paid for its beginning already.
         let errand = if matches!(step.then, Then::Leave) || !step.replay_log.is_empty() {
@@ -586,18 +540,16 @@ impl Backend {
         Ok(permit)
     }
 
-    /// `reply` is what the gateway hears if the commit succeeds, from us or from the receipt.
     async fn commit(
         &self,
-        open: Box<Open>,
-        ticket: Option<CommitToken>,
-        mut reply: Vec<u8>,
-    ) -> Vec<u8> {
-        assert_eq!(ticket.is_some(), open.kv.has_writes(), "B2");
-        let receipt = ticket.map(|ticket| CommitRecord { ticket, note: reply.clone() });
+        mut open: Box<Open>,
+        receipt: Option<CommitRecord>,
+    ) -> Result<(), Failure> {
+        let open = &mut *open;
+        assert_eq!(receipt.is_some(), open.kv.has_writes(), "B2");
         let may_prepare = receipt.is_some() && open.kv.is_split();
         let (permit, writes, began) =
-            (open.permit.filter(Permit::is_small), receipt.is_some(), self.env.now());
+            (open.permit.take().filter(Permit::is_small), receipt.is_some(), self.env.now());
         let outcome = open.kv.commit(receipt, &open.state).await;
         let now = self.env.now();
         if let Some(permit) = permit {
@@ -612,14 +564,12 @@ impl Backend {
             };
             let lingers = may_prepare && error == kv::Error::LeaderLost;
             let effects = Effects { lingers, ..Effects::default() };
-            reply.clear();
-            Reply { fate, effects, ..Reply::failure(kv_error(error)) }.append_to(&mut reply);
-        } else {
-            open.leader.meter().latencies().count(now - open.began);
-            open.leader.meter().count_commit(open.is_local);
-            self.latencies.count(now - open.began);
+            return Err(Box::new(Reply { fate, effects, ..Reply::failure(kv_error(error)) }));
         }
-        reply
+        open.leader.meter().latencies().count(now - open.began);
+        open.leader.meter().count_commit(open.is_local);
+        self.latencies.count(now - open.began);
+        Ok(())
     }
 }
 
@@ -646,23 +596,14 @@ fn settle(
     }
 }
 
-fn failure(error: Error, refused: bool) -> Reply {
-    Reply { effects: Effects { refused, ..Effects::default() }, ..error.into() }
+/// B6.
+fn check_login(leader: &Leader, step: &Step<'_>) -> Result<()> {
+    let password = step.session.password;
+    password.and_then(|it| leader.withdrawal(it)).map_or(Ok(()), |it| Err(withdrawn(it)))
 }
 
-/// The same reply, but that its step is not to be sent again.
-fn refused(bytes: Bytes) -> Bytes {
-    let mut reply = Reply::decode(bytes).expect("it was encoded just now");
-    reply.effects.refused = true;
-    let mut wire = reply.wire.to_vec();
-    reply.append_to(&mut wire);
-    wire.into()
-}
-
-fn encoded(reply: &Reply) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    reply.append_to(&mut bytes);
-    bytes
+fn failure(error: Error, refused: bool) -> Failure {
+    Box::new(Reply { effects: Effects { refused, ..Effects::default() }, ..error.into() })
 }
 
 fn is_short_of_memory(error: &Error) -> bool {
@@ -673,5 +614,5 @@ fn is_short_of_memory(error: &Error) -> bool {
 fn panicked(was_committing: bool) -> Reply {
     tracing::error!(was_committing, "a step panicked, and its transaction was ended");
     let fate = if was_committing { TxnOutcome::Unknown } else { TxnOutcome::RolledBack };
-    Reply { fate, ..failure(kv_error(kv::Error::Panicked), true) }
+    Reply { fate, ..*failure(kv_error(kv::Error::Panicked), true) }
 }

@@ -38,7 +38,7 @@ impl Worker<'_, '_, '_> {
     }
 
     /// `then` is `None` if more work follows in the same step.
-    pub async fn work(&mut self, work: Work<'_>, then: Option<Then>) -> Result<Progress> {
+    pub async fn work(&mut self, work: &Work<'_>, then: Option<Then>) -> Result<Progress> {
         let (is_followed, then) = (then.is_none(), then.unwrap_or(Then::Stay));
         let commits = matches!(then, Then::Commit(_));
         // The gateway times such a step's waits, and would miss one that ends at once.
@@ -85,35 +85,37 @@ impl Worker<'_, '_, '_> {
         Ok(progress)
     }
 
-    async fn perform(&mut self, work: Work<'_>, then: Then) -> Result<Progress> {
+    async fn perform(&mut self, work: &Work<'_>, then: Then) -> Result<Progress> {
         let midway = self.open.stream.take();
         // Rare work is boxed, to keep the future of every step small.
         Ok(match (work, midway) {
             (Work::Nothing, _) => done(""),
             (Work::Describe { text, declared }, _) => {
-                Progress::Described(Box::pin(self.describe(text, &declared, then)).await?)
+                Progress::Described(Box::pin(self.describe(text, declared, then)).await?)
             }
             (Work::Execute(query, output), _) => {
-                let progress = self.execute(&query, output, matches!(then, Then::Commit(_))).await;
+                let progress = self.execute(query, output, matches!(then, Then::Commit(_))).await;
                 if self.open.kv.has_detour() {
-                    self.session.effects.hint = Box::pin(self.hint(&query)).await;
+                    self.session.effects.hint = Box::pin(self.hint(query)).await;
                 }
                 progress?
             }
-            (Work::Open(query, portal), _) => Box::pin(self.open_portal(&query, portal)).await?,
+            (Work::Open(query, portal), _) => Box::pin(self.open_portal(query, *portal)).await?,
             (Work::Fetch(output), _) => {
                 self.open.has_run_statement = true;
-                Box::pin(self.fetch(output)).await?
+                Box::pin(self.fetch(output.clone())).await?
             }
             (Work::Continue, Some(stream)) => Box::pin(self.pump(stream)).await?,
             (Work::Copy { data, last }, Some(Stream::CopyIn(copy))) => {
-                Box::pin(self.copy(copy, data, last)).await?
+                Box::pin(self.copy(copy, data, *last)).await?
             }
             (Work::DdlContinuation(sequel, failures), _) => {
-                Box::pin(sequel.run(&mut self.sql().0, failures)).await.map(|()| done(""))?
+                Box::pin(sequel.clone().run(&mut self.sql().0, *failures))
+                    .await
+                    .map(|()| done(""))?
             }
             (Work::ClaimIdempotencyKey(key), _) => {
-                self.session.idempotency_key = Some(key.to_owned());
+                self.session.idempotency_key = Some((*key).to_owned());
                 done("")
             }
             (Work::Continue | Work::Copy { .. }, _) => {
@@ -139,13 +141,13 @@ impl Worker<'_, '_, '_> {
 
     /// Call it before anything that could stop the step: the gateway sends a backlog only once.
     /// So it is never interrupted, and takes little time and memory whatever the transaction holds.
-    pub fn catch_up(&mut self, backlog: Backlog) -> Result<()> {
+    pub fn catch_up(&mut self, backlog: &Backlog) -> Result<()> {
         let known = backlog.rollback_to.map_or(0, |depth| depth + 1).max(backlog.savepoints_kept);
         if known > self.open.savepoints.len() {
             return Err(Error::internal("the transaction has lost its savepoints"));
         }
-        for portal in backlog.closed {
-            self.open.portals.remove(&portal);
+        for portal in &backlog.closed {
+            self.open.portals.remove(portal);
         }
         let mut savepoints = std::mem::take(&mut self.open.savepoints);
         if let Some(depth) = backlog.rollback_to {
@@ -195,7 +197,12 @@ impl Worker<'_, '_, '_> {
         Ok(Description { parameters: prepared.parameters().to_vec(), columns })
     }
 
-    async fn execute(&mut self, query: &Query<'_>, output: Output, lone: bool) -> Result<Progress> {
+    async fn execute(
+        &mut self,
+        query: &Query<'_>,
+        output: &Output,
+        lone: bool,
+    ) -> Result<Progress> {
         let (prepared, arguments) = self.bind(query).await?;
         if self.begins && lone && prepared.is_pure_read() {
             self.open.kv.declare_read_only();
@@ -232,7 +239,7 @@ impl Worker<'_, '_, '_> {
         }
         // Not the plan's columns: the schema may have changed while the statement waited for it.
         let columns = if let Outcome::Rows(rows) = &outcome { Some(rows.columns()) } else { None };
-        preface(self.wire, columns, query.shape, &output)?;
+        preface(self.wire, columns, query.shape, output)?;
         let stream = match outcome {
             Outcome::Done(tag) => return Ok(done(tag)),
             Outcome::Aside(rows) => return Ok(done(rows.tag(0))),
@@ -240,7 +247,7 @@ impl Worker<'_, '_, '_> {
                 if output.limit.is_some() {
                     rows.make_cursor(&prepared, &mut self.sql().0);
                 }
-                Stream::Rows(Portal::new(rows, prepared.reads_relations()), output, 0)
+                Stream::Rows(Portal::new(rows, prepared.reads_relations()), output.clone(), 0)
             }
             Outcome::CopyIn(copy) => {
                 wire::start_copy(self.wire, b'G', copy.is_binary(), copy.width());
@@ -262,7 +269,7 @@ impl Worker<'_, '_, '_> {
         let output = Output { portal, limit: Some(0), formats, preface, skip: false };
         // It counts as having run only once it is fetched from.
         let has_run_statement = self.open.has_run_statement;
-        let progress = self.execute(query, output, false).await;
+        let progress = self.execute(query, &output, false).await;
         self.open.has_run_statement = has_run_statement;
         progress
     }

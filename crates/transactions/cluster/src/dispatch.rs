@@ -157,6 +157,18 @@ impl Cluster {
         }
     }
 
+    /// The leader that a session's request to this very node would reach without waiting. The session may
+    /// then call its service directly. It `continues` if it has a transaction open here.
+    pub fn ready_leader(&self, partition: PartitionId, continues: bool) -> Option<Arc<Leader>> {
+        let leader = self.leader(partition).filter(|it| it.is_open())?;
+        let takes_new_work = || {
+            !leader.is_draining()
+                && self.asks_itself_first(partition)
+                && !self.refusing.read().contains(&partition)
+        };
+        (continues || takes_new_work()).then_some(leader)
+    }
+
     async fn find_leader(
         &self,
         partition: PartitionId,

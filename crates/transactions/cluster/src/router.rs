@@ -3,7 +3,6 @@
 //! Nothing here has to be right. A node that does not lead says so without having done anything,
 //! so the request can be sent on, and it is carried out at most once.
 
-use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -11,6 +10,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use rookery_layout::PartitionId;
 use rookery_runtime::{CallError, NodeId, ServiceId};
+use rustc_hash::FxHashMap;
 
 use crate::Cluster;
 use crate::dispatch::{RequestMode, Verdict};
@@ -37,7 +37,7 @@ pub enum RouteError {
 /// Where each partition's leader was last found.
 #[derive(Default)]
 pub(crate) struct Routes {
-    leaders: RwLock<BTreeMap<PartitionId, NodeId>>,
+    leaders: RwLock<FxHashMap<PartitionId, NodeId>>,
     default_hints: OnceLock<Box<Hints>>,
 }
 
@@ -51,7 +51,7 @@ impl Routes {
     pub fn set(&self, partition: PartitionId, leader: NodeId) {
         let mut routes = self.leaders.write();
         if routes.len() >= ROUTES_MAX {
-            routes.pop_first();
+            routes.clear();
         }
         routes.insert(partition, leader);
     }

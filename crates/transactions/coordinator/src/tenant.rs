@@ -312,10 +312,11 @@ impl TenantTransaction {
         }
     }
 
-    pub async fn commit(self, receipt: Option<CommitRecord>) -> kv::Result<()> {
-        match self.0 {
-            Kind::Whole(whole) => whole.commit(receipt).await,
-            Kind::Split(mut split) => Box::pin(async { split.commit(receipt).await }).await,
+    /// It can only be dropped afterwards.
+    pub async fn commit(&mut self, receipt: Option<CommitRecord>) -> kv::Result<()> {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.commit_in_place(receipt).await,
+            Kind::Split(split) => Box::pin(async { split.commit(receipt).await }).await,
         }
     }
 }

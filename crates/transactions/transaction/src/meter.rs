@@ -5,7 +5,7 @@
 
 use std::future::poll_fn;
 use std::ops::Sub;
-use std::pin::pin;
+use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -50,15 +50,17 @@ pub struct Usage {
 
 impl Meter {
     /// Runs `work`, and counts the time for which it holds its thread.
-    pub async fn time<T>(&self, env: &dyn Env, work: impl Future<Output = T>) -> T {
-        let mut work = pin!(work);
-        poll_fn(|context| {
+    pub fn time<F: Future + Unpin>(
+        &self,
+        env: &dyn Env,
+        mut work: F,
+    ) -> impl Future<Output = F::Output> {
+        poll_fn(move |context| {
             let began = env.now();
-            let outcome = work.as_mut().poll(context);
+            let outcome = Pin::new(&mut work).poll(context);
             self.busy_nanos.fetch_add((env.now() - began).as_nanos() as u64, Relaxed);
             outcome
         })
-        .await
     }
 
     /// Since the leader's term began.

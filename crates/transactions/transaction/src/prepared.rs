@@ -180,6 +180,10 @@ impl Leader {
         self.opened.get_or_try_init(|| self.inherit()).await.copied()
     }
 
+    pub fn is_open(&self) -> bool {
+        self.opened.initialized()
+    }
+
     async fn inherit(&self) -> kv::Result<()> {
         let view = self.view(&mut *self.lock()?);
         let reader = Reader::committed(self, &view);

@@ -392,13 +392,21 @@ impl LocalTransaction {
     }
 
     /// Any error but [`kv::Error::OutcomeUnknown`] means that nothing was applied.
-    pub async fn commit(self, receipt: Option<CommitRecord>) -> kv::Result<()> {
+    pub async fn commit(mut self, receipt: Option<CommitRecord>) -> kv::Result<()> {
+        self.commit_in_place(receipt).await
+    }
+
+    /// The same, without moving it into the future. It can only be dropped afterwards.
+    pub fn commit_in_place(
+        &mut self,
+        receipt: Option<CommitRecord>,
+    ) -> impl Future<Output = kv::Result<()>> {
         let tally = Tally { committed: u64::from(self.account.is_some()), ..Tally::default() };
-        self.commit_counting(receipt, tally).await
+        self.commit_counting(receipt, tally)
     }
 
     pub async fn commit_counting(
-        mut self,
+        &mut self,
         receipt: Option<CommitRecord>,
         mut tally: Tally,
     ) -> kv::Result<()> {
@@ -444,7 +452,7 @@ impl LocalTransaction {
             let holds = [self.hold.take(), lane.as_mut().and_then(|lane| lane.hold.take())];
             self.leader.propose_locked(&mut shared, entry, OnApply::Committed(holds, anchor_guard))
         };
-        drop(self);
+        self.buffer = Buffer::default();
         applied.await.map_err(|_| kv::Error::OutcomeUnknown)
     }
 

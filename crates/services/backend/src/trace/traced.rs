@@ -72,12 +72,14 @@ impl Traced {
     }
 
     pub async fn commit(
-        self,
+        &mut self,
         receipt: Option<CommitRecord>,
         state: &TransactionState,
     ) -> Result<()> {
         self.inner.commit(receipt).await?;
-        if let Some((sample, (version, catalog))) = self.sample.zip(state.committed_catalog()) {
+        if let Some((sample, (version, catalog))) =
+            self.sample.take().zip(state.committed_catalog())
+        {
             sample.keep(version, catalog);
         }
         Ok(())

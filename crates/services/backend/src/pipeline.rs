@@ -29,11 +29,8 @@ impl Worker<'_, '_, '_> {
         then: Then,
     ) -> Result<Progress> {
         let (env, mut wire_bytes, mut following) = (self.session.env, 0, following.iter());
-        let (mut began, mut cutoff) = Default::default();
-        if following.len() > 0 {
-            began = env.now();
-            cutoff = began + latest_start(self.session.settings().timeout("statement_timeout"));
-        }
+        let mut began = env.now();
+        let cutoff = began + latest_start(self.session.settings().timeout("statement_timeout"));
         loop {
             let next = following.next();
             let progress = self.work(work, next.is_none().then_some(then)).await;

@@ -428,9 +428,7 @@ impl Backend {
             // These are cured only by starting over. A gateway does that itself at the first step.
             Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => Err(error.into()),
             // Starting over frees no advisory lock, so a deadlock through one would only come back.
-            Err(error) if error.state == SqlState::DEADLOCK_DETECTED && begins => {
-                Err(failure(error, holds_locks))
-            }
+            Err(error) if begins && is_deadlock(&error) => Err(failure(error, holds_locks)),
             result => {
                 if result.is_err() {
                     open.abandon_statement(wire, finished_bytes);
@@ -604,6 +602,10 @@ fn check_login(leader: &Leader, step: &Step<'_>) -> Result<()> {
 
 fn failure(error: Error, refused: bool) -> Failure {
     Box::new(Reply { effects: Effects { refused, ..Effects::default() }, ..error.into() })
+}
+
+fn is_deadlock(error: &Error) -> bool {
+    error.state == SqlState::DEADLOCK_DETECTED
 }
 
 fn is_short_of_memory(error: &Error) -> bool {

@@ -359,7 +359,7 @@ impl Session {
     /// has found one transaction in its way for `lock_timeout`.
     async fn take_sequel(&mut self, sequel: Box<DdlContinuation>) -> Result<()> {
         let (mut leaderless_since, mut failures) = (None, 0);
-        let lock_timeout = self.settings.current().timeout("lock_timeout");
+        let lock_timeout = self.settings.summary().lock_timeout;
         let (mut blockers, mut last_wait) = (Blockers::default(), None::<Duration>);
         loop {
             self.remote.reset().await;

@@ -203,15 +203,15 @@ impl Session {
 
     /// Unless it `is_ready`, the client is waiting to hear that, perhaps after a commit.
     async fn next_frame(&mut self, is_ready: bool) -> Result<Frame> {
-        let (setting, state, idle) = match self.block.is_under_way() {
+        let summary = self.settings.summary();
+        let (limit, state, idle) = match self.block.is_under_way() {
             true => (
-                "idle_in_transaction_session_timeout",
+                summary.idle_in_transaction_session_timeout,
                 SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
                 "idle-in-transaction",
             ),
-            false => ("idle_session_timeout", SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
+            false => (summary.idle_session_timeout, SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
         };
-        let limit = self.settings.current().timeout(setting);
         let env = limit.map(|_| self.gateway.env.clone());
         let frame = poll_fn(|context| {
             if is_ready
@@ -296,12 +296,13 @@ impl Session {
 
     pub fn start_watch(&mut self) {
         self.seat.signal.forget_cancel();
-        self.set_time_limit(self.settings.current().timeout("statement_timeout"));
+        let limit = self.settings.summary().statement_timeout;
+        self.set_time_limit(limit);
     }
 
     /// A step of several statements is timed as a whole, and its last must still get all its time.
     pub fn allow_for_earlier_statements(&mut self) {
-        let limit = self.settings.current().timeout("statement_timeout");
+        let limit = self.settings.summary().statement_timeout;
         self.set_time_limit(limit.map(|it| it + latest_start(limit)));
     }
 

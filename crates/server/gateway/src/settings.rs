@@ -3,7 +3,7 @@
 use bytes::BytesMut;
 use pgwire::messages::startup::ParameterStatus;
 use rookery_backend::protocol::{Change, Work};
-use rookery_backend::settings::{self, IDEMPOTENCY_KEY, REPORTED, Settings};
+use rookery_backend::settings::{self, IDEMPOTENCY_KEY, REPORTED, Settings, Summary};
 use rookery_backend::wire::Column;
 use rookery_syntax::{Setting, TransactionModes};
 use rookery_value::{Error, Notice, Result, SqlState, Type, Typmod};
@@ -23,6 +23,8 @@ pub struct Layers {
     now: Snapshot,
     /// What the client was last told.
     reported: Option<Settings>,
+    /// The last that was asked for, and what it is of.
+    summary: (Summary, Settings),
 }
 
 #[derive(Clone)]
@@ -36,7 +38,17 @@ pub struct Snapshot {
 impl Layers {
     pub fn new(initial: Settings) -> Layers {
         let now = Snapshot { lasting: initial.clone(), current: initial.clone() };
-        Layers { committed: initial.clone(), initial, now, reported: None }
+        let summary = (initial.summary(), initial.clone());
+        Layers { committed: initial.clone(), initial, now, reported: None, summary }
+    }
+
+    /// Of the current settings.
+    pub fn summary(&mut self) -> &Summary {
+        let current = &self.now.current;
+        if !self.summary.1.is_same(current) {
+            self.summary = (current.summary(), current.clone());
+        }
+        &self.summary.0
     }
 
     pub fn current(&self) -> &Settings {
@@ -71,7 +83,7 @@ impl Layers {
     }
 
     pub fn end_transaction(&mut self, committed: bool) {
-        if self.now.current == self.committed && self.now.lasting == self.committed {
+        if self.now.current.is_same(&self.committed) && self.now.lasting.is_same(&self.committed) {
             return;
         }
         if committed {
@@ -130,10 +142,15 @@ impl Layers {
         self.keep_modes(&before)
     }
 
+    /// Whether nothing has been set since [`Layers::report`].
+    pub fn are_reported(&self) -> bool {
+        self.reported.as_ref().is_some_and(|it| it.is_same(&self.now.current))
+    }
+
     /// Tells the client of the settings that drivers follow, if they have changed.
     pub fn report(&mut self, output: &mut BytesMut) {
         let current = &self.now.current;
-        if self.reported.as_ref() == Some(current) {
+        if self.are_reported() {
             return;
         }
         for name in REPORTED {

@@ -59,9 +59,11 @@ impl Session {
     }
 
     pub fn show_idle(&self) {
-        let name = self.settings.current().explicit("application_name").unwrap_or_default();
         let Some(status) = &mut *self.seat.status.0.lock() else { return };
-        start_of(name, NAME_BYTES_MAX).clone_into(&mut status.application_name);
+        if !self.settings.are_reported() {
+            let name = self.settings.current().explicit("application_name").unwrap_or_default();
+            start_of(name, NAME_BYTES_MAX).clone_into(&mut status.application_name);
+        }
         status.state = match self.block.status() {
             TransactionStatus::Idle => SessionState::Idle,
             TransactionStatus::Transaction => SessionState::IdleInTransaction,

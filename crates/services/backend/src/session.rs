@@ -15,7 +15,7 @@ use rookery_value::{self as value, Error, Notice, Result, SqlState, Timestamp};
 use crate::advisory::{AdvisoryLocks, Prolonged};
 use crate::contention::Surroundings;
 use crate::protocol::{Change, Effects, Reading, SessionView};
-use crate::settings::{self, IDEMPOTENCY_KEY, Settings};
+use crate::settings::{self, IDEMPOTENCY_KEY, Settings, Summary};
 use crate::survey::{Survey, Surveyed, Surveyor};
 
 /// A statement that has more to remark than this is no longer being read.
@@ -29,6 +29,8 @@ pub(crate) struct Session<'a, 'k> {
     view: &'a SessionView<'a>,
     /// The settings, if `set_config` has changed them.
     changed: Option<Settings>,
+    /// Of [`Session::settings`].
+    pub summary: Summary,
     search_path: Option<Arc<[String]>>,
     /// The view's, once the step has used them.
     drawn: Option<Drawn>,
@@ -62,6 +64,7 @@ impl<'a, 'k> Session<'a, 'k> {
                 .for_values(Timestamp::from_unix_micros(view.transaction_start.0))?,
             search_path: search_path(view, view.settings),
             changed: None,
+            summary: view.settings.summary(),
             drawn: None,
             statement_start: view.statement_start,
             is_reading_ahead: false,
@@ -196,7 +199,7 @@ impl rookery_sql::Session for Session<'_, '_> {
     }
 
     fn is_read_only(&self) -> bool {
-        self.view.settings.is_read_only() && !self.is_committing
+        self.summary.is_read_only && !self.is_committing
     }
 
     fn format(&self) -> rookery_runtime::format::Format {
@@ -234,7 +237,7 @@ impl rookery_sql::Session for Session<'_, '_> {
     }
 
     fn lock(&mut self, lock: AdvisoryLock, wait: Wait) -> BoxFuture<'_, Result<bool>> {
-        let limit = self.settings().timeout("lock_timeout");
+        let limit = self.summary.lock_timeout;
         Box::pin(async move {
             self.refuse_if_reading_ahead()?;
             self.advisory_locks.lock(lock, wait, limit).await
@@ -350,6 +353,8 @@ impl rookery_function::Context for Session<'_, '_> {
         if name.eq_ignore_ascii_case("search_path") {
             self.search_path = search_path(self.view, changed.borrowed());
         }
+        // A new default is for later transactions.
+        self.summary = Summary { is_read_only: self.summary.is_read_only, ..changed.summary() };
         self.changed = Some(changed);
         // Only the last change of each kind counts, which bounds them as the settings are bounded.
         self.effects.settings.retain(|change| change.name != name || change.local != local);

@@ -43,14 +43,14 @@ impl Worker<'_, '_, '_> {
         let commits = matches!(then, Then::Commit(_));
         // The gateway times such a step's waits, and would miss one that ends at once.
         let is_timed_here = !matches!(work, Work::DdlContinuation(..));
-        let lock_timeout = self.session.settings().timeout("lock_timeout");
+        let lock_timeout = self.session.summary.lock_timeout;
         self.open.kv.set_lock_timeout(lock_timeout.filter(|_| is_timed_here));
         self.open.kv.open_statement().await.map_err(kv_error)?;
         // Under a savepoint, READ ONLY could still be undone.
         // And an idempotency key is a row, which a transaction on a snapshot could not write.
         if self.begins
             && self.open.savepoints.is_empty()
-            && self.session.settings().is_read_only()
+            && self.session.summary.is_read_only
             && !matches!(work, Work::ClaimIdempotencyKey(_))
         {
             self.open.kv.declare_read_only();

@@ -25,6 +25,23 @@ const BYTES_MAX: usize = 64 << 10;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings<T = Arc<str>>(T);
 
+/// The settings that every statement asks for, read in one pass.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub statement_timeout: Option<Duration>,
+    pub lock_timeout: Option<Duration>,
+    pub idle_in_transaction_session_timeout: Option<Duration>,
+    pub idle_session_timeout: Option<Duration>,
+    pub is_read_only: bool,
+}
+
+impl Settings {
+    /// Whether one is a clone of the other. It does not look at their text.
+    pub fn is_same(&self, other: &Settings) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
 impl<T: AsRef<str>> Settings<T> {
     pub fn borrowed(&self) -> Settings<&str> {
         Settings(self.0.as_ref())
@@ -91,14 +108,27 @@ impl<T: AsRef<str>> Settings<T> {
         pack(self.pairs().filter(|pair| matches!(pair.0, "timezone" | "intervalstyle")))
     }
 
-    /// One of the timeouts, all of which are off by default.
-    pub fn timeout(&self, name: &str) -> Option<Duration> {
-        self.explicit(name).and_then(kind::duration).filter(|limit| !limit.is_zero())
+    pub fn summary(&self) -> Summary {
+        let (mut summary, mut read_only) = (Summary::default(), None);
+        for (name, value) in self.pairs() {
+            let limit = || kind::duration(value).filter(|limit| !limit.is_zero());
+            match name {
+                "statement_timeout" => summary.statement_timeout = limit(),
+                "lock_timeout" => summary.lock_timeout = limit(),
+                "idle_in_transaction_session_timeout" => {
+                    summary.idle_in_transaction_session_timeout = limit();
+                }
+                "idle_session_timeout" => summary.idle_session_timeout = limit(),
+                "transaction_read_only" => read_only = Some(value),
+                "default_transaction_read_only" => read_only = read_only.or(Some(value)),
+                _ => {}
+            }
+        }
+        Summary { is_read_only: read_only == Some("on"), ..summary }
     }
 
     pub fn is_read_only(&self) -> bool {
-        let explicit = self.explicit("transaction_read_only");
-        explicit.or_else(|| self.explicit("default_transaction_read_only")) == Some("on")
+        self.summary().is_read_only
     }
 
     /// The settings that decide how values are read and written.

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use async_trait::async_trait;
 use bytes::Bytes;
 use rookery_backend::protocol::{Reply, TxnOutcome, Work};
+use rookery_backend::resend::{is_among, words};
 use rookery_runtime::panic::Mutex;
 use rookery_runtime::{Caller, NodeId, Service, UnixMicros, format};
 use rookery_transaction::CommitToken;
@@ -122,8 +123,7 @@ pub fn seems_to_write(work: &Work<'_>) -> bool {
 }
 
 fn seems_a_query(text: &str) -> bool {
-    let is_among = |word: &str, all: &[&str]| all.iter().any(|it| word.eq_ignore_ascii_case(it));
-    let mut words = without_preamble(text).split(|it: char| !it.is_ascii_alphabetic() && it != '_');
+    let mut words = words(without_preamble(text));
     let first = words.next().unwrap_or_default();
     let may_nest_changes = is_among(first, &["with", "explain", "copy"]);
     let writes =

@@ -75,13 +75,21 @@ impl Repetition {
     }
 }
 
+/// For guessing at what a statement does. Every step's text passes here, so it is not decoded.
+#[inline]
+pub fn words(text: &str) -> impl Iterator<Item = &[u8]> {
+    text.as_bytes().split(|it| !it.is_ascii_alphabetic() && *it != b'_')
+}
+
+#[inline]
+pub fn is_among(word: &[u8], all: &[&str]) -> bool {
+    all.iter().any(|it| word.len() == it.len() && word.eq_ignore_ascii_case(it.as_bytes()))
+}
+
 /// A guess, which saves a round trip. A view or a default can hide a call.
 pub fn seems_lasting(work: &Work<'_>) -> bool {
     let Work::Execute(query, _) = work else { return false };
-    let names = |text: &str| {
-        let mut words = text.split(|it: char| !it.is_ascii_alphabetic() && it != '_');
-        words.any(|word| LASTING_FUNCTIONS.iter().any(|name| word.eq_ignore_ascii_case(name)))
-    };
+    let names = |text: &str| words(text).any(|word| is_among(word, &LASTING_FUNCTIONS));
     names(query.text) || matches!(query.arguments.bare(), Arguments::Selected(text) if names(text))
 }
 

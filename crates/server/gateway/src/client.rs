@@ -117,10 +117,8 @@ impl Client {
     /// Takes the next frame. After an error the stream makes no sense, and must be closed.
     pub fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Frame>> {
         loop {
-            if let Some((tag, body)) = cut(&self.input)? {
-                let length = body.len();
-                self.input.advance(HEADER_BYTES);
-                return Poll::Ready(Ok(Frame { tag, body: Ok(self.take(length)) }));
+            if let Some(frame) = self.take_frame()? {
+                return Poll::Ready(Ok(frame));
             }
             if let Some((tag, length)) = header(&self.input)?
                 && let Err(stop) = self.make_room(HEADER_BYTES + length)
@@ -131,6 +129,14 @@ impl Client {
             }
             ready!(self.poll_fill(context))?;
         }
+    }
+
+    /// The next frame, if all of it has arrived.
+    pub fn take_frame(&mut self) -> Result<Option<Frame>> {
+        let Some((tag, body)) = cut(&self.input)? else { return Ok(None) };
+        let length = body.len();
+        self.input.advance(HEADER_BYTES);
+        Ok(Some(Frame { tag, body: Ok(self.take(length)) }))
     }
 
     /// A large frame is charged for as a whole once some of it has come, and never moved after that.

@@ -95,6 +95,7 @@ pub struct Gateway {
     registry: Arc<SessionRegistry>,
     statistics: Arc<Statistics>,
     lanes: Arc<Lanes>,
+    login_timer: Arc<login::CheckTimer>,
     route_cache: RouteCache,
     /// Tells this run of the node from the others.
     boot: u64,
@@ -149,6 +150,7 @@ impl Gateway {
             connections,
             statistics,
             lanes,
+            login_timer: Arc::default(),
             boot,
             route_cache: RouteCache::default(),
             env,

@@ -119,9 +119,17 @@ impl Session {
         let (mut skipping, mut is_ready) = (false, true);
         let mut exchanges = 0_u32;
         loop {
-            let Frame { tag, body } = self.next_frame(is_ready).await?;
-            self.retirement.iter_mut().for_each(|it| it.note_message(&*self.gateway.env));
-            self.check_login().await?;
+            // One that came along with the last has been checked along with that.
+            let arrived = if is_ready { None } else { self.client.take_frame()? };
+            let Frame { tag, body } = match arrived {
+                Some(frame) => frame,
+                None => {
+                    let frame = self.next_frame(is_ready).await?;
+                    self.retirement.iter_mut().for_each(|it| it.note_message(&*self.gateway.env));
+                    self.check_login().await?;
+                    frame
+                }
+            };
             self.is_extended = tag != b'Q';
             let result = match tag {
                 b'X' => return Ok(()),

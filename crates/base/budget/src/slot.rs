@@ -109,7 +109,10 @@ impl Slot {
     pub fn release(&'static self) {
         if self.holders.fetch_sub(1, AcqRel) == 1 {
             drop(self.waker.take());
-            uncharged(|| lock(&CLOSED).push_back(self));
+            // One that is free is the next to be used, while it is in the processor's cache.
+            let is_free = self.bytes.load(Relaxed) == 0;
+            let push = if is_free { VecDeque::push_front } else { VecDeque::push_back };
+            uncharged(|| push(&mut lock(&CLOSED), self));
         }
     }
 

@@ -59,6 +59,11 @@ pub trait Transaction: Send {
     /// So whichever index it is about to go into, it is not there yet.
     fn declare_random(&mut self, _key: &[u8]) {}
 
+    /// Whether it reads one snapshot and will never write, so that a lock for reading would do nothing.
+    fn needs_no_locks(&self) -> bool {
+        false
+    }
+
     /// Locks a key without reading it. Returns false only under [`Wait::No`].
     async fn lock(
         &mut self,

@@ -115,6 +115,12 @@ impl Lens {
 }
 
 impl Recording {
+    /// With room for a short transaction, so that its buffers are allocated once.
+    pub fn with_room() -> Recording {
+        let (touches, cells) = (Vec::with_capacity(248), Vec::with_capacity(120));
+        Recording { touches, cells, ..Recording::default() }
+    }
+
     pub fn touch(&mut self, lens: &Lens, act: Act, index: IndexId, key: &[u8], row: &[u8]) {
         if act == Act::Miss && self.fresh.contains(&FxBuildHasher.hash_one(key)) {
             return;

@@ -265,6 +265,9 @@ impl Context<'_> {
 
     /// C1 for `entries`, and C4 for `reads`.
     pub(crate) async fn rely_on_both(&mut self, entries: &[Oid], reads: &Reads) -> Result<()> {
+        if self.kv.needs_no_locks() {
+            return self.refresh().await;
+        }
         for &oid in entries {
             self.lock_entry(oid).await?;
         }

@@ -452,7 +452,7 @@ impl LocalTransaction {
             let holds = [self.hold.take(), lane.as_mut().and_then(|lane| lane.hold.take())];
             self.leader.propose_locked(&mut shared, entry, OnApply::Committed(holds, anchor_guard))
         };
-        self.buffer = Buffer::default();
+        self.buffer.layers.clear();
         applied.await.map_err(|_| kv::Error::OutcomeUnknown)
     }
 
@@ -986,6 +986,10 @@ impl Transaction for LocalTransaction {
             self.lists_writes = true;
         }
         Ok(row)
+    }
+
+    fn needs_no_locks(&self) -> bool {
+        matches!(self.mode, Mode::ReadOnly(_))
     }
 
     fn rivals(&self, index: IndexId, key: &[u8]) -> &[Vec<u8>] {

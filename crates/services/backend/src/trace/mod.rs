@@ -101,7 +101,7 @@ impl Traces {
             return None;
         }
         let lens = self.state.lock().tenants.get(&tenant).and_then(|tail| tail.lens.clone());
-        let (traces, recording) = (self.clone(), Recording::default());
+        let (traces, recording) = (self.clone(), Recording::with_room());
         Some(Box::new(Sample { traces, tenant, weight, lens, recording }))
     }
 

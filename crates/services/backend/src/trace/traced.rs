@@ -303,6 +303,10 @@ impl Transaction for Traced {
         self.inner.kv().complete_locks().await
     }
 
+    fn needs_no_locks(&self) -> bool {
+        self.inner.kv_ref().needs_no_locks()
+    }
+
     fn rivals(&self, index: IndexId, key: &[u8]) -> &[Vec<u8>] {
         self.inner.kv_ref().rivals(index, key)
     }

@@ -60,6 +60,14 @@ struct RemoteBranch {
 }
 
 impl CoordinatorState {
+    /// A whole tenant's own transactions need no watching, however busy they keep its leader.
+    fn involves_others(&self) -> bool {
+        self.leader.is_entangled()
+            || self.leader.state().shadowing.is_some()
+            || self.pursuit.lock().order > 0
+            || !self.guests.lock().is_empty()
+    }
+
     pub fn admit_guest(
         &self,
         anchor: Caller,
@@ -220,8 +228,11 @@ impl Coordinator {
             {
                 // Nobody can come by a new reference while the table is locked.
                 let mut sites = self.sites.lock();
-                let unused = now - busy_at >= QUIET_MAX && Arc::strong_count(&site) <= 2;
-                if (site.leader.is_deposed() || unused) && site.leader.is_idle() {
+                let is_unshared = Arc::strong_count(&site) <= 2;
+                let unused = now - busy_at >= QUIET_MAX && is_unshared;
+                if (site.leader.is_deposed() || unused) && site.leader.is_idle()
+                    || is_unshared && !site.involves_others()
+                {
                     sites.retain(|_, listed| !Arc::ptr_eq(listed, &site));
                     return;
                 }

@@ -28,6 +28,7 @@ const READ: &str = "SELECT birth FROM items";
 type Fault = (fn(&Budget), SqlState);
 
 const PANIC: Fault = (|_| panic!("a planted panic"), SqlState::INTERNAL_ERROR);
+const EVICTION: Fault = (Budget::evict, SqlState::OUT_OF_MEMORY);
 
 async fn connect(fleet: &Fleet, stack: &SqlStack, machine: usize) -> Client {
     connect_and_listen(fleet, stack, machine).await.0
@@ -65,11 +66,11 @@ async fn strike_everywhere(
     fleet: &Fleet,
     stack: &SqlStack,
     (script, reader): (&[&str], Option<&str>),
-    fault: &Fault,
+    (fault, is_at_leader): &(Fault, bool),
     heard: &Mutex<BTreeSet<String>>,
 ) {
     let home = fleet.leader_of(stack.partitions(0)[0]).unwrap().0;
-    let gateway = fleet.machines().find(|&it| it != home).unwrap();
+    let gateway = fleet.machines().find(|&it| (it == home) == *is_at_leader).unwrap();
     let observer = connect(fleet, stack, home).await;
     let (mut client, mut end) = connect_and_listen(fleet, stack, gateway).await;
     let mut has_heard_leader = false;
@@ -181,18 +182,26 @@ fn a_step_is_not_sent_again_if_its_leader_said_that_a_panic_was_ending_it() {
 
 #[test]
 fn a_panic_anywhere_in_a_tenants_work_ends_only_its_transaction_and_the_outcome_is_true() {
-    strike_whole_and_split(PANIC);
+    strike_whole_and_split(PANIC, false);
 }
 
 #[test]
 fn an_eviction_anywhere_in_a_tenants_work_leaves_no_lock_and_the_outcome_is_true() {
-    let heard = strike_whole_and_split((Budget::evict, SqlState::OUT_OF_MEMORY));
+    let heard = strike_whole_and_split(EVICTION, false);
     let elsewhere = rookery_kv::Error::Evicted.to_string();
     assert!(heard.contains(&elsewhere), "only an anchor could evict: {heard:?}");
 }
 
+/// There a step runs within its session, and a panic in that drops the step wherever it waits.
+#[test]
+fn a_panic_or_an_eviction_at_the_leaders_own_gateway_leaves_no_lock_and_the_outcome_is_true() {
+    strike_whole_and_split(PANIC, true);
+    strike_whole_and_split(EVICTION, true);
+}
+
 /// Returns the messages of the errors that it led to.
-fn strike_whole_and_split(fault: Fault) -> BTreeSet<String> {
+fn strike_whole_and_split(fault: Fault, is_at_leader: bool) -> BTreeSet<String> {
+    let fault = (fault, is_at_leader);
     let heard = Arc::new(Mutex::default());
     let messages = heard.clone();
     let (world, stack) = (World::new(0), SqlStack::new(1, 3));

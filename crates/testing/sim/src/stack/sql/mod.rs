@@ -2,6 +2,8 @@
 //! and the operator uses the control plane's own calls.
 
 #[cfg(test)]
+mod allocations;
+#[cfg(test)]
 mod anchors;
 mod backup_store;
 #[cfg(test)]

@@ -77,11 +77,11 @@ impl Client {
     }
 }
 
-struct Stage {
-    fleet: Arc<Fleet>,
-    stack: SqlStack,
+pub(super) struct Stage {
+    pub fleet: Arc<Fleet>,
+    pub stack: SqlStack,
     /// The machines of the leader, of a follower, and of a node without a replica.
-    machines: [usize; 3],
+    pub machines: [usize; 3],
 }
 
 impl Stage {
@@ -135,7 +135,7 @@ impl Stage {
     }
 }
 
-fn play<F: Future<Output = ()> + Send>(story: impl FnOnce(Stage) -> F + Send + 'static) {
+pub(super) fn play<F: Future<Output = ()> + Send>(story: impl FnOnce(Stage) -> F + Send + 'static) {
     let (world, stack) = (World::new(0), SqlStack::new(1, 4));
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, 4, Box::new(stack.clone()));

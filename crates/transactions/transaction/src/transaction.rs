@@ -1001,6 +1001,19 @@ impl Transaction for LocalTransaction {
         matches!(self.mode, Mode::ReadOnly(_))
     }
 
+    async fn get_many(
+        &mut self,
+        index: IndexId,
+        keys: &[&[u8]],
+        access: Access,
+    ) -> kv::Result<Vec<Option<Vec<u8>>>> {
+        self.read_many(index, keys, access).await
+    }
+
+    async fn share(&mut self, scan: &Scan) -> kv::Result<Option<Arc<dyn kv::RangeReader>>> {
+        self.share_range(scan).await
+    }
+
     fn rivals(&self, index: IndexId, key: &[u8]) -> &[Vec<u8>] {
         self.dependencies.rivals(index, key)
     }

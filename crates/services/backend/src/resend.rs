@@ -7,8 +7,6 @@
 //! What no rollback undoes, such as `setval`, must not be done twice. A gateway that loses a reply
 //! cannot know whether it was, so it is done only in a step that the gateway has promised to send once.
 
-use std::future::poll_fn;
-use std::pin::Pin;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -35,26 +33,24 @@ impl Resent {
         Resent { time_left: TIME_MAX }
     }
 
-    pub async fn limit<T>(
+    /// Runs one poll of the step.
+    pub fn limit<T>(
         &mut self,
         env: &dyn Env,
         budget: &Budget,
-        mut work: Pin<&mut impl Future<Output = Result<T, Stop>>>,
-    ) -> Result<T, Stop> {
-        poll_fn(|context| {
-            let began = env.now();
-            budget.limit_memory(Some(MEMORY_BYTES_MAX));
-            budget.limit_time(Some((began + self.time_left).0));
-            let progress = work.as_mut().poll(context);
-            budget.limit_memory(None);
-            budget.limit_time(None);
-            self.time_left = self.time_left.saturating_sub(env.running_time(env.now() - began));
-            match progress {
-                Poll::Pending if self.time_left.is_zero() => Poll::Ready(Err(Stop::TooLong)),
-                progress => progress,
-            }
-        })
-        .await
+        poll: &mut dyn FnMut() -> Poll<Result<T, Stop>>,
+    ) -> Poll<Result<T, Stop>> {
+        let began = env.now();
+        budget.limit_memory(Some(MEMORY_BYTES_MAX));
+        budget.limit_time(Some((began + self.time_left).0));
+        let progress = poll();
+        budget.limit_memory(None);
+        budget.limit_time(None);
+        self.time_left = self.time_left.saturating_sub(env.running_time(env.now() - began));
+        match progress {
+            Poll::Pending if self.time_left.is_zero() => Poll::Ready(Err(Stop::TooLong)),
+            progress => progress,
+        }
     }
 }
 
@@ -79,13 +75,21 @@ impl Repetition {
     }
 }
 
+/// For guessing at what a statement does. Every step's text passes here, so it is not decoded.
+#[inline]
+pub fn words(text: &str) -> impl Iterator<Item = &[u8]> {
+    text.as_bytes().split(|it| !it.is_ascii_alphabetic() && *it != b'_')
+}
+
+#[inline]
+pub fn is_among(word: &[u8], all: &[&str]) -> bool {
+    all.iter().any(|it| word.len() == it.len() && word.eq_ignore_ascii_case(it.as_bytes()))
+}
+
 /// A guess, which saves a round trip. A view or a default can hide a call.
 pub fn seems_lasting(work: &Work<'_>) -> bool {
     let Work::Execute(query, _) = work else { return false };
-    let names = |text: &str| {
-        let mut words = text.split(|it: char| !it.is_ascii_alphabetic() && it != '_');
-        words.any(|word| LASTING_FUNCTIONS.iter().any(|name| word.eq_ignore_ascii_case(name)))
-    };
+    let names = |text: &str| words(text).any(|word| is_among(word, &LASTING_FUNCTIONS));
     names(query.text) || matches!(query.arguments.bare(), Arguments::Selected(text) if names(text))
 }
 

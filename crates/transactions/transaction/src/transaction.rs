@@ -394,14 +394,22 @@ impl LocalTransaction {
     }
 
     /// Any error but [`kv::Error::OutcomeUnknown`] means that nothing was applied.
-    pub async fn commit(self, receipt: Option<CommitRecord>) -> kv::Result<()> {
+    pub async fn commit(mut self, receipt: Option<CommitRecord>) -> kv::Result<()> {
+        self.commit_in_place(receipt).await
+    }
+
+    /// The same, without moving it into the future. It can only be dropped afterwards.
+    pub fn commit_in_place(
+        &mut self,
+        receipt: Option<CommitRecord>,
+    ) -> impl Future<Output = kv::Result<()>> {
         let tally = Tally { committed: u64::from(self.account.is_some()), ..Tally::default() };
-        self.commit_counting(receipt, tally, None).await
+        self.commit_counting(receipt, tally, None)
     }
 
     /// The part of a split transaction comes with its `timestamp` (TIME-1).
     pub async fn commit_counting(
-        mut self,
+        &mut self,
         receipt: Option<CommitRecord>,
         mut tally: Tally,
         timestamp: Option<Timestamp>,
@@ -457,7 +465,7 @@ impl LocalTransaction {
             }
             applied
         };
-        drop(self);
+        self.buffer.layers.clear();
         applied.await.map_err(|_| kv::Error::OutcomeUnknown)
     }
 
@@ -987,6 +995,10 @@ impl Transaction for LocalTransaction {
             self.lists_writes = true;
         }
         Ok(row)
+    }
+
+    fn needs_no_locks(&self) -> bool {
+        matches!(self.mode, Mode::ReadOnly(_))
     }
 
     async fn get_many(

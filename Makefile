@@ -84,6 +84,7 @@ SIM = 0 2000
 sim: build
 	scripts/sweep kv $(SIM)
 	scripts/sweep split $(SIM)
+	scripts/sweep skewed $(SIM)
 	scripts/sweep sql $(SIM)
 	scripts/sweep cells $(SIM)
 	scripts/sweep churn $(SIM)
@@ -141,6 +142,10 @@ larkspur: build
 # Bulk loads of six shapes, beside PostgreSQL, for about a quarter of an hour. Shorter: BENCH="--runs 1"
 bench-load: build
 	target/release/rookery-bench load --dir /tmp/rookery-bench $(BENCH)
+
+# Everyday operations on grown tables, beside PostgreSQL, whole and split. Shorter: BENCH="--rows 200000"
+bench-queries: build
+	@scripts/bench-queries $(BENCH)
 
 # Data eight times the nodes' memory, under a skewed load for 20 minutes. It needs 20 GB of real disk.
 bench-overflow: build

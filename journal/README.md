@@ -33,6 +33,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What a leader answers from memory](what-a-leader-answers-from-memory.md)
 - [One round to commit at several partitions](one-round-commit.md)
 - [A snapshot across partitions, with no clock](snapshots-across-partitions.md)
+- [Commit timestamps, and a snapshot that pauses no writer](commit-timestamps.md)
 - [What an old snapshot may cost](old-snapshots.md)
 - [A gateway as its leader's witness](witnesses.md)
 
@@ -41,6 +42,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Cutting: what is tried, and how the winner is chosen](cutting.md)
 - [Rows with surrogate ids: fresh keys, and children under their parents](surrogate-ids.md)
 - [What a split costs a transaction](cheap-split-transactions.md)
+- [A move copies differences, and lays them over the indexes](moving-differences.md)
 - [A new layout is built beside the old one, and then handed over to](rebuilding-beside.md)
 - [Rows moved in ordinary transactions](moving-rows.md)
 
@@ -70,6 +72,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Spilling to disk](spilling.md)
 - [The catalog, and constraints in bounded memory](catalog-and-constraints.md)
 - [Changing the schema side by side](changing-the-schema-side-by-side.md)
+- [Functions and triggers](functions-and-triggers.md)
 - [pg_catalog without storing it](system-tables.md)
 - [Telling what we lack from what is misspelt](unsupported-or-misspelt.md)
 

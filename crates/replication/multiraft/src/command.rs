@@ -10,6 +10,13 @@ use rookery_runtime::format;
 use rookery_storage::Entry;
 use serde::{Deserialize, Serialize};
 
+use crate::Timestamp;
+
+/// Where it lies in an encoded [`Command::CommitAt`], after the format and the variant.
+const TIMESTAMP_BYTES: std::ops::Range<usize> = 2..10;
+const COMMIT: u8 = 0;
+const COMMIT_AT: u8 = 3;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Command<'a> {
     #[serde(borrow)]
@@ -21,19 +28,57 @@ pub enum Command<'a> {
     /// From format 5. It changes nothing. Each replica keeps its view at this entry under this id,
     /// so that their checksums can be compared.
     Checksum(u64),
+    /// From format 6. The prepares and decisions of one transaction all have the same timestamp.
+    CommitAt(Timestamp, Commit<'a>),
+    /// From format 6. Folds an index's overlay in, up to this key or to its end. It changes no content.
+    Fold {
+        index: IndexId,
+        end: Option<&'a serde_bytes::Bytes>,
+    },
 }
 
-impl Command<'_> {
-    pub fn writes(&self) -> &[Write<'_>] {
-        match self {
-            Command::Commit(Commit { writes, .. }) | Command::Stage { writes, .. } => writes,
-            Command::Checksum(_) => &[],
+/// What an encoded [`Command::Fold`] starts with.
+const FOLD_VARIANT: u32 = 4;
+
+impl<'a> Command<'a> {
+    pub fn new_commit(timestamp: Option<Timestamp>, commit: Commit<'a>) -> Command<'a> {
+        match timestamp {
+            Some(timestamp) => Command::CommitAt(timestamp, commit),
+            None => Command::Commit(commit),
         }
     }
 
-    /// Whether an encoded command publishes staged runs, which may take long however small it is.
+    pub fn commit(&self) -> Option<&Commit<'a>> {
+        match self {
+            Command::Commit(commit) | Command::CommitAt(_, commit) => Some(commit),
+            _ => None,
+        }
+    }
+
+    /// Of an encoded command, without decoding the rest.
+    pub fn timestamp(bytes: &[u8]) -> Option<Timestamp> {
+        let field = bytes.get(TIMESTAMP_BYTES).filter(|_| bytes[1] == COMMIT_AT)?;
+        field.first_chunk::<8>().map(|&it| it.into())
+    }
+
+    /// Replaces the one that an encoded command has.
+    pub fn set_timestamp(bytes: &mut [u8], timestamp: Timestamp) {
+        assert_eq!(bytes[1], COMMIT_AT);
+        bytes[TIMESTAMP_BYTES].copy_from_slice(&<[u8; 8]>::from(timestamp));
+    }
+
+    pub fn writes(&self) -> &[Write<'_>] {
+        match self {
+            Command::Commit(commit) | Command::CommitAt(_, commit) => &commit.writes,
+            Command::Stage { writes, .. } => writes,
+            Command::Checksum(_) | Command::Fold { .. } => &[],
+        }
+    }
+
+    /// Whether an encoded command publishes staged runs or folds, which may take long however small it is.
     pub(crate) fn publishes(bytes: &[u8]) -> bool {
         Command::head(bytes).is_some_and(|(runs, _)| !runs.is_empty())
+            || format::decode::<u32>(bytes).is_ok_and(|variant| variant == FOLD_VARIANT)
     }
 
     pub(crate) fn part(bytes: &[u8]) -> Part {
@@ -47,10 +92,13 @@ impl Command<'_> {
         format::decode::<(u32, _)>(&entry.data).ok().map(|(_, id)| id)
     }
 
-    /// A commit's encoding starts with its variant, its runs and its part.
+    /// A commit's encoding starts with its variant, any timestamp, its runs and its part.
     fn head(bytes: &[u8]) -> Option<(Vec<RunId>, Part)> {
-        format::decode::<u32>(bytes).ok().filter(|&variant| variant == 0)?;
-        format::decode::<(u32, _)>(bytes).ok().map(|(_, head)| head)
+        match *bytes.get(1)? {
+            COMMIT => format::decode::<(u32, _)>(bytes).ok().map(|(_, head)| head),
+            COMMIT_AT => format::decode::<(u32, Timestamp, _)>(bytes).ok().map(|(.., head)| head),
+            _ => None,
+        }
     }
 }
 
@@ -165,7 +213,7 @@ pub enum Change<'a> {
 /// no such cell, so the store's ordinary merge folds it into whatever was staged before it.
 const MARK: ColumnId = ColumnId(u16::MAX);
 const PUT_MARK: &[u8] = &[0xff, 0xff, 0x03, 0x01];
-const DELETE_MARK: &[u8] = &[0xff, 0xff, 0x03, 0x00];
+pub(crate) const DELETE_MARK: &[u8] = &[0xff, 0xff, 0x03, 0x00];
 
 impl<'a> Change<'a> {
     /// Reads a value from a staged run.
@@ -203,6 +251,25 @@ mod tests {
             Change::Put(value) | Change::Patch(value) => value.to_vec(),
             Change::Delete => panic!("a staged delete is a value"),
         }
+    }
+
+    #[test]
+    fn a_fold_is_known_by_its_start() {
+        assert!(Command::publishes(&format::encode(&Command::Fold {
+            index: IndexId(16),
+            end: None
+        })));
+    }
+
+    #[test]
+    fn a_timestamp_is_read_and_set_in_an_encoded_command() {
+        let commit = || Commit { part: Part::Decision, ..Commit::default() };
+        assert_eq!(Command::timestamp(&format::encode(&Command::Commit(commit()))), None);
+        let mut bytes = format::encode(&Command::CommitAt(Timestamp::ZERO, commit()));
+        Command::set_timestamp(&mut bytes, Timestamp(u64::MAX));
+        assert_eq!(Command::timestamp(&bytes), Some(Timestamp(u64::MAX)));
+        assert_eq!(Command::part(&bytes), Part::Decision);
+        assert!(matches!(format::decode(&bytes), Ok(Command::CommitAt(Timestamp(u64::MAX), _))));
     }
 
     #[test]

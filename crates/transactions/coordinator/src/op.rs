@@ -7,7 +7,7 @@ use rookery_kv::{
     SequenceState, Transaction, TransactionId, Wait,
 };
 use rookery_layout::Layout;
-use rookery_transaction::LocalTransaction;
+use rookery_transaction::{LocalTransaction, Timestamp};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -15,7 +15,8 @@ use crate::export::{Ask, Inventory};
 use crate::fresh::{self, Ceilings};
 use crate::participant::Request;
 use crate::prefetch::{self, Sighting};
-use crate::{Coordinator, catch_up};
+use crate::prefetch_scans::{self, Follow, ScanStart};
+use crate::{Coordinator, catch_up, snapshot};
 
 /// Goes to every part of a transaction, in order, and cannot fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +93,11 @@ pub(crate) enum Op {
     Claims(IndexId, KeyRange, Duration),
     TryLockRange(IndexId, KeyRange, Access),
     Unclaim(IndexId, ByteBuf),
+    /// From format 6, as is the next.
+    AdvanceClock(Timestamp),
+    Capture(snapshot::Round),
+    /// Since format 6.
+    StartScans(Vec<Scan>, Follow),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,10 +125,13 @@ pub(crate) enum Answer {
     Ranges(Vec<(KeyRange, Access)>),
     /// In bytes.
     Growth(i64),
+    /// To a capture that comes too late: a timestamp that would do.
+    Later(Timestamp),
+    ScanStarts(Vec<ScanStart>),
 }
 
 /// Left to itself, serde would copy rows one byte at a time.
-mod pairs {
+pub(crate) mod pairs {
     use rookery_kv::Pair;
     use serde::{Deserialize, Deserializer, Serializer};
     use serde_bytes::{ByteBuf, Bytes};
@@ -184,6 +193,7 @@ impl Op {
             | Op::Scan(Scan { access, .. })
             | Op::Evaluate(Scan { access, .. }, _) => *access != Access::UNLOCKED,
             Op::GetFresh(_) | Op::Lock(..) | Op::LockRange(..) | Op::TryLockRange(..) => true,
+            Op::StartScans(..) => true,
             _ => self.writes(),
         }
     }
@@ -197,12 +207,15 @@ impl Op {
 
     /// Whether `advice` has it take an update lock at each partition that it is sent to.
     pub fn takes_update_lock(&self, advice: &Advice) -> bool {
-        let (Op::Get(Lookup { index, access, .. })
-        | Op::Scan(Scan { index, access, .. })
-        | Op::Evaluate(Scan { index, access, .. }, _)
-        | Op::LockRange(index, _, access)) = self
-        else {
-            return false;
+        let (index, access) = match self {
+            Op::Get(Lookup { index, access, .. })
+            | Op::Scan(Scan { index, access, .. })
+            | Op::Evaluate(Scan { index, access, .. }, _)
+            | Op::LockRange(index, _, access) => (index, access),
+            Op::StartScans(scans, _) if let Some(scan) = scans.first() => {
+                (&scan.index, &scan.access)
+            }
+            _ => return false,
         };
         *access != Access::UNLOCKED
             && access.writes().is_empty()
@@ -236,7 +249,7 @@ impl Op {
     /// Whether it is a step into or out of a snapshot, which no member may take without the rest.
     pub fn is_all_or_none(&self) -> bool {
         use Op::*;
-        matches!(self, CloseGate(_) | OpenView | ReopenGate | KeepView | IntendToWrite)
+        matches!(self, CloseGate(_) | OpenView | ReopenGate | KeepView | IntendToWrite | Capture(_))
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -286,6 +299,7 @@ impl Op {
         }
     }
 
+    #[allow(clippy::too_many_lines, reason = "one arm for each op")]
     async fn apply(
         mut self,
         at: &mut LocalTransaction,
@@ -313,6 +327,7 @@ impl Op {
                 prefetch::look(at, lookups, finding, ceilings).await.map(Answer::Sightings)
             }
             Op::Scan(mut scan) => Ok(Answer::Rows(at.scan(&mut scan).await?, scan.range)),
+            Op::StartScans(all, follow) => Box::pin(prefetch_scans::start(at, all, follow)).await,
             Op::Evaluate(mut scan, fragment) => {
                 // Without one, the node is still starting.
                 let evaluate = coordinator.evaluator.get().ok_or(kv::Error::LeaderLost)?;
@@ -346,6 +361,8 @@ impl Op {
             Op::Flush => Ok(Answer::Done),
             Op::Reconfirm => at.reconfirm().await.map(done),
             Op::Certify => at.certify().await.map(done),
+            Op::AdvanceClock(to) => at.advance_clock(to).await.map(done),
+            Op::Capture(round) => Box::pin(round.answer(at)).await,
             Op::CloseGate(limit) => at.close_gate(limit).await.map(Answer::Flag),
             Op::OpenView => at.open_view().map(done),
             Op::ReopenGate => at.reopen_gate().await.map(Answer::Flag),

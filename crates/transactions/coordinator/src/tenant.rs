@@ -152,7 +152,7 @@ impl TenantTransaction {
         split.neighbours(detour).await
     }
 
-    /// A split transaction starts with locks even so: a snapshot would pause every writer, and most
+    /// A split transaction starts with locks even so: a snapshot asks every partition, and most
     /// readers are done before they are in anyone's way. It takes one before a long scan.
     pub fn declare_read_only(&mut self) {
         match &mut self.0 {
@@ -312,10 +312,11 @@ impl TenantTransaction {
         }
     }
 
-    pub async fn commit(self, receipt: Option<CommitRecord>) -> kv::Result<()> {
-        match self.0 {
-            Kind::Whole(whole) => whole.commit(receipt).await,
-            Kind::Split(mut split) => Box::pin(async { split.commit(receipt).await }).await,
+    /// It can only be dropped afterwards.
+    pub async fn commit(&mut self, receipt: Option<CommitRecord>) -> kv::Result<()> {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.commit_in_place(receipt).await,
+            Kind::Split(split) => Box::pin(async { split.commit(receipt).await }).await,
         }
     }
 }

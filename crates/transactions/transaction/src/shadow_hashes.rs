@@ -1,4 +1,5 @@
-//! What a partition tells the comparison of a move's shadows with their sources: a hash for each row.
+//! What a partition tells the comparison of a move's shadows with their sources: a hash for each row that
+//! leaves or arrives, or that would be lost if it stayed. Of a copied index it tells every row.
 //!
 //! It reads the store, and believes neither the counts of rows nor the cursors of the copy.
 
@@ -7,6 +8,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, Direction, IndexId, KeyRange};
+use rookery_layout::Transition;
 use rookery_multiraft::{Shadowing, Space, View};
 use rookery_storage::{self as storage, Reach};
 use serde::{Deserialize, Serialize};
@@ -14,15 +16,18 @@ use serde_bytes::ByteBuf;
 
 use crate::overflow::hash_assembled;
 use crate::read::disk_error;
-use crate::{CopyBatch, Leader};
+use crate::shadow_entry::{Step, marked_for, walk};
+use crate::shadow_notes::{is_noted, is_replaced};
+use crate::{CopyBatch, IndexKey, Leader, LocalTransaction, Presence, mark};
 
 const PAGE_BYTES_MAX: usize = 256 << 10;
 /// What a key takes in a page, or in the memory of whoever asked, besides its bytes.
 const KEY_OVERHEAD_BYTES: usize = 32;
 
-/// A stretch of an index or of a shadow, all from one view.
-#[derive(Default, Serialize, Deserialize)]
+/// A stretch of an index and its shadow, all from one view.
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct HashPage {
+    /// See [`HashPage::unpack`].
     pub rows: Vec<(ByteBuf, u64)>,
     /// The keys that have been written in the open round. Their shadows are not yet meant to agree.
     pub written: Vec<ByteBuf>,
@@ -30,6 +35,14 @@ pub struct HashPage {
     pub is_replaced: bool,
     /// Where the next page begins, unless this is the last.
     pub next: Option<ByteBuf>,
+}
+
+impl HashPage {
+    /// How a key stands, and its row's hash. [`Presence::Absent`] is an entry that does not fit the index.
+    pub fn unpack(packed: u64) -> (Presence, u64) {
+        use Presence::{Absent, Arrives, Leaves, Stays};
+        ([Absent, Stays, Leaves, Arrives][packed as usize & 3], packed >> 2)
+    }
 }
 
 impl Leader {
@@ -61,11 +74,11 @@ impl Leader {
         limits: (usize, usize),
     ) -> kv::Result<(HashPage, usize)> {
         let view = self.view_of_round(shadowing).await?;
+        let (transition, round) = (self.transition(&view).await?, shadowing.open_round);
         let read = move || {
-            let (mut page, cost_bytes) = read_page(&view, index, &start, limits)?;
-            if !index.is_shadow() {
-                list_written(&view, (shadowing.open_round, index), &start, &mut page)?;
-            }
+            let teller = Teller { view: &view, transition: &transition, since: round, index };
+            let (mut page, cost_bytes) = read_page(teller, start.clone(), limits)?;
+            list_written(&view, (round, index), &start, &mut page)?;
             Ok((page, cost_bytes))
         };
         self.env.offload(read).await.map_err(disk_error)
@@ -79,37 +92,109 @@ impl Leader {
     }
 }
 
-fn read_page(
-    view: &View,
+impl LocalTransaction {
+    /// A page for each index, of just these keys, which have been caught up with for `round`.
+    pub async fn hash_keys(
+        &mut self,
+        round: u32,
+        keys: Vec<IndexKey>,
+    ) -> kv::Result<Vec<HashPage>> {
+        let view = self.peek()?;
+        let transition = self.leader.transition(&view).await?;
+        let page = move |keys: &[IndexKey]| {
+            let mut page = HashPage::default();
+            for &(index, ref key) in keys {
+                let get = |index| view.get(Space::Committed(index), key, Reach::Disk);
+                let (row, entry) = (get(index)?, get(index.shadow())?);
+                let teller =
+                    Teller { view: &view, transition: &transition, since: round + 1, index };
+                page.rows.extend(
+                    teller.tell(key, row.as_deref(), entry.as_deref())?.map(|it| (key.clone(), it)),
+                );
+                page.written.extend(teller.is_noted(index, key)?.then(|| key.clone()));
+            }
+            Ok(page)
+        };
+        let read = move || {
+            keys.chunk_by(|one, next| one.0 == next.0).map(page).collect::<storage::Result<_>>()
+        };
+        self.leader.env.offload(read).await.map_err(disk_error)
+    }
+}
+
+/// Says how the keys of one index stand. It blocks.
+#[derive(Clone, Copy)]
+struct Teller<'a> {
+    view: &'a View,
+    transition: &'a Transition,
+    /// The first round that may not have been caught up with.
+    since: u32,
     index: IndexId,
-    start: &[u8],
+}
+
+impl Teller<'_> {
+    /// `None` if the key has nothing to do with the move.
+    fn tell(
+        &self,
+        key: &[u8],
+        row: Option<&[u8]>,
+        entry: Option<&[u8]>,
+    ) -> storage::Result<Option<u64>> {
+        let index = self.index;
+        let (presence, holder, row) = match (row, entry, entry.and_then(marked_for)) {
+            (Some(row), None, _) if self.tells_of_staying(key)? => (Presence::Stays, index, row),
+            (_, None, _) => return Ok(None),
+            (Some(row), Some(entry), Some(to)) if entry == mark(Some(row), to) => {
+                (Presence::Leaves, index, row)
+            }
+            (None, Some(entry), None) => (Presence::Arrives, index.shadow(), entry),
+            _ => (Presence::Absent, index, &[][..]),
+        };
+        Ok(Some(hash_assembled(self.view, (holder, key), row)? << 2 | presence as u64))
+    }
+
+    fn tells_of_staying(&self, key: &[u8]) -> storage::Result<bool> {
+        let (Teller { view, transition, index, .. }, here) = (*self, self.view.partition);
+        if transition.is_copied(index) != [false; 2] || !transition.holds(here, index)[1] {
+            return Ok(true);
+        }
+        let Some((parent, key)) = transition.to.placement(index).parent_of_key(key) else {
+            return Ok(transition.to.owner_of_key(index, key).is_some_and(|owner| owner != here));
+        };
+        let entry = view.get(Space::Committed(parent.shadow()), key, Reach::Disk)?;
+        Ok(entry.is_some_and(|it| Shadowing::is_mark(&it)) && !self.is_noted(parent, key)?)
+    }
+
+    fn is_noted(&self, index: IndexId, key: &[u8]) -> storage::Result<bool> {
+        let mut rounds = self.since..=self.view.state.shadowing.map_or(0, |it| it.open_round);
+        rounds.try_fold(false, |any, round| Ok(any || is_noted(self.view, round, index, key)?))
+    }
+}
+
+fn read_page(
+    teller @ Teller { view, transition, index, .. }: Teller<'_>,
+    start: Vec<u8>,
     (rows_max, cost_bytes_max): (usize, usize),
 ) -> storage::Result<(HashPage, usize)> {
-    let (mut page, mut page_bytes, mut cost_bytes, mut failure) = (HashPage::default(), 0, 0, None);
-    let range = KeyRange { start: start.to_vec(), end: None };
-    view.visit(
-        Space::Committed(index),
-        &range,
-        Direction::Forward,
-        Reach::DiskInPassing,
-        |key, row| {
-            if page.rows.len() >= rows_max
-                || page_bytes >= PAGE_BYTES_MAX
-                || cost_bytes >= cost_bytes_max
-            {
-                page.next = Some(key.to_vec().into());
-                return ControlFlow::Break(());
-            }
-            match hash_assembled(view, (index, key), row) {
-                Ok(hash) => page.rows.push((key.to_vec().into(), hash)),
-                Err(error) => failure = Some(error),
-            }
-            page_bytes += key.len() + KEY_OVERHEAD_BYTES;
-            cost_bytes += CopyBatch::cost_bytes(key, row);
-            if failure.is_none() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        },
-    )?;
-    failure.map_or(Ok((page, cost_bytes)), Err)
+    let (mut page, mut page_bytes, mut cost_bytes) = (HashPage::default(), 0, 0);
+    let may_be_anywhere = transition.to.placement(index).can_be_parent();
+    let next = walk(view, index, KeyRange { start, end: None }, |key, row, entry| {
+        if page.rows.len() >= rows_max
+            || page_bytes >= PAGE_BYTES_MAX
+            || cost_bytes >= cost_bytes_max
+        {
+            return Ok(Step::Stop);
+        }
+        cost_bytes += CopyBatch::cost_bytes(key, row.or(entry).unwrap_or_default());
+        let Some(told) = teller.tell(key, row, entry)? else {
+            let alike = if may_be_anywhere { Some(0) } else { transition.family_bytes(index, key) };
+            return Ok(alike.map_or(Step::Next, Step::Skip));
+        };
+        page.rows.push((key.to_vec().into(), told));
+        page_bytes += key.len() + KEY_OVERHEAD_BYTES;
+        Ok(Step::Next)
+    })?;
+    Ok((HashPage { next: next.map(ByteBuf::from), ..page }, cost_bytes))
 }
 
 /// It ends the page sooner if there are too many.
@@ -120,8 +205,7 @@ fn list_written(
     page: &mut HashPage,
 ) -> storage::Result<()> {
     let space = Space::Committed(Shadowing::CHANGES);
-    page.is_replaced =
-        view.get(space, &Shadowing::replacement_key(round, index), Reach::Disk)?.is_some();
+    page.is_replaced = is_replaced(view, round, index)?;
     let prefix = Shadowing::changed_keys_prefix(round, index);
     let (mut range, mut bytes) = (KeyRange::prefixed(&prefix), 0);
     range.start.extend_from_slice(start);

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use rookery_kv::{ColumnId, IndexId};
+use rookery_runtime::format::Format;
 use rookery_value::{Error, Result, SqlState, Type, Typmod};
 use serde::{Deserialize, Serialize};
 
-use super::{Oid, View};
+use super::{Oid, Trigger, View};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Table {
@@ -29,6 +30,9 @@ pub struct Table {
     pub options: Vec<String>,
     /// Only a materialized view has this.
     pub materialized: Option<Materialized>,
+    /// By name, which is the order in which they fire.
+    #[serde(skip)]
+    pub triggers: Vec<Trigger>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +124,12 @@ pub struct Index {
     /// PostgreSQL calls that "not ready".
     #[serde(skip)]
     pub is_abandoned: bool,
+    /// It is a GIN index with entries: see [`crate::terms`]. Those that were made before format 6 have none.
+    #[serde(skip)]
+    pub has_terms: bool,
+    /// Such a one is being given them. Writers keep it up, and no query reads it, but it counts as valid.
+    #[serde(skip)]
+    pub is_filling: bool,
 }
 
 /// What USING asked for.
@@ -128,8 +138,8 @@ pub enum Method {
     Btree,
     /// Ordered all the same.
     Hash,
-    /// These two can only make a query faster, so they are kept in the schema and get no entries.
     Gin,
+    /// It could only make a query faster, so it is kept in the schema and gets no entries.
     Brin,
 }
 
@@ -150,7 +160,8 @@ impl Method {
         Method::ALL[self as usize].2
     }
 
-    pub fn has_entries(self) -> bool {
+    /// Whether each row has one entry, under the values of the parts.
+    pub fn is_ordered(self) -> bool {
         matches!(self, Method::Btree | Method::Hash)
     }
 }
@@ -290,7 +301,7 @@ impl Table {
 
     /// Those, and the abandoned ones.
     pub(crate) fn buildable(&self) -> impl Iterator<Item = &Index> {
-        self.indexes.iter().filter(|index| index.entries != self.rows && index.method.has_entries())
+        self.indexes.iter().filter(|index| index.entries != self.rows && index.has_entries())
     }
 
     /// Where its rows and its indexes' entries are kept.
@@ -321,9 +332,13 @@ impl Table {
         self.constraints().map(Constraint::name)
     }
 
-    /// Those of its indexes and its constraints.
+    /// Those of its indexes, its constraints and its triggers.
     pub(super) fn part_oids(&self) -> impl Iterator<Item = Oid> {
-        self.indexes.iter().map(|index| index.oid).chain(self.constraints().map(Constraint::oid))
+        self.indexes
+            .iter()
+            .map(|index| index.oid)
+            .chain(self.constraints().map(Constraint::oid))
+            .chain(self.triggers.iter().map(|trigger| trigger.oid))
     }
 }
 
@@ -421,12 +436,34 @@ impl Index {
             options: Vec::new(),
             is_stale: false,
             is_abandoned: false,
+            has_terms: false,
+            is_filling: false,
         }
     }
 
     /// For one that is about to be built in full.
     pub(crate) fn set_valid(&mut self) {
         (self.is_valid, self.is_abandoned, self.is_stale) = (true, false, false);
+    }
+
+    pub fn has_entries(&self) -> bool {
+        self.method.is_ordered() || self.has_terms
+    }
+
+    /// Whether every row has the entries that it should.
+    pub fn is_complete(&self) -> bool {
+        self.is_valid && !self.is_filling
+    }
+
+    /// For one that is getting new storage.
+    pub(crate) fn adopt(&mut self, format: Format) {
+        self.has_terms |= self.method == Method::Gin && format >= Format::SIX;
+        self.is_filling = false;
+    }
+
+    /// Those whose values its keys begin with.
+    pub fn key_parts(&self) -> &[IndexPart] {
+        if self.method.is_ordered() { &self.parts } else { &[] }
     }
 
     pub fn is_primary(&self) -> bool {

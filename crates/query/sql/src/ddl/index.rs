@@ -49,7 +49,8 @@ impl Editor<'_, '_> {
         let mut index = Index::new(&create.idxname, parts.collect::<Result<_>>()?);
         (index.unique, index.nulls_distinct) = (create.unique, !create.nulls_not_distinct);
         (index.method, index.options) = (method, options);
-        index.is_valid = !create.concurrent || !method.has_entries();
+        index.adopt(self.context.session.format());
+        index.is_valid = !create.concurrent || !index.has_entries();
         for element in each!(IndexElem in create.index_including_params) {
             if element.expr.is_some() {
                 return Err(Error::unsupported("an expression in INCLUDE"));
@@ -68,6 +69,7 @@ impl Editor<'_, '_> {
     pub fn index_predicate(&mut self, table: &Arc<Table>, node: &Node) -> Result<Formula> {
         let (formula, expr) =
             self.formula(table, node, |binder, node| binder.condition(node, Clause::Index))?;
+        self.admit_immediate(&expr)?;
         require_immutable(&expr, "functions in index predicate must be marked IMMUTABLE")?;
         Ok(formula)
     }
@@ -75,11 +77,10 @@ impl Editor<'_, '_> {
     pub fn index_expression(&mut self, table: &Arc<Table>, node: &Node) -> Result<(Formula, Type)> {
         let (formula, expr) =
             self.formula(table, node, |binder, node| binder.expr(node, Clause::Index))?;
+        self.admit_immediate(&expr)?;
         require_immutable(&expr, "functions in index expression must be marked IMMUTABLE")?;
         require_ordered(expr.ty)?;
-        if expr.ty == Type::Record {
-            return Err(Error::unsupported("a row as a part of an index"));
-        }
+
         Ok((formula, expr.ty))
     }
 
@@ -149,6 +150,7 @@ impl Editor<'_, '_> {
         self.admit_relation_name(table.schema, &index.name)?;
         (index.oid, index.entries) = (self.catalog.new_oid()?, self.catalog.new_index_id()?);
         index.is_stale = false;
+        index.adopt(self.context.session.format());
         if let Some(constraint) = &mut index.constraint {
             admit_constraint_name(&table, &index.name)?;
             constraint.oid = self.catalog.new_oid()?;
@@ -220,6 +222,7 @@ impl Editor<'_, '_> {
             index.entries =
                 if clusters(index) { table.rows } else { self.catalog.new_index_id()? };
             index.is_stale = false;
+            index.adopt(self.context.session.format());
         }
         self.change_table(oid, |old| *old = table);
         Ok(())
@@ -245,7 +248,12 @@ impl Editor<'_, '_> {
             Relation::Index(table, index) if of_index => (table.clone(), Some(index.oid)),
             other => return Err(other.is_not(if of_index { "an index" } else { "a table" })),
         };
-        for old in table.buildable().filter(|index| only.is_none_or(|oid| oid == index.oid)) {
+        let unfilled = table.indexes.iter().filter(|it| it.method == Method::Gin && !it.has_terms);
+        for old in table
+            .buildable()
+            .chain(unfilled)
+            .filter(|index| only.is_none_or(|oid| oid == index.oid))
+        {
             if is_concurrent && !of_index && !old.is_valid {
                 let name = format!("{}.{}", self.catalog.schema(table.schema).name, old.name);
                 let message =
@@ -267,6 +275,7 @@ impl Editor<'_, '_> {
             let mut binder = self.binder();
             binder.add_table(table, None);
             let expr = binder.expr(&parse_expression(&formula.sql)?, Clause::Index)?;
+            self.admit_immediate(&expr)?;
             require_immutable(&expr, &message).map_err(|error| {
                 error.with_hint("An earlier release let a column's type change under it. Drop it.")
             })
@@ -278,9 +287,10 @@ impl Editor<'_, '_> {
         if let Some(stale) = old.indexes.iter().find(|it| it.oid == index && it.is_stale) {
             self.require_still_immutable(&old, stale)?;
         }
-        let entries = self.catalog.new_index_id()?;
+        let (entries, format) = (self.catalog.new_index_id()?, self.context.session.format());
         self.change_table(table, |table| {
             let index = table.index_mut(index);
+            index.adopt(format);
             index.entries = entries;
             index.set_valid();
         });
@@ -329,6 +339,9 @@ fn column_named(table: &Table, name: &str) -> Result<ColumnId> {
 }
 
 pub fn require_ordered(ty: Type) -> Result<()> {
+    if ty.element().unwrap_or(ty).is_row() {
+        return Err(Error::unsupported("a row as a part of an index"));
+    }
     if !ty.is_ordered() {
         let message =
             format!("data type {ty} has no default operator class for access method \"btree\"");

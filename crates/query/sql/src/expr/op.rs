@@ -8,7 +8,8 @@ use rookery_value::{FieldNames, Type, Typmod};
 use serde::{Deserialize, Serialize};
 
 use super::{Comparison, Effect, Expr, Slot, Volatility};
-use crate::plan::{CacheId, Plan};
+use crate::plan::{CacheId, Plan, Relation};
+use crate::routine::Invocation;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub enum Op {
@@ -88,6 +89,9 @@ pub enum Op {
     /// A number that is new each time. Its operands only say what it is to be computed after.
     #[serde(skip)]
     NewRound,
+    /// A function of the tenant's own.
+    #[serde(skip)]
+    Routine(Arc<Invocation>),
 }
 
 pub struct Subquery {
@@ -100,6 +104,8 @@ pub struct Subquery {
     pub cache: CacheId,
     /// The `cache` of the first subquery that means the same, which may be this one.
     pub original: CacheId,
+    /// What it means, if it is an EXISTS or a set that may be planned again as a join.
+    pub relation: Option<Relation>,
 }
 
 /// What a subquery makes of its rows.
@@ -139,7 +145,7 @@ impl Op {
     pub(super) fn is_pure(&self) -> bool {
         match self {
             Op::Effect(effect) => effect.is_pure(),
-            Op::Let(_) | Op::Subquery(_) | Op::NewRound => false,
+            Op::Let(_) | Op::Subquery(_) | Op::NewRound | Op::Routine(_) => false,
             _ => true,
         }
     }
@@ -148,6 +154,7 @@ impl Op {
         match self {
             Op::Call(call) => call.volatility(),
             Op::Effect(effect) => effect.volatility,
+            Op::Routine(call) => call.routine.volatility,
             Op::Cast { from, to } if !cast::is_immutable(*from, *to) => Volatility::Stable,
             Op::Distinct(test) | Op::NullIf(test) | Op::Quantified { test, .. } => {
                 test.volatility()

@@ -101,7 +101,7 @@ impl Link {
         };
         let whole = child
             .valid_indexes()
-            .filter(|index| index.predicate.is_none() && index.method.has_entries());
+            .filter(|index| index.predicate.is_none() && index.method.is_ordered());
         let mut routes = Vec::from_iter(whole.map(|index| Route::through(index, place_in_child)));
         routes.push(Route { entries: child.rows, parts: Vec::new() });
         routes.sort_by_key(|route| (route.parts.len(), route.entries == child.rows));
@@ -269,6 +269,9 @@ impl Link {
         let access = if deletes { Access::EXCLUSIVE } else { change.access };
         let mut values = vec![Value::Null; self.child.columns.len()];
         let mut buffers = Buffers::default();
+        writer
+            .begin(context, if deletes { super::trigger::DELETE } else { change.event() })
+            .await?;
         let mut scan = self.scan_children(context, old).await;
         while let Some(keys) = self.next_children(context, &mut scan, old).await? {
             for key in &keys {

@@ -72,12 +72,14 @@ impl Traced {
     }
 
     pub async fn commit(
-        self,
+        &mut self,
         receipt: Option<CommitRecord>,
         state: &TransactionState,
     ) -> Result<()> {
         self.inner.commit(receipt).await?;
-        if let Some((sample, (version, catalog))) = self.sample.zip(state.committed_catalog()) {
+        if let Some((sample, (version, catalog))) =
+            self.sample.take().zip(state.committed_catalog())
+        {
             sample.keep(version, catalog);
         }
         Ok(())
@@ -158,6 +160,14 @@ impl Spread for Traced {
         self.inner_spread().prefetch_reads(reads).await
     }
 
+    async fn prefetch_scans(
+        &mut self,
+        scans: Vec<Scan>,
+        rows: Option<(IndexId, Access)>,
+    ) -> Result<Vec<Vec<u8>>> {
+        self.inner_spread().prefetch_scans(scans, rows).await
+    }
+
     async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>> {
         self.note_scan(scan);
         let rows = self.inner_spread().sift(scan, fragment).await?;
@@ -207,6 +217,14 @@ impl Transaction for Traced {
         let rows = self.inner.kv().scan(scan).await?;
         self.note_rows(scan, &rows);
         Ok(rows)
+    }
+
+    /// The scan has been noted at its first step.
+    async fn share(
+        &mut self,
+        scan: &Scan,
+    ) -> Result<Option<std::sync::Arc<dyn rookery_kv::RangeReader>>> {
+        if self.reconnaissance.is_some() { Ok(None) } else { self.inner.kv().share(scan).await }
     }
 
     fn set_plain_read(&mut self, is_plain: bool) {
@@ -299,6 +317,10 @@ impl Transaction for Traced {
 
     async fn complete_locks(&mut self) -> Result<()> {
         self.inner.kv().complete_locks().await
+    }
+
+    fn needs_no_locks(&self) -> bool {
+        self.inner.kv_ref().needs_no_locks()
     }
 
     fn rivals(&self, index: IndexId, key: &[u8]) -> &[Vec<u8>] {

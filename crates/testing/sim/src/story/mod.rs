@@ -16,11 +16,13 @@ mod differences;
 mod followers;
 mod giving_way;
 mod handovers;
+mod increments;
 mod inside;
 mod moves;
 mod packets;
 mod readers;
 mod snapshots;
+mod timestamps;
 mod undoing;
 mod unlocked;
 

@@ -141,6 +141,8 @@ impl Scheme {
             Placement::ByColumns { columns, map } => {
                 self.maps[*map].slot(&key_of_row(columns, row))
             }
+            // For a row that no transaction is making. Any partition would be right.
+            Placement::WhereMade => Slot(spread(key, self.partitions.len()) as u8),
             _ => self.slot_of_key(index, key).expect("the other placements are keyed"),
         };
         Destination::Partition(self.partitions[usize::from(slot.0)])
@@ -189,6 +191,12 @@ impl Scheme {
                 }
                 _ => placement.follows().is_none_or(|parent| self.places_alike(other, parent)),
             }
+    }
+
+    /// Whether the index is [`Placement::WhereMade`], or goes beside one that is.
+    pub fn goes_where_made(&self, index: IndexId) -> bool {
+        let mut ancestors = std::iter::successors(Some(index), |&it| self.placement(it).follows());
+        ancestors.any(|it| *self.placement(it) == Placement::WhereMade)
     }
 
     /// How many indexes must be in place before this one.

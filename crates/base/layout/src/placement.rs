@@ -42,6 +42,9 @@ pub enum Placement {
         /// An entry that starts with a NULL is under no parent, and goes with its row here.
         table: IndexId,
     },
+    /// Floating, from format 6: a new row stays with the transaction that makes it. This is for rows
+    /// that name no owner, such as the header of a transfer.
+    WhereMade,
 }
 
 /// One value within a key.
@@ -70,7 +73,8 @@ impl Placement {
     }
 
     pub fn floats(&self) -> bool {
-        matches!(self, Placement::ByColumns { .. }) || self.follows().is_some()
+        matches!(self, Placement::ByColumns { .. } | Placement::WhereMade)
+            || self.follows().is_some()
     }
 
     /// The index that its entries are under.

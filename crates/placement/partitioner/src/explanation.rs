@@ -97,6 +97,7 @@ fn placement(schema: &Schema, scheme: &Scheme, table: &Table) -> String {
         _ if scheme.partitions.len() == 1 => "whole, in one partition".into(),
         Placement::Whole(_) => "whole, in one partition".into(),
         Placement::Copied => "copied to every partition".into(),
+        Placement::WhereMade => "where it is made".into(),
         Placement::Hashed | Placement::WithRow { .. } => "by a hash of the whole key".into(),
         Placement::ByKey { family, map, .. } => {
             format!("by {} ({})", listed(&keyed(family)), rule(&scheme.maps[*map]))

@@ -1,5 +1,6 @@
 //! A running local cluster, as its operator sees it: the `rookery` command, the HTTP API, and kill.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -152,6 +153,22 @@ pub struct Status {
 impl Status {
     pub fn processes(&self) -> Result<Processes> {
         Ok(Processes::new(self.nodes.iter().map(Node::pid).collect::<Result<_>>()?))
+    }
+
+    /// The requests between partitions that all nodes have had, by kind.
+    pub fn partition_requests(&self) -> Result<BTreeMap<String, f64>> {
+        let (api, mut sums) = (self.api(), BTreeMap::new());
+        for node in &self.nodes {
+            let request = api.agent.get(format!("{}/metrics", node.api));
+            let mut page = request.header("authorization", &api.authorization).call()?;
+            for line in page.body_mut().read_to_string()?.lines() {
+                let series = line.strip_prefix("rookery_partition_requests_total{kind=\"");
+                if let Some((kind, count)) = series.and_then(|it| it.split_once("\"} ")) {
+                    *sums.entry(kind.to_owned()).or_default() += count.parse::<f64>()?;
+                }
+            }
+        }
+        Ok(sums)
     }
 
     pub fn api(&self) -> Api {

@@ -24,6 +24,7 @@ mod catch_up;
 mod commit;
 mod comparison;
 mod contention;
+mod counts;
 mod deadlock;
 mod export;
 mod fresh;
@@ -83,6 +84,7 @@ pub struct Coordinator {
     anchored: Mutex<BTreeMap<GlobalTxnId, Weak<snapshot::SharedBranches>>>,
     evaluator: OnceLock<kv::Evaluator>,
     shares: OnceLock<Arc<Shares>>,
+    requests: counts::RequestCounts,
     batch_rows_max: AtomicUsize,
     /// The streams of bulk copies that this node is the source of.
     streams: Semaphore,
@@ -101,6 +103,7 @@ impl Coordinator {
             anchored,
             evaluator,
             shares,
+            requests: Default::default(),
             batch_rows_max: usize::MAX.into(),
             streams: Semaphore::new(bulk_copy::STREAMS_PER_NODE_MAX),
             large_batch: Semaphore::new(1),
@@ -124,6 +127,11 @@ impl Coordinator {
     /// Has the work of transactions that are anchored elsewhere charged to their tenants here.
     pub fn pace_with(&self, shares: Arc<Shares>) {
         self.shares.get_or_init(|| shares);
+    }
+
+    /// The requests that this node has had from other partitions since it started, by kind.
+    pub fn requests(&self) -> Vec<(&'static str, u64)> {
+        self.requests.read()
     }
 
     /// Asks a partition's leader, and says which node that was.

@@ -145,6 +145,7 @@ impl LeaderService for Services {
         };
         // It may hold a very large row.
         drop(encoded);
+        self.0.requests.count(&request);
         let site = match &request {
             Request::Work(Work { owner, join: None, .. }) => {
                 self.0.host_of(*owner, self.0.site(&leader))

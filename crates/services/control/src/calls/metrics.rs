@@ -14,7 +14,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use rookery_runtime::NodeId;
-use rookery_transaction::{Difference, Latencies, WaitCount};
+use rookery_transaction::{Difference, Latencies};
 
 use crate::Control;
 use crate::api::{Fullness, NodePacking, Overview};
@@ -90,8 +90,10 @@ impl Control {
         page.0.register("entered_at_leader", "Commits of whole databases by its clients, which it led", ConstCounter::new(report.connections.entered_at_leader));
         page.0.register("entered_elsewhere", "Commits of whole databases by its clients, which it forwarded", ConstCounter::new(report.connections.entered_elsewhere));
         let waits = self.cluster.waits().read();
-        page.0.register("lock_waits", "Waits of transactions for a lock here", WaitSums(waits.to_vec(), |it| it.count as f64));
-        page.0.register("lock_wait_seconds", "How long those took", WaitSums(waits.to_vec(), |it| it.micros as f64 / 1e6));
+        page.0.register("lock_waits", "Waits of transactions for a lock here", ByKind(waits.map(|it| (it.kind.name(), it.count as f64)).into()));
+        page.0.register("lock_wait_seconds", "How long those took", ByKind(waits.map(|it| (it.kind.name(), it.micros as f64 / 1e6)).into()));
+        let requests = self.coordinator.requests().into_iter().map(|(kind, count)| (kind, count as f64));
+        page.0.register("partition_requests", "Requests from other partitions of split databases", ByKind(requests.collect()));
         page.0.register("transaction_seconds", "Transactions committed here, from first statement to commit", latencies);
     }
 
@@ -212,13 +214,13 @@ impl EncodeMetric for StrikeCounts {
 }
 
 #[derive(Debug)]
-struct WaitSums(Vec<WaitCount>, fn(&WaitCount) -> f64);
+struct ByKind(Vec<(&'static str, f64)>);
 
-impl EncodeMetric for WaitSums {
+impl EncodeMetric for ByKind {
     fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
         self.0.iter().try_for_each(|it| {
-            let labels = [("kind", it.kind.name())];
-            encoder.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(&self.1(it), None)
+            let labels = [("kind", it.0)];
+            encoder.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(&it.1, None)
         })
     }
 

@@ -9,10 +9,13 @@
 
 mod app;
 mod bank;
+mod documents;
 mod market;
+mod postings;
 mod tracker;
 mod workload;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
@@ -46,7 +49,7 @@ pub struct Options {
     /// The rate that the tenant declares.
     #[arg(long, default_value_t = 20_000)]
     tps: u32,
-    /// Warehouses, organisations, shops or circles [default: 16, 500, 500 or 200]
+    /// How many groups of rows there are [default: 16 warehouses, 200 circles or firms, and else 500]
     #[arg(long, value_parser = clap::value_parser!(u32).range(2..))]
     groups: Option<u32>,
     #[command(flatten)]
@@ -116,6 +119,8 @@ struct Stretch {
     /// The transactions that were anchored at the busiest partition, over the mean.
     busiest_load: f64,
     lookups_fanned_out_each: f64,
+    /// Between partitions, by kind.
+    requests_each: BTreeMap<String, f64>,
     lock_waits_each: f64,
     lock_wait_ms_each: f64,
     server_cpu_micros_each: f64,
@@ -213,10 +218,13 @@ async fn measure(
     let show = async || -> Result<Shown> {
         Ok(serde_json::from_value(cluster.operate(status, &format!("db show {tenant}")).await?)?)
     };
-    let before = show().await?;
+    let (before, requests_before) = (show().await?, status.partition_requests()?);
     let figures = workload.drive(load, &status.processes()?).await?;
-    let after = show().await?;
+    let (mut requests_each, after) = (status.partition_requests()?, show().await?);
     let committed = (after.committed - before.committed) as f64;
+    for (kind, count) in &mut requests_each {
+        *count = (*count - requests_before.get(kind).unwrap_or(&0.0)) / committed;
+    }
     let each = |counter: fn(&Shown) -> u64| (counter(&after) - counter(&before)) as f64 / committed;
     let anchored = |now: &ShownPartition| {
         let then = before.partitions.iter().find(|it| it.id == now.id);
@@ -235,6 +243,7 @@ async fn measure(
         best_percent: 100.0 * workload.share_between_groups() * (1.0 - 1.0 / partitions as f64),
         busiest_load: busiest.unwrap_or_default() as f64 * partitions as f64 / committed,
         lookups_fanned_out_each: each(|it| it.lookups_fanned_out),
+        requests_each,
         lock_waits_each: each(|it| it.lock_waits),
         lock_wait_ms_each: each(|it| it.lock_wait_micros) / 1000.0,
         server_cpu_micros_each: figures.server_cpu_micros_each.unwrap_or_default(),
@@ -257,6 +266,7 @@ impl fmt::Display for Stretch {
         write!(f, "{partitions:>5}{per_second:>8.0}{p99_ms:>8.1}{retried_percent:>7.1}%")?;
         write!(f, "{:>6.1}%{:>6.1}%", self.cross_partition_percent, self.best_percent)?;
         write!(f, "{busiest_load:>8.2}{:>7.3}", self.lookups_fanned_out_each)?;
+        write!(f, "{:>9.2}", self.requests_each.values().sum::<f64>())?;
         write!(f, "{:>7.3}{:>8.2}", self.lock_waits_each, self.lock_wait_ms_each)?;
         write!(f, "{:>7.0}{:>7.1}", self.server_cpu_micros_each, self.used_bytes as f64 / MIB)?;
         writeln!(f, "{:>4}+{}  {}", self.moves_done, self.moves_running, self.after)
@@ -265,10 +275,13 @@ impl fmt::Display for Stretch {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "Lookups fanned out, lock waits and CPU are for each commit.")?;
         writeln!(
             f,
-            "tenant     parts     tps  p99 ms retried  cross   best busiest fanned  waits wait ms CPU us    MiB moves  after"
+            "Lookups fanned out, requests between partitions, lock waits and CPU are for each commit."
+        )?;
+        writeln!(
+            f,
+            "tenant     parts     tps  p99 ms retried  cross   best busiest fanned requests  waits wait ms CPU us    MiB moves  after"
         )?;
         self.stretches.iter().try_for_each(|stretch| stretch.fmt(f))?;
         if self.wrong.is_empty() { writeln!(f, "Every answer was right.") } else { Ok(()) }

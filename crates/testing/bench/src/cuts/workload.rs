@@ -7,7 +7,9 @@ use futures::future::try_join_all;
 
 use super::app::Running;
 use super::bank::Bank;
+use super::documents::Documents;
 use super::market::Market;
+use super::postings::Postings;
 use super::tracker::Tracker;
 use crate::database::Database;
 use crate::driver::{self, Figures, Load};
@@ -28,6 +30,10 @@ pub enum Kind {
     Orm,
     /// Shops with one catalogue, which each order reads first. Only some foreign keys are declared
     Market,
+    /// Bookkeeping, in which a posting names no owner and no column shows which accounts belong together
+    Postings,
+    /// Documents under UUIDs that their clients choose, with a queue of jobs
+    Documents,
     /// Transfers within circles of accounts, which nothing in the rows reveals. They can drift
     Circles,
     /// Transfers between any two accounts, for which there is no good cut
@@ -39,6 +45,8 @@ pub enum Workload {
     Tpcc(Box<Database>, Arc<Ledger>, Option<String>),
     Tracker(Arc<Running<Tracker>>),
     Market(Arc<Running<Market>>),
+    Postings(Arc<Running<Postings>>),
+    Documents(Arc<Running<Documents>>),
     Bank(Arc<Running<Bank>>),
 }
 
@@ -63,6 +71,12 @@ impl Workload {
             Kind::Market => {
                 Workload::Market(Running::load(at, Market::new(groups(500), seed)).await?)
             }
+            Kind::Postings => {
+                Workload::Postings(Running::load(at, Postings::new(groups(200), seed)).await?)
+            }
+            Kind::Documents => {
+                Workload::Documents(Running::load(at, Documents::new(groups(500), seed)).await?)
+            }
             Kind::Circles | Kind::Strangers => {
                 let bank = Bank::new(groups(200), kind == Kind::Circles, seed);
                 Workload::Bank(Running::load(at, bank).await?)
@@ -77,6 +91,8 @@ impl Workload {
             Workload::Tpcc(..) => TPCC_REMOTE_SHARE,
             Workload::Tracker(_) => Tracker::SHARE_BETWEEN_GROUPS,
             Workload::Market(_) => Market::SHARE_BETWEEN_GROUPS,
+            Workload::Postings(_) => Postings::SHARE_BETWEEN_GROUPS,
+            Workload::Documents(_) => Documents::SHARE_BETWEEN_GROUPS,
             Workload::Bank(bank) => bank.app.share_between_groups,
         }
     }
@@ -100,6 +116,8 @@ impl Workload {
             }
             Workload::Tracker(tracker) => tracker.drive(load, servers).await,
             Workload::Market(market) => market.drive(load, servers).await,
+            Workload::Postings(postings) => postings.drive(load, servers).await,
+            Workload::Documents(documents) => documents.drive(load, servers).await,
             Workload::Bank(bank) => bank.drive(load, servers).await,
         }
     }
@@ -114,6 +132,8 @@ impl Workload {
             }
             Workload::Tracker(tracker) => tracker.audit().await,
             Workload::Market(market) => market.audit().await,
+            Workload::Postings(postings) => postings.audit().await,
+            Workload::Documents(documents) => documents.audit().await,
             Workload::Bank(bank) => bank.audit().await,
         }
     }

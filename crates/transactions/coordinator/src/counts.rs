@@ -1,0 +1,33 @@
+//! How many requests this node's leaders have had from other partitions, by what they were for.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use crate::op::Op;
+use crate::participant::{Request, Work};
+
+const KINDS: [&str; 8] =
+    ["rows", "confirmation", "commit", "location", "sequence", "deadlock", "serial_lock", "other"];
+
+#[derive(Default)]
+pub(crate) struct RequestCounts([AtomicU64; KINDS.len()]);
+
+impl RequestCounts {
+    pub fn count(&self, request: &Request) {
+        let kind = match request {
+            Request::Work(Work { op: Op::Reconfirm | Op::Certify, .. }) => "confirmation",
+            Request::Work(_) | Request::IsOpen(_) => "rows",
+            Request::Prepare(..) | Request::Decide(..) | Request::Inquire(_) => "commit",
+            Request::Probe(..) | Request::Neighbours(..) | Request::Survey(_) => "location",
+            Request::SequenceDraw(..) | Request::SequenceGiveBack(..) => "sequence",
+            Request::Waits => "deadlock",
+            Request::Contention(_) => "serial_lock",
+            _ => "other",
+        };
+        let place = KINDS.iter().position(|&it| it == kind).expect("every kind is listed");
+        self.0[place].fetch_add(1, Relaxed);
+    }
+
+    pub fn read(&self) -> Vec<(&'static str, u64)> {
+        KINDS.into_iter().zip(self.0.iter().map(|it| it.load(Relaxed))).collect()
+    }
+}

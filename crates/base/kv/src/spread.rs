@@ -6,7 +6,7 @@
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 
-use crate::{Access, IndexId, KeyRange, Pair, Result, Scan, Sees, Transaction};
+use crate::{Access, IndexId, KeyRange, Pair, Result, Scan, Sees, SequenceId, Transaction};
 
 /// A call of [`Transaction::get`] that is yet to be made.
 pub struct Read {
@@ -63,6 +63,16 @@ pub trait Spread: Send {
     /// Announces reads that the statement is about to make, so that they share their round trips.
     /// It may take their locks, but waits for none, and changes no answer.
     async fn prefetch_reads(&mut self, reads: Vec<Read>) -> Result<()>;
+
+    /// For SKIP LOCKED: locks those of these rows that are free, all in one round. The statement has seen
+    /// them without locks, and will take every one that it can.
+    async fn claim_rows(&mut self, index: IndexId, keys: &[&[u8]], access: Access) -> Result<()>;
+
+    /// Whether that has shown another transaction to have claimed the row during this statement.
+    fn is_taken(&self, index: IndexId, key: &[u8], access: Access) -> bool;
+
+    /// Says that the sequence which is next drawn from or set has a CACHE of so many values.
+    fn allow_cache(&mut self, id: SequenceId, values: u32);
 
     /// Like [`Transaction::scan`], for a fragment that answers with some of the rows, in order.
     async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>>;

@@ -15,6 +15,7 @@ impl Context<'_> {
         self.refuse_temporary_if_read_only(oid)?;
         self.refuse_if_read_only("nextval()")?;
         let Sequence { name, rule, counter, .. } = &*sequence;
+        self.allow_cache(&sequence);
         let Some(value) = self.kv.sequence_next(*counter, rule).await.sql()? else {
             let (end, limit) =
                 if rule.increment > 0 { ("maximum", rule.max) } else { ("minimum", rule.min) };
@@ -39,6 +40,7 @@ impl Context<'_> {
             return Err(Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
         }
         self.session.bar_repetition()?;
+        self.allow_cache(&sequence);
         self.kv
             .sequence_set(*counter, SequenceState { last_value: value, is_called })
             .await
@@ -47,6 +49,12 @@ impl Context<'_> {
             self.session.drawn().values.insert(oid, value);
         }
         Ok(value)
+    }
+
+    fn allow_cache(&mut self, Sequence { counter, cache, .. }: &Sequence) {
+        if let Some(spread) = self.kv.spread().filter(|_| *cache > 1) {
+            spread.allow_cache(*counter, u32::try_from(*cache).unwrap_or(u32::MAX));
+        }
     }
 
     pub(crate) async fn currval(&mut self, oid: Oid) -> Result<i64> {

@@ -84,6 +84,8 @@ pub struct RemoteTransaction {
     state: State,
     /// Some step of the transaction has seemed to write.
     may_write: bool,
+    /// A step was sent to the partition of a row that it named.
+    was_routed: bool,
     /// All the steps of a transaction that is adrift, and otherwise none.
     replay_log: Vec<ReplayedStep>,
     pub backlog: Backlog,
@@ -128,6 +130,7 @@ impl RemoteTransaction {
             asked: Mutex::default(),
             state,
             may_write: false,
+            was_routed: false,
             replay_log: Vec::new(),
             backlog,
             in_flight: None,
@@ -152,6 +155,11 @@ impl RemoteTransaction {
 
     pub fn retire_policy(&self) -> RetirePolicy {
         self.tenant.retire_policy
+    }
+
+    /// Where the last transaction ran, if its rows decided that and this has not been asked since.
+    pub fn take_node_of_rows(&mut self) -> Option<NodeId> {
+        std::mem::take(&mut self.was_routed).then(|| *self.asked.get_mut())?
     }
 
     pub fn is_begun(&self) -> bool {
@@ -196,12 +204,7 @@ impl RemoteTransaction {
         let backlog = self.backlog.clone();
         let leaves = ending == Ending::AsFound && transaction.is_none() && backlog.savepoints == 0;
         let then = if leaves { Then::Leave } else { Then::Stay };
-        let Route { partition, is_guess, layout } = match &work {
-            Work::Execute(query, _) if transaction.is_none() || !self.replay_log.is_empty() => {
-                self.gateway.route_cache.consult(self.tenant.account.tenant, query, self.anchor)
-            }
-            _ => Route::towards(self.anchor),
-        };
+        let Route { partition, is_guess, layout, .. } = self.route(&work, transaction.is_none());
         let is_sent_once = (transaction.is_none() || !self.replay_log.is_empty())
             && [&work].into_iter().chain(&following).any(seems_lasting);
         self.guess_at_writes(&work, &following);
@@ -240,7 +243,7 @@ impl RemoteTransaction {
                 && !reply.effects.refused
                 && fatal_panics == self.gateway.registry.fatal_panics();
             if !may_retry || !reply.result.as_ref().is_err_and(is_retryable) {
-                self.extend_prelude(&step, &reply);
+                self.extend_prelude(step, &reply);
                 return Ok(reply);
             }
             // After any other failure the home is the one partition that is sure to exist.
@@ -259,6 +262,17 @@ impl RemoteTransaction {
             pause = (pause * 2).clamp(Duration::from_millis(1), PAUSE_MAX);
             watch.check()?;
         }
+    }
+
+    fn route(&mut self, work: &Work<'_>, begins: bool) -> Route {
+        let route = match work {
+            Work::Execute(query, _) if begins || !self.replay_log.is_empty() => {
+                self.gateway.route_cache.consult(self.tenant.account.tenant, query, self.anchor)
+            }
+            _ => Route::towards(self.anchor),
+        };
+        self.was_routed |= route.names_row;
+        route
     }
 
     /// O1.
@@ -324,12 +338,12 @@ impl RemoteTransaction {
         }
     }
 
-    fn extend_prelude(&mut self, step: &Step<'_>, reply: &Reply) {
+    fn extend_prelude(&mut self, step: Step<'_>, reply: &Reply) {
         let is_whole = step.transaction.is_none() || !self.replay_log.is_empty();
         if !(is_whole && reply.effects.is_relocatable && reply.fate == TxnOutcome::Open) {
             return self.replay_log.clear();
         }
-        self.replay_log.push(ReplayedStep::new(step, &reply.wire));
+        self.replay_log.push(ReplayedStep::new(step, reply));
         if self.replay_log.iter().map(ReplayedStep::size_bytes).sum::<usize>() > PRELUDE_BYTES_MAX {
             self.replay_log = Vec::new();
         }
@@ -381,6 +395,7 @@ impl RemoteTransaction {
         }
         let was_lost = matches!(answer, Err(RouteError::Lost));
         let (node, mut reply) = self.read_answer(answer, transaction, is_too_large);
+        reply.unpack_draws();
         if reply.fate == TxnOutcome::Unknown {
             let if_aborted = match reply.result {
                 Err(error) if reply.effects.refused => {

@@ -43,13 +43,15 @@ pub struct Route {
     pub partition: PartitionId,
     /// Its first row floats, and so may well be elsewhere.
     pub is_guess: bool,
+    /// Its arguments name its first row.
+    pub names_row: bool,
     /// The version that is known here.
     pub layout: Option<LayoutVersion>,
 }
 
 impl Route {
     pub fn towards(partition: PartitionId) -> Route {
-        Route { partition, is_guess: false, layout: None }
+        Route { partition, is_guess: false, names_row: false, layout: None }
     }
 }
 
@@ -82,7 +84,7 @@ impl RouteCache {
             };
             layout.scheme.partitions.get(usize::from(place)).copied()
         });
-        Route { partition: likely.unwrap_or(otherwise), ..bearing }
+        Route { partition: likely.unwrap_or(otherwise), names_row: true, ..bearing }
     }
 
     fn sighting(&self, tenant: TenantId, index: IndexId, key: KeyHash) -> &AtomicU8 {

@@ -21,6 +21,7 @@ use crate::hint::Hint;
 use crate::replay_log::ReplayedStep;
 use crate::settings::Settings;
 use crate::wire::{Column, Formats, Preface};
+use rookery_coordinator::Draws;
 
 #[derive(Serialize, Deserialize)]
 pub struct Request<A> {
@@ -181,6 +182,8 @@ pub enum Work<'a> {
     ClaimIdempotencyKey(&'a str),
     /// With the number of times that it has failed.
     DdlContinuation(Box<DdlContinuation>, u32),
+    /// From format 6, and only in a [`ReplayedStep`]: what the transaction had drawn by its end.
+    Inherit(Box<Draws>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -238,6 +241,10 @@ impl Effects {
         self.settings.push(Change { name, value, local: true });
     }
 
+    pub(crate) fn changes_settings(&self) -> bool {
+        self.settings.iter().any(|change| change.name != LITERALS_READ)
+    }
+
     /// The basis of a new [`Reading`]. Call it before looking at the settings.
     pub fn take_reading(&mut self) -> Option<u64> {
         let place = self.settings.iter().position(|change| change.name == LITERALS_READ)?;
@@ -279,11 +286,18 @@ pub struct Reply {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Progress {
-    Done { tag: Text, rows: u64 },
-    Suspended { rows: u64 },
+    Done {
+        tag: Text,
+        rows: u64,
+    },
+    Suspended {
+        rows: u64,
+    },
     BatchFull,
     AwaitsCopyData,
     Described(Description),
+    /// From format 6, on the way to the gateway: a transaction that is adrift, and has written.
+    Adrift(Box<(Progress, Draws)>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -314,7 +328,7 @@ pub struct Effects {
     /// If it committed, it may hold its locks, that of its ticket's lane too, a moment longer.
     /// If its commit failed, it may hold them for as long as one of its partitions is down.
     pub lingers: bool,
-    /// It has only read copies so far, so its next step may begin it again at another partition.
+    /// It has needed no partition in particular so far, so its next step may begin it again at another partition.
     pub is_relocatable: bool,
     /// Whether the transaction has run a statement that PostgreSQL would not have committed at once.
     pub has_run_statement: bool,
@@ -329,6 +343,9 @@ pub struct Effects {
     pub sequel: Option<Box<DdlContinuation>>,
     /// The statements of the step that came before this one.
     pub finished: Vec<Finished>,
+    /// At the gateway, from [`Progress::Adrift`].
+    #[serde(skip)]
+    pub draws: Option<Box<Draws>>,
 }
 
 /// A statement that succeeded, and was not the last of its step.

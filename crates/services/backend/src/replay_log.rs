@@ -9,24 +9,67 @@
 //!     second transaction, under its own locks, and the first can be rolled back.
 //! P2. The first stays open until then. If the second fails in a way that applied nothing, the
 //!     first goes on, so the client sees no error that it would not have seen anyway.
+//!
+//! Others begin by inserting a header that names no owner, and so goes where it is made. Such a transaction is
+//! still adrift, and the second makes the row again at its own anchor.
+//!
+//! P3. The second gets the first's values from its sequences, all of them and no others.
+//! P4. The first now has write locks, and never gives way. The second could be waiting for those, directly or
+//!     not, and no search for deadlocks would know. So it soon gives up any wait, and the first goes on.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::FutureExt;
 use rookery_budget::interruptible_polls;
 use rookery_kv as kv;
 use rookery_runtime::{Env, format};
 use rookery_sql::kv_error;
-use rookery_value::Result;
+use rookery_value::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::Backend;
 use crate::advisory::AdvisoryLocks;
-use crate::protocol::{Progress, Step, Then};
+use crate::protocol::{Progress, Reply, Step, Then, Work};
 use crate::session::Session;
 use crate::step::Open;
 use crate::work::Worker;
+
+/// P4.
+pub(crate) const SUCCESSOR_LOCK_WAIT_MAX: Duration = Duration::from_millis(100);
+
+impl Open {
+    /// P4: makes the end of a wait in its first step an error after which the first transaction goes on.
+    pub fn yield_to_predecessor(&mut self, result: Result<Progress>) -> Result<Progress> {
+        let has_given_up =
+            result.as_ref().is_err_and(|it| it.state == SqlState::LOCK_NOT_AVAILABLE);
+        match std::mem::take(&mut self.has_writing_predecessor) && has_given_up {
+            true => Err(kv_error(kv::Error::StaleRead(None))),
+            false => result,
+        }
+    }
+}
+
+impl Reply {
+    /// P3: has the draws of a transaction that is adrift go along to its gateway.
+    pub(crate) fn pack_draws(&mut self, open: &Open) {
+        if self.effects.is_relocatable
+            && open.kv.has_writes()
+            && let (Ok(progress), Some(draws)) = (&mut self.result, open.kv.draws())
+        {
+            *progress = Progress::Adrift(Box::new((progress.clone(), draws.clone())));
+        }
+    }
+
+    /// Call it before looking at the result.
+    pub fn unpack_draws(&mut self) {
+        if let Ok(Progress::Adrift(adrift)) = &self.result {
+            let (progress, draws) = (**adrift).clone();
+            (self.result, self.effects.draws) = (Ok(progress), Some(Box::new(draws)));
+        }
+    }
+}
 
 /// A step that was taken, and the messages that its client was sent.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,8 +79,10 @@ pub struct ReplayedStep {
 }
 
 impl ReplayedStep {
-    pub fn new(step: &Step<'_>, wire: &[u8]) -> ReplayedStep {
-        ReplayedStep { step: format::encode(step).into(), wire: wire.to_vec().into() }
+    /// A step that leaves its transaction adrift has done only its first work.
+    pub fn new(mut step: Step<'_>, reply: &Reply) -> ReplayedStep {
+        step.following = Vec::from_iter(reply.effects.draws.clone().map(Work::Inherit));
+        ReplayedStep { step: format::encode(&step).into(), wire: reply.wire.to_vec().into() }
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -76,6 +121,10 @@ async fn agrees(
     env: &dyn Env,
     advisory_locks: &mut AdvisoryLocks<'_>,
 ) -> Option<()> {
+    let last: Step<'_> = format::decode(&replay_log.last()?.step).ok()?;
+    let draws = if let [Work::Inherit(draws)] = &last.following[..] { Some(draws) } else { None };
+    draws.inspect(|&draws| open.kv.inherit((**draws).clone()));
+    open.has_writing_predecessor = draws.is_some();
     for (earlier, number) in replay_log.iter().zip(0..) {
         let step: Step<'_> = format::decode(&earlier.step).ok()?;
         let (mut session, mut wire) =
@@ -92,5 +141,5 @@ async fn agrees(
         let progress = worker.work(step.work, Some(Then::Stay)).await;
         (matches!(progress, Ok(Progress::Done { .. })) && wire == *earlier.wire).then_some(())?;
     }
-    Some(())
+    draws.is_none_or(|draws| open.kv.has_drawn(draws)).then_some(())
 }

@@ -79,6 +79,8 @@ pub(crate) struct Open {
     /// The statement that is midway, if one is.
     pub stream: Option<Stream>,
     pub prolonged: Prolonged,
+    /// During its first step: see P4 in [`crate::replay_log`].
+    pub has_writing_predecessor: bool,
 }
 
 pub(crate) struct Savepoint {
@@ -104,7 +106,7 @@ impl Open {
         }
     }
 
-    /// After a step that only read, and that `is_relocatable` unless this finds otherwise. Returns the
+    /// After a step that `is_relocatable` unless this finds otherwise. Returns the
     /// partition that the transaction has failed for want of.
     pub fn pin_anchor(
         &mut self,
@@ -279,6 +281,7 @@ impl Backend {
         };
         reply.fate = if stays { TxnOutcome::Open } else { TxnOutcome::RolledBack };
         if stays {
+            reply.pack_draws(&open);
             self.open_txns.put(transaction, open);
         } else if reply.result.is_err() {
             Box::pin(self.roll_back(open)).await;
@@ -398,7 +401,7 @@ impl Backend {
             let effects = Effects { hint: session.into_effects().hint, ..Effects::default() };
             return Err(Reply { effects, ..Reply::elsewhere(partition) });
         }
-        match result {
+        match open.yield_to_predecessor(result) {
             Err(error) if begins && is_short_of_memory(&error) => {
                 Box::pin(self.make_room(step.id, open)).await?;
                 Err(error.into())
@@ -553,6 +556,7 @@ impl Backend {
             portals: BTreeMap::new(),
             stream: None,
             prolonged: Prolonged::new(),
+            has_writing_predecessor: false,
         });
         if !step.replay_log.is_empty() {
             Box::pin(self.replay(step, &mut open, advisory_locks)).await?;

@@ -43,6 +43,8 @@ const CLIENT_CACHE_MAX: Duration = Duration::from_secs(40);
 const NAMED_PARTITIONS_MAX: usize = 1 << 17;
 /// However often a label is asked for, it is looked up once in this time.
 const ANSWER_LIFETIME: Duration = Duration::from_millis(250);
+/// A pool that takes longer to replace a connection gets whichever answer is next.
+const STEERING_LIFETIME: Duration = Duration::from_millis(500);
 const ANSWERS_MAX: usize = 16_384;
 const FOREIGN_LABELS_MAX: usize = 1 << 17;
 const ADDRESSES_MAX: usize = 4096;
@@ -180,10 +182,17 @@ struct Cache {
     addresses: BTreeMap<NodeId, IpAddr>,
     /// When this node was last offered as the answer for each partition.
     named_at: BTreeMap<PartitionId, Moment>,
+    /// The node that the next answer is to name, and when that was asked for.
+    steered: BTreeMap<Label, (NodeId, Moment)>,
     searches_paid_until: Moment,
 }
 
 impl Cache {
+    fn take_steered(&mut self, label: Label, now: Moment) -> Option<IpAddr> {
+        let (node, _) = self.steered.remove(&label).filter(|it| now - it.1 < STEERING_LIFETIME)?;
+        self.addresses.get(&node).copied()
+    }
+
     fn admits_search(&mut self, now: Moment) -> bool {
         let second = Duration::from_secs(1);
         let paid_until = self.searches_paid_until.max(now) + second / SEARCHES_PER_SECOND_MAX;
@@ -244,6 +253,25 @@ impl Names {
         let Some(record) = self.agent.mirror.tenant(database) else { return 0 };
         let found = self.resolve_here(Label::of(&record)).await;
         found.map_or(0, |found| spread::surplus(&found.all, self.settings.sql.ip()))
+    }
+
+    /// Has each name server of the cell name `node` in its next answer, for a session that is being retired.
+    /// Any of them may be asked, and by any client, so this only makes it likely that the session arrives there.
+    pub fn steer(&self, database: &str, node: NodeId) {
+        let Some(record) = self.agent.mirror.tenant(database) else { return };
+        let label = Label::of(&record);
+        for server in self.agent.mates() {
+            let agent = self.agent.clone();
+            self.agent.cluster.env().spawn(async move {
+                let cell_rpc = CellRequest::Steer(label, node);
+                _ = agent.send_errand::<()>(&server, &cell_rpc, NODE_PATIENCE).await;
+            });
+        }
+    }
+
+    pub(crate) fn expect(&self, label: Label, node: NodeId) {
+        let now = self.agent.cluster.env().now();
+        insert_bounded(&mut self.cache.lock().steered, ANSWERS_MAX, label, (node, now));
     }
 
     /// Whether the autopilot is taking leaders off this node.
@@ -315,7 +343,13 @@ impl Names {
         if let [Endpoint { address, .. }] = endpoints[..] {
             return Some(NameAnswer { address, lifetime: NAME_LIFETIME });
         }
-        let chosen = spread::emptiest(endpoints, env.random_u64())?;
+        let is_counted = endpoints.iter().any(|it| is_wanted(it.address));
+        let steered =
+            is_counted.then(|| self.cache.lock().take_steered(label, env.now())).flatten();
+        let chosen = match endpoints.iter().position(|it| Some(it.address) == steered) {
+            Some(place) => &mut endpoints[place],
+            None => spread::emptiest(endpoints, env.random_u64())?,
+        };
         chosen.sessions += u32::from(is_wanted(chosen.address));
         Some(NameAnswer { address: chosen.address, lifetime: Duration::ZERO })
     }
@@ -389,6 +423,14 @@ impl Names {
         };
         let answers = join_all(self.reachable(record, holders).into_iter().map(&ask)).await;
         let answers = BTreeMap::from_iter(answers.into_iter().flatten());
+        for (&id, (_, answer)) in &answers {
+            insert_bounded(
+                &mut self.cache.lock().addresses,
+                ADDRESSES_MAX,
+                id,
+                answer.endpoint.address,
+            );
+        }
         let home = record.home();
         self.check_reach(home, home.holders().filter(|it| answers.contains_key(it)).count())?;
         let leaders = record.serving().filter_map(|partition| {

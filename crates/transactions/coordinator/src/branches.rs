@@ -10,7 +10,8 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use rookery_kv as kv;
 use rookery_layout::{Account, Layout, Owners, PartitionId};
-use rookery_runtime::NodeId;
+use rookery_runtime::format::Format;
+use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{AnchorGuard, LocalTransaction, OVERTAKE_AFTER, Tally};
 
 use crate::Coordinator;
@@ -27,6 +28,7 @@ const QUEUE_MARKS_MAX: usize = 1024;
 const RECALL_MAX: Duration = Duration::from_millis(500);
 /// A transaction that has only read waits this long for a writer, and then reads around it.
 const READER_PATIENCE: Duration = Duration::from_millis(100);
+const UPDATE_LOCK_WAIT_MIN: Duration = Duration::from_millis(20);
 
 pub(crate) struct Branches {
     pub terms: Terms,
@@ -40,6 +42,8 @@ pub(crate) struct Branches {
     lock_timeout: Option<Duration>,
     /// A member hears it only if it is asked something meanwhile.
     advice: kv::Advice,
+    /// So is how long the statement has waited for update locks, as far as the anchor can tell.
+    update_lock_waits: Duration,
     /// A call was dropped before all its answers were in.
     interrupted: bool,
     /// What to count when it commits.
@@ -77,6 +81,7 @@ impl Branches {
             savepoints: 0,
             lock_timeout: None,
             advice: kv::Advice::default(),
+            update_lock_waits: Duration::ZERO,
             interrupted: false,
             tally: Tally { committed: u64::from(account.is_some()), ..Tally::default() },
             doom: None,
@@ -112,15 +117,44 @@ impl Branches {
             member.advice = self.advice;
             member.queue.push(Op::Mark(Mark::Advise(self.advice)));
         }
+        if member.update_lock_waits != self.update_lock_waits {
+            member.update_lock_waits = self.update_lock_waits;
+            let mark = Mark::WaitedForUpdateLocks(self.update_lock_waits);
+            match &mut member.place {
+                Place::Here(here) => mark.apply(here),
+                _ => member.queue.push(Op::Mark(mark)),
+            }
+        }
         member
+    }
+
+    /// The present time, if the op may wait for an update lock.
+    fn time_update_lock(&self, op: &Op) -> Option<Moment> {
+        op.takes_update_lock(&self.advice).then(|| self.terms.coordinator.env.now())
+    }
+
+    /// A call that takes much longer than a round trip has waited.
+    fn count_update_lock(&mut self, began: Option<Moment>) {
+        let coordinator = &self.terms.coordinator;
+        if let Some(took) = began.map(|it| coordinator.env.now() - it)
+            && took >= UPDATE_LOCK_WAIT_MIN
+            && coordinator.format() >= Format::SIX
+        {
+            self.update_lock_waits += took;
+            let waits = self.update_lock_waits;
+            _ = self.here().map(|here| here.note_update_lock_waits(waits));
+        }
     }
 
     pub fn mark(&mut self, mark: Mark) {
         match mark {
-            Mark::BeginStatement => self.members.values_mut().for_each(|it| it.visited = false),
+            Mark::BeginStatement => {
+                self.update_lock_waits = Duration::ZERO;
+                self.members.values_mut().for_each(|it| it.visited = false);
+            }
             Mark::Savepoint => self.savepoints += 1,
             Mark::RollbackTo(savepoint) => self.savepoints = savepoint.0,
-            Mark::KeepLocks(_) => {}
+            Mark::KeepLocks(_) | Mark::WaitedForUpdateLocks(_) => {}
             Mark::Release(savepoint) => self.savepoints = savepoint.0 - 1,
             Mark::LockTimeout(limit) if limit == self.lock_timeout => return,
             Mark::LockTimeout(limit) => self.lock_timeout = limit,
@@ -162,9 +196,11 @@ impl Branches {
         // All else is boxed, since this future is part of every read's and write's, and is copied.
         if partition == self.anchor() && !self.interrupted && op.is_by_key() {
             self.check()?;
+            let began = self.time_update_lock(&op);
             let anchor = self.members.get_mut(&partition).expect("the anchor is a member");
             self.interrupted = true;
             let called = anchor.call_here(&self.terms, &mut op).await;
+            self.count_update_lock(began);
             match self.hear(partition, called) {
                 Err(kv::Error::LockTimeout) if self.mode == Mode::Reading => {
                     return Ok(Box::pin(self.call_each(vec![(partition, op)])).await?.remove(0));
@@ -192,9 +228,11 @@ impl Branches {
     async fn attempt_one(&mut self, partition: PartitionId, op: Op) -> kv::Result<Answer> {
         self.check()?;
         self.member(partition);
+        let began = self.time_update_lock(&op);
         let member = self.members.get_mut(&partition).expect("it was just made");
         self.interrupted = true;
         let called = member.call(&self.terms, partition, op).await;
+        self.count_update_lock(began);
         self.hear(partition, called)
     }
 
@@ -290,6 +328,7 @@ impl Branches {
         // What is left behind if this future is dropped.
         self.doom = ops.iter().any(|it| it.1.is_all_or_none()).then_some(kv::Error::Interrupted);
         self.interrupted = true;
+        let began = ops.iter().find_map(|it| self.time_update_lock(&it.1));
         let mut ops = ops.into_iter().peekable();
         let calls = self.members.iter_mut().filter_map(|(&partition, member)| {
             let (_, op) = ops.next_if(|(addressed, _)| *addressed == partition)?;
@@ -298,6 +337,7 @@ impl Branches {
         let calls: Vec<_> = calls.collect();
         let answers = join_all(calls).await.into_iter().collect::<kv::Result<Vec<_>>>();
         (self.doom, self.interrupted) = (None, false);
+        self.count_update_lock(began);
         let answers = answers.inspect_err(|lost| self.disband(lost.clone()))?;
         let mut readers = asked.into_iter().zip(&answers).filter(|(_, called)| called.read);
         match (readers.next(), readers.next()) {

@@ -2,11 +2,21 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use crate::key_map::MapAsk;
 use crate::op::Op;
 use crate::participant::{Request, Work};
 
-const KINDS: [&str; 8] =
-    ["rows", "confirmation", "commit", "location", "sequence", "deadlock", "serial_lock", "other"];
+const KINDS: [&str; 9] = [
+    "rows",
+    "confirmation",
+    "commit",
+    "location",
+    "new_key",
+    "sequence",
+    "deadlock",
+    "serial_lock",
+    "other",
+];
 
 #[derive(Default)]
 pub(crate) struct RequestCounts([AtomicU64; KINDS.len()]);
@@ -17,8 +27,11 @@ impl RequestCounts {
             Request::Work(Work { op: Op::Reconfirm | Op::Certify, .. }) => "confirmation",
             Request::Work(_) | Request::IsOpen(_) => "rows",
             Request::Prepare(..) | Request::Decide(..) | Request::Inquire(_) => "commit",
-            Request::Probe(..) | Request::Neighbours(..) | Request::Survey(_) => "location",
-            Request::SequenceDraw(..) | Request::SequenceGiveBack(..) => "sequence",
+            Request::KeyMap(MapAsk::Register(..)) | Request::Survey(_) => "new_key",
+            Request::Probe(..) | Request::Neighbours(..) | Request::KeyMap(_) => "location",
+            Request::SequenceDraw(..)
+            | Request::SequenceDraws(..)
+            | Request::SequenceGiveBack(..) => "sequence",
             Request::Waits => "deadlock",
             Request::Contention(_) => "serial_lock",
             _ => "other",

@@ -18,10 +18,10 @@
 //! FRESH-6. The partition that is to have the row still looks for its key, so that no mistake in all
 //!          this can replace a row.
 //!
-//! Sequences are still drawn from at the home, so ids come in order and without gaps.
+//! A key of random bits is fresh whatever the ceiling. It needs the survey only for KEYS-2. A key that a
+//! client chose is fresh if a `key_map` proves it new.
 //!
-//! Left out: an id that a client chose is not fresh, and after one far ahead of the sequence, nothing
-//! is until that row is gone.
+//! Left out: after an id far ahead of the sequence, no drawn value is fresh until that row is gone.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,7 +39,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::branches::Branches;
-use crate::op::{Answer, Lookup, Op};
+use crate::key_map::{KeyMaps, MapGeneration};
+use crate::op::{Lookup, Op};
 use crate::participant::Request;
 use crate::site::CoordinatorState;
 
@@ -57,11 +58,25 @@ pub(crate) struct FreshKeys(FxHashMap<Vec<u8>, SmallVec<[Origin; 1]>>);
 pub(crate) enum Origin {
     Chance,
     Sequence(Streak),
+    Registered(MapGeneration),
 }
 
-/// There is at most one for each floating index.
+impl Origin {
+    fn streak(self) -> Option<Streak> {
+        match self {
+            Origin::Chance => Some(Streak::CHANCE),
+            Origin::Sequence(streak) => Some(streak),
+            Origin::Registered(_) => None,
+        }
+    }
+}
+
+/// What a partition knows of the keys that are in use: for each floating index a ceiling, a key map, or neither.
 #[derive(Default)]
-pub(crate) struct Ceilings(Mutex<BTreeMap<IndexId, Ceiling>>);
+pub(crate) struct Ceilings {
+    all: Mutex<BTreeMap<IndexId, Ceiling>>,
+    pub maps: KeyMaps,
+}
 
 struct Ceiling {
     streak: Streak,
@@ -96,13 +111,18 @@ impl FreshKeys {
         self.0.contains_key(key)
     }
 
+    /// Of a key that the transaction has made itself.
+    pub fn streak(&self, key: &[u8]) -> Option<Streak> {
+        self.0.get(key)?.iter().find_map(|it| it.streak())
+    }
+
     pub fn spend(&mut self, key: &[u8]) {
         self.0.remove(key);
     }
 
     /// For when a statement's rows may have reached the client, who could use them elsewhere.
     pub fn forget_chance(&mut self) {
-        self.0.retain(|_, origins| origins[0] != Origin::Chance);
+        self.0.retain(|_, origins| !origins.contains(&Origin::Chance));
     }
 }
 
@@ -114,39 +134,54 @@ pub(crate) fn key_of(value: i64) -> Vec<u8> {
 
 impl Ceilings {
     /// FRESH-1, for a lookup that has locked its key here and found nothing.
-    pub fn raise(&self, Lookup { index, key, access, .. }: &Lookup) {
+    fn raise(&self, Lookup { index, key, access, .. }: &Lookup) {
         if *access == Access::EXCLUSIVE
-            && let Some(ceiling) = self.0.lock().get_mut(index).filter(|it| it.key[..] < key[..])
+            && let Some(ceiling) = self.all.lock().get_mut(index).filter(|it| it.key[..] < key[..])
         {
             ceiling.key = key.to_vec();
         }
     }
 
-    pub fn note(&self, lookup: &Lookup, answer: &Answer) {
-        if matches!(answer, Answer::Row(None)) {
+    /// For a lookup that has locked its key here.
+    pub fn note(&self, lookup: &Lookup, has_found: bool) {
+        self.maps.note_claim(lookup);
+        if !has_found {
             self.raise(lookup);
         }
     }
 
+    pub fn end(&self, index: IndexId) {
+        self.all.lock().remove(&index);
+    }
+
     /// Has the next fresh keys wait for new surveys.
     pub fn distrust(&self) {
-        self.0.lock().retain(|_, it| !it.is_surveyed);
+        self.all.lock().retain(|_, it| !it.is_surveyed);
     }
 
     fn admit(&self, lookup: &Lookup, origins: &[Origin], version: LayoutVersion) -> bool {
-        let mut ceilings = self.0.lock();
+        let is_proved = |origin: &Origin| match *origin {
+            Origin::Registered(it) => {
+                it.is_for(lookup.index, version) && self.maps.admits(it, &lookup.key)
+            }
+            _ => false,
+        };
+        if origins.iter().any(is_proved) {
+            return true;
+        }
+        let mut ceilings = self.all.lock();
         let passed = ceilings.get_mut(&lookup.index).filter(|it| {
             it.is_surveyed
                 && it.version == version
-                && origins.contains(&Origin::Sequence(it.streak))
-                && it.key[..] < lookup.key[..]
+                && origins.iter().any(|origin| origin.streak() == Some(it.streak))
+                && (it.streak == Streak::CHANCE || it.key[..] < lookup.key[..])
         });
-        passed.map(|it| it.in_the_way_since = None).is_some() || origins.contains(&Origin::Chance)
+        passed.map(|it| it.in_the_way_since = None).is_some()
     }
 
     /// Says whether a survey is due. Ceilings are raised from now on, and used once it is done.
     fn open(&self, index: IndexId, streak: Streak, version: LayoutVersion, now: Moment) -> bool {
-        let mut ceilings = self.0.lock();
+        let mut ceilings = self.all.lock();
         let is_due = ceilings.get_mut(&index).is_none_or(|it| {
             now - *it.in_the_way_since.get_or_insert(now) >= SURVEY_PAUSE
                 || it.is_surveyed && now > it.since && (it.streak, it.version) != (streak, version)
@@ -170,7 +205,7 @@ impl Ceilings {
 
     fn close(&self, survey: &Survey, since: Moment, last: Vec<u8>) {
         let is_ours = |it: &&mut Ceiling| (it.streak, it.since) == (survey.streak, since);
-        if let Some(ceiling) = self.0.lock().get_mut(&survey.index).filter(is_ours) {
+        if let Some(ceiling) = self.all.lock().get_mut(&survey.index).filter(is_ours) {
             (ceiling.key, ceiling.is_surveyed) = (last.max(ceiling.key.clone()), true);
         }
     }
@@ -195,7 +230,8 @@ impl CoordinatorState {
     pub async fn answer_survey(&self, survey: Survey) -> kv::Result<Vec<u8>> {
         let is_rival =
             |index: &IndexId, it: &Ceiling| *index == survey.index && it.streak != survey.streak;
-        self.ceilings.0.lock().retain(|index, it| !is_rival(index, it));
+        self.ceilings.all.lock().retain(|index, it| !is_rival(index, it));
+        self.ceilings.maps.end_generation(survey.index);
         let mut transaction = self.leader.begin_under(survey.version).await?; // FRESH-5
         let mut last = Vec::new();
         let integers =
@@ -213,8 +249,10 @@ impl Branches {
         let Some(origins) = vouchers.0.get(&lookup.key[..]) else { return Ok(false) };
         let (site, version) = (self.terms.site.clone(), self.layout.version);
         let admitted = || site.ceilings.admit(lookup, origins, version);
-        if let (Origin::Sequence(streak), Access::EXCLUSIVE) = (origins[0], lookup.access)
+        if let Some(streak) = vouchers.streak(&lookup.key)
+            && (lookup.access == Access::EXCLUSIVE || streak == Streak::CHANCE)
             && !admitted()
+            && !site.ceilings.maps.spares_generation(lookup.index)
         {
             // Without a ceiling the key is claimed the slow way, which meets the same trouble.
             Box::pin(self.survey(lookup.index, streak)).await.ok();

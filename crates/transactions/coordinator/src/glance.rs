@@ -83,11 +83,23 @@ impl Coordinator {
 }
 
 impl Branches {
-    /// Where a floating row is at the moment, found without joining any partition.
+    /// Where a floating row is likely to be, found without joining any partition.
     pub async fn probe(&mut self, index: IndexId, key: &[u8]) -> kv::Result<Option<PartitionId>> {
         if self.here()?.has(index, key, Sees::Everything).await? {
             return Ok(Some(self.anchor()));
         }
+        if let Some(holder) = self.guess_holder(index, key).await {
+            return Ok(Some(holder));
+        }
+        self.probe_others(index, key).await
+    }
+
+    /// Which of the other partitions has a floating row at the moment.
+    pub async fn probe_others(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+    ) -> kv::Result<Option<PartitionId>> {
         let (request, partitions) =
             (Request::Probe(index, key.to_vec().into()), &self.layout.scheme.partitions);
         let others: Owners = partitions.iter().copied().filter(|&it| it != self.anchor()).collect();
@@ -95,7 +107,9 @@ impl Branches {
         self.terms.site.leader.count(Tally { lookups_fanned_out, ..Tally::default() });
         let asks = others.iter().map(|&it| self.terms.coordinator.ask::<bool>(it, &request));
         let answers = join_all(asks).await;
-        Ok(others.into_iter().zip(answers).find(|it| it.1 == Ok(true)).map(|it| it.0))
+        let holder = others.into_iter().zip(answers).find(|it| it.1 == Ok(true)).map(|it| it.0);
+        Ok(holder
+            .inspect(|&it| self.terms.site.ceilings.maps.report(&self.layout, (index, key), it)))
     }
 }
 

@@ -11,7 +11,7 @@
 //! - finding deadlocks, and finishing commits whose anchor is gone (`site`, `deadlock`).
 //!
 //! Rows that are keyed by surrogate ids float, and would need every partition for an insert or for a
-//! look at their children. They are spared that by `fresh` and `parents`.
+//! look at their children. They are spared that by `fresh`, `key_map` and `parents`. SKIP LOCKED `claims` them where they lie.
 //!
 //! A new layout is built beside the old one and then handed over to (`relayout`, `bulk_copy`, `catch_up`, `comparison`).
 //!
@@ -21,6 +21,7 @@
 mod branches;
 mod bulk_copy;
 mod catch_up;
+mod claims;
 mod commit;
 mod comparison;
 mod contention;
@@ -29,6 +30,7 @@ mod deadlock;
 mod export;
 mod fresh;
 mod glance;
+mod key_map;
 mod member;
 mod merge;
 mod op;
@@ -46,7 +48,7 @@ mod split;
 mod tenant;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -67,6 +69,7 @@ pub use export::{Export, Inventory};
 use participant::{Notice, Request};
 pub use relayout::Progress;
 pub use report::{PartitionReport, Report};
+pub use sequence::Draws;
 pub use tenant::{Begun, Redirect, TenantTransaction};
 
 /// How long a request looks for a partition's leader.
@@ -85,6 +88,7 @@ pub struct Coordinator {
     evaluator: OnceLock<kv::Evaluator>,
     shares: OnceLock<Arc<Shares>>,
     requests: counts::RequestCounts,
+    key_map_bytes: Arc<AtomicU64>,
     batch_rows_max: AtomicUsize,
     /// The streams of bulk copies that this node is the source of.
     streams: Semaphore,
@@ -104,6 +108,7 @@ impl Coordinator {
             evaluator,
             shares,
             requests: Default::default(),
+            key_map_bytes: Arc::default(),
             batch_rows_max: usize::MAX.into(),
             streams: Semaphore::new(bulk_copy::STREAMS_PER_NODE_MAX),
             large_batch: Semaphore::new(1),

@@ -58,6 +58,7 @@ pub(crate) struct Branch {
     flight: Option<Flight>,
     /// The last that it was sent.
     pub advice: kv::Advice,
+    pub update_lock_waits: Duration,
     /// The transaction depends on this partition. Reading a copy at the anchor does not count.
     pub touched: bool,
     /// The present statement has looked for rows there, or written some.
@@ -84,6 +85,7 @@ impl Branch {
         Branch {
             place,
             advice,
+            update_lock_waits: Duration::ZERO,
             has_waited: false,
             queue,
             queue_bytes,

@@ -7,7 +7,7 @@ use rookery_kv::{
     SequenceState, Transaction, TransactionId, Wait,
 };
 use rookery_layout::Layout;
-use rookery_transaction::LocalTransaction;
+use rookery_transaction::{GlobalTxnId, LocalTransaction};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -15,7 +15,7 @@ use crate::export::{Ask, Inventory};
 use crate::fresh::{self, Ceilings};
 use crate::participant::Request;
 use crate::prefetch::{self, Sighting};
-use crate::{Coordinator, catch_up};
+use crate::{Coordinator, catch_up, claims};
 
 /// Goes to every part of a transaction, in order, and cannot fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub(crate) enum Mark {
     PlainRead(bool),
     /// Only a build of format 4 sends it.
     KeepLocks(Savepoint),
+    /// From format 6: how long the statement has waited for update locks at other partitions.
+    WaitedForUpdateLocks(Duration),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,6 +94,8 @@ pub(crate) enum Op {
     Claims(IndexId, KeyRange, Duration),
     TryLockRange(IndexId, KeyRange, Access),
     Unclaim(IndexId, ByteBuf),
+    /// From format 6: see [`crate::claims`].
+    ClaimRows(claims::RowClaims),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,6 +123,8 @@ pub(crate) enum Answer {
     Ranges(Vec<(KeyRange, Access)>),
     /// In bytes.
     Growth(i64),
+    /// With the rows that others have claimed, and those of them that may have ended.
+    Claimed(Vec<Sighting>, Vec<(ByteBuf, Vec<GlobalTxnId>)>),
 }
 
 /// Left to itself, serde would copy rows one byte at a time.
@@ -146,7 +152,9 @@ impl Answer {
     pub fn is_miss(&self) -> bool {
         match self {
             Answer::Flag(hit) => !hit,
-            Answer::Sightings(all) => !all.iter().any(|it| matches!(it, Sighting::Locked(_))),
+            Answer::Sightings(all) | Answer::Claimed(all, _) => {
+                !all.iter().any(|it| matches!(it, Sighting::Locked(_)))
+            }
             _ => false,
         }
     }
@@ -172,6 +180,7 @@ impl Mark {
             Mark::LockTimeout(limit) => transaction.set_lock_timeout(limit),
             Mark::PlainRead(is_plain) => transaction.set_plain_read(is_plain),
             Mark::Advise(advice) => transaction.advise(advice),
+            Mark::WaitedForUpdateLocks(waited) => transaction.note_update_lock_waits(waited),
         }
     }
 }
@@ -211,7 +220,7 @@ impl Op {
 
     /// Whether it locks only the rows that turn out to be there.
     pub fn finds(&self) -> bool {
-        matches!(self, Op::Find(_) | Op::Look { .. })
+        matches!(self, Op::Find(_) | Op::Look { .. } | Op::ClaimRows(..))
     }
 
     /// Whether it picks a statement's rows without locking them, as SKIP LOCKED does.
@@ -263,7 +272,9 @@ impl Op {
     ) -> kv::Result<Answer> {
         let (done, taken) = (|()| Answer::Done, |it: &mut ByteBuf| std::mem::take(it).into_vec());
         match self {
-            Op::Get(lookup) => get(at, lookup).await.inspect(|it| ceilings.note(lookup, it)),
+            Op::Get(lookup) => get(at, lookup)
+                .await
+                .inspect(|it| ceilings.note(lookup, !matches!(it, Answer::Row(None)))),
             Op::GetFresh(lookup) => get(at, lookup).await,
             Op::Find(lookup) => match at.has(lookup.index, &lookup.key, lookup.sees).await? {
                 true => get(at, lookup).await,
@@ -303,15 +314,15 @@ impl Op {
                 Ok(Answer::Done)
             }
             Op::IntendToWrite => at.intend_to_write().await.map(done),
-            Op::Get(_) | Op::GetFresh(_) | Op::Find(_) | Op::Lock(_, Wait::Yes) => {
-                self.apply_by_key(at, ceilings).await
-            }
+            Op::Get(_) | Op::GetFresh(_) | Op::Find(_) => self.apply_by_key(at, ceilings).await,
+            Op::Lock(_, Wait::Yes) => self.apply_by_key(at, ceilings).await,
             Op::Insert { .. } | Op::Update { .. } | Op::Delete { .. } => {
                 self.apply_by_key(at, ceilings).await
             }
             Op::Look { lookups, finding } => {
                 prefetch::look(at, lookups, finding, ceilings).await.map(Answer::Sightings)
             }
+            Op::ClaimRows(claim) => Box::pin(claim.answer(at, ceilings)).await,
             Op::Scan(mut scan) => Ok(Answer::Rows(at.scan(&mut scan).await?, scan.range)),
             Op::Evaluate(mut scan, fragment) => {
                 // Without one, the node is still starting.

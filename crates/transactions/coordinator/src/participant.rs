@@ -20,7 +20,9 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::fresh::Survey;
+use crate::key_map::MapAsk;
 use crate::op::{Answer, Op};
+use crate::sequence::Draw;
 use crate::site::CoordinatorState;
 use crate::{Coordinator, comparison, contention, glance};
 
@@ -76,6 +78,11 @@ pub(crate) enum Request {
     Compare(comparison::Ask),
     /// To any partition, from format 5 on: at most so many runs of its rows.
     Sample(IndexId, u32),
+    /// From format 6, as are the next two.
+    KeyMap(MapAsk),
+    /// Several `SequenceDraw`s, with one witness. Each has a result of its own.
+    SequenceDraws(Vec<Draw>, Option<u64>),
+    ForgetCachedValues(SequenceId),
 }
 
 impl Request {
@@ -201,19 +208,13 @@ impl Services {
             Request::Sample(index, runs) => reply(leader.sample(index, runs as usize).await),
             Request::Glance(keys) => reply(glance::rows(&leader, keys).await),
             Request::ReserveIds(count) => reply(leader.reserve_ids(count)),
-            Request::SequenceDraw(id, rule, spare, witness) => {
-                let drawn = leader.sequence_draw(id, rule, spare).await;
-                reply(confirm(&leader, caller.node, witness).await.and(drawn))
-            }
-            Request::SequenceGiveBack(id, drawn) => {
-                leader.sequence_give_back(id, drawn).await;
-                reply(Ok(()))
-            }
-            Request::SequenceState(id) => {
-                let state = leader.sequence_state(id).await;
-                reply(leader.confirm().await.and(state))
-            }
-            Request::SequenceSet(id, state) => reply(leader.sequence_set(id, state).await),
+            Request::KeyMap(ask) => ask.answer(coordinator, &site).await,
+            Request::SequenceDraw(..)
+            | Request::SequenceDraws(..)
+            | Request::SequenceGiveBack(..)
+            | Request::SequenceState(_)
+            | Request::SequenceSet(..)
+            | Request::ForgetCachedValues(_) => serve_sequence(&site, caller, request).await,
             Request::StatusOf(id) => reply(leader.status_of(id).await),
             Request::Relayout(target, order, insistence) => {
                 reply(coordinator.pursue(&site, target, order, insistence).await)
@@ -245,6 +246,37 @@ impl Services {
                 reply(Box::pin(coordinator.accept_copy(&site, batch, caller.node)).await)
             }
         }
+    }
+}
+
+async fn serve_sequence(site: &CoordinatorState, caller: Caller, request: Request) -> Bytes {
+    let leader = &site.leader;
+    match request {
+        Request::SequenceDraw(id, rule, spare, witness) => {
+            let drawn = leader.sequence_draw(id, rule, spare).await;
+            reply(confirm(leader, caller.node, witness).await.and(drawn))
+        }
+        Request::SequenceDraws(draws, witness) => {
+            let mut all = Vec::new();
+            for Draw { id, rule, spare } in draws {
+                all.push(leader.sequence_draw(id, rule, spare).await);
+            }
+            reply(confirm(leader, caller.node, witness).await.map(|()| all))
+        }
+        Request::ForgetCachedValues(id) => {
+            site.draws.forget(id);
+            reply(Ok(()))
+        }
+        Request::SequenceGiveBack(id, drawn) => {
+            leader.sequence_give_back(id, drawn).await;
+            reply(Ok(()))
+        }
+        Request::SequenceState(id) => {
+            let state = leader.sequence_state(id).await;
+            reply(leader.confirm().await.and(state))
+        }
+        Request::SequenceSet(id, state) => reply(leader.sequence_set(id, state).await),
+        _ => unreachable!("it is about a sequence"),
     }
 }
 

@@ -148,10 +148,8 @@ pub(crate) async fn look(
             Sighting::Missed
         } else if at.try_lock(index, key, access).await? {
             let row = at.get(index, key, access, sees).await?;
-            match &row {
-                Some(row) => bytes += row.len(),
-                None => ceilings.raise(lookup),
-            }
+            bytes += row.as_ref().map_or(0, Vec::len);
+            ceilings.note(lookup, row.is_some());
             Sighting::Locked(row.map(ByteBuf::from))
         } else {
             Sighting::Unknown

@@ -4,20 +4,22 @@
 //! locked where it is, and that settles the matter, since a key is in one place. A miss must lock
 //! the key at all of them, or the row could slip from one not yet asked to one already asked (H7).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, Access, IndexId, Read, Sees, SequenceId, cells};
-use rookery_layout::{Destination, Layout, Owners, PartitionId};
+use rookery_layout::{Destination, Layout, Owners, PartitionId, Placement};
 use rookery_transaction::Drawn;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::Redirect;
 use crate::branches::Branches;
-use crate::fresh::{self, FreshKeys};
+use crate::claims::Claims;
+use crate::fresh::{self, FreshKeys, Origin};
 use crate::merge::Merge;
 use crate::op::{Lookup, Op};
 use crate::parents::Parents;
 use crate::prefetch::{Found, Prefetch, Wanted};
+use crate::{Draws, Redirect};
 
 const WHEREABOUTS_MAX: usize = 4096;
 
@@ -41,14 +43,21 @@ pub(crate) struct Router {
     /// The key that was last found to be fresh, until it is used.
     pub fresh: Option<(IndexId, Vec<u8>)>,
     pub parents: Parents,
+    pub claims: Claims,
+    /// For their key maps to hear of, if it commits.
+    pub new_keys: Vec<(IndexId, Key, PartitionId)>,
+    /// While its anchor is open.
+    pub draws: Draws,
+    /// It has inserted a row that goes [where it was made](rookery_layout::Placement::WhereMade).
+    pub has_made_rows: bool,
 }
 
-/// A transaction would rather be anchored where its first row is, copies aside.
+/// A transaction would rather be anchored where its first row is, but for copies and rows that go where they are made.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum AnchorChoice {
     /// It has done nothing yet, and fails if that is elsewhere.
     Loose,
-    /// Its client has been shown copies, so it goes on here, and only notes a detour for next time.
+    /// Its client has been answered, so it goes on here, and only notes a detour for next time.
     Adrift,
     Fast,
     BetterAt(PartitionId),
@@ -79,6 +88,13 @@ impl Router {
         index: IndexId,
         key: &[u8],
     ) -> kv::Result<()> {
+        if self.has_made_rows
+            && self.mooring.is_open()
+            && owners == [self.anchor]
+            && self.layout.scheme.goes_where_made(index)
+        {
+            return Ok(());
+        }
         if self.would_detour(owners) {
             let scheme = &self.layout.scheme;
             let floating = || scheme.placement(index).floats().then(|| key.to_vec());
@@ -161,14 +177,80 @@ impl Router {
     }
 
     pub async fn get(&mut self, branches: &mut Branches, lookup: Lookup) -> kv::Result<Found> {
-        if self.may_be_fresh(&lookup) {
-            branches.intend_to_write().await?;
-            if Box::pin(branches.claim_fresh(&lookup, &self.vouchers)).await? {
-                self.fresh = Some((lookup.index, lookup.key.into_vec()));
-                return Ok(None);
-            }
+        if self.may_be_fresh(&lookup) || self.may_be_new(&lookup) {
+            return Box::pin(self.claim(branches, lookup)).await;
         }
         self.get_plainly(branches, lookup).await
+    }
+
+    /// Whether it is the check that a key is free, in an index that a key map could be kept for.
+    fn may_be_new(&self, Lookup { index, key, access, sees }: &Lookup) -> bool {
+        *sees == Sees::Everything
+            && !access.writes().is_empty()
+            && self.layout.scheme.placement(*index).can_be_parent()
+            && self.whereabouts(*index, key).is_none()
+    }
+
+    /// Looks up a key that is probably new, at as few partitions as will prove that.
+    async fn claim(&mut self, branches: &mut Branches, lookup: Lookup) -> kv::Result<Found> {
+        branches.intend_to_write().await?;
+        let (index, streak) = (lookup.index, self.vouchers.streak(&lookup.key));
+        let mut is_fresh = branches.claim_fresh(&lookup, &self.vouchers).await?;
+        if !is_fresh && self.may_be_new(&lookup) && self.prefetch.get(&lookup).is_none() {
+            is_fresh = self.register(branches, index, &[&lookup.key]).await?
+                && branches.claim_fresh(&lookup, &self.vouchers).await?;
+        }
+        let (site, inserts) = (branches.terms.site.clone(), lookup.access == Access::EXCLUSIVE);
+        if inserts {
+            site.ceilings.maps.count_insert(index, streak.is_some());
+        }
+        if is_fresh {
+            self.fresh = Some((index, lookup.key.into_vec()));
+            return Ok(None);
+        }
+        let found = self.get_plainly(branches, lookup).await?;
+        match streak {
+            _ if found.is_some() || !inserts => {}
+            Some(streak) => site.draws.forget_streak(streak),
+            None => branches.note_unproved(index),
+        }
+        Ok(found)
+    }
+
+    /// Gets vouchers for those of the keys that a key map proves new, and says whether there were any.
+    async fn register(
+        &mut self,
+        branches: &mut Branches,
+        index: IndexId,
+        keys: &[&[u8]],
+    ) -> kv::Result<bool> {
+        let proved = branches.register(index, keys).await?;
+        for &(key, generation) in &proved {
+            self.vouchers.add(key.to_vec(), Origin::Registered(generation));
+            if self.mooring.is_open() && !self.draws.is_full() {
+                self.draws.keys.push((key.to_vec().into(), generation));
+            }
+        }
+        Ok(!proved.is_empty())
+    }
+
+    /// Registers the new keys among `wanted`, and takes those out that need no other partition then.
+    async fn register_ahead(
+        &mut self,
+        branches: &mut Branches,
+        wanted: &mut Vec<Wanted>,
+    ) -> kv::Result<()> {
+        let mut new = BTreeMap::<IndexId, Vec<&[u8]>>::new();
+        for Wanted { lookup, .. } in
+            wanted.iter().filter(|it| !it.sought && self.may_be_new(&it.lookup))
+        {
+            new.entry(lookup.index).or_default().push(&lookup.key);
+        }
+        for (index, keys) in new {
+            self.register(branches, index, &keys).await?;
+        }
+        wanted.retain(|it| it.sought || !self.may_be_fresh(&it.lookup));
+        Ok(())
     }
 
     pub async fn get_plainly(
@@ -202,6 +284,7 @@ impl Router {
         let mut found = None;
         if !self.layout.is_copied(index) {
             let known = self.whereabouts(index, &lookup.key);
+            let known = known.or_else(|| self.claims.likely_holder(index, &lookup.key));
             let asked = known.as_ref().map_or(&owners[..], std::slice::from_ref);
             found = branches.find(asked, Op::Find(lookup.clone())).await?;
         }
@@ -259,6 +342,7 @@ impl Router {
                 wanted.push(Wanted { lookup, owners, sought });
             }
         }
+        Box::pin(self.register_ahead(branches, &mut wanted)).await?;
         if wanted.is_empty() {
             return Ok(());
         }
@@ -271,7 +355,7 @@ impl Router {
     }
 
     /// Remembers where a lookup found its row, if that could have been elsewhere.
-    fn place(&mut self, lookup: &Lookup, holder: Option<PartitionId>) {
+    pub fn place(&mut self, lookup: &Lookup, holder: Option<PartitionId>) {
         let Lookup { index, ref key, access, sees } = *lookup;
         if let Some(holder) = holder
             && self.may_remember(index, access, sees)
@@ -314,6 +398,7 @@ impl Router {
         let may_be_fresh = is_fresh
             || self.vouchers.has(key) && self.layout.scheme.placement(index).can_be_parent();
         self.vouchers.spend(key);
+        let is_mapped = branches.terms.site.ceilings.maps.has(index);
         let partitions = self.destination(branches, index, key, &row).await?;
         // A new key is no argument of its statement, but its family may be.
         if self.would_detour(&partitions)
@@ -329,6 +414,9 @@ impl Router {
         post_each(branches, &partitions, op).await?;
         if let ([partition], 2..) = (&partitions[..], self.layout.owners_of_key(index, key).len()) {
             self.remember(index, key, *partition);
+            if is_mapped && self.new_keys.len() < WHEREABOUTS_MAX {
+                self.new_keys.push((index, key.into(), *partition));
+            }
         }
         if self.is_parent(index) {
             self.parents.note((index, key), partitions[0]);
@@ -353,6 +441,10 @@ impl Router {
     ) -> kv::Result<Owners> {
         if let Some(parent) = self.layout.scheme.placement(index).parent_of_key(key) {
             return self.place_under(branches, parent).await;
+        }
+        if *self.layout.scheme.placement(index) == Placement::WhereMade {
+            self.has_made_rows = true;
+            return Ok([self.anchor][..].into());
         }
         let mut destination = self.layout.scheme.destination(index, key, row);
         if let (true, Destination::Beside(parent, key)) = (self.mooring.is_open(), &destination) {

@@ -1,20 +1,163 @@
 //! Drawing from sequences, which all live at the tenant's home.
 //!
+//! Draws share requests as commits share a flush: an anchor has one request out at a time, and those who come
+//! meanwhile go together in the next. Each value is drawn while its statement waits for it, so values are in
+//! the order of their draws. Only a sequence with a CACHE is drawn ahead, that many for each anchor.
+//!
 //! A statement that keeps drawing takes ever more values at a time, and gives the rest back when it
 //! ends. So a bulk insert costs few round trips, and leaves a gap only if others drew meanwhile.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use rookery_budget::uncharged;
 use rookery_kv::{self as kv, SequenceId, SequenceRule};
 use rookery_layout::PartitionId;
-use rookery_transaction::{Drawn, Leader};
+use rookery_runtime::format::Format;
+use rookery_runtime::panic::Mutex;
+use rookery_transaction::Drawn;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tokio::sync::oneshot;
 
 use crate::Coordinator;
+use crate::key_map::MapGeneration;
 use crate::participant::Request;
+use crate::site::CoordinatorState;
 
 const SINGLE_DRAWS: u32 = 4;
 const SPARE_VALUES_MAX: u32 = 1024;
+const CACHED_SEQUENCES_MAX: usize = 1024;
+/// A transaction that has drawn more stays at its anchor.
+const CARRIED_MAX: usize = 16;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Draw {
+    pub id: SequenceId,
+    pub rule: SequenceRule,
+    pub spare: u32,
+}
+
+/// What a transaction has drawn and registered. One that takes its place at another anchor gets the same.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Draws {
+    pub(crate) values: VecDeque<(SequenceId, Drawn)>,
+    pub(crate) keys: Vec<(ByteBuf, MapGeneration)>,
+}
+
+impl Draws {
+    pub(crate) fn is_full(&self) -> bool {
+        self.values.len() + self.keys.len() >= CARRIED_MAX
+    }
+}
+
+type Outcome = kv::Result<Option<Drawn>>;
+
+/// What the transactions of one anchor share.
+#[derive(Default)]
+pub(crate) struct SharedDraws {
+    /// One for each waiting transaction at most. It is `Some` while a request is out.
+    waiting: Mutex<Option<Vec<Waiter>>>,
+    cache: Mutex<Cache>,
+}
+
+struct Waiter(Draw, oneshot::Sender<Outcome>);
+
+#[derive(Default)]
+struct Cache {
+    values: BTreeMap<SequenceId, Drawn>,
+    /// How often values were forgotten. Those that were on their way then must not be kept either.
+    resets: u64,
+}
+
+/// The next of the values that were taken along.
+fn next_spare(drawn: &mut Drawn, rule: &SequenceRule) -> Option<Drawn> {
+    (drawn.rule == *rule && drawn.spare > 0).then(|| {
+        (drawn.value, drawn.spare) = (drawn.value + rule.increment, drawn.spare - 1);
+        *drawn
+    })
+}
+
+impl SharedDraws {
+    pub fn forget(&self, id: SequenceId) {
+        let mut cache = self.cache.lock();
+        cache.values.remove(&id);
+        cache.resets += 1;
+    }
+
+    /// For values that have fallen below a ceiling, and so would each be locked at every partition.
+    pub fn forget_streak(&self, streak: rookery_transaction::Streak) {
+        self.cache.lock().values.retain(|_, drawn| drawn.streak != streak);
+    }
+}
+
+impl Coordinator {
+    /// For a sequence that allows `count` values to be drawn at a time.
+    pub(crate) async fn draw_cached(
+        self: &Arc<Self>,
+        anchor: &Arc<CoordinatorState>,
+        (id, rule): (SequenceId, &SequenceRule),
+        count: u32,
+    ) -> Outcome {
+        let alone = |drawn| Drawn { spare: 0, ..drawn };
+        let resets = {
+            let mut cache = anchor.draws.cache.lock();
+            if let Some(drawn) = cache.values.get_mut(&id).and_then(|it| next_spare(it, rule)) {
+                return Ok(Some(alone(drawn)));
+            }
+            cache.resets
+        };
+        let drawn = self.draw(anchor, Draw { id, rule: *rule, spare: count - 1 }).await?;
+        let mut cache = anchor.draws.cache.lock();
+        if cache.values.len() >= CACHED_SEQUENCES_MAX {
+            cache.values.clear();
+        }
+        if let Some(drawn) = drawn.filter(|_| cache.resets == resets) {
+            uncharged(|| cache.values.insert(id, drawn));
+        }
+        Ok(drawn.map(alone))
+    }
+
+    async fn draw(self: &Arc<Self>, anchor: &Arc<CoordinatorState>, draw: Draw) -> Outcome {
+        let (home, Draw { id, rule, spare }) = (anchor.leader.layout().home(), draw);
+        if self.format() < Format::SIX {
+            let request = Request::SequenceDraw(id, rule, spare, self.cluster.witness(home));
+            return self.ask(home, &request).await;
+        }
+        let (sender, outcome) = oneshot::channel();
+        let is_first = {
+            let mut waiting = anchor.draws.waiting.lock();
+            let is_first = waiting.is_none();
+            uncharged(|| waiting.get_or_insert_default().push(Waiter(draw, sender)));
+            is_first
+        };
+        if is_first {
+            self.env.spawn(self.clone().keep_drawing(anchor.clone(), home));
+        }
+        outcome.await.unwrap_or(Err(kv::Error::LeaderLost))
+    }
+
+    /// On a task of its own, since any of the statements may be cancelled.
+    async fn keep_drawing(self: Arc<Self>, anchor: Arc<CoordinatorState>, home: PartitionId) {
+        loop {
+            let waiters = {
+                let mut waiting = anchor.draws.waiting.lock();
+                let mut waiters = waiting.take().unwrap_or_default();
+                waiters.retain(|it| !it.1.is_closed());
+                if waiters.is_empty() {
+                    return;
+                }
+                *waiting = Some(Vec::new());
+                waiters
+            };
+            let draws = waiters.iter().map(|it| it.0).collect();
+            let request = Request::SequenceDraws(draws, self.cluster.witness(home));
+            let outcomes = self.ask::<Vec<Outcome>>(home, &request).await;
+            let outcomes = outcomes.unwrap_or_else(|error| vec![Err(error); waiters.len()]);
+            waiters.into_iter().zip(outcomes).for_each(|(it, outcome)| _ = it.1.send(outcome));
+        }
+    }
+}
 
 /// One statement's spare values, with how many it has used. A later one must not get them: it
 /// would seem to have drawn before statements that had ended when it began.
@@ -24,25 +167,20 @@ pub(crate) struct Spares(BTreeMap<SequenceId, (Drawn, u32)>);
 impl Spares {
     pub async fn draw(
         &mut self,
-        (coordinator, anchor, home): (&Coordinator, &Arc<Leader>, PartitionId),
+        (coordinator, anchor): (&Arc<Coordinator>, &Arc<CoordinatorState>),
         id: SequenceId,
         rule: &SequenceRule,
-    ) -> kv::Result<Option<Drawn>> {
-        if anchor.partition() == home {
-            return anchor.sequence_draw(id, *rule, 0).await;
-        }
+    ) -> Outcome {
         let mut used = 0;
         if let Some((drawn, count)) = self.0.get_mut(&id) {
             *count = count.saturating_add(1);
-            if drawn.rule == *rule && drawn.spare > 0 {
-                (drawn.value, drawn.spare) = (drawn.value + rule.increment, drawn.spare - 1);
-                return Ok(Some(*drawn));
+            if let Some(drawn) = next_spare(drawn, rule) {
+                return Ok(Some(drawn));
             }
             used = *count;
         }
         let spare = if used < SINGLE_DRAWS { 0 } else { used.min(SPARE_VALUES_MAX) };
-        let request = Request::SequenceDraw(id, *rule, spare, coordinator.cluster.witness(home));
-        let drawn: Option<Drawn> = coordinator.ask(home, &request).await?;
+        let drawn = coordinator.draw(anchor, Draw { id, rule: *rule, spare }).await?;
         self.0.extend(drawn.map(|drawn| (id, (drawn, used))));
         Ok(drawn)
     }

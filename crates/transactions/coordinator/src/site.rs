@@ -26,6 +26,8 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// A commit or a guest that has been left alone for this long is looked into.
 const NEGLECT_MAX: Duration = Duration::from_secs(1);
 const CENSUS_INTERVAL: Duration = Duration::from_secs(1);
+/// Registrars hear of new rows this often, many at a time.
+const KEY_MAP_INTERVAL: Duration = Duration::from_millis(100);
 const RECOUNT_MAX: Duration = Duration::from_millis(500);
 const QUIET_MAX: Duration = Duration::from_secs(3);
 /// Unique ids are reserved at the home this many at a time, and again when few are left.
@@ -48,6 +50,7 @@ pub(crate) struct CoordinatorState {
     ids: Mutex<Range<u64>>,
     pub pursuit: Mutex<crate::relayout::RepartitionJob>,
     pub ceilings: crate::fresh::Ceilings,
+    pub draws: crate::sequence::SharedDraws,
 }
 
 struct RemoteBranch {
@@ -169,6 +172,7 @@ impl Coordinator {
             ids,
             pursuit,
             ceilings,
+            draws: Default::default(),
         });
         if let Entry::Vacant(place) = sites.entry(key) {
             place.insert(site.clone());
@@ -205,6 +209,7 @@ impl Coordinator {
 
     async fn watch(self: Arc<Self>, site: Arc<CoordinatorState>) {
         let (mut busy_at, mut census_at) = (self.env.now(), Moment::default());
+        let mut key_maps_at = Moment::default();
         loop {
             let now = self.env.now();
             self.settle_neglected(&site);
@@ -212,6 +217,10 @@ impl Coordinator {
             if now >= census_at && site.anchoring.swap(false, Ordering::Relaxed) {
                 census_at = now + CENSUS_INTERVAL;
                 self.env.spawn(self.clone().take_census(site.clone()));
+            }
+            if now >= key_maps_at {
+                key_maps_at = now + KEY_MAP_INTERVAL;
+                self.tend_key_maps(&site);
             }
             self.break_deadlocks(&site).await;
             if !site.leader.is_idle() {

@@ -6,14 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::future::try_join_all;
 use rookery_kv::{
     self as kv, Access, IndexId, IndexSize, KeyRange, Pair, Read, Savepoint, Scan, SchemaVersion,
     Sees, SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId,
     TransactionStatus, Wait,
 };
 use rookery_layout::{Destination, KeyHash, Owners, PartitionId, Placement};
+use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
-use rookery_transaction::{CommitRecord, GlobalTxnId};
+use rookery_transaction::{CommitRecord, Drawn, GlobalTxnId};
 use serde::de::DeserializeOwned;
 use tokio::sync::MutexGuard;
 
@@ -27,7 +29,7 @@ use crate::sequence::Spares;
 use crate::site::CoordinatorState;
 use crate::size::Growth;
 use crate::snapshot::SharedBranches;
-use crate::{Coordinator, Redirect};
+use crate::{Coordinator, Draws, Redirect};
 
 const MERGES_MAX: usize = 4;
 /// A gateway would forget the keys of a larger index before it met them again.
@@ -43,6 +45,12 @@ pub(crate) struct SplitTransaction {
     unsent: VecDeque<Unsent>,
     savepoints: usize,
     spares: Spares,
+    /// See [`Spread::allow_cache`].
+    cache: Option<(SequenceId, u32)>,
+    /// What the transaction drew whose place this one takes, and it has yet to draw again.
+    inherited: VecDeque<(SequenceId, Drawn)>,
+    /// It has made a key that could not be made again.
+    used_chance: bool,
     /// It has drawn at its anchor. A home that is asked from elsewhere confirms each draw itself.
     drew_here: bool,
     pub(crate) growth: Growth,
@@ -99,6 +107,10 @@ impl SplitTransaction {
             vouchers,
             fresh,
             parents,
+            claims: Default::default(),
+            new_keys: Vec::new(),
+            draws: Draws::default(),
+            has_made_rows: false,
         };
         SplitTransaction {
             growth,
@@ -113,6 +125,9 @@ impl SplitTransaction {
             unsent: VecDeque::new(),
             savepoints: 0,
             spares: Spares::default(),
+            cache: None,
+            inherited: VecDeque::new(),
+            used_chance: false,
             drew_here: false,
             borrowed: None,
             id: None,
@@ -131,13 +146,49 @@ impl SplitTransaction {
         std::mem::replace(&mut self.router.mooring, AnchorChoice::Fast)
     }
 
-    /// Whether it has so far needed only copies, and so could as well be anchored anywhere.
+    /// Whether it has so far needed only copies and its own new rows, and so could as well be anchored anywhere.
     pub fn is_unattached(&self) -> bool {
-        self.router.mooring.is_open() && !self.wrote
+        let Router { mooring, has_made_rows, draws, .. } = &self.router;
+        mooring.is_open()
+            && (!self.wrote || *has_made_rows && !draws.is_full() && !self.used_chance)
     }
 
     pub fn set_adrift(&mut self) {
-        self.router.mooring = AnchorChoice::Adrift;
+        (self.router.mooring, self.router.drawn) = (AnchorChoice::Adrift, None);
+    }
+
+    pub fn draws(&self) -> &Draws {
+        &self.router.draws
+    }
+
+    pub fn inherit(&mut self, draws: Draws) {
+        for (key, generation) in &draws.keys {
+            self.router.vouchers.add(key.to_vec(), Origin::Registered(*generation));
+        }
+        (self.inherited, self.router.draws) = (draws.values.clone(), draws);
+    }
+
+    pub fn has_drawn_all_inherited(&self) -> bool {
+        self.inherited.is_empty()
+    }
+
+    async fn draw(&mut self, id: SequenceId, rule: &SequenceRule) -> kv::Result<Option<Drawn>> {
+        if self.router.drawn.is_some() && self.router.mooring != AnchorChoice::Adrift {
+            self.pin_anchor();
+        }
+        let is_home = self.router.anchor == self.router.layout.home();
+        self.drew_here |= is_home;
+        let drawn = match self.cache.filter(|it| it.0 == id) {
+            _ if is_home => self.site.leader.sequence_draw(id, *rule, 0).await?,
+            Some((_, count)) => self.coordinator.draw_cached(&self.site, (id, rule), count).await?,
+            None => self.spares.draw((&self.coordinator, &self.site), id, rule).await?,
+        };
+        let Router { mooring, drawn: last, draws, .. } = &mut self.router;
+        *last = drawn.map(|drawn| (id, drawn)).or(*last);
+        if mooring.is_open() && !draws.is_full() {
+            draws.values.extend(drawn.map(|drawn| (id, drawn)));
+        }
+        Ok(drawn)
     }
 
     pub fn has_detour(&self) -> bool {
@@ -208,7 +259,7 @@ impl SplitTransaction {
 
     pub fn mark(&mut self, mark: Mark) {
         self.router.merges.clear();
-        (self.router.prefetch, self.spares) = Default::default();
+        (self.router.prefetch, self.router.claims, self.spares) = Default::default();
         self.unsent.push_back(Unsent::Mark(mark));
     }
 
@@ -265,7 +316,11 @@ impl SplitTransaction {
 
     pub async fn commit(&mut self, receipt: Option<CommitRecord>) -> kv::Result<()> {
         self.pass_gate().await?;
-        self.branches().await?.commit(receipt).await
+        self.branches().await?.commit(receipt).await?;
+        for (index, key, at) in &self.router.new_keys {
+            self.site.ceilings.maps.report(&self.router.layout, (*index, key), *at);
+        }
+        Ok(())
     }
 
     async fn grow(&mut self, index: IndexId, bytes: i64) -> kv::Result<()> {
@@ -302,10 +357,15 @@ impl SplitTransaction {
             return Ok(rows);
         }
         router.route_key(&owners, index, &scan.range.start)?;
+        let is_search = (access, sees) == (Access::UNLOCKED, Sees::EarlierStatements);
         let known = router.merges.iter().position(|merge| merge.continues(scan, fragment));
         if let (&[owner], None, None) = (&owners[..], known, fragment) {
             let rows;
             (rows, scan.range) = branches.call(owner, Op::Scan(scan.clone())).await?.into_rows();
+            if is_search {
+                router.claims.scanned.insert(owner);
+                rows.iter().for_each(|(key, row)| router.note_seen(index, (key, row), owner));
+            }
             return Ok(rows);
         }
         let rounds = if access == Access::UNLOCKED && router.may_move(index) { 2 } else { 1 };
@@ -320,6 +380,10 @@ impl SplitTransaction {
             && rows.first().is_some_and(|it| router.layout.owners_of_key(index, &it.1.0).len() > 1)
         {
             rows.iter().for_each(|(partition, (key, _))| router.remember(index, key, *partition));
+        }
+        for (partition, (key, row)) in rows.iter().take_while(|_| is_search) {
+            router.claims.scanned.insert(*partition);
+            router.note_seen(index, (key, row), *partition);
         }
         Ok(rows.into_iter().map(|(_, row)| row).collect())
     }
@@ -377,7 +441,7 @@ impl Branches {
         Ok([owners.first().copied().unwrap_or(self.anchor())][..].into())
     }
 
-    /// Asks the anchor, and then the other owners at once, until one has a row.
+    /// Asks the anchor, then the one that a key map names, and then all the other owners at once, until one has a row.
     pub async fn find(
         &mut self,
         owners: &[PartitionId],
@@ -390,10 +454,26 @@ impl Branches {
         {
             return Ok(Some((anchor, row)));
         }
+        let (Op::Get(sought) | Op::Find(sought)) = &op else { unreachable!("it is a lookup") };
+        if others.len() > 1
+            && let Some(likely) = Box::pin(self.guess_holder(sought.index, &sought.key)).await
+            && let Some(row) = Box::pin(self.call(likely, op.clone())).await?.into_row()
+        {
+            return Ok(Some((likely, row)));
+        }
         self.tally.lookups_fanned_out +=
             u64::from(others.len() > 1 && self.terms.account.is_some());
-        let answers = Box::pin(self.broadcast(&others, op)).await?;
-        Ok(others.into_iter().zip(answers).find_map(|(it, answer)| Some((it, answer.into_row()?))))
+        let answers = Box::pin(self.broadcast(&others, op.clone())).await?;
+        let found =
+            others.iter().zip(answers).find_map(|(&it, answer)| Some((it, answer.into_row()?)));
+        if let Some((holder, _)) = found.as_ref().filter(|_| others.len() > 1) {
+            self.terms.site.ceilings.maps.report(
+                &self.layout,
+                (sought.index, &sought.key),
+                *holder,
+            );
+        }
+        Ok(found)
     }
 
     /// Write locks are taken in one order everywhere, or two transactions would deadlock over them.
@@ -452,6 +532,12 @@ impl Transaction for SplitTransaction {
     ) -> kv::Result<Option<Vec<u8>>> {
         let (mut branches, router) = self.enter().await?;
         let found = router.get(&mut branches, lookup(index, key, access, sees)).await?;
+        if let Some((holder, row)) = &found
+            && (access, sees) == (Access::UNLOCKED, Sees::EarlierStatements)
+            && !router.layout.is_copied(index)
+        {
+            router.note_seen(index, (key, row), *holder);
+        }
         if !access.writes().is_empty() {
             let rivals = branches.here()?.rivals(index, key).to_vec();
             drop(branches);
@@ -489,6 +575,7 @@ impl Transaction for SplitTransaction {
     }
 
     fn declare_random(&mut self, key: &[u8]) {
+        self.used_chance = true;
         self.router.vouchers.add(key.to_vec(), Origin::Chance);
     }
 
@@ -514,13 +601,19 @@ impl Transaction for SplitTransaction {
         if router.reads_copy(index, access) {
             return Ok(branches.read_copy(op).await?.is_true());
         }
+        if router.prefetch.get(&lookup(index, key, access, Sees::EarlierStatements)).is_some() {
+            return Ok(true);
+        }
         let mut owners =
             router.owners_of_key(&mut branches, index, key, (access, Sees::Everything)).await?;
         router.route_key(&owners, index, key)?;
         // Another's claim is only where the row is. Locks that were taken elsewhere before meeting it
         // would stay, and have others skip the row long after that claim had ended.
         if owners.len() > 1 && router.layout.scheme.placement(index).floats() {
-            let holder = Box::pin(branches.probe(index, key)).await?;
+            let holder = match branches.here()?.has(index, key, Sees::Everything).await? {
+                true => Some(router.anchor),
+                false => Box::pin(branches.probe_others(index, key)).await?,
+            };
             owners.sort_by_key(|&partition| Some(partition) != holder);
         }
         for partition in owners {
@@ -703,13 +796,11 @@ impl Transaction for SplitTransaction {
         id: SequenceId,
         rule: &SequenceRule,
     ) -> kv::Result<Option<i64>> {
-        if self.router.drawn.is_some() {
-            self.pin_anchor();
-        }
-        self.drew_here |= self.router.anchor == self.router.layout.home();
-        let places = (&*self.coordinator, &self.site.leader, self.router.layout.home());
-        let Some(drawn) = self.spares.draw(places, id, rule).await? else { return Ok(None) };
-        self.router.drawn = Some((id, drawn));
+        let drawn = match self.inherited.pop_front_if(|it| (it.0, it.1.rule) == (id, *rule)) {
+            Some((_, drawn)) => Some(drawn),
+            None => self.draw(id, rule).await?,
+        };
+        let Some(drawn) = drawn else { return Ok(None) };
         self.router.vouchers.add(fresh::key_of(drawn.value), Origin::Sequence(drawn.streak));
         Ok(Some(drawn.value))
     }
@@ -727,7 +818,14 @@ impl Transaction for SplitTransaction {
     }
 
     async fn sequence_set(&mut self, id: SequenceId, state: SequenceState) -> kv::Result<()> {
-        self.ask_home(Request::SequenceSet(id, state)).await
+        self.ask_home::<()>(Request::SequenceSet(id, state)).await?;
+        // The session's next value must come after this, at whichever anchor it is drawn.
+        let (request, is_cached) =
+            (Request::ForgetCachedValues(id), self.cache.is_some_and(|it| it.0 == id));
+        let anchors = if is_cached { self.router.layout.partitions() } else { Owners::new() };
+        try_join_all(anchors.iter().map(|&it| self.coordinator.ask::<()>(it, &request)))
+            .await
+            .map(drop)
     }
 
     async fn sequence_discard(&mut self, id: SequenceId) -> kv::Result<()> {
@@ -803,6 +901,27 @@ impl Spread for SplitTransaction {
     async fn prefetch_reads(&mut self, reads: Vec<Read>) -> kv::Result<()> {
         let (mut branches, router) = self.enter().await?;
         router.prefetch_reads(&mut branches, reads).await
+    }
+
+    async fn claim_rows(
+        &mut self,
+        index: IndexId,
+        keys: &[&[u8]],
+        access: Access,
+    ) -> kv::Result<()> {
+        if self.coordinator.format() < Format::SIX {
+            return Ok(());
+        }
+        let (mut branches, router) = self.enter().await?;
+        router.claim_rows(&mut branches, index, keys, access).await
+    }
+
+    fn is_taken(&self, index: IndexId, key: &[u8], access: Access) -> bool {
+        self.router.claims.is_taken(index, key, access)
+    }
+
+    fn allow_cache(&mut self, id: SequenceId, values: u32) {
+        self.cache = Some((id, values)).filter(|_| self.coordinator.format() >= Format::SIX);
     }
 
     async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> kv::Result<Vec<Pair>> {

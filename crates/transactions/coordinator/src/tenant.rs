@@ -10,12 +10,12 @@ use rookery_layout::{Account, KeyHash, Layout, PartitionId};
 use rookery_runtime::NodeId;
 use rookery_transaction::{CommitRecord, GlobalTxnId, Leader, LocalTransaction, PresentLeaders};
 
-use crate::Coordinator;
 use crate::branches::Branches;
 use crate::op::{Answer, Mark, Op};
 use crate::participant::Request;
 use crate::router::AnchorChoice;
 use crate::split::SplitTransaction;
+use crate::{Coordinator, Draws};
 
 /// Dropping it rolls it back. The methods are those of [`LocalTransaction`].
 pub struct TenantTransaction(Kind);
@@ -131,10 +131,30 @@ impl TenantTransaction {
         }
     }
 
-    /// Instead of [`TenantTransaction::pin_anchor`], for one that has needed only copies. Says if it has.
+    /// Instead of [`TenantTransaction::pin_anchor`], for one that has needed no partition in particular. Says if it has.
     pub fn drift(&mut self) -> bool {
         let Kind::Split(split) = &mut self.0 else { return false };
         split.is_unattached().then(|| split.set_adrift()).is_some()
+    }
+
+    /// For a transaction that is adrift, what its successor must [inherit](TenantTransaction::inherit).
+    pub fn draws(&self) -> Option<&Draws> {
+        if let Kind::Split(split) = &self.0 { Some(split.draws()) } else { None }
+    }
+
+    /// Has its next draws give these values again. Call it before any statement.
+    pub fn inherit(&mut self, draws: Draws) {
+        if let Kind::Split(split) = &mut self.0 {
+            split.inherit(draws);
+        }
+    }
+
+    /// Whether it has drawn just the values that it inherited.
+    pub fn has_drawn(&self, draws: &Draws) -> bool {
+        let Kind::Split(split) = &self.0 else { return false };
+        split.has_drawn_all_inherited()
+            && split.draws().values.len() == draws.values.len()
+            && split.is_unattached()
     }
 
     pub fn has_detour(&self) -> bool {

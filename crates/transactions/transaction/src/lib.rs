@@ -29,6 +29,7 @@ mod anchor_guard;
 mod atomics;
 mod buffer;
 mod checksum;
+mod claimants;
 mod conditional;
 mod counters;
 mod disks;

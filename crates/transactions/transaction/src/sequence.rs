@@ -43,6 +43,11 @@ struct Block {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Streak(u64);
 
+impl Streak {
+    /// Random keys never repeat, so they are all of one streak. No sequence has its number.
+    pub const CHANCE: Streak = Streak(u64::MAX);
+}
+
 /// A value, and how many of those that follow it were taken along.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Drawn {

@@ -284,6 +284,11 @@ impl LocalTransaction {
         }
     }
 
+    /// SOFT-4 holds for a statement at all of its partitions together.
+    pub fn note_update_lock_waits(&mut self, waited: Duration) {
+        self.waited_for_update_locks = self.waited_for_update_locks.max(waited);
+    }
+
     /// Whether it has waited for a lock here, or has gone ahead of a query that does.
     pub fn has_waited(&self) -> bool {
         self.has_waited

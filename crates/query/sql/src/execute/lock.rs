@@ -1,5 +1,6 @@
 //! Claiming rows one at a time, once they have been picked. The rules are in `plan::scan`.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +17,10 @@ use super::{Appetite, Cursor, Frame, Operator};
 use crate::catalog::row;
 use crate::context::Context;
 use crate::error::KvResult;
-use crate::expr::is_identical;
+use crate::expr::{Slot, is_identical};
 use crate::plan::{Contention, Locks, Over, RowLock, Step};
+
+const CLAIMED_AHEAD_MAX: usize = 256;
 
 pub(super) struct Locking {
     plan: Arc<Over<Locks>>,
@@ -25,6 +28,24 @@ pub(super) struct Locking {
     /// The keys of the targets given so far, where a join could find one twice.
     given: FxHashSet<Value>,
     charge: Charge,
+    /// How many more rows its reader is sure to ask for, if they may be claimed ahead.
+    wanted: usize,
+    /// The slots of the rows that were read ahead for that.
+    ahead: VecDeque<Vec<Value>>,
+    has_run_out: bool,
+}
+
+impl Over<Locks> {
+    /// Whether a split tenant claims the rows that are wanted together: SKIP LOCKED on one plain table.
+    pub(super) fn claims_together(&self) -> bool {
+        let input = if let Step::Sort(sort) = &self.input.step { &sort.input } else { &self.input };
+        matches!(&self.task.rows[..], [RowLock { contention: Contention::Skip, .. }])
+            && matches!(input.step, Step::Scan(_))
+    }
+
+    fn slots(&self) -> Vec<Slot> {
+        self.task.rows[0].row.slots().into_iter().collect()
+    }
 }
 
 impl Locking {
@@ -35,7 +56,48 @@ impl Locking {
             input,
             given: FxHashSet::default(),
             charge: Charge::default(),
+            wanted: match appetite {
+                Appetite::AtMost(rows) if plan.claims_together() => rows,
+                _ => 0,
+            },
+            ahead: VecDeque::new(),
+            has_run_out: false,
         }
+    }
+
+    async fn next_candidate(
+        &mut self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<bool> {
+        if self.ahead.is_empty() && self.wanted > 1 && context.kv.spread().is_some() {
+            Box::pin(self.claim_ahead(context, frame)).await?;
+        }
+        match self.ahead.pop_front() {
+            Some(values) => frame.fill(&self.plan.slots(), values),
+            None => return Ok(!self.has_run_out && self.input.next(context, frame).await?),
+        }
+        Ok(true)
+    }
+
+    /// Reads as many rows as are wanted and not known to be taken, and claims them in one round.
+    async fn claim_ahead(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
+        let (RowLock { row, access, .. }, slots) = (&self.plan.task.rows[0], self.plan.slots());
+        let (index, mut keys) = (row.table.rows, Vec::new());
+        while keys.len() < self.wanted && self.ahead.len() < CLAIMED_AHEAD_MAX && !self.has_run_out
+        {
+            self.has_run_out = !self.input.next(context, frame).await?;
+            if !self.has_run_out {
+                self.ahead.push_back(frame.save(&slots));
+                let key = frame.key(row);
+                let is_taken =
+                    context.kv.spread().is_some_and(|it| it.is_taken(index, key, *access));
+                keys.extend((!is_taken).then(|| key.to_vec()));
+            }
+        }
+        let keys = Vec::from_iter(keys.iter().map(Vec::as_slice));
+        let Some(spread) = context.kv.spread() else { return Ok(()) };
+        spread.claim_rows(index, &keys, *access).await.sql()
     }
 }
 
@@ -43,12 +105,13 @@ impl Locking {
 impl Operator for Locking {
     async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
         let may_repeat = !matches!(self.plan.input.step, Step::Scan(_));
-        let Locks { rows, order } = &self.plan.task;
+        let plan = self.plan.clone();
+        let Locks { rows, order } = &plan.task;
         let mut searches = SmallVec::<[_; 1]>::new();
         for lock in rows {
             searches.extend(lock.search.map(|it| Search::of(it, &lock.row, order, context, frame)));
         }
-        'rows: while self.input.next(context, frame).await? {
+        'rows: while self.next_candidate(context, frame).await? {
             searches.iter().for_each(|search| search.come_to(frame));
             for lock in rows {
                 if lock.once && may_repeat {
@@ -65,6 +128,7 @@ impl Operator for Locking {
                     continue 'rows;
                 }
             }
+            self.wanted = self.wanted.saturating_sub(1);
             return Ok(true);
         }
         searches.iter().for_each(|search| search.run_out());
@@ -98,6 +162,12 @@ async fn attainable(
     context: &mut Context<'_>,
 ) -> Result<Option<Access>> {
     let (table, access) = (&lock.row.table, lock.access);
+    if let Some(spread) = context.kv.spread().filter(|_| lock.contention == Contention::Skip) {
+        spread.claim_rows(table.rows, &[key], access).await.sql()?;
+        if spread.is_taken(table.rows, key, access) {
+            return Ok(None);
+        }
+    }
     if lock.contention == Contention::Wait
         || context.kv.lock(table.rows, key, access, Wait::No).await.sql()?
     {

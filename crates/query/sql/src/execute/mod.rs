@@ -89,6 +89,7 @@ impl Plan {
         match &self.step {
             Step::Scan(scan) => scan.claims_rows(),
             Step::Compute(over) => over.input.claims_ahead(),
+            Step::Lock(over) => over.claims_together(),
             _ => false,
         }
     }

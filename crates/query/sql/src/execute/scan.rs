@@ -19,7 +19,6 @@ use crate::tree;
 /// A reader that has come back for this many rows is given the rest without a limit.
 const LIMITED_BATCH_ROWS_MAX: usize = 4096;
 const POINTS_ANNOUNCED_MAX: usize = 512;
-const FIRST_REREAD_ROWS: usize = 16;
 
 pub(super) struct Scanning {
     plan: Arc<Scan>,
@@ -70,7 +69,7 @@ impl Scanning {
     /// For reading again the entries of stretches that have been worked out before.
     pub fn over(plan: &Arc<Scan>, stretches: Stretches) -> Scanning {
         let stretches = Some(stretches);
-        Scanning { stretches, ..Scanning::new(plan, Appetite::About(FIRST_REREAD_ROWS)) }
+        Scanning { stretches, ..Scanning::new(plan, Appetite::All) }
     }
 
     /// The index that the path runs through, and the lock to take on it.

@@ -9,10 +9,13 @@
 //! RETIRE-3. Only a session that came by the name, once caches have forgotten the old answer (`pool`).
 //! RETIRE-4. One connection of a pool at a time.
 //! RETIRE-5. At a leader of a split tenant, only what it has beyond its share, and ever less often if they come back.
+//! RETIRE-6. Or a session that keeps to another node's rows, and is then steered there. A pool has credit for only
+//!           a few of those, and gets more as sessions turn out to be at their rows. Such a session stays.
 //!
 //! A node that is cut off from a tenant can do nothing for its sessions, so it keeps only RETIRE-1 and
 //! ends all that came by the name.
 
+mod affinity;
 mod habits;
 mod pool;
 
@@ -21,10 +24,12 @@ use std::time::Duration;
 use pgwire::messages::response::TransactionStatus;
 use rookery_backend::settings::{RETIRE_CONNECTION, Settings};
 use rookery_control::api::RetirePolicy;
-use rookery_runtime::{Env, Moment};
+use rookery_runtime::format::Format;
+use rookery_runtime::{Env, Moment, NodeId};
 use rookery_syntax::Class;
 use rookery_value::{Error, Result, SqlState};
 
+use self::affinity::Affinity;
 use self::habits::{ClientProfile, Driver, is_check};
 pub use self::pool::{Membership, Pools};
 use crate::command::is_remote;
@@ -55,6 +60,10 @@ enum Way {
 pub struct Retirement {
     pool: Membership,
     habits: ClientProfile,
+    affinity: Affinity,
+    /// The other node that has its rows.
+    better_at: Option<NodeId>,
+    has_been_at_its_rows: bool,
     /// The settings with which it began its work. A pool would give a new session the same.
     setup: Option<Settings>,
     has_prepared_by_sql: bool,
@@ -72,6 +81,9 @@ impl Retirement {
         Box::new(Retirement {
             pool,
             habits,
+            affinity: Affinity::default(),
+            better_at: None,
+            has_been_at_its_rows: false,
             setup,
             has_prepared_by_sql,
             idle_since,
@@ -109,6 +121,18 @@ impl Retirement {
         if self.setup.is_none() && is_work() {
             self.setup = Some(settings.clone());
         }
+    }
+
+    fn note_rows_at(&mut self, node: NodeId, me: NodeId) {
+        self.affinity.note(node);
+        self.better_at = self.affinity.node().filter(|&it| it != me);
+        if self.is_at_its_rows() && !std::mem::replace(&mut self.has_been_at_its_rows, true) {
+            self.pool.note_session_at_its_rows();
+        }
+    }
+
+    fn is_at_its_rows(&self) -> bool {
+        self.affinity.node().is_some() && self.better_at.is_none()
     }
 
     fn suits(&self, way: Way) -> bool {
@@ -176,6 +200,11 @@ impl Session {
         }
         let now = self.gateway.env.now();
         retirement.idle_since = Some(now);
+        if let Some(node) = self.remote.take_node_of_rows()
+            && self.gateway.cluster.format() >= Format::SIX
+        {
+            retirement.note_rows_at(node, self.gateway.cluster.network().me());
+        }
         self.count_transaction(now);
         let is_retired = self.misplaced().is_some()
             && self.client.is_silent()
@@ -216,7 +245,7 @@ impl Session {
     }
 
     fn misplaced(&self) -> Option<&Retirement> {
-        self.retirement.as_deref().filter(|retirement| retirement.pool.is_misplaced())
+        self.retirement.as_deref().filter(|it| it.pool.is_misplaced() || it.better_at.is_some())
     }
 
     fn takes_turn(&self, way: Way) -> bool {
@@ -230,7 +259,9 @@ impl Session {
                     || way == Way::AfterTransaction && !retirement.would_follow()
             }
         };
-        let takes = is_allowed && !self.has_state(retirement) && retirement.pool.take_turn();
+        let takes = is_allowed
+            && !self.has_state(retirement)
+            && retirement.pool.take_turn(retirement.better_at, retirement.is_at_its_rows());
         if takes {
             self.gateway.connections.count_retirement();
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rookery_control::{Connections, Entered, NAME_LIFETIME, Names, Tenant};
 use rookery_layout::PartitionId;
-use rookery_runtime::{Moment, SharedEnv};
+use rookery_runtime::{Moment, NodeId, SharedEnv};
 
 use crate::watch::Signal;
 
@@ -26,6 +26,12 @@ const LIFETIME_MIN: Duration = Duration::from_secs(5);
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(2);
 /// A pool whose surplus comes straight back is left alone twice as long each time, up to this long.
 const RETURN_PAUSE_MAX: Duration = Duration::from_secs(600);
+/// RETIRE-6. Name servers steer one session at a time, so all gateways together should rarely have two on the way.
+const STEERING_PAUSE: Duration = Duration::from_millis(200);
+/// A pool starts with credit for each of its sessions.
+const CREDIT_PER_ARRIVAL: i32 = 3;
+/// A pool whose sessions are finding their rows is not evened out for this long, or newcomers would be sent on.
+const SETTLING: Duration = Duration::from_secs(60);
 
 pub struct Pools {
     env: SharedEnv,
@@ -72,6 +78,10 @@ struct State {
     shed_at: Option<Moment>,
     /// When one last came straight back, and for how long that stops the shedding.
     returned: (Moment, Duration),
+    /// The sessions that were steered, less the credit that arrivals have earned.
+    steering_debt: i32,
+    next_steering: Moment,
+    settling_until: Moment,
 }
 
 impl State {
@@ -86,7 +96,7 @@ impl State {
     }
 
     fn may_shed(&self, now: Moment) -> bool {
-        now >= self.next_turn.max(self.returned.0 + self.returned.1)
+        now >= self.next_turn.max(self.returned.0 + self.returned.1).max(self.settling_until)
     }
 }
 
@@ -232,13 +242,41 @@ impl Membership {
         self.pool.transactions_pinned.fetch_add(is_pinned.into(), Relaxed);
     }
 
+    pub fn note_session_at_its_rows(&self) {
+        let (mut state, peak) = (self.pool.state.lock(), self.pool.sessions_peak.load(Relaxed));
+        state.steering_debt = (state.steering_debt - CREDIT_PER_ARRIVAL).max(-2 * peak as i32);
+        state.settling_until = self.pools.env.now() + SETTLING;
+    }
+
+    /// RETIRE-6.
+    fn steer_to(&self, node: NodeId) -> bool {
+        let Pools { env, names, .. } = &*self.pools;
+        let (mut state, now) = (self.pool.state.lock(), env.now());
+        if state.steering_debt >= self.pool.sessions_peak.load(Relaxed) as i32
+            || now < state.next_steering
+        {
+            return false;
+        }
+        state.steering_debt += 1;
+        state.next_steering = now + STEERING_PAUSE * (50 + (env.random_u64() % 100) as u32) / 100;
+        drop(state);
+        names
+            .is_spread(&self.pool.database)
+            .then(|| names.steer(&self.pool.database, node))
+            .is_some()
+    }
+
     /// Says whether this session may be the next to go, and if so makes the others wait.
-    pub fn take_turn(&self) -> bool {
+    pub fn take_turn(&self, better_at: Option<NodeId>, is_at_its_rows: bool) -> bool {
+        if !self.pool.is_misplaced.load(Relaxed) && better_at.is_some_and(|it| self.steer_to(it)) {
+            return true;
+        }
         let (mut state, now) = (self.pool.state.lock(), self.pools.env.now());
         let is_due = if self.pool.is_misplaced.load(Relaxed) {
             now >= state.next_turn
         } else {
-            let is_surplus = state.may_shed(now) && self.pools.take_surplus(self.key.0);
+            let is_surplus =
+                !is_at_its_rows && state.may_shed(now) && self.pools.take_surplus(self.key.0);
             state.shed_at = is_surplus.then_some(now).or(state.shed_at);
             is_surplus
         };

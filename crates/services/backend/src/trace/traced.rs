@@ -158,6 +158,18 @@ impl Spread for Traced {
         self.inner_spread().prefetch_reads(reads).await
     }
 
+    async fn claim_rows(&mut self, index: IndexId, keys: &[&[u8]], access: Access) -> Result<()> {
+        self.inner_spread().claim_rows(index, keys, access).await
+    }
+
+    fn is_taken(&self, index: IndexId, key: &[u8], access: Access) -> bool {
+        self.inner.spread_ref().is_some_and(|spread| spread.is_taken(index, key, access))
+    }
+
+    fn allow_cache(&mut self, id: SequenceId, values: u32) {
+        self.inner_spread().allow_cache(id, values);
+    }
+
     async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>> {
         self.note_scan(scan);
         let rows = self.inner_spread().sift(scan, fragment).await?;

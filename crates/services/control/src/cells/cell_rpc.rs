@@ -82,6 +82,8 @@ pub enum CellRequest {
     Endpoints(Label),
     /// `Candidacies`: this very node's sessions of the tenant with that home, and whether it leads those partitions.
     Candidacies(PartitionId, Vec<PartitionId>),
+    /// `()`, from format 6: a client is about to look this label up, and is best served by that node.
+    Steer(Label, NodeId),
 }
 
 pub struct Runner(Arc<Control>);
@@ -123,6 +125,9 @@ impl Service for Runner {
             }
             Ok(CellRequest::Candidacies(home, ids)) => {
                 reply(control.names().and_then(|it| it.candidacies(home, ids)))
+            }
+            Ok(CellRequest::Steer(label, to)) => {
+                reply(control.names().map(|it| it.expect(label, to)))
             }
             Ok(CellRequest::Endpoints(label)) => {
                 reply(Box::pin(async { control.names()?.resolve_here(label).await }).await)

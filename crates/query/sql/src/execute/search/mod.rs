@@ -292,7 +292,7 @@ impl Search {
 
     async fn finds_phantom(&self, look: &Look, context: &mut Context<'_>) -> Result<bool> {
         let (plan, table) = (&look.plan, &look.plan.row.table);
-        let mut again = Scanning::over(plan, look.stretches.clone());
+        let mut again = Scanning::over(plan, look.passed_stretches());
         let mut values = vec![Value::Null; table.columns.len()];
         while let Some((entry, mut stored)) = again.next_entry(context).await? {
             if !look.has_passed(&entry) {
@@ -350,18 +350,33 @@ impl Look {
         self.stretches.iter().filter_map(range).collect()
     }
 
+    /// Without what lies beyond its last entry, so that all partitions can send all of it at once.
+    fn passed_stretches(&self) -> Stretches {
+        let mut stretches = self.stretches.clone();
+        stretches.retain_mut(|stretch| match stretch {
+            Stretch::Point(key) => self.has_passed(key),
+            Stretch::Range(range) => self.trim(range),
+        });
+        stretches
+    }
+
     fn passed_ranges(&self) -> Vec<KeyRange> {
-        let (mut ranges, direction) = (self.ranges(), self.plan.path.direction);
+        let mut ranges = self.ranges();
+        ranges.retain_mut(|range| self.trim(range));
+        ranges
+    }
+
+    /// Leaves of a range what it has passed, and says whether that is anything.
+    fn trim(&self, range: &mut KeyRange) -> bool {
         let last =
             Some(self.seen.lock()).filter(|it| !it.has_ended).and_then(|it| it.last_entry.clone());
-        ranges.retain_mut(|range| match &last {
-            Some(last) if range.contains(last) => {
-                *range = range.take_through(last, direction);
+        match last {
+            Some(last) if range.contains(&last) => {
+                *range = range.take_through(&last, self.plan.path.direction);
                 true
             }
             _ => self.has_passed(&range.start),
-        });
-        ranges
+        }
     }
 
     async fn note_claims(

@@ -241,6 +241,27 @@ fn a_wait_for_the_serial_lock_or_an_update_lock_ends_with_lock_timeout() {
 }
 
 #[test]
+fn a_statement_does_not_wait_for_update_locks_anew_at_each_partition() {
+    in_a_shop(0..1, |shop| async move {
+        shop.split().await;
+        let (slow, hasty) = (shop.shopper().await, shop.shopper().await);
+        let read = "SELECT sum(sold) FROM stock";
+        for statement in ["BEGIN", read, "UPDATE stock SET sold = 0", "COMMIT"].repeat(60) {
+            slow.run(statement).await;
+        }
+        hasty.run("SET lock_timeout = '300ms'; BEGIN").await;
+        slow.run(&format!("BEGIN; {read}")).await;
+        let holding = async {
+            for _ in 0..20 {
+                slow.run(read).await;
+                shop.after(50).await;
+            }
+        };
+        join(shop.within(800, hasty.run(read)), holding).await;
+    });
+}
+
+#[test]
 fn no_checkout_fails_in_a_new_database() {
     in_a_shop(0..3, |shop| async move { shop.rush(20).await });
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use rookery_control::api::{Cut, SplitDatabase};
 use rookery_control::{NAME_LIFETIME, NameAnswer};
+use rookery_value::{Value, key};
 use tokio_postgres::NoTls;
 use tokio_postgres::config::Host;
 
@@ -28,6 +29,8 @@ struct Story {
     connections_lost: Arc<AtomicUsize>,
     /// Outside a pool's check, where the application would see them.
     errors: Arc<AtomicUsize>,
+    /// Each client reads a row of its own, and not any.
+    keeps_to_rows: bool,
 }
 
 impl Story {
@@ -113,6 +116,7 @@ impl Story {
             stack.listing.credentials(0).connect_raw(stream, NoTls).await.ok()?;
         fleet.outside.spawn(async { _ = traffic.await });
         while client.batch_execute("").await.is_ok() {
+            let id = if self.keeps_to_rows { id } else { fleet.dice().below(100) };
             if client.batch_execute(&format!("SELECT FROM t WHERE id = {id}")).await.is_err() {
                 self.errors.fetch_add(1, Relaxed);
             }
@@ -143,7 +147,10 @@ fn play<F: Future<Output = ()> + Send + 'static>(
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, machines, Box::new(stack.clone()));
     let (connections_lost, errors) = Default::default();
-    world.block_on(&outside, tell(Story { fleet: fleet.clone(), stack, connections_lost, errors }));
+    world.block_on(
+        &outside,
+        tell(Story { fleet: fleet.clone(), stack, connections_lost, errors, keeps_to_rows: false }),
+    );
     run::end(&fleet);
 }
 
@@ -229,6 +236,41 @@ fn a_pool_spreads_out_after_a_split_with_no_error_and_then_stays() {
         it.expect_even_and_at_rest().await;
         assert!(it.connections_lost.load(Relaxed) <= CLIENTS);
         assert_eq!(it.errors.load(Relaxed), 0);
+    });
+}
+
+#[test]
+fn connections_that_keep_to_their_rows_are_brought_there_with_no_error_and_then_stay() {
+    play(MACHINES, MACHINES, async |it| {
+        let it = Story { keeps_to_rows: true, ..it };
+        it.begin().await;
+        it.split(MACHINES).await;
+        it.open_pool(None);
+        it.wait(100).await;
+        let (_, home) = it.fleet.leader_of(it.stack.partitions(0)[0]).unwrap();
+        let (table, mut owners) = (*home.state().sizes.keys().last().unwrap(), vec![0; MACHINES]);
+        for id in 0..CLIENTS as i64 {
+            let mut key = Vec::new();
+            key::encode(&Value::Int(id), key::Order::ASCENDING, &mut key);
+            owners[it.fleet.leader_of(home.layout().owners_of_key(table, &key)[0]).unwrap().0] += 1;
+        }
+        assert_eq!(it.sessions().await, owners);
+        let lost = it.connections_lost.load(Relaxed);
+        it.wait(30).await;
+        assert!(it.connections_lost.load(Relaxed) == lost && lost < 2 * CLIENTS, "{lost}");
+        assert_eq!(it.errors.load(Relaxed), 0);
+    });
+}
+
+#[test]
+fn a_pool_that_cannot_be_steered_is_soon_left_alone() {
+    play(MACHINES, MACHINES, async |it| {
+        let it = Story { keeps_to_rows: true, ..it };
+        it.begin().await;
+        it.split(MACHINES).await;
+        it.open_pool(Some(0));
+        it.wait(200).await;
+        assert!(it.connections_lost.load(Relaxed) < 2 * CLIENTS, "{:?}", it.connections_lost);
     });
 }
 

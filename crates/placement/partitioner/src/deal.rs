@@ -47,15 +47,21 @@ struct Assignment<'a> {
     bytes: Vec<f64>,
 }
 
-pub(crate) fn hashing(partitions: usize) -> FamilyMap {
-    let buckets = (0..partitions).map(|slot| Slot(slot as u8)).collect();
+pub(crate) fn hashings(maps: usize, partitions: usize) -> Vec<FamilyMap> {
+    (0..maps).map(|map| hashing(map, partitions)).collect()
+}
+
+/// Each further map is rotated. Equal names in two maps are equal by chance, and must not seem to belong together.
+pub(crate) fn hashing(map: usize, partitions: usize) -> FamilyMap {
+    let turn = map.checked_sub(2).map_or(0, |later| 1 + later % (partitions - 1));
+    let buckets = (0..partitions).map(|slot| Slot(((slot + turn) % partitions) as u8)).collect();
     FamilyMap { table: Table::default(), rule: Rule::Buckets(buckets) }
 }
 
 impl Assigner<'_> {
     pub fn deal(&self, method: Method) -> Option<Vec<FamilyMap>> {
         match method {
-            Method::Hash => Some(vec![hashing(self.partitions); self.maps.len()]),
+            Method::Hash => Some(hashings(self.maps.len(), self.partitions)),
             Method::Load => Some(self.by_load()),
             Method::Ranges => Some(self.by_ranges()),
             Method::Metis => {
@@ -81,13 +87,15 @@ impl Assigner<'_> {
 
     /// Where the present maps put each family.
     fn unchanged(&self) -> Vec<usize> {
-        let rule = hashing(self.partitions);
-        let part = |it: &Family| self.maps[it.map].unwrap_or(&rule).slot(&it.name).0.into();
+        let rules = hashings(self.maps.len(), self.partitions);
+        let part =
+            |it: &Family| self.maps[it.map].unwrap_or(&rules[it.map]).slot(&it.name).0.into();
         self.graph.families.iter().map(part).collect()
     }
 
     fn hands(&self, parts: Vec<usize>) -> Assignment<'_> {
         let (mut loads, mut bytes) = (vec![0.0; self.partitions], vec![0.0; self.partitions]);
+        loads[0] = self.graph.home_load;
         for (family, &part) in self.graph.families.iter().zip(&parts) {
             loads[part] += family.load;
             bytes[part] += family.bytes;
@@ -96,8 +104,9 @@ impl Assigner<'_> {
     }
 
     fn by_load(&self) -> Vec<FamilyMap> {
-        let (families, rule) = (&self.graph.families, hashing(self.partitions));
-        let hashed = (0..families.len()).map(|it| rule.slot(self.name(it)).0.into());
+        let (families, rules) = (&self.graph.families, hashings(self.maps.len(), self.partitions));
+        let hashed =
+            (0..families.len()).map(|it| rules[families[it].map].slot(self.name(it)).0.into());
         let mut hands = self.hands(hashed.collect());
         let is_notable = |&it: &usize| families[it].load * self.partitions as f64 > NOTABLE_SHARE;
         let mut notable: Vec<_> = (0..families.len()).filter(is_notable).collect();
@@ -134,7 +143,7 @@ impl Assigner<'_> {
                 passed += families[member].load;
             }
         }
-        let (parts, mut maps) = (self.relabelled(parts), vec![hashing(count); self.maps.len()]);
+        let (parts, mut maps) = (self.relabelled(parts), hashings(self.maps.len(), count));
         for members in by_map() {
             let runs = members.chunk_by(|&one, &next| parts[one] == parts[next]);
             let bound = |first| (ByteBuf::from(self.name(first)), Slot(parts[first] as u8));
@@ -150,7 +159,9 @@ impl Assigner<'_> {
         let count = self.partitions;
         let mut staying = vec![0.0; count * count];
         for (family, part) in self.graph.families.iter().zip(&parts) {
-            if let Some(now) = self.present.whereabouts(family.row).filter(|&now| now < count) {
+            if let Some(now) =
+                family.row.and_then(|it| self.present.whereabouts(it)).filter(|&now| now < count)
+            {
                 staying[part * count + now] += family.bytes;
             }
         }
@@ -167,14 +178,15 @@ impl Assigner<'_> {
 
     /// Hashing, which also spreads the families that are yet to be seen, and a list of exceptions.
     fn listing(&self, parts: &[usize]) -> Vec<FamilyMap> {
-        let rule = hashing(self.partitions);
-        (0..self.maps.len()).map(|map| self.listed(map, &rule.rule, parts)).collect()
+        (0..self.maps.len())
+            .map(|map| self.listed(map, &hashing(map, self.partitions).rule, parts))
+            .collect()
     }
 
     /// The present maps with more exceptions, so that families which were not traced stay put.
     fn amending(&self, parts: &[usize]) -> Vec<FamilyMap> {
-        let hashing = hashing(self.partitions);
         let amended = |(map, present): (usize, &Option<&FamilyMap>)| {
+            let hashing = hashing(map, self.partitions);
             let FamilyMap { table, rule } = present.unwrap_or(&hashing);
             match table.amended(&self.exceptions(map, present.unwrap_or(&hashing), parts)) {
                 Some(table) => FamilyMap { table, rule: rule.clone() },

@@ -32,6 +32,8 @@ pub(crate) struct RowId(pub u32);
 
 pub(crate) struct Evidence<'a> {
     pub schema: &'a Schema,
+    /// See [`crate::Background`].
+    pub is_before_format_6: bool,
     pub transactions: Vec<Transaction<'a>>,
     /// For each table.
     pub usage: Vec<Usage>,
@@ -44,11 +46,13 @@ pub(crate) struct Evidence<'a> {
     /// In ascending key encoding.
     values: Vec<Box<[u8]>>,
     value_ids: FxHashMap<Box<[u8]>, ValueId>,
+    null: Option<ValueId>,
     changes: FxHashMap<Site, usize>,
 }
 
 pub(crate) struct Transaction<'a> {
     pub weight: f64,
+    pub at_ms: i64,
     pub trace: &'a Trace,
     touches: Range<usize>,
 }
@@ -56,6 +60,8 @@ pub(crate) struct Transaction<'a> {
 pub(crate) struct Touch<'a> {
     pub traced: trace::Touch<'a>,
     pub row: RowId,
+    /// It is the miss that shows a key to be free, in the statement that inserts it.
+    pub claims_key: bool,
 }
 
 /// A scan, or a miss in a secondary index, stands as a row that has some values and no key.
@@ -73,6 +79,8 @@ pub(crate) struct Usage {
     /// Counts of transactions.
     pub users: usize,
     pub writers: usize,
+    /// Of rows.
+    pub inserts: usize,
 }
 
 /// Counts of touches.
@@ -91,6 +99,7 @@ impl<'a> Evidence<'a> {
     ) -> Evidence<'a> {
         let mut evidence = Evidence {
             schema,
+            is_before_format_6: false,
             transactions: Vec::new(),
             usage: vec![Usage::default(); schema.tables.len()],
             index_usage: FxHashMap::default(),
@@ -100,6 +109,7 @@ impl<'a> Evidence<'a> {
             cells: Vec::new(),
             values: Vec::new(),
             value_ids: FxHashMap::default(),
+            null: None,
             changes: FxHashMap::default(),
         };
         let mut indexes = FxHashMap::default();
@@ -131,6 +141,11 @@ impl<'a> Evidence<'a> {
 
     pub fn value(&self, row: RowId, column: usize) -> Option<ValueId> {
         self.cells[self.row(row).cells + column]
+    }
+
+    /// NULL is equal to nothing.
+    pub fn known_value(&self, row: RowId, column: usize) -> Option<ValueId> {
+        self.value(row, column).filter(|&it| Some(it) != self.null)
     }
 
     fn bytes(&self, value: ValueId) -> &[u8] {
@@ -177,7 +192,15 @@ impl<'a> Evidence<'a> {
         for traced in sample.touches() {
             let Some(&(table, index)) = indexes.get(&traced.index) else { continue };
             let row = self.identify(table, index, &traced);
-            self.touches.push(Touch { traced, row });
+            if traced.act == Act::Insert {
+                self.usage[table].inserts +=
+                    usize::from(index.id == self.schema.tables[table].rows().id);
+                let miss = (Act::Miss, traced.index, traced.statement, traced.key);
+                for Touch { traced: it, claims_key, .. } in &mut self.touches[start..] {
+                    *claims_key |= (it.act, it.index, it.statement, it.key) == miss;
+                }
+            }
+            self.touches.push(Touch { traced, row, claims_key: false });
             self.usage[table].touches += 1;
             let usage = self.index_usage.entry(index.id).or_default();
             usage.searches += usize::from(matches!(traced.act, Act::Scan | Act::Miss));
@@ -192,7 +215,7 @@ impl<'a> Evidence<'a> {
         }
         if !tables.is_empty() {
             let (weight, touches) = (sample.weight.max(1).into(), start..self.touches.len());
-            self.transactions.push(Transaction { weight, trace, touches });
+            self.transactions.push(Transaction { weight, at_ms: sample.at_ms, trace, touches });
         }
     }
 
@@ -262,6 +285,9 @@ impl<'a> Evidence<'a> {
             self.value_ids.insert(bytes.into(), id);
             id
         });
+        if value.is_null() {
+            self.null = Some(id);
+        }
         let Row { table, cells, .. } = *self.row(row);
         if self.cells[cells + column].replace(id).is_some_and(|old| old != id) {
             *self.changes.entry(Site { table, column }).or_default() += 1;

@@ -127,6 +127,8 @@ fn reason(evidence: &Evidence<'_>, plan: &Plan, table: usize) -> String {
         Reason::Root if usage.rows == 0 => "not traced, so it goes by its key".into(),
         Reason::Root => "this names a family".into(),
         Reason::Keyless => "it has no key, and nothing ties it to another table".into(),
+        Reason::Ownerless => "its rows name no family, and are made beside rows that do".into(),
+        Reason::Searched => "it is small, and would be searched at every partition".into(),
         Reason::ReadMostly => format!(
             "it is small, and {} of the {} transactions that used it wrote it",
             usage.writers, usage.users

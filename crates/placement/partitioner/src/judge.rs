@@ -1,8 +1,8 @@
 //! What transactions would cost under a scheme, by the rules that the coordinator routes them by.
 //!
-//! Those are hard on floating indexes: a scan of one, or a miss in one, locks every partition, and
-//! the insertion of a unique key begins with a miss. The exceptions are an index under a parent, and
-//! a key that is fresh, whose miss is not traced.
+//! Those are hard on floating indexes: a scan of one, or a miss in one, locks every partition. The
+//! exceptions are an index under a parent, and a new key. One that is fresh has no miss in the trace, and
+//! one that a client chose costs a request to its registrar.
 
 use rookery_kv::IndexId;
 use rookery_layout::{KeyColumn, Layout, Owners, Placement, Scheme};
@@ -14,11 +14,18 @@ use crate::evidence::{Evidence, RowId, Touch, Transaction, scrambled};
 use crate::plan::numbered;
 use crate::trace::Act;
 
-/// In units of a transaction within one partition: crossing at all, each further partition, and
-/// having to search for a floating row.
-const CROSSING_COST: f64 = 2.0;
-const PARTITION_COST: f64 = 1.0;
-const SEARCH_COST: f64 = 0.25;
+/// In units of a transaction within one partition: crossing at all, each further partition,
+/// beginning with a floating row, and having to search for any.
+const CROSSING_COST: f64 = 1.5;
+const PARTITION_COST: f64 = 0.75;
+const DETOUR_COST: f64 = 0.05;
+const SEARCH_COST: f64 = 0.02;
+/// And waiting for a transaction that crosses: for a row that it wrote, or to insert where it searched.
+const CONTENTION_COST: f64 = 1.0;
+/// So many other transactions are taken to begin while one makes a request.
+const ARRIVALS_PER_REQUEST: usize = 4;
+/// A request to another partition costs as much as a statement, and a commit as much as this many.
+const STATEMENTS_PER_COMMIT: f64 = 2.0;
 /// Up to here uneven load counts for little, so that noise does not choose between schemes.
 const BALANCED: f64 = 1.15;
 const SLIGHT_IMBALANCE_COST: f64 = 0.25;
@@ -34,12 +41,42 @@ pub struct Figures {
     pub partitions_per_transaction: f64,
     /// The share of transactions that look for a row whose key does not say where it is.
     pub searching_share: f64,
+    /// What a transaction's requests, detours and contention cost it. Only the cutter knows that.
+    #[serde(skip)]
+    pub overhead: f64,
 }
 
 pub(crate) struct CostModel<'a> {
     evidence: &'a Evidence<'a>,
     layout: Layout,
     tables: FxHashMap<IndexId, usize>,
+    /// The slots of the rows that go where they are made, and were made in the trace.
+    made: FxHashMap<RowId, usize>,
+}
+
+/// What one transaction asks of the partitions.
+#[derive(Default)]
+struct Footprint {
+    reached: Slots,
+    searches: bool,
+    begins_with_search: bool,
+    statements: u32,
+    requests: u32,
+}
+
+/// What crossing transactions hold, each until the arrival of this number.
+#[derive(Default)]
+struct Held {
+    rows: FxHashMap<RowId, usize>,
+    searched: FxHashMap<IndexId, usize>,
+}
+
+impl Held {
+    fn holds_up(&self, Touch { traced, row, .. }: &Touch<'_>, arrival: usize) -> bool {
+        let row = self.rows.get(row).filter(|_| traced.act.writes());
+        let range = self.searched.get(&traced.index).filter(|_| traced.act == Act::Insert);
+        row.max(range).is_some_and(|&until| arrival < until)
+    }
 }
 
 impl Figures {
@@ -48,7 +85,8 @@ impl Figures {
         let each = 1.0
             + CROSSING_COST * self.cross_partition_share
             + PARTITION_COST * (self.partitions_per_transaction - 1.0)
-            + SEARCH_COST * self.searching_share;
+            + SEARCH_COST * self.searching_share
+            + self.overhead;
         let slight = self.busiest_load.clamp(1.0, BALANCED) - 1.0;
         each * (self.busiest_load.max(1.0) - slight + SLIGHT_IMBALANCE_COST * slight)
     }
@@ -60,7 +98,61 @@ impl<'a> CostModel<'a> {
         let home = scheme.partitions[0];
         let layout = Layout { scheme, ..Layout::whole(home) };
         let tables = evidence.schema.tables.iter().enumerate();
-        CostModel { evidence, layout, tables: tables.map(|(at, it)| (it.rows().id, at)).collect() }
+        let tables = tables.map(|(at, it)| (it.rows().id, at)).collect();
+        let mut model = CostModel { evidence, layout, tables, made: FxHashMap::default() };
+        if model.scheme().placements.values().any(|it| *it == Placement::WhereMade) {
+            let all = &evidence.transactions;
+            all.iter().for_each(|it| model.place_rows_made_by(it));
+        }
+        model
+    }
+
+    fn place_rows_made_by(&mut self, transaction: &Transaction<'_>) {
+        let touches = self.evidence.touches(transaction);
+        let is_made = |it: &&Touch<'_>| {
+            it.traced.act == Act::Insert
+                && *self.scheme().placement(it.traced.index) == Placement::WhereMade
+        };
+        let rows = Vec::from_iter(touches.iter().filter(is_made).map(|it| it.row));
+        if rows.is_empty() {
+            return;
+        }
+        let tied = touches.iter().filter(|it| !self.scheme().goes_where_made(it.traced.index));
+        let anchor = tied.chain(touches).map(|it| self.reach(it)).find(|it| it.is_power_of_two());
+        let anchor = anchor.unwrap_or(1).trailing_zeros() as usize;
+        self.made.extend(rows.into_iter().map(|row| (row, anchor)));
+    }
+
+    /// Also lists the slot of each touch that has just one.
+    fn footprint(&self, transaction: &Transaction<'_>, served: &mut Vec<usize>) -> Footprint {
+        let (mut it, mut anchor): (_, Slots) = (Footprint::default(), 0);
+        let touches = self.evidence.touches(transaction);
+        for statement in touches.chunk_by(|one, next| one.traced.statement == next.traced.statement)
+        {
+            for touch @ Touch { traced, .. } in statement {
+                let slots = self.reach(touch);
+                let searches = slots != 0 && traced.act != Act::Insert && self.floats(traced.index);
+                if slots.is_power_of_two() {
+                    served.push(slots.trailing_zeros() as usize);
+                }
+                if anchor == 0 {
+                    (anchor, it.begins_with_search) = (slots & slots.wrapping_neg(), searches);
+                }
+                it.reached |= slots;
+                it.searches |= searches;
+                it.requests += u32::from(self.is_registered(touch));
+            }
+            // Those that it does not ask for rows must confirm their locks (H2).
+            it.requests += (it.reached & !anchor).count_ones();
+            it.statements += 1;
+        }
+        it
+    }
+
+    fn is_registered(&self, touch: &Touch<'_>) -> bool {
+        touch.claims_key
+            && !self.evidence.is_before_format_6
+            && self.scheme().placement(touch.traced.index).can_be_parent()
     }
 
     pub fn scheme(&self) -> &Scheme {
@@ -70,16 +162,30 @@ impl<'a> CostModel<'a> {
     pub fn figures(&self, transactions: &[&Transaction<'_>]) -> Figures {
         let mut loads = vec![0.0; self.scheme().partitions.len()];
         let (mut sums, mut total, mut last_slot) = (Figures::default(), 0.0, 0);
-        let mut served = Vec::new();
-        for transaction in transactions {
-            let (mut reached, mut searches, weight) = (0, false, transaction.weight);
+        let (mut served, mut held) = (Vec::new(), Held::default());
+        let (mut statements, mut requests) = (0.0, 0.0);
+        for (number, transaction) in transactions.iter().enumerate() {
             served.clear();
-            for touch in self.evidence.touches(transaction) {
-                let slots = self.reach(touch);
-                reached |= slots;
-                served.extend(slots.is_power_of_two().then(|| slots.trailing_zeros() as usize));
-                searches |= touch.traced.act != Act::Insert && self.floats(touch.traced.index);
+            let (footprint, weight) =
+                (self.footprint(transaction, &mut served), transaction.weight);
+            let Footprint { reached, searches, .. } = footprint;
+            let touches = self.evidence.touches(transaction);
+            let waits = touches.iter().any(|it| held.holds_up(it, number));
+            // One that only reads gives way.
+            if reached.count_ones() > 1 && touches.iter().any(|it| it.traced.act.writes()) {
+                let until = number + ARRIVALS_PER_REQUEST * (1 + footprint.requests as usize);
+                for touch @ Touch { traced, row, .. } in touches {
+                    if traced.act.writes() {
+                        held.rows.insert(*row, until);
+                    } else if traced.act == Act::Scan && self.reach(touch).count_ones() > 1 {
+                        held.searched.insert(traced.index, until);
+                    }
+                }
             }
+            statements += weight * (STATEMENTS_PER_COMMIT + f64::from(footprint.statements));
+            requests += weight * f64::from(footprint.requests);
+            sums.overhead += weight * CONTENTION_COST * f64::from(waits);
+            sums.overhead += weight * DETOUR_COST * f64::from(footprint.begins_with_search);
             // A transaction that could run anywhere runs where its session last was.
             served.extend(served.is_empty().then_some(last_slot));
             served.iter().for_each(|&slot| loads[slot] += weight / served.len() as f64);
@@ -95,6 +201,7 @@ impl<'a> CostModel<'a> {
             busiest_load: loads.iter().copied().fold(0.0, f64::max) * loads.len() as f64 / total,
             partitions_per_transaction: sums.partitions_per_transaction / total,
             searching_share: sums.searching_share / total,
+            overhead: sums.overhead / total + requests / f64::max(statements, 1.0),
         }
     }
 
@@ -138,6 +245,9 @@ impl<'a> CostModel<'a> {
             Placement::ByColumns { columns, map } => {
                 Some(self.scheme().maps[*map].slot(&key_of(columns)?).0.into())
             }
+            Placement::WhereMade => {
+                self.made.get(&row).copied().or_else(|| Some(self.anywhere(found.key?)))
+            }
             Placement::WithParent { parent, columns } => {
                 Some(self.beside(*parent, &key_of(columns)?))
             }
@@ -159,7 +269,10 @@ impl<'a> CostModel<'a> {
         self.scheme().placement(index).floats()
     }
 
-    fn reach(&self, Touch { traced, row }: &Touch<'_>) -> Slots {
+    fn reach(&self, touch @ Touch { traced, row, .. }: &Touch<'_>) -> Slots {
+        if self.is_registered(touch) {
+            return 0;
+        }
         let placement = self.scheme().placement(traced.index);
         if let Some((parent, key)) = placement.parent_of_key(traced.key)
             && (traced.act != Act::Scan || placement.parent_of_range(&traced.range()).is_some())

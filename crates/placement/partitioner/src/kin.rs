@@ -8,6 +8,8 @@ use rookery_value::key::{self, Order};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::RowKey;
+use crate::columns::ColumnProfiles;
+use crate::domains::Domains;
 use crate::evidence::{Evidence, RowId, Transaction};
 use crate::schema::{Link, Site};
 
@@ -36,6 +38,17 @@ pub(crate) struct ColumnClasses {
     followers: BTreeMap<Site, BTreeMap<Site, Bond>>,
     /// For each table, those that point at its primary key.
     children: Vec<Vec<(usize, Link, Bond)>>,
+    pub profiles: ColumnProfiles,
+    /// Some columns that agree were left out, which [`Belief::Credulous`] would not be.
+    pub has_doubted: bool,
+}
+
+/// Whether columns are kin that agree in the trace, though they seem to hold different tables' ids.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Belief {
+    Sceptical,
+    /// Two tables may share a key without declaring it.
+    Credulous,
 }
 
 impl Bond {
@@ -45,19 +58,34 @@ impl Bond {
 }
 
 impl ColumnClasses {
-    pub fn new(evidence: &Evidence<'_>, transactions: &[Transaction<'_>]) -> ColumnClasses {
+    pub fn new(
+        evidence: &Evidence<'_>,
+        transactions: &[Transaction<'_>],
+        belief: Belief,
+    ) -> ColumnClasses {
         let tables = &evidence.schema.tables;
-        let mut kin =
-            ColumnClasses { followers: BTreeMap::new(), children: vec![Vec::new(); tables.len()] };
-        for ((leader, follower), percent) in agreements(evidence, transactions) {
+        let mut kin = ColumnClasses {
+            followers: BTreeMap::new(),
+            children: vec![Vec::new(); tables.len()],
+            profiles: ColumnProfiles::new(evidence),
+            has_doubted: false,
+        };
+        let agreements = agreements(evidence, transactions);
+        let domains = Domains::new(evidence.schema, &agreements);
+        for ((leader, follower), percent) in agreements {
             // Two sequences may keep step for a while, and mean nothing by it.
             if [leader, follower].iter().all(|it| tables[it.table].columns[it.column].is_serial) {
                 continue;
             }
+            if belief == Belief::Sceptical
+                && (domains.differ(leader, follower) || kin.profiles.is_echo(evidence, follower))
+            {
+                kin.has_doubted = true;
+                continue;
+            }
             let bond = Bond { percent: Some(percent), declared: false };
             kin.followers.entry(leader).or_default().insert(follower, bond);
-            if matches!(tables[leader.table].rows().parts[..], [(only, _)] if only == leader.column)
-            {
+            if tables[leader.table].sole_key() == Some(leader.column) {
                 let link = Link { columns: vec![follower.column], parent: leader.table };
                 kin.children[leader.table].push((follower.table, link, bond));
             }
@@ -76,6 +104,12 @@ impl ColumnClasses {
             }
         }
         kin
+    }
+
+    /// Whether families by this column could differ from those by its table's key, and be of use.
+    pub fn may_name_families(&self, site: Site) -> bool {
+        !self.profiles.is_mostly_null(site)
+            && (!self.profiles.is_unique(site) || self.followers.contains_key(&site))
     }
 
     fn followers(&self, leader: Site) -> impl Iterator<Item = (Site, Bond)> {
@@ -161,7 +195,9 @@ fn agreements(
         for row in rows {
             let table = evidence.row(row).table;
             for column in 0..evidence.schema.tables[table].columns.len() {
-                values.extend(evidence.value(row, column).map(|it| (it, Site { table, column })));
+                values.extend(
+                    evidence.known_value(row, column).map(|it| (it, Site { table, column })),
+                );
             }
         }
         values.sort_unstable();

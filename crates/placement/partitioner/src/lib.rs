@@ -2,19 +2,22 @@
 //! no table or column by name. The same request always gives the same cut.
 //!
 //! 1. The `trace` is decoded into `evidence`: rows, their key-like values, and who touched them.
-//! 2. Columns are `kin` if a foreign key joins them or their values are equal within transactions.
+//! 2. Columns are `kin` if a foreign key joins them or their values are equal within transactions
+//!    and of the same `domains`.
 //!    If they lead to parents that the trace has not shown, the cutter stops to ask for those.
 //! 3. Each column, and each start of a primary key, is tried as the root of a `plan`, which seats
-//!    every table: by columns that are kin to the root, beside its parent, copied, or by a root of
+//!    every table: by columns that are kin to the root, beside its parent, copied, where it is made, or by a root of
 //!    its own.
 //! 4. The best few plans have their families put in a `graph` and dealt out (`deal`): by hash, by
-//!    load, by ranges, by mending the present layout, and by METIS.
+//!    load, by ranges, by mending the present layout, and by METIS, with or without the `summary` of earlier traces.
 //! 5. The `judge` prices each on the last part of the trace, which none was cut from. The cheapest
 //!    wins, or the simplest on a tie (`search`), and the `explanation` says why.
 //!
 //! Left out: the families of a map are taken to be of one size in bytes.
 
+mod columns;
 mod deal;
+mod domains;
 mod evidence;
 mod explanation;
 mod graph;
@@ -24,6 +27,7 @@ mod plan;
 pub mod schema;
 mod search;
 mod sketch;
+mod summary;
 pub mod trace;
 
 use rookery_kv::IndexId;
@@ -35,6 +39,7 @@ use evidence::Evidence;
 pub use explanation::{Crossing, Explanation, Rival, TableNote};
 pub use judge::Figures;
 pub use sketch::{Sketch, SketchedRow};
+pub use summary::GraphSummary;
 
 #[derive(Serialize, Deserialize)]
 pub struct Request {
@@ -48,6 +53,17 @@ pub struct Request {
     pub goal: Goal,
     /// METIS is C, and has been known to crash. Whoever survives that can ask again without it.
     pub with_metis: bool,
+    /// It never leaves the node, and goes to a child process beside the rest.
+    #[serde(skip)]
+    pub background: Background,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Background {
+    /// Before format 6 no row goes where it is made, and a key that a client chose is locked everywhere.
+    pub is_before_format_6: bool,
+    /// As the last cut left it.
+    pub summary: GraphSummary,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,6 +83,9 @@ pub struct Cut {
     pub explanation: Explanation,
     /// Only of a review.
     pub sketch: Option<Sketch>,
+    /// For the next [`Background`], unless that is to stay as it was.
+    #[serde(skip)]
+    pub summary: Option<GraphSummary>,
 }
 
 pub type RowKey = (IndexId, ByteBuf);
@@ -79,7 +98,8 @@ pub enum Answer {
 }
 
 pub fn answer(request: &Request) -> Answer {
-    let evidence = Evidence::new(&request.schema, &request.traces, &request.rows);
+    let mut evidence = Evidence::new(&request.schema, &request.traces, &request.rows);
+    evidence.is_before_format_6 = request.background.is_before_format_6;
     let cut = match request.goal {
         Goal::Review => search::review(request, &evidence),
         Goal::Partitions(partitions) => search::run(request, &evidence, partitions),

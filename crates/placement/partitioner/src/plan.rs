@@ -7,12 +7,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
 use rookery_kv::IndexId;
-use rookery_layout::{FamilyMap, PartitionId, Placement, Scheme};
+use rookery_layout::{FamilyMap, PartitionId, Placement, Scheme, Slot};
 use rookery_value::key::Order;
 
 use crate::evidence::{Evidence, IndexUsage, RowId};
 use crate::kin::{Bond, ColumnClasses};
 use crate::schema::{Index, Link, Schema, Site, Table};
+use crate::summary::FamilyColumns;
 
 /// For all copied tables together, since one transaction makes the copies.
 const COPIED_BYTES_MAX: u64 = 32 << 20;
@@ -27,10 +28,16 @@ pub(crate) const PLAIN_MAP: usize = 0;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Seat {
-    By { columns: Vec<usize>, map: usize },
+    By {
+        columns: Vec<usize>,
+        map: usize,
+    },
     Beside(Link),
     Copied,
     Hashed,
+    WhereMade,
+    /// All at the home.
+    Whole,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +46,8 @@ pub(crate) enum Reason {
     Follows { table: usize, bond: Bond },
     ReadMostly,
     Keyless,
+    Ownerless,
+    Searched,
 }
 
 /// Whether a table with a primary key may be placed by something that is not in that key.
@@ -46,6 +55,8 @@ pub(crate) enum Reason {
 pub(crate) enum Floating {
     Allowed,
     Avoided,
+    /// Also by nothing at all: new rows that the root does not reach go where they are made.
+    Free,
 }
 
 /// Where the entries of a secondary index go, if its keys do not hold their rows' family.
@@ -94,6 +105,8 @@ impl Plan {
             } else if root.is_some() && may_copy(evidence, table, &copied) {
                 copied.push(table);
                 growth.seats[table] = Some((Seat::Copied, Reason::ReadMostly));
+            } else if floating == Floating::Free && evidence.usage[table].inserts > 0 {
+                growth.leave_where_made(table);
             } else if let Some(&(column, _)) = first_part.filter(|_| has_key(&tables[table])) {
                 growth.spread(table, &[column]);
             }
@@ -122,7 +135,9 @@ impl Plan {
         let IndexUsage { searches, writes } = usage.unwrap_or_default();
         let suits = |link: &&Link| match &self.seats[table].0 {
             Seat::Beside(own) if own == *link => true,
-            _ if self.map_of(link.parent) == self.map_of(table) => {
+            _ if self.map_of(link.parent) == self.map_of(table)
+                || self.seats[link.parent].0 == Seat::WhereMade =>
+            {
                 writes <= WRITES_PER_SEARCH_MAX * searches
             }
             _ => writes < searches,
@@ -148,6 +163,67 @@ impl Plan {
             plan.seats[table] = (Seat::Copied, Reason::ReadMostly);
             plan
         })
+    }
+
+    /// The plan with a small table all at the home, which suits a queue that everyone searches.
+    pub fn with_whole(&self, evidence: &Evidence<'_>, table: usize) -> Option<Plan> {
+        let of = &evidence.schema.tables[table];
+        let is_searched =
+            |it: &Index| evidence.index_usage.get(&it.id).is_some_and(|it| it.searches > 0);
+        let leans = |seat: &Seat| matches!(seat, Seat::Beside(link) if link.parent == table);
+        let is_parent = self.seats.iter().any(|it| leans(&it.0));
+        (!is_parent && of.bytes() <= COPIED_BYTES_MAX && of.indexes.iter().any(is_searched)).then(
+            || {
+                let mut plan = self.clone();
+                plan.seats[table] = (Seat::Whole, Reason::Searched);
+                plan
+            },
+        )
+    }
+
+    /// The plan with a table that follows another by its own columns, for each other choice of those.
+    pub fn with_columns(
+        &self,
+        evidence: &Evidence<'_>,
+        kin: &ColumnClasses,
+        table: usize,
+    ) -> Vec<Plan> {
+        let (present @ Seat::By { map, .. }, Reason::Follows { .. }) = &self.seats[table] else {
+            return Vec::new();
+        };
+        let mut offers = BTreeMap::new();
+        for (leader, (seat, _)) in self.seats.iter().enumerate() {
+            let Seat::By { columns, map: theirs } = seat else { continue };
+            for (follower, columns, bond) in kin.matches(leader, columns) {
+                let is_stable = |&column: &usize| evidence.is_stable(Site { table, column });
+                if (follower, theirs) == (table, map) && columns.iter().all(is_stable) {
+                    offers.insert(
+                        Seat::By { columns, map: *map },
+                        Reason::Follows { table: leader, bond },
+                    );
+                }
+            }
+        }
+        let reseated = |offer| {
+            let mut plan = self.clone();
+            plan.seats[table] = offer;
+            plan
+        };
+        offers.into_iter().filter(|it| it.0 != *present).map(reseated).collect()
+    }
+
+    /// For each map, the same columns whichever of its tables was the root: a key if there is one.
+    pub fn roots(&self, schema: &Schema) -> Vec<Option<FamilyColumns>> {
+        let root = |wanted: usize| {
+            let seated = self.seats.iter().zip(&schema.tables).filter_map(|((seat, _), table)| {
+                let Seat::By { columns, map } = seat else { return None };
+                let ids = columns.iter().map(|&it| table.columns[it].id).collect();
+                let rank = (table.rows().position(columns[0]) != Some(0), table.rows().parts.len());
+                (*map == wanted).then(|| (rank, FamilyColumns(table.rows().id, ids)))
+            });
+            seated.min().map(|it| it.1).filter(|_| wanted != PLAIN_MAP)
+        };
+        (0..self.maps).map(root).collect()
     }
 
     /// The plan with a table that is beside one parent put beside each of its others in that map.
@@ -199,7 +275,7 @@ impl Plan {
                 Seat::Beside(Link { columns, parent }) => {
                     row = evidence.find(*parent, &evidence.key(row, columns.iter().copied())?)?;
                 }
-                Seat::Copied | Seat::Hashed => return None,
+                Seat::Copied | Seat::Hashed | Seat::WhereMade | Seat::Whole => return None,
             }
         }
     }
@@ -209,7 +285,7 @@ impl Plan {
             match &self.seats[table].0 {
                 Seat::By { map, .. } => return Some(*map),
                 Seat::Beside(link) => table = link.parent,
-                Seat::Copied | Seat::Hashed => return None,
+                Seat::Copied | Seat::Hashed | Seat::WhereMade | Seat::Whole => return None,
             }
         }
     }
@@ -251,6 +327,7 @@ impl Plan {
         }
         match (seat, self.lodgings.get(&index.id)) {
             (Seat::Copied, _) => Placement::Copied,
+            (Seat::Whole, _) => Placement::Whole(Slot(0)),
             (_, Some(Lodging::Global)) => by_key(table, index, vec![0], PLAIN_MAP),
             (_, Some(Lodging::WithParent(link))) => self
                 .like_parent(schema, table, index, link)
@@ -270,6 +347,7 @@ impl Plan {
                 })
             }
             (Seat::Hashed, None) => Placement::Hashed,
+            (Seat::WhereMade, None) => Placement::WhereMade,
         }
     }
 
@@ -325,8 +403,23 @@ impl Growth<'_> {
         let traced = self.evidence.usage[root].rows > 0;
         let map = if traced { self.maps } else { PLAIN_MAP };
         self.maps += usize::from(traced);
-        let seat = Seat::By { columns: columns.to_vec(), map };
-        let mut offers = BinaryHeap::from([(0, Reverse((root, seat, Reason::Root)))]);
+        self.seat_with_followers(root, Seat::By { columns: columns.to_vec(), map }, Reason::Root);
+    }
+
+    /// Its first ancestor that has no seat either goes where it is made, and it follows that.
+    fn leave_where_made(&mut self, table: usize) {
+        let parent = |&child: &usize| {
+            let mut parents = self.kin.parents(child).map(|it| it.0.parent);
+            parents.find(|&it| self.seats[it].is_none() && self.evidence.usage[it].inserts > 0)
+        };
+        let first = std::iter::successors(Some(table), parent).take(self.seats.len()).last();
+        for table in first.into_iter().chain([table]) {
+            self.seat_with_followers(table, Seat::WhereMade, Reason::Ownerless);
+        }
+    }
+
+    fn seat_with_followers(&mut self, table: usize, seat: Seat, reason: Reason) {
+        let mut offers = BinaryHeap::from([(0, Reverse((table, seat, reason)))]);
         while let Some((_, Reverse((table, seat, reason)))) = offers.pop() {
             if self.seats[table].is_some() {
                 continue;
@@ -337,7 +430,7 @@ impl Growth<'_> {
                     offers.push((merit + bond.strength(), Reverse((follower, seat, reason))));
                 }
             };
-            if let Seat::By { columns, .. } = &seat {
+            if let &Seat::By { ref columns, map } = &seat {
                 for (follower, columns, bond) in self.kin.matches(table, columns) {
                     offer(follower, Seat::By { columns, map }, bond);
                 }
@@ -355,7 +448,7 @@ impl Growth<'_> {
         let (columns, own) = match seat {
             Seat::By { columns, .. } => (columns, true),
             Seat::Beside(link) => (&link.columns, false),
-            Seat::Copied | Seat::Hashed => return None,
+            Seat::Copied | Seat::Hashed | Seat::WhereMade | Seat::Whole => return None,
         };
         let leads = |index: &Index| index.position(columns[0]) == Some(0);
         let in_key = columns.iter().all(|&it| of.rows().position(it).is_some());
@@ -366,9 +459,10 @@ impl Growth<'_> {
             _ => 50 * i32::from(own) + 10 * i32::from(of.indexes.iter().any(leads)),
         };
         let is_known = bond.declared || self.evidence.usage[table].rows > 0;
-        let may_float = !has_key(of) || (self.floating == Floating::Allowed && is_known);
+        let may_float = !has_key(of) || (self.floating != Floating::Avoided && is_known);
+        let mut sites = columns.iter().map(|&column| Site { table, column });
         let is_stable =
-            columns.iter().all(|&column| self.evidence.is_stable(Site { table, column }));
+            sites.all(|it| self.evidence.is_stable(it) && !self.kin.profiles.is_mostly_null(it));
         (is_stable && (own && in_key || may_float)).then_some(merit)
     }
 }

@@ -59,6 +59,11 @@ impl Table {
         &self.indexes[0]
     }
 
+    /// The one column of its primary key, if that has just one.
+    pub(crate) fn sole_key(&self) -> Option<usize> {
+        if let [(column, _)] = self.rows().parts[..] { Some(column) } else { None }
+    }
+
     pub(crate) fn bytes(&self) -> u64 {
         self.indexes.iter().map(|index| index.size.bytes.max(0) as u64).sum()
     }

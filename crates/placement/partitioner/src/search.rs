@@ -2,15 +2,15 @@
 
 use rookery_layout::{FamilyMap, Placement, Scheme};
 
-use crate::deal::{Assigner, Method, hashing};
+use crate::deal::{Assigner, Method, hashing, hashings};
 use crate::evidence::{Evidence, Transaction};
 use crate::explanation::{self, Explanation, Rival};
 use crate::graph::Graph;
 use crate::judge::{CostModel, Figures};
-use crate::kin::ColumnClasses;
+use crate::kin::{Belief, ColumnClasses};
 use crate::plan::{Floating, PLAIN_MAP, Plan, busiest_first, numbered};
 use crate::schema::Site;
-use crate::{Cut, Request, RowKey, sketch};
+use crate::{Cut, GraphSummary, Request, RowKey, sketch};
 
 /// A shorter trace could not tell a good cut from a lucky one.
 const TRANSACTIONS_MIN: usize = 100;
@@ -27,6 +27,8 @@ const TOUCHES_SCREENED: usize = 15_000;
 const TOUCHES_JUDGED: usize = 250_000;
 /// What is more elaborate must cost less than this share of what is simpler.
 const WORTH_ELABORATING: f64 = 0.99;
+/// Columns that may be equal by chance are relied on only if this many fewer transactions then cross.
+const WORTH_BELIEVING: f64 = 0.05;
 /// Moving every row counts as much as this share more work, for good.
 const MOVING_COST: f64 = 0.04;
 /// The present layout is left unless another beats it by this share, and by more than chance would.
@@ -48,6 +50,7 @@ struct Search<'a> {
     /// The first transaction since the workload last changed, and the first that is held back.
     drift: usize,
     held_back: usize,
+    former_drift: usize,
     judged: Vec<&'a Transaction<'a>>,
 }
 
@@ -57,10 +60,19 @@ struct Candidate {
     method: Method,
     /// The first transaction that it learnt from.
     since: usize,
+    /// It learnt from the summary of earlier traces too.
+    remembers: bool,
     maps: Vec<FamilyMap>,
     figures: Figures,
     /// With the moving of rows.
     cost: f64,
+}
+
+struct Found {
+    finalists: Vec<Plan>,
+    /// The ways of dealing out the best plan.
+    contest: Vec<Candidate>,
+    best: Candidate,
 }
 
 pub(crate) fn review(request: &Request, evidence: &Evidence<'_>) -> Result<Cut, Vec<RowKey>> {
@@ -68,7 +80,8 @@ pub(crate) fn review(request: &Request, evidence: &Evidence<'_>) -> Result<Cut, 
     let latest = &all[all.len() - (all.len() / HELD_BACK).min(HELD_BACK_MAX)..];
     if request.may_want
         && request.present.partitions.len() > 1
-        && let Some(parents) = ColumnClasses::new(evidence, latest).unseen_parents(evidence)
+        && let Some(parents) =
+            ColumnClasses::new(evidence, latest, Belief::Credulous).unseen_parents(evidence)
     {
         return Err(parents);
     }
@@ -79,7 +92,7 @@ pub(crate) fn review(request: &Request, evidence: &Evidence<'_>) -> Result<Cut, 
         ..Explanation::default()
     };
     let sketch = Some(sketch::draw(evidence, &judge, &judged));
-    Ok(Cut { scheme: judge.scheme().clone(), is_new: false, explanation, sketch })
+    Ok(Cut { scheme: judge.scheme().clone(), is_new: false, explanation, sketch, summary: None })
 }
 
 pub(crate) fn run<'a>(
@@ -122,17 +135,23 @@ fn cut_since<'a>(
         (evidence.transactions.len(), CostModel::new(evidence, request.present.clone()));
     let held_back = count - ((count - drift) / HELD_BACK).min(HELD_BACK_MAX);
     let judged = Evidence::thinned(&evidence.transactions[held_back..], TOUCHES_JUDGED).collect();
-    let search = Search { request, partitions, evidence, present, drift, held_back, judged };
-    let kin = ColumnClasses::new(evidence, &evidence.transactions[drift..held_back]);
-    if request.may_want
-        && let Some(parents) = kin.unseen_parents(evidence)
-    {
-        return Err(parents);
+    let search =
+        Search { request, partitions, evidence, present, drift, held_back, former_drift, judged };
+    // Which columns are kin is too coarse to be overfitted, and ids that kept step may just have ceased to.
+    let kin = |belief| ColumnClasses::new(evidence, &evidence.transactions[drift..], belief);
+    let sceptical = kin(Belief::Sceptical);
+    let mut found = search.explore(&sceptical)?;
+    let crossing = found.best.figures.cross_partition_share;
+    if sceptical.has_doubted && crossing >= WORTH_BELIEVING {
+        let other = search.explore(&kin(Belief::Credulous))?;
+        if other.best.cost < found.best.cost
+            && other.best.figures.cross_partition_share + WORTH_BELIEVING <= crossing
+        {
+            found = other;
+        }
     }
-    let contests = search.finalists(&kin).into_iter().map(|plan| search.contest(&plan));
-    let best = |it: &Vec<Candidate>| simplest_best(it.iter(), |it| it.cost).clone();
-    let contest = simplest_best(contests, |contest| best(contest).cost);
-    Ok(search.conclude(search.polish(search.relearn(best(&contest), former_drift), &kin), &contest))
+    let summary = Some(search.summarise(&found.finalists));
+    Ok(Cut { summary, ..search.conclude(found.best, &found.contest) })
 }
 
 /// Where the share that would cross under the present scheme most clearly changes, if it does.
@@ -156,7 +175,12 @@ fn clearest_drift(crosses: &[bool]) -> Option<usize> {
 /// Without a trace: leading key columns, joined by foreign keys, and hashed.
 fn guess(request: &Request, partitions: usize, transactions: usize) -> Cut {
     let evidence = Evidence::new(&request.schema, &[], &[]);
-    let plan = Plan::grow(&evidence, &ColumnClasses::new(&evidence, &[]), None, Floating::Avoided);
+    let plan = Plan::grow(
+        &evidence,
+        &ColumnClasses::new(&evidence, &[], Belief::Sceptical),
+        None,
+        Floating::Avoided,
+    );
     let lack = format!(
         "Only {transactions} recent transactions were traced, and a cut needs {TRANSACTIONS_MIN}."
     );
@@ -166,7 +190,7 @@ fn guess(request: &Request, partitions: usize, transactions: usize) -> Cut {
     let (scheme, plan, outcome) = if keeps {
         (present, None, "The layout was left as it was.")
     } else {
-        let maps = vec![hashing(partitions); plan.maps];
+        let maps = vec![hashing(PLAIN_MAP, partitions); plan.maps];
         let scheme = plan.scheme(&request.schema, maps, partitions);
         (scheme, Some(&plan), "Rows go by a hash of leading key columns and foreign keys.")
     };
@@ -175,12 +199,26 @@ fn guess(request: &Request, partitions: usize, transactions: usize) -> Cut {
         tables: explanation::tables(&evidence, &scheme, plan),
         ..Explanation::default()
     };
-    Cut { scheme, is_new: !keeps, explanation, sketch: None }
+    Cut { scheme, is_new: !keeps, explanation, sketch: None, summary: None }
 }
 
 impl<'a> Search<'a> {
     fn judge(&self, plan: &Plan, maps: Vec<FamilyMap>) -> CostModel<'a> {
         CostModel::new(self.evidence, plan.scheme(&self.request.schema, maps, self.partitions))
+    }
+
+    fn explore(&self, kin: &ColumnClasses) -> Result<Found, Vec<RowKey>> {
+        if self.request.may_want
+            && let Some(parents) = kin.unseen_parents(self.evidence)
+        {
+            return Err(parents);
+        }
+        let finalists = self.finalists(kin);
+        let contests = finalists.iter().map(|plan| self.contest(plan));
+        let best = |it: &Vec<Candidate>| simplest_best(it.iter(), |it| it.cost).clone();
+        let contest = simplest_best(contests, |contest| best(contest).cost);
+        let best = self.polish(self.relearn(best(&contest)), kin);
+        Ok(Found { finalists, contest, best })
     }
 
     /// The plans that do best with their families hashed. Groups that only the graph can find do
@@ -190,16 +228,22 @@ impl<'a> Search<'a> {
         let earlier = &evidence.transactions[self.drift..self.held_back];
         let screened: Vec<_> = Evidence::thinned(earlier, TOUCHES_SCREENED).collect();
         let (mut plans, mut by_keys) = (Vec::<(f64, Plan)>::new(), Vec::new());
-        let written = self.busiest().find(|&table| evidence.usage[table].writers > 0);
-        let mut roots: Vec<_> = self.busiest().flat_map(|table| self.roots(table)).collect();
+        // Rows that are made in passing have no neighbours to find, so the busiest of the others is tried too.
+        let is_written = |&table: &usize| evidence.usage[table].writers > 0;
+        let is_reused =
+            |&table: &usize| evidence.usage[table].inserts * 2 < evidence.usage[table].writers;
+        let written = [self.busiest().find(is_written), self.busiest().find(is_reused)];
+        let free = (!evidence.is_before_format_6).then_some(Floating::Free);
+        let mut roots: Vec<_> = self.busiest().flat_map(|table| self.roots(kin, table)).collect();
         // Of roots that seat all alike, one that starts a key makes the best explanation.
         roots.sort_by_key(|root| !root.2);
         for (table, columns, starts_key) in roots {
-            for floating in [Floating::Avoided, Floating::Allowed] {
+            for floating in [Floating::Avoided, Floating::Allowed].into_iter().chain(free) {
                 let plan = Plan::grow(evidence, kin, Some((table, &columns)), floating);
-                by_keys.extend((written == Some(table) && starts_key).then(|| plan.clone()));
+                by_keys
+                    .extend((written.contains(&Some(table)) && starts_key).then(|| plan.clone()));
                 if !plans.iter().any(|known| known.1.seats_alike(&plan)) {
-                    let maps = vec![hashing(self.partitions); plan.maps];
+                    let maps = hashings(plan.maps, self.partitions);
                     plans.push((self.judge(&plan, maps).figures(&screened).cost(), plan));
                 }
             }
@@ -221,12 +265,15 @@ impl<'a> Search<'a> {
     }
 
     /// The columns that could name a family, and whether the table's key starts with them.
-    fn roots(&self, table: usize) -> Vec<(usize, Vec<usize>, bool)> {
+    fn roots(&self, kin: &ColumnClasses, table: usize) -> Vec<(usize, Vec<usize>, bool)> {
         let of = &self.evidence.schema.tables[table];
         let key: Vec<_> = of.rows().parts.iter().map(|it| it.0).take(FAMILY_COLUMNS_MAX).collect();
         let starts = (1..=key.len()).map(|parts| (table, key[..parts].to_vec(), true));
         let is_other = |&column: &usize| {
-            key.first() != Some(&column) && self.evidence.is_stable(Site { table, column })
+            let site = Site { table, column };
+            key.first() != Some(&column)
+                && self.evidence.is_stable(site)
+                && kin.may_name_families(site)
         };
         starts
             .chain((0..of.columns.len()).filter(is_other).map(|it| (table, vec![it], false)))
@@ -267,9 +314,36 @@ impl<'a> Search<'a> {
         (figures, figures.cost() * (1.0 + MOVING_COST * moved))
     }
 
-    fn candidates(&self, plan: &Plan, since: usize, methods: &[Method]) -> Vec<Candidate> {
+    /// The summary of earlier traces, unless it has some of what is held back.
+    fn earlier(&self) -> Option<&GraphSummary> {
+        let (summary, first) =
+            (&self.request.background.summary, &self.evidence.transactions[self.held_back]);
+        (!summary.edges.is_empty() && summary.until_ms <= first.at_ms).then_some(summary)
+    }
+
+    /// What is held back is left for next time, when it may be held back again.
+    fn summarise(&self, plans: &[Plan]) -> GraphSummary {
+        let (former, all) =
+            (&self.request.background.summary, &self.evidence.transactions[..self.held_back]);
+        let new = &all[all.partition_point(|it| it.at_ms <= former.until_ms)..];
+        let mut summing = former.aged_until(all[all.len() - 1].at_ms);
+        for plan in plans {
+            Graph::new(self.evidence, plan, new, None).add_to(&mut summing, self.evidence, plan);
+        }
+        summing.finish()
+    }
+
+    fn candidates(
+        &self,
+        plan: &Plan,
+        (since, remembers): (usize, bool),
+        methods: &[Method],
+    ) -> Vec<Candidate> {
         let transactions = &self.evidence.transactions[since..self.held_back];
-        let (graph, mut candidates) = (Graph::new(self.evidence, plan, transactions), Vec::new());
+        let (graph, mut candidates) = (
+            Graph::new(self.evidence, plan, transactions, self.earlier().filter(|_| remembers)),
+            Vec::new(),
+        );
         for &method in methods {
             let is_needless = |it: &Candidate| it.figures.cross_partition_share < FEW_CROSS;
             if method == Method::Metis && candidates.iter().any(is_needless) {
@@ -277,23 +351,38 @@ impl<'a> Search<'a> {
             }
             let Some(maps) = self.deal(plan, &graph, method) else { continue };
             let (figures, cost) = self.appraise(&self.judge(plan, maps.clone()));
-            candidates.push(Candidate { plan: plan.clone(), method, since, maps, figures, cost });
+            candidates.push(Candidate {
+                plan: plan.clone(),
+                method,
+                since,
+                remembers,
+                maps,
+                figures,
+                cost,
+            });
         }
         candidates
     }
 
     fn contest(&self, plan: &Plan) -> Vec<Candidate> {
         use Method::*;
-        self.candidates(plan, self.drift, &[Hash, Load, Ranges, Mend, Metis])
+        let mut all =
+            self.candidates(plan, (self.drift, false), &[Hash, Load, Ranges, Mend, Metis]);
+        if self.earlier().is_some()
+            && all.iter().all(|it| it.figures.cross_partition_share >= FEW_CROSS)
+        {
+            all.extend(self.candidates(plan, (self.drift, true), &[Mend, Metis]));
+        }
+        all
     }
 
     /// Tries more of the trace and less, since what looks like a drift may be none, and the reverse.
-    fn relearn(&self, best: Candidate, former_drift: usize) -> Candidate {
+    fn relearn(&self, best: Candidate) -> Candidate {
         let latest = [3, 9].map(|part| self.held_back - (self.held_back - self.drift) / part);
-        let starts = [former_drift].into_iter().chain(latest).filter(|&it| it != self.drift);
+        let starts = [self.former_drift].into_iter().chain(latest).filter(|&it| it != self.drift);
         let methods = [Method::Load, Method::Mend, Method::Metis];
         let others: Vec<_> =
-            starts.flat_map(|it| self.candidates(&best.plan, it, &methods)).collect();
+            starts.flat_map(|it| self.candidates(&best.plan, (it, false), &methods)).collect();
         simplest_best([best].into_iter().chain(others), |it| it.cost)
     }
 
@@ -308,7 +397,9 @@ impl<'a> Search<'a> {
             if let Some(copied) = best.plan.with_copy(self.evidence, table) {
                 consider(&mut best, copied);
             }
-            for reseated in best.plan.with_parents(self.evidence, kin, table) {
+            let by_columns = best.plan.with_columns(self.evidence, kin, table);
+            let beside = best.plan.with_parents(self.evidence, kin, table);
+            for reseated in by_columns.into_iter().chain(beside) {
                 consider(&mut best, reseated);
             }
             for index in &self.request.schema.tables[table].indexes[1..] {
@@ -317,7 +408,35 @@ impl<'a> Search<'a> {
                 }
             }
         }
+        for table in self.busiest() {
+            if let Some(other) =
+                self.with_whole(&best, table).filter(|it| it.cost < WORTH_ELABORATING * best.cost)
+            {
+                best = other;
+            }
+        }
         best
+    }
+
+    /// A table that is all at the home loads it, so families leave there.
+    fn with_whole(&self, former: &Candidate, table: usize) -> Option<Candidate> {
+        let plan = former.plan.with_whole(self.evidence, table)?;
+        let figures = self.judge(&plan, former.maps.clone()).figures(&self.judged);
+        if (Figures { busiest_load: 1.0, ..figures }).cost() >= former.cost {
+            return None;
+        }
+        let transactions = &self.evidence.transactions[former.since..self.held_back];
+        let graph = &Graph::new(
+            self.evidence,
+            &plan,
+            transactions,
+            self.earlier().filter(|_| former.remembers),
+        );
+        let (present, partitions, maps) =
+            (&self.present, self.partitions, former.maps.iter().map(Some).collect());
+        let maps = Assigner { present, graph, maps, partitions }.deal(Method::Mend)?;
+        let (figures, cost) = self.appraise(&self.judge(&plan, maps.clone()));
+        Some(Candidate { plan, maps, figures, cost, ..*former })
     }
 
     fn conclude(&self, best: Candidate, contest: &[Candidate]) -> Cut {
@@ -327,7 +446,10 @@ impl<'a> Search<'a> {
         let (staying, may_stay) = (self.present.figures(&self.judged), self.may_stay());
         let rival = |name: &str, figures| Rival { name: name.to_owned(), figures };
         let mut rivals = vec![rival("a hash of each row's key", by_rows)];
-        rivals.extend(contest.iter().map(|it| rival(explanation::method(it.method), it.figures)));
+        rivals.extend(contest.iter().map(|it| {
+            let source = if it.remembers { ", with earlier traces" } else { "" };
+            rival(&format!("{}{source}", explanation::method(it.method)), it.figures)
+        }));
         rivals.extend(may_stay.then(|| rival("the layout as it was", staying)));
 
         let tested = self.judge(&best.plan, best.maps.clone());
@@ -343,7 +465,12 @@ impl<'a> Search<'a> {
         };
         // Now that the method has passed its test, it may as well learn from the test too.
         let relearnt = plan.and_then(|plan| {
-            let graph = Graph::new(self.evidence, plan, &self.evidence.transactions[best.since..]);
+            let graph = Graph::new(
+                self.evidence,
+                plan,
+                &self.evidence.transactions[best.since..],
+                self.earlier().filter(|_| best.remembers),
+            );
             let judge = self.judge(plan, self.deal(plan, &graph, best.method)?);
             (self.appraise(&judge).1 <= best.cost).then_some(judge)
         });
@@ -353,6 +480,8 @@ impl<'a> Search<'a> {
         let to_beat =
             if fewer < partitions { (staying.cost() / fewer as f64).min(1.0) } else { 1.0 };
         let pays = figures.cost() < COST_MAX.min(to_beat * partitions as f64 / SPEEDUP_MIN);
+        let speedup = to_beat * partitions as f64 / figures.cost();
+        let former = if to_beat < 1.0 { "the former layout" } else { "one partition" };
         let (all, later) = (
             self.evidence.transactions.len() - best.since,
             self.evidence.transactions.len() - self.held_back,
@@ -362,9 +491,9 @@ impl<'a> Search<'a> {
                 "Cut from {all} traced transactions, and judged on the last {later}, which were \
                  held back. Chosen: {choice}.{}",
                 if pays {
-                    ""
+                    format!(" It should carry {speedup:.1} times the load of {former}.")
                 } else {
-                    " No cut pays: too many transactions cross, or load is too uneven."
+                    " No cut pays: too many transactions cross, or load is too uneven.".to_owned()
                 }
             ),
             predicted: Some(figures),
@@ -373,7 +502,7 @@ impl<'a> Search<'a> {
             rivals,
             crossings: explanation::crossings(judge, &self.judged),
         };
-        Cut { scheme, is_new, explanation, sketch: None }
+        Cut { scheme, is_new, explanation, sketch: None, summary: None }
     }
 }
 

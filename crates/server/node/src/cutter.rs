@@ -30,13 +30,18 @@ fn ask_child(request: &Request) -> Result<Answer> {
         .stdout(Stdio::null())
         .stderr(Stdio::null())
         .spawn()?;
-    let reply = exchange(ours, &format::encode(request));
+    let reply = exchange(ours, [format::encode(request), format::encode(&request.background)]);
     if reply.is_err() {
         child.kill()?;
     }
     let status = child.wait()?;
     anyhow::ensure!(status.success(), "it ended with {status}");
-    Ok(format::decode(&reply?)?)
+    let [answer, summary] = reply?;
+    let mut answer = format::decode(&answer)?;
+    if let Answer::Cut(cut) = &mut answer {
+        cut.summary = format::decode(&summary)?;
+    }
+    Ok(answer)
 }
 
 /// Where there is a `/proc`, this is the running build even after an upgrade has replaced its file.
@@ -45,24 +50,40 @@ fn own_program() -> io::Result<PathBuf> {
     if running.exists() { Ok(running) } else { std::env::current_exe() }
 }
 
-fn exchange(mut socket: UnixStream, request: &[u8]) -> io::Result<Vec<u8>> {
+/// Each way there is a message, and then the field that it skips.
+type Frames = [Vec<u8>; 2];
+
+fn exchange(mut socket: UnixStream, request: Frames) -> io::Result<Frames> {
     socket.set_write_timeout(Some(CUT_TIME_MAX))?;
     socket.set_read_timeout(Some(CUT_TIME_MAX))?;
-    socket.write_all(request)?;
-    socket.shutdown(Shutdown::Write)?;
-    let mut reply = Vec::new();
-    socket.read_to_end(&mut reply)?;
-    Ok(reply)
+    send(&mut socket, request)?;
+    receive(&mut socket)
+}
+
+fn send(socket: &mut UnixStream, [first, second]: Frames) -> io::Result<()> {
+    [&first.len().to_ne_bytes()[..], &first, &second]
+        .iter()
+        .try_for_each(|it| socket.write_all(it))?;
+    socket.shutdown(Shutdown::Write)
+}
+
+fn receive(socket: &mut UnixStream) -> io::Result<Frames> {
+    let mut length = [0; size_of::<usize>()];
+    socket.read_exact(&mut length)?;
+    let (mut first, mut second) = (vec![0; usize::from_ne_bytes(length)], Vec::new());
+    socket.read_exact(&mut first)?;
+    socket.read_to_end(&mut second).map(|_| [first, second])
 }
 
 /// The whole life of the child.
 pub fn serve_cut() -> Result<Infallible> {
     let mut socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let request: Request = {
-        let mut bytes = Vec::new();
-        socket.read_to_end(&mut bytes)?;
-        format::decode(&bytes)?
+    let request = {
+        let [request, background] = receive(&mut socket)?;
+        Request { background: format::decode(&background)?, ..format::decode(&request)? }
     };
-    socket.write_all(&format::encode(&rookery_partitioner::answer(&request)))?;
+    let answer = rookery_partitioner::answer(&request);
+    let summary = if let Answer::Cut(cut) = &answer { cut.summary.as_ref() } else { None };
+    send(&mut socket, [format::encode(&answer), format::encode(&summary)])?;
     std::process::exit(0)
 }

@@ -9,7 +9,7 @@ use rookery_cluster::Cluster;
 use rookery_coordinator::Report;
 use rookery_layout::{Account, PartitionId};
 use rookery_partitioner::schema::Schema;
-use rookery_partitioner::{self as cutter, Answer, Cut, Goal};
+use rookery_partitioner::{self as cutter, Answer, Background, Cut, Goal};
 use rookery_runtime::{NodeId, ServiceId, format};
 use rookery_sql::catalog::Catalog;
 use rookery_sql::kv_error;
@@ -64,14 +64,35 @@ impl Backend {
         let traces = join_all(nodes.into_iter().map(fetch)).await;
         let (present, rows, may_want, with_metis) =
             (report.layout.scheme.clone(), Vec::new(), true, true);
-        let mut request =
-            cutter::Request { schema, traces, rows, may_want, present, goal, with_metis };
+        let summary = (goal != Goal::Review).then(|| self.traces.summary(account.tenant)).flatten();
+        let background = Background {
+            is_before_format_6: self.coordinator.format() < format::Format::SIX,
+            summary: self
+                .env
+                .offload(|| summary.map(Arc::unwrap_or_clone).unwrap_or_default())
+                .await,
+        };
+        let mut request = cutter::Request {
+            schema,
+            traces,
+            rows,
+            may_want,
+            present,
+            goal,
+            with_metis,
+            background,
+        };
         let (cut, mut hops) = (*cutter, 0);
         loop {
             let answer;
             (answer, request) = self.env.offload(move || (cut(&request), request)).await;
             match answer {
-                Ok(Answer::Cut(cut)) => return Ok(*cut),
+                Ok(Answer::Cut(mut cut)) => {
+                    if let Some(summary) = cut.summary.take() {
+                        self.traces.keep_summary(account.tenant, summary);
+                    }
+                    return Ok(*cut);
+                }
                 Ok(Answer::Wants(keys)) => {
                     let rows = self.coordinator.glance(&report.layout, &keys).await;
                     request.rows.extend(keys.into_iter().zip(rows.map_err(|_| NOT_ANSWERING)?));

@@ -397,3 +397,48 @@ fn a_write_is_seen_however_many_reads_came_before_it() {
         assert_ne!(*it.cut(3).scheme.placement(it.index(read[0])), Placement::Copied);
     }
 }
+
+#[test]
+fn circles_that_no_one_trace_shows_are_learned_from_several() {
+    let (mut it, mut ids) = (bank(), Vec::from_iter(0..10_000));
+    ids.shuffle(&mut it.dice);
+    let (mut summary, mut shares) = (Default::default(), Vec::new());
+    for _ in 0..12 {
+        it.forget_trace();
+        transfers_among(&mut it, &ids, 8_000);
+        let mut request = it.request(4);
+        request.background.summary = summary;
+        let cut = stage::cut(&request);
+        shares.push(predicted(&cut).cross_partition_share);
+        // Asked again at once, it must not be judged on what it has learnt from.
+        request.background.summary = cut.summary.unwrap();
+        let again = stage::cut(&request);
+        assert!(predicted(&again).cross_partition_share > shares[shares.len() - 1] - 0.08);
+        summary = again.summary.unwrap();
+    }
+    assert!(shares[0] > 0.5 && shares[11] < 0.03 * 0.75 + 0.02, "{shares:?}");
+}
+
+#[test]
+fn a_header_that_names_no_owner_goes_where_it_is_made() {
+    let (mut it, mut ids) = (bank(), Vec::from_iter(0..1000));
+    let postings = it.table("postings", "id", 1, 10_000_000);
+    let entries = it.table("entries", "id posting account", 1, 10_000_000);
+    ids.shuffle(&mut it.dice);
+    for posting in 10_000..20_000 {
+        let firm = 20 * it.dice.random_range(0..50);
+        it.insert(postings, &[posting]);
+        for entry in [10 * posting, 10 * posting + 1] {
+            let account = ids[firm + it.dice.random_range(0..20)];
+            it.insert(entries, &[entry, posting, account]);
+            it.update(0, &[account, account % 5]);
+        }
+        it.commit();
+    }
+    let cut = it.cut(4);
+    assert_placed(&cut, &[("postings", "where it is made"), ("entries", "by account")]);
+    assert!(predicted(&cut).cross_partition_share < 0.02 && cut.explanation.pays);
+    let mut request = it.request(4);
+    request.background.is_before_format_6 = true;
+    assert!(!stage::cut(&request).scheme.placements.values().any(|it| *it == Placement::WhereMade));
+}

@@ -115,6 +115,10 @@ impl Stage {
         std::mem::take(&mut self.recording).append_to(&mut self.chunk, self.clock_ms, 1);
     }
 
+    pub fn forget_trace(&mut self) {
+        self.chunk.clear();
+    }
+
     pub fn request(&self, partitions: usize) -> Request {
         let trace = Trace { chunks: vec![self.chunk.clone().into()], ..Trace::default() };
         let (schema, present) = (self.schema.clone(), Scheme::hashed(vec![PartitionId(9)]));
@@ -126,6 +130,7 @@ impl Stage {
             present,
             goal: Goal::Partitions(partitions),
             with_metis: true,
+            background: Default::default(),
         }
     }
 

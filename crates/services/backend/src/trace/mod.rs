@@ -20,6 +20,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rookery_kv::SchemaVersion;
 use rookery_layout::TenantId;
+use rookery_partitioner::GraphSummary;
 use rookery_partitioner::trace::{Lens, Recording, StatementId, Trace};
 use rookery_runtime::{
     Caller, Moment, NodeId, Service, ServiceId, SharedEnv, SharedNetwork, format,
@@ -38,6 +39,7 @@ const ONE_IN_MAX: f64 = 1024.0;
 
 const TENANT_BYTES_MAX: usize = 32 << 20;
 const NODE_BYTES_MAX: usize = 64 << 20;
+const SUMMARIES_BYTES_MAX: usize = 64 << 20;
 const CHUNK_BYTES: usize = 64 << 10;
 const CHUNK_SPAN: Duration = Duration::from_secs(60);
 const AGE_MAX: Duration = Duration::from_secs(600);
@@ -78,6 +80,8 @@ struct Tail {
     bytes: usize,
     samples: usize,
     last_used: Moment,
+    /// Of earlier traces, at the node that has cut the tenant, and its size in bytes.
+    summary: Option<(Arc<GraphSummary>, usize)>,
 }
 
 /// A transaction that is being recorded.
@@ -103,6 +107,26 @@ impl Traces {
         let lens = self.state.lock().tenants.get(&tenant).and_then(|tail| tail.lens.clone());
         let (traces, recording) = (self.clone(), Recording::default());
         Some(Box::new(Sample { traces, tenant, weight, lens, recording }))
+    }
+
+    pub fn summary(&self, tenant: TenantId) -> Option<Arc<GraphSummary>> {
+        Some(self.state.lock().tenants.get(&tenant)?.summary.as_ref()?.0.clone())
+    }
+
+    /// If there is no room, the other tenants lose theirs, the largest first.
+    pub fn keep_summary(&self, tenant: TenantId, summary: GraphSummary) {
+        let (bytes, mut state) = (summary.memory_bytes(), self.state.lock());
+        let Some(tail) = state.tenants.get_mut(&tenant) else { return };
+        tail.summary = Some((Arc::new(summary), bytes));
+        let size = |tail: &Tail| tail.summary.as_ref().map_or(0, |it| it.1);
+        let mut tails =
+            Vec::from_iter(state.tenants.iter_mut().filter(|it| it.1.summary.is_some()));
+        tails.sort_by_key(|(id, tail)| (**id != tenant, size(tail)));
+        let mut kept = 0;
+        for (_, tail) in tails {
+            kept += size(tail);
+            tail.summary.take_if(|_| kept > SUMMARIES_BYTES_MAX);
+        }
     }
 
     fn charge(&self, state: &mut State, calls: usize, now: Moment) {

@@ -39,6 +39,8 @@ mod revocations;
 #[cfg(test)]
 mod room;
 #[cfg(test)]
+mod routing;
+#[cfg(test)]
 mod salvage;
 pub mod scale;
 mod schema;

@@ -1,0 +1,131 @@
+//! What a split tenant's statements ask of other partitions, and that asking less changes no answer.
+
+mod keys;
+mod made_rows;
+mod queues;
+mod sequences;
+mod variations;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_control::Scope;
+use rookery_control::api::{Cut, SplitDatabase};
+use rookery_layout::{Declaration, DeclaredPlacement};
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+
+use super::{SqlStack, name};
+use crate::fleet::Fleet;
+use crate::run;
+use crate::world::{Process, World};
+
+const MACHINES: usize = 5;
+const PARTITIONS: usize = 4;
+
+#[derive(Clone)]
+struct Story {
+    fleet: Arc<Fleet>,
+    stack: SqlStack,
+}
+
+/// The first column of each row, or the SQLSTATE.
+async fn ask(client: &Client, sql: &str) -> Result<Vec<String>, String> {
+    let first = |message| match message {
+        SimpleQueryMessage::Row(row) => row.get(0).map(str::to_owned),
+        _ => None,
+    };
+    let state =
+        |error: tokio_postgres::Error| error.code().map_or("lost", |it| it.code()).to_owned();
+    Ok(client.simple_query(sql).await.map_err(state)?.into_iter().filter_map(first).collect())
+}
+
+async fn number(client: &Client, sql: &str) -> i64 {
+    ask(client, sql).await.unwrap()[0].parse().unwrap()
+}
+
+impl Story {
+    async fn try_connect(&self) -> Option<Client> {
+        let Story { fleet, stack } = self;
+        let stream = stack.listing.dial(fleet, fleet.any_machine())?;
+        let (client, traffic) =
+            stack.listing.credentials(0).connect_raw(stream, NoTls).await.ok()?;
+        fleet.outside.spawn(async { _ = traffic.await });
+        Some(client)
+    }
+
+    async fn connect(&self) -> Client {
+        self.fleet.insist("connect", || self.try_connect()).await
+    }
+
+    async fn split(&self, by: Cut) {
+        let order = SplitDatabase { partitions: PARTITIONS, by };
+        let split = self.stack.about(&self.fleet, name(0), |it, name| async move {
+            it.split_database(&name, order).await
+        });
+        split.await.unwrap().unwrap();
+        self.fleet.insist("split", || self.stack.settled(&self.fleet, 0)).await;
+        self.wait(1000).await;
+    }
+
+    /// Runs `script`, and has the rows of `t` float by their `bank`, and those of `child` beside them.
+    async fn float(&self, script: &str) -> Client {
+        let client = self.connect().await;
+        ask(&client, script).await.unwrap();
+        let by_bank =
+            ("t".into(), DeclaredPlacement::By { columns: vec!["bank".into()], map: None });
+        let child = ("child".into(), DeclaredPlacement::WithParent("t".into()));
+        let tables = [by_bank].into_iter().chain(script.contains("child").then_some(child));
+        self.split(Cut::Layout(Declaration { tables: tables.collect(), ..Declaration::default() }))
+            .await;
+        client
+    }
+
+    async fn wait(&self, millis: u64) {
+        self.fleet.outside.sleep(Duration::from_millis(millis)).await;
+    }
+
+    /// The requests of some kinds that partitions have had so far.
+    fn requests(&self, kinds: &[&str]) -> u64 {
+        let nodes = self.stack.listing.nodes.lock();
+        let counts = nodes.values().flat_map(|node| node.coordinator.requests());
+        counts.filter(|it| kinds.contains(&it.0)).map(|it| it.1).sum()
+    }
+
+    /// The share of the commits during `work` that crossed partitions.
+    async fn crossing(&self, work: impl Future<Output = ()>) -> f64 {
+        let show = async || {
+            let shown = self.stack.control(&self.fleet, |it| async move {
+                it.show_database(&Scope::Operator, &name(0)).await
+            });
+            shown.await.unwrap().unwrap()
+        };
+        let before = show().await;
+        work.await;
+        let after = show().await;
+        let crossed = after.committed_cross_partition - before.committed_cross_partition;
+        crossed as f64 / (after.committed - before.committed) as f64
+    }
+}
+
+fn play<F: Future<Output = ()> + Send + 'static>(seed: u64, tell: fn(Story) -> F) {
+    let (world, stack) = (World::new(seed), SqlStack::new(1, MACHINES));
+    let outside = Process::new(&world, String::new());
+    let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
+    let story = Story { fleet: fleet.clone(), stack };
+    println!("seed {seed}");
+    world.block_on(&outside, async move {
+        let Story { fleet, stack } = &story;
+        run::start(fleet).await;
+        fleet.stack.found(fleet).await;
+        let off = stack.control(fleet, |it| async move { it.autopilot(Some(false)).await });
+        off.await.unwrap().unwrap();
+        tell(story).await;
+    });
+    run::end(&fleet);
+}
+
+/// A few, or with `SEEDS=100..200` those.
+fn seeds(usual: u64) -> std::ops::Range<u64> {
+    let given = std::env::var("SEEDS").unwrap_or_default();
+    given.split_once("..").map_or(0..usual, |(from, to)| from.parse().unwrap()..to.parse().unwrap())
+}

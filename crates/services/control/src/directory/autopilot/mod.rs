@@ -21,6 +21,7 @@ mod resizing;
 mod room;
 mod shedding;
 mod sizing;
+mod trial;
 mod vitals;
 
 use std::time::Duration;

@@ -1,15 +1,17 @@
-//! Measuring tenants for `sizing`, asking the cutter what it advises, and ordering what pays.
+//! Measuring tenants for `sizing`, asking the cutter what it advises, ordering what should pay, and taking back what did not.
 //!
 //! A cut takes seconds, so this runs beside the autopilot's rounds, for one tenant at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rookery_layout::{PartitionId, Scheme, TenantId};
 use rookery_packer::{Amounts, Demand, Load, Profile, Resource, Second};
 use rookery_partitioner::{Cut, Explanation, Goal};
+use rookery_runtime::NodeId;
 
-use super::sizing::{Advice, Measures, Watch};
+use super::sizing::{self, Advice, Measures, STRAIN_AFTER_SPLIT, TREND_SPAN_SECONDS, Watch};
+use super::trial::{Outcome, Trial};
 use super::{Census, ROUND_PAUSE};
 use crate::Result;
 use crate::calls::consult_cutter;
@@ -28,26 +30,29 @@ const NEIGHBOUR_RATE_MIN: f32 = 1.0;
 const CHANCE_DEVIATIONS: f32 = 2.0;
 
 type Watches = BTreeMap<TenantId, Watch>;
+type Trials = BTreeMap<TenantId, Trial>;
 
 impl DirectoryLeader {
     /// Runs until the term ends.
     pub(super) async fn keep_resizing(&self) {
-        let mut watches = Watches::new();
+        let (mut watches, mut trials) = Default::default();
         loop {
             self.cluster().env().sleep(ROUND_PAUSE.max(self.agent().mirror.survey_pause())).await;
-            if let Err(error) = self.resize_one(&mut watches).await {
+            if let Err(error) = self.resize_one(&mut watches, &mut trials).await {
                 tracing::info!(%error, "the autopilot could not change a layout");
             }
         }
     }
 
-    async fn resize_one(&self, watches: &mut Watches) -> Result<()> {
+    async fn resize_one(&self, watches: &mut Watches, trials: &mut Trials) -> Result<()> {
         if !self.is_autopilot_on().await? {
             watches.clear();
+            trials.clear();
             return Ok(());
         }
         let (now, mut former) = (self.cluster().env().now(), std::mem::take(watches));
-        let mut advised = Vec::new();
+        trials.retain(|_, trial| trial.is_worth_keeping(now));
+        let (mut advised, mut judged) = (Vec::new(), None);
         for (record, measures) in self.remarkable_tenants() {
             // Until its new partitions have carried their load for a while, they seem to need no nodes.
             if record.splitting && !measures.is_held {
@@ -58,8 +63,27 @@ impl DirectoryLeader {
             if record.splitting {
                 watch.start_over(now);
             }
+            let mut measures = measures;
+            if let Some(trial) = trials.get_mut(&record.id) {
+                if record.splitting {
+                    trial.note_moving(now);
+                } else if let Some(outcome) =
+                    trial.judge(now, &measures).filter(|_| !record.is_moving())
+                {
+                    judged = Some((record.clone(), measures, outcome));
+                }
+                if trial.is_running() {
+                    continue;
+                } else if trial.bars_splits(now) && sizing::is_work(measures.tightest.0) {
+                    measures.nodes_with_room = 0;
+                }
+            }
             let advice = watch.advise(now, &measures).filter(|_| !record.is_moving());
             advised.extend(advice.map(|advice| (record, measures, advice)));
+        }
+        if let Some((record, measures, outcome)) = judged {
+            self.act_on_trial(&record, measures.partitions, outcome).await?;
+            trials.entry(record.id).or_default().end(now, outcome);
         }
         let neediest = advised.into_iter().max_by(|a, b| a.1.tightest.1.total_cmp(&b.1.tightest.1));
         let Some((record, measures, advice)) = neediest else { return Ok(()) };
@@ -68,13 +92,61 @@ impl DirectoryLeader {
         let watch = watch.or_insert(Watch::new(now));
         let is_news = watch.refuse(now, advice);
         match objection? {
-            None => watch.start_over(now),
+            None => {
+                watch.start_over(now);
+                if matches!(advice, Advice::Split(_)) && sizing::is_work(measures.tightest.0) {
+                    trials.entry(record.id).or_default().begin(now, measures);
+                }
+            }
             Some(why) if is_news => {
                 self.log_decision(format!("leave {} alone", record.name), why).await?
             }
             Some(_) => {}
         }
         Ok(())
+    }
+
+    /// Records the outcome of a split beside its prediction, and takes back one that did not pay.
+    async fn act_on_trial(
+        &self,
+        record: &TenantRecord,
+        partitions: usize,
+        outcome: Outcome,
+    ) -> Result<()> {
+        let (name, count, measured) =
+            (&record.name, outcome.former_partitions, outcome.describe(partitions));
+        if outcome.has_paid {
+            let mut rows = Rows::locking(&self.leader).await?;
+            if let Some(mut provenance) = rows.take_provenance(record.id).await? {
+                provenance
+                    .explanation
+                    .iter_mut()
+                    .for_each(|it| it.summary += &format!(" {measured}"));
+                rows.set_provenance(record.id, &provenance).await?;
+            }
+            rows.commit().await?;
+            return self
+                .log_decision(format!("keep {name} in {partitions} partitions"), measured)
+                .await;
+        }
+        let tried = Rows::snapshot(&self.leader)?.provenance(record.id).await?;
+        let hoped = tried.and_then(|it| it.explanation).unwrap_or_default().summary;
+        let (scheme, mut explanation) = match count {
+            1 => (Scheme::hashed(vec![PartitionId(0)]), Explanation::default()),
+            _ => {
+                let cut = consult_cutter(self.cluster(), record, Goal::Partitions(count)).await?;
+                (cut.scheme, cut.explanation)
+            }
+        };
+        let summary = format!(
+            "{} {measured} So it was taken back. Of that split: {hoped}",
+            explanation.summary
+        );
+        explanation.summary = summary.trim_start().to_owned();
+        let author = Author::Autopilot { ordered_at: record.ordered_at };
+        let provenance = Provenance { author, explanation: Some(explanation), baseline: None };
+        self.order_split(name, record.id, scheme, &provenance).await?;
+        self.log_decision(format!("merge {name} back into {count}"), measured).await
     }
 
     fn remarkable_tenants(&self) -> Vec<(Arc<TenantRecord>, Measures)> {
@@ -98,20 +170,38 @@ impl DirectoryLeader {
         let remarkable = |record: Arc<TenantRecord>| {
             let (nodes, is_held) = (capacities.len(), record.is_held(now));
             let measures = measure(&census, &record, ceilings, is_crowded)?;
-            let room = rooms.iter().map(|it| it.of(measures.tightest.0)).fold(0.0, f32::max);
-            let measures = Measures { nodes, room, is_held, ..measures };
-            measures.is_remarkable().then_some((record, measures))
+            if !measures.is_remarkable() {
+                return None;
+            }
+            let rooms = || rooms.iter().map(|(node, room)| (*node, room.of(measures.tightest.0)));
+            let room = rooms().map(|it| it.1).fold(0.0, f32::max);
+            let roomy = rooms().filter(|it| it.1 >= STRAIN_AFTER_SPLIT).map(|it| it.0);
+            let own = record.serving().flat_map(|it| it.replicas.iter().copied());
+            let nodes_with_room = BTreeSet::from_iter(roomy.chain(own)).len();
+            let leaders = Vec::from_iter(
+                record.serving().filter_map(|it| Some((census.leader(it.id)?, it.id))),
+            );
+            Some((record, Measures { nodes, room, nodes_with_room, is_held, ..measures }, leaders))
         };
-        tenants.into_iter().filter_map(remarkable).collect()
+        let found = Vec::from_iter(tenants.into_iter().filter_map(remarkable));
+        drop(census);
+        let monitor = self.monitor();
+        let is_over = |(node, partition)| {
+            monitor.latency.is_over_limit(node, partition, monitor.usual_round_trip(node))
+        };
+        let timed = found.into_iter().map(|(record, measures, leaders)| {
+            (record, Measures { is_over_limit: leaders.into_iter().any(is_over), ..measures })
+        });
+        timed.collect()
     }
 
     /// The share of each of its ceilings that each node is not using now.
-    fn rooms(&self) -> Vec<Amounts> {
+    fn rooms(&self) -> Vec<(NodeId, Amounts)> {
         let outlooks = self.packing().outlooks.clone().into_iter();
         let able = outlooks.filter(|&(node, _)| !self.monitor().health.is_strained(node));
-        let rooms = able.filter_map(|(_, (capacity, outlook))| {
+        let rooms = able.filter_map(|(node, (capacity, outlook))| {
             let ceilings = capacity.ceilings(outlook.in_use.of(Resource::Storage))?;
-            Some(outlook.in_use.zip(ceilings, |amount, ceiling| 1.0 - amount / ceiling))
+            Some((node, outlook.in_use.zip(ceilings, |amount, ceiling| 1.0 - amount / ceiling)))
         });
         rooms.collect()
     }
@@ -131,7 +221,10 @@ impl DirectoryLeader {
         let (name, strain) = (&record.name, percent(strain.into()));
         let (count, action, need) = match advice {
             Advice::Split(count) => {
-                let need = format!("a partition takes {strain} of a node's ceiling for {resource}");
+                let trend =
+                    if measures.is_about_to_fill() { ", and its load is rising" } else { "" };
+                let need =
+                    format!("a partition takes {strain} of a node's ceiling for {resource}{trend}");
                 (count, format!("split {name} into {count} partitions"), need)
             }
             Advice::Recut => {
@@ -211,7 +304,18 @@ fn measure(
         (profiles.iter().map(|it| rate(it)).fold(0.0, f32::max), transactions.max(1.0));
     // Arrivals are random, and in a light load one partition is often well ahead by chance.
     let busiest = busiest - CHANCE_DEVIATIONS * (busiest / PRESENT_SECONDS as f32).sqrt();
+    let work = |it: &&Profile| {
+        let demand = Demand::new(0, 0, [(0, it.mean(now, PRESENT_SECONDS))].into_iter());
+        demand.peak(true).zip(ceilings, |amount, ceiling| amount / ceiling).greatest().1
+    };
+    // Among neighbours, it is not split for what it would send beyond its rate.
+    let growth_max =
+        if is_crowded { record.quota.tps as f32 * RATE_PLANNED_FOR / all } else { f32::MAX };
     Some(Measures {
+        nodes_with_room: 0,
+        growth: growth(&profiles, now).min(growth_max).max(1.0),
+        busiest_work: profiles.iter().map(work).fold(0.0, f32::max),
+        is_over_limit: false,
         partitions: profiles.len(),
         nodes: 0,
         room: 0.0,
@@ -223,6 +327,15 @@ fn measure(
         crossing: profiles.iter().map(|it| it.crossing * rate(it)).sum::<f32>() / all,
         unevenness: busiest * profiles.len() as f32 / all,
     })
+}
+
+fn growth(profiles: &[&Profile], now: Second) -> f32 {
+    let total = |spans: usize| {
+        let seconds = f64::from(TREND_SPAN_SECONDS) * spans as f64;
+        profiles.iter().map(|it| it.mean(now, seconds).transactions * spans as f32).sum::<f32>()
+    };
+    let rates = std::array::from_fn(|span| total(span + 1) - total(span));
+    sizing::growth(rates, profiles.iter().map(|it| it.stored_bytes).sum())
 }
 
 /// `planned` is the share of what it does now that is within its tenant's rate.

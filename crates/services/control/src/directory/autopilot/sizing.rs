@@ -17,8 +17,18 @@ const STRAIN_MAX: f32 = 0.9;
 /// The leaders of a split tenant share their nodes with its followers and gateways, so those are
 /// full before any one partition has that much. It is split further when they have this on average.
 const MEAN_STRAIN_MAX: f32 = 0.55;
-const STRAIN_AFTER_SPLIT: f32 = 0.35;
+pub const STRAIN_AFTER_SPLIT: f32 = 0.35;
 const STRAIN_AFTER_MERGE: f32 = 0.5;
+/// A partition whose load is rising is split in time for it, once it has this much.
+const RISING_STRAIN_MIN: f32 = 0.5;
+/// A trend is not followed further than to this multiple of the present load.
+const GROWTH_MAX: f32 = 2.0;
+/// A split takes about this long, and longer for each byte.
+const SPLIT_SECONDS_MIN: f32 = 60.0;
+const SPLIT_BYTES_PER_SECOND: f32 = 10e6;
+/// A trend is taken from the rates in so many spans of this length.
+pub const TREND_SPANS: usize = 6;
+pub const TREND_SPAN_SECONDS: f32 = 15.0;
 /// On no more nodes than this, each holds every replica, and only the leaders' work can be shared.
 const REPLICAS: usize = 3;
 
@@ -43,6 +53,8 @@ pub struct Measures {
     pub nodes: usize,
     /// The strain that the emptiest node could still take, of the resource that is tightest.
     pub room: f32,
+    /// The nodes that could lead a part: those with that much room, and those that a split would relieve.
+    pub nodes_with_room: usize,
     /// An operator has lately chosen the number of partitions.
     pub is_held: bool,
     /// The resource that one of its partitions is shortest of, and that partition's strain.
@@ -50,6 +62,12 @@ pub struct Measures {
     /// The sum of its partitions' strains, now and at the worst time of the past day.
     pub strain: f32,
     pub peak_strain: f32,
+    /// What its load is expected to be multiplied by in the time that a split takes: see [`growth`].
+    pub growth: f32,
+    /// The strain of the busiest partition's work, whether or not that is within its rate.
+    pub busiest_work: f32,
+    /// The p99 of one of its partitions is.
+    pub is_over_limit: bool,
     /// Each second.
     pub transactions: f32,
     pub crossing: f32,
@@ -75,10 +93,27 @@ pub struct Watch {
     refused: Option<Advice>,
 }
 
+/// From a tenant's latest rates, the newest first. The slope is the second least of the steps between them, so a
+/// load that has jumped, or that swings, has none.
+pub fn growth(rates: [f32; TREND_SPANS], stored_bytes: u64) -> f32 {
+    let mut steps = Vec::from_iter(rates.windows(2).map(|it| it[0] - it[1]));
+    steps.sort_by(f32::total_cmp);
+    let slope = steps[steps.len() / 2 - 1] / TREND_SPAN_SECONDS;
+    let seconds = SPLIT_SECONDS_MIN + stored_bytes as f32 / SPLIT_BYTES_PER_SECOND;
+    (1.0 + slope * seconds / rates[0].max(TRANSACTIONS_MIN)).clamp(1.0, GROWTH_MAX)
+}
+
 impl Measures {
     /// Whether there is anything to keep a [`Watch`] for.
     pub fn is_remarkable(&self) -> bool {
-        self.partitions > 1 || self.tightest.1 >= STRAIN_MAX
+        self.partitions > 1 || self.tightest.1 >= STRAIN_MAX || self.is_about_to_fill()
+    }
+
+    pub fn is_about_to_fill(&self) -> bool {
+        let (resource, strain) = self.tightest;
+        is_work(resource)
+            && (RISING_STRAIN_MIN..STRAIN_MAX).contains(&strain)
+            && strain * self.growth >= STRAIN_MAX
     }
 
     /// Whether a new layout promises clearly better than the present one, both as that is measured
@@ -95,14 +130,15 @@ impl Measures {
     fn wider(&self) -> Option<usize> {
         let is_shared = matches!(self.tightest.0, Resource::Processor | Resource::Cache);
         let most = if is_shared || self.nodes > REPLICAS { self.nodes } else { 0 };
-        let wanted = (self.strain / STRAIN_AFTER_SPLIT).ceil() as usize;
-        let most = most.min(Scheme::PARTITIONS_MAX);
+        let growth = if is_work(self.tightest.0) { self.growth } else { 1.0 };
+        let wanted = (self.strain * growth / STRAIN_AFTER_SPLIT).ceil() as usize;
+        let most = most.min(self.nodes_with_room).min(Scheme::PARTITIONS_MAX);
         // A second split, for only the last few nodes, would move most rows again.
         let wanted = if wanted * 3 >= most * 2 { most } else { wanted };
         let are_nodes_full = self.partitions > 1
             && self.tightest.0 == Resource::Processor
             && self.strain >= MEAN_STRAIN_MAX * self.partitions as f32;
-        let is_due = self.tightest.1 >= STRAIN_MAX || are_nodes_full;
+        let is_due = self.tightest.1 >= STRAIN_MAX || self.is_about_to_fill() || are_nodes_full;
         (is_due && wanted > self.partitions && self.room >= STRAIN_AFTER_SPLIT).then_some(wanted)
     }
 
@@ -116,6 +152,11 @@ impl Measures {
             && self.transactions >= TRANSACTIONS_MIN
             && (self.crossing >= CROSSING_MIN || self.unevenness >= UNEVENNESS_MIN)
     }
+}
+
+/// Whether a tenant needs more of it as its rate grows.
+pub fn is_work(resource: Resource) -> bool {
+    !matches!(resource, Resource::Storage | Resource::Cache)
 }
 
 impl Watch {
@@ -162,16 +203,20 @@ impl Watch {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
     /// A tenant on twelve nodes, each of whose partitions has this strain.
-    fn tenant(partitions: usize, strain: f32, crossing: f32) -> Measures {
+    pub fn tenant(partitions: usize, strain: f32, crossing: f32) -> Measures {
         let all = strain * partitions as f32;
         Measures {
             partitions,
             nodes: 12,
             room: 1.0,
+            nodes_with_room: 12,
+            growth: 1.0,
+            busiest_work: strain,
+            is_over_limit: false,
             is_held: false,
             tightest: (Resource::Processor, strain),
             strain: all,
@@ -216,6 +261,23 @@ mod tests {
     fn it_is_not_split_where_no_node_has_room_for_a_part() {
         assert_eq!(first(Measures { room: 0.3, ..tenant(1, 1.25, 0.0) }), None);
         assert!(first(Measures { room: 0.4, ..tenant(1, 1.25, 0.0) }).is_some());
+        let crowded = Measures { nodes_with_room: 5, ..tenant(1, 3.0, 0.0) };
+        assert_eq!(first(crowded), Some((15, Advice::Split(5))));
+    }
+
+    #[test]
+    fn a_rising_load_is_split_for_in_time_and_one_that_has_only_jumped_is_not() {
+        let advised =
+            |rates, bytes| first(Measures { growth: growth(rates, bytes), ..tenant(1, 0.7, 0.0) });
+        assert_eq!(
+            advised([700.0, 640.0, 580.0, 520.0, 460.0, 400.0], 0),
+            Some((15, Advice::Split(3)))
+        );
+        let slowly = [700.0, 690.0, 680.0, 670.0, 660.0, 650.0];
+        assert_eq!(advised(slowly, 0), None);
+        assert!(advised(slowly, 10 << 30).is_some());
+        assert_eq!(advised([700.0, 700.0, 350.0, 0.0, 0.0, 0.0], 10 << 30), None);
+        assert_eq!(advised([700.0, 400.0, 700.0, 400.0, 700.0, 400.0], 10 << 30), None);
     }
 
     #[test]

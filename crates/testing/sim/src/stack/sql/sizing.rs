@@ -13,7 +13,7 @@ use crate::run;
 use crate::world::{Process, World};
 
 const MACHINES: usize = 4;
-const PER_SECOND: u32 = 20;
+const PER_SECOND: f64 = 20.0;
 const SIDE: usize = 24;
 
 /// Players stand in a square, in no order of id. Its rows are the teams, and its columns the towns.
@@ -27,6 +27,7 @@ const AUDIT: &str = "SELECT 1 / (sum(coins) = 0 AND count(*) = 576)::int FROM pl
 enum Within {
     Teams,
     Towns,
+    OneTeam,
 }
 
 struct Life {
@@ -35,6 +36,7 @@ struct Life {
     sessions: [SqlSession; 2],
     within: Within,
     has_neighbour: bool,
+    per_second: f64,
 }
 
 impl Life {
@@ -43,6 +45,7 @@ impl Life {
         let [group, one, other] = [(); 3].map(|()| self.fleet.dice().below(SIDE));
         let [payer, payee] = [one, other].map(|place| match self.within {
             Within::Teams => group * SIDE + place,
+            Within::OneTeam => place,
             Within::Towns => place * SIDE + group,
         });
         let [payer, payee] = [payer, payee].map(|place| place * 125 % 576);
@@ -54,7 +57,7 @@ impl Life {
         if self.has_neighbour && one < SIDE / 6 {
             _ = self.sessions[1].run_script("INSERT INTO witnesses DEFAULT VALUES").await;
         }
-        self.fleet.outside.sleep(Duration::from_secs(1) / PER_SECOND).await;
+        self.fleet.outside.sleep(Duration::from_secs_f64(1.0 / self.per_second)).await;
     }
 
     /// Returns the share of its transactions that crossed partitions.
@@ -151,6 +154,46 @@ impl Life {
         self.sessions[0].run_script(AUDIT).await.unwrap();
     }
 
+    async fn explanation(&self) -> String {
+        let explained = self
+            .stack
+            .control(&self.fleet, |it| async move { it.explain_database(&name(0)).await });
+        explained.await.unwrap().unwrap().summary
+    }
+
+    async fn grow(mut self) {
+        self.shrink_disks(true);
+        self.per_second = 0.5;
+        while self.decisions("split tenant0").await.is_empty() {
+            self.per_second += 0.15;
+            assert!(self.per_second <= PER_SECOND, "the autopilot did not split");
+            self.work(5).await;
+        }
+        let reasons = self.decisions("split tenant0").await;
+        assert!(reasons[0].contains("rising"), "{reasons:?}");
+        self.work_until("keep tenant0", 90).await;
+        let explanation = self.explanation().await;
+        assert!(
+            explanation.contains("It should carry") && explanation.contains("paid: as measured")
+        );
+    }
+
+    async fn disappoint(mut self) {
+        self.work(30).await;
+        self.shrink_disks(true);
+        self.work_until("split tenant0 into 4", 40).await;
+        self.within = Within::OneTeam;
+        self.work_until("merge tenant0 back into 1", 90).await;
+        self.work(100).await;
+        assert_eq!(self.show().await.partitions.len(), 1);
+        let explanation = self.explanation().await;
+        assert!(explanation.contains("It should carry") && explanation.contains("did not pay"));
+        self.within = Within::Teams;
+        self.work(100).await;
+        assert_eq!(self.decisions("split").await.len(), 1, "it is not tried again so soon");
+        self.sessions[0].run_script(AUDIT).await.unwrap();
+    }
+
     async fn flood(mut self) {
         self.declare(1).await;
         self.has_neighbour = true;
@@ -172,7 +215,15 @@ fn simulate<F: Future<Output = ()> + Send + 'static>(story: fn(Life) -> F) {
         fleet.stack.found(&fleet).await;
         let mut sessions = [0, 1].map(|tenant| SqlSession::new(&fleet, &stack.listing, tenant));
         sessions[0].run_script(PLAYERS).await.unwrap();
-        story(Life { fleet, stack, sessions, within: Within::Teams, has_neighbour: false }).await;
+        story(Life {
+            fleet,
+            stack,
+            sessions,
+            within: Within::Teams,
+            has_neighbour: false,
+            per_second: PER_SECOND,
+        })
+        .await;
     };
     world.block_on(&outside, begin(fleet.clone()));
     run::end(&fleet);
@@ -186,4 +237,14 @@ fn a_tenant_is_split_cut_again_and_merged_unasked_until_an_operator_steps_in() {
 #[test]
 fn load_beyond_the_declared_rate_is_split_for_only_where_there_are_no_neighbours() {
     simulate(Life::flood);
+}
+
+#[test]
+fn a_growing_tenant_is_split_before_it_fills_its_node_and_the_outcome_is_shown() {
+    simulate(Life::grow);
+}
+
+#[test]
+fn a_split_that_did_not_pay_is_taken_back() {
+    simulate(Life::disappoint);
 }

@@ -12,8 +12,8 @@ const TIE_PERCENT: u8 = 2;
 
 pub(crate) struct Domains<'a> {
     schema: &'a Schema,
-    /// For each column, the tables whose keys it follows, and how often in percent.
-    matches: BTreeMap<Site, Vec<(usize, u8)>>,
+    /// For each column, the tables whose keys it follows, how often in percent, and how often the reverse.
+    matches: BTreeMap<Site, Vec<(usize, [u8; 2])>>,
 }
 
 impl<'a> Domains<'a> {
@@ -23,7 +23,8 @@ impl<'a> Domains<'a> {
         for (&(leader, follower), &percent) in agreements {
             if schema.tables[leader.table].sole_key() == Some(leader.column) {
                 let table = domains.declared(leader).unwrap_or(leader.table);
-                domains.matches.entry(follower).or_default().push((table, percent));
+                let reverse = agreements.get(&(follower, leader)).copied().unwrap_or_default();
+                domains.matches.entry(follower).or_default().push((table, [percent, reverse]));
             }
         }
         domains
@@ -50,9 +51,12 @@ impl<'a> Domains<'a> {
         if let Some(only) = self.declared(site).or(own) {
             return [only].into();
         }
-        let matches = self.matches.get(&site).map_or(&[][..], Vec::as_slice);
-        let best = matches.iter().map(|it| it.1).max().unwrap_or_default();
-        let tied = matches.iter().filter(|it| it.1 + TIE_PERCENT >= best).map(|it| it.0);
+        let mut matches = self.matches.get(&site).cloned().unwrap_or_default();
+        for way in 0..2 {
+            let best = matches.iter().map(|it| it.1[way]).max().unwrap_or_default();
+            matches.retain(|it| it.1[way] + TIE_PERCENT >= best);
+        }
+        let tied = matches.iter().map(|it| it.0);
         // Of equals, not a table that another of its columns is declared to refer to.
         let (linked, others): (BTreeSet<_>, BTreeSet<_>) =
             tied.partition(|&it| table.links.iter().any(|link| link.parent == it));

@@ -114,6 +114,10 @@ impl BuildStep {
         match self {
             BuildStep::Request { index, proves } => coordinator.begin_key_map(site, index, proves),
             BuildStep::Open { generation, proves, keys_max } => {
+                // KEYS-1.
+                if state().building(generation).is_ok() {
+                    return Err(kv::Error::LeaderLost);
+                }
                 let _memory = coordinator.reserve(EMPTY_BYTES + BYTES_PER_KEY * keys_max)?;
                 let (partitions, table) =
                     (site.leader.layout().scheme.partitions.clone(), Table::new());

@@ -64,6 +64,14 @@ pub trait Spread: Send {
     /// It may take their locks, but waits for none, and changes no answer.
     async fn prefetch_reads(&mut self, reads: Vec<Read>) -> Result<()>;
 
+    /// The same for the start of scans of one index, which only read. It may wait for their locks. If they are of
+    /// entries, their `rows` are read too where those lie beside them, and the other entries are returned. It needs format 6.
+    async fn prefetch_scans(
+        &mut self,
+        scans: Vec<Scan>,
+        rows: Option<(IndexId, Access)>,
+    ) -> Result<Vec<Vec<u8>>>;
+
     /// For SKIP LOCKED: locks those of these rows that are free, all in one round. The statement has seen
     /// them without locks, and will take every one that it can.
     async fn claim_rows(&mut self, index: IndexId, keys: &[&[u8]], access: Access) -> Result<()>;

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::key_map::MapAsk;
 use crate::op::Op;
-use crate::participant::{Request, Work};
+use crate::participant::Request;
 
 const KINDS: [&str; 9] = [
     "rows",
@@ -24,9 +24,16 @@ pub(crate) struct RequestCounts([AtomicU64; KINDS.len()]);
 impl RequestCounts {
     pub fn count(&self, request: &Request) {
         let kind = match request {
-            Request::Work(Work { op: Op::Reconfirm | Op::Certify, .. }) => "confirmation",
-            Request::Work(_) | Request::IsOpen(_) => "rows",
-            Request::Prepare(..) | Request::Decide(..) | Request::Inquire(_) => "commit",
+            Request::Work(work) | Request::TimedWork(work)
+                if matches!(work.op, Op::Reconfirm | Op::Certify | Op::AdvanceClock(_)) =>
+            {
+                "confirmation"
+            }
+            Request::Work(_) | Request::TimedWork(_) | Request::IsOpen(_) => "rows",
+            Request::Prepare(..)
+            | Request::PrepareAt(..)
+            | Request::Decide(..)
+            | Request::Inquire(_) => "commit",
             Request::KeyMap(MapAsk::Register(..)) | Request::Survey(_) => "new_key",
             Request::Probe(..) | Request::Neighbours(..) | Request::KeyMap(_) => "location",
             Request::SequenceDraw(..)

@@ -21,7 +21,7 @@ use crate::parents::Parents;
 use crate::prefetch::{Found, Prefetch, Wanted};
 use crate::{Draws, Redirect};
 
-const WHEREABOUTS_MAX: usize = 4096;
+pub(crate) const WHEREABOUTS_MAX: usize = 4096;
 
 /// Nearly every key fits without an allocation.
 pub(crate) type Key = smallvec::SmallVec<[u8; 24]>;

@@ -158,6 +158,14 @@ impl Spread for Traced {
         self.inner_spread().prefetch_reads(reads).await
     }
 
+    async fn prefetch_scans(
+        &mut self,
+        scans: Vec<Scan>,
+        rows: Option<(IndexId, Access)>,
+    ) -> Result<Vec<Vec<u8>>> {
+        self.inner_spread().prefetch_scans(scans, rows).await
+    }
+
     async fn claim_rows(&mut self, index: IndexId, keys: &[&[u8]], access: Access) -> Result<()> {
         self.inner_spread().claim_rows(index, keys, access).await
     }
@@ -219,6 +227,14 @@ impl Transaction for Traced {
         let rows = self.inner.kv().scan(scan).await?;
         self.note_rows(scan, &rows);
         Ok(rows)
+    }
+
+    /// The scan has been noted at its first step.
+    async fn share(
+        &mut self,
+        scan: &Scan,
+    ) -> Result<Option<std::sync::Arc<dyn rookery_kv::RangeReader>>> {
+        if self.reconnaissance.is_some() { Ok(None) } else { self.inner.kv().share(scan).await }
     }
 
     fn set_plain_read(&mut self, is_plain: bool) {

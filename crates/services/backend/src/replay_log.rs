@@ -80,9 +80,12 @@ pub struct ReplayedStep {
 
 impl ReplayedStep {
     /// A step that leaves its transaction adrift has done only its first work.
-    pub fn new(mut step: Step<'_>, reply: &Reply) -> ReplayedStep {
-        step.following = Vec::from_iter(reply.effects.draws.clone().map(Work::Inherit));
-        ReplayedStep { step: format::encode(&step).into(), wire: reply.wire.to_vec().into() }
+    pub fn new(step: &mut Step<'_>, reply: &Reply) -> ReplayedStep {
+        let draws = Vec::from_iter(reply.effects.draws.clone().map(Work::Inherit));
+        let following = std::mem::replace(&mut step.following, draws);
+        let encoded = format::encode(&*step);
+        step.following = following;
+        ReplayedStep { step: encoded.into(), wire: reply.wire.to_vec().into() }
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -128,7 +131,7 @@ async fn agrees(
     for (earlier, number) in replay_log.iter().zip(0..) {
         let step: Step<'_> = format::decode(&earlier.step).ok()?;
         let (mut session, mut wire) =
-            (Session::new(env, step.session, advisory_locks).ok()?, Vec::new());
+            (Session::new(env, &step.session, advisory_locks).ok()?, Vec::new());
         let mut worker = Worker {
             open,
             session: &mut session,
@@ -137,8 +140,8 @@ async fn agrees(
             witness: None,
             known_layout: step.layout,
         };
-        worker.catch_up(step.backlog).ok()?;
-        let progress = worker.work(step.work, Some(Then::Stay)).await;
+        worker.catch_up(&step.backlog).ok()?;
+        let progress = worker.work(&step.work, Some(Then::Stay)).await;
         (matches!(progress, Ok(Progress::Done { .. })) && wire == *earlier.wire).then_some(())?;
     }
     draws.is_none_or(|draws| open.kv.has_drawn(draws)).then_some(())

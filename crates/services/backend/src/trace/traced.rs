@@ -72,12 +72,14 @@ impl Traced {
     }
 
     pub async fn commit(
-        self,
+        &mut self,
         receipt: Option<CommitRecord>,
         state: &TransactionState,
     ) -> Result<()> {
         self.inner.commit(receipt).await?;
-        if let Some((sample, (version, catalog))) = self.sample.zip(state.committed_catalog()) {
+        if let Some((sample, (version, catalog))) =
+            self.sample.take().zip(state.committed_catalog())
+        {
             sample.keep(version, catalog);
         }
         Ok(())
@@ -327,6 +329,10 @@ impl Transaction for Traced {
 
     async fn complete_locks(&mut self) -> Result<()> {
         self.inner.kv().complete_locks().await
+    }
+
+    fn needs_no_locks(&self) -> bool {
+        self.inner.kv_ref().needs_no_locks()
     }
 
     fn rivals(&self, index: IndexId, key: &[u8]) -> &[Vec<u8>] {

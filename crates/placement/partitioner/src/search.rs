@@ -2,7 +2,7 @@
 
 use rookery_layout::{FamilyMap, Placement, Scheme};
 
-use crate::deal::{Assigner, Method, hashing, hashings};
+use crate::deal::{Assigner, Method, hashings};
 use crate::evidence::{Evidence, Transaction};
 use crate::explanation::{self, Explanation, Rival};
 use crate::graph::Graph;
@@ -190,7 +190,7 @@ fn guess(request: &Request, partitions: usize, transactions: usize) -> Cut {
     let (scheme, plan, outcome) = if keeps {
         (present, None, "The layout was left as it was.")
     } else {
-        let maps = vec![hashing(PLAIN_MAP, partitions); plan.maps];
+        let maps = vec![present.next_even_map(partitions); plan.maps];
         let scheme = plan.scheme(&request.schema, maps, partitions);
         (scheme, Some(&plan), "Rows go by a hash of leading key columns and foreign keys.")
     };
@@ -243,7 +243,7 @@ impl<'a> Search<'a> {
                 by_keys
                     .extend((written.contains(&Some(table)) && starts_key).then(|| plan.clone()));
                 if !plans.iter().any(|known| known.1.seats_alike(&plan)) {
-                    let maps = hashings(plan.maps, self.partitions);
+                    let maps = hashings(self.present.scheme(), plan.maps, self.partitions);
                     plans.push((self.judge(&plan, maps).figures(&screened).cost(), plan));
                 }
             }

@@ -13,7 +13,7 @@
 //! Rows that are keyed by surrogate ids float, and would need every partition for an insert or for a
 //! look at their children. They are spared that by `fresh`, `key_map` and `parents`. SKIP LOCKED `claims` them where they lie.
 //!
-//! A new layout is built beside the old one and then handed over to (`relayout`, `bulk_copy`, `catch_up`, `comparison`).
+//! Rows that change partitions are copied, and then handed over (`relayout`, `bulk_copy`, `catch_up`, `comparison`, `folding`).
 //!
 //! Left out: a transaction keeps the anchor of its first row that is no copy, so a later statement
 //! whose rows lie elsewhere pays a round trip for each read. And only the anchor borrows hot rows.
@@ -28,6 +28,7 @@ mod contention;
 mod counts;
 mod deadlock;
 mod export;
+mod folding;
 mod fresh;
 mod glance;
 mod key_map;

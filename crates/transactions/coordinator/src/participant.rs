@@ -81,6 +81,8 @@ pub(crate) enum Request {
     /// From format 6, these two replace `Work` and `Prepare`. The first is answered with [`TimedWorked`].
     TimedWork(Work),
     PrepareAt(GlobalTxnId, Vec<PartitionId>, Timestamp),
+    /// From format 6: from the home to the partitions of a move.
+    IsFolding,
     /// From format 6, as are the next two.
     KeyMap(MapAsk),
     /// Several `SequenceDraw`s, with one witness. Each has a result of its own.
@@ -248,7 +250,28 @@ impl Services {
                 leader.throttle(delay);
                 reply(Ok(()))
             }
+            Request::IsFolding => {
+                reply(leader.await_rows().await.map(|()| leader.state().is_folding()))
+            }
             Request::Abandon(order) => reply(coordinator.abandon(&site, order).await),
+            Request::CopyEnd(_)
+            | Request::CopyPieces(..)
+            | Request::Copy(..)
+            | Request::CopyCursor(_)
+            | Request::ShadowsHave(..)
+            | Request::AcceptCopy(_)
+            | Request::Compare(_) => Box::pin(self.serve_copy(&site, caller, request)).await,
+        }
+    }
+
+    async fn serve_copy(
+        &self,
+        site: &Arc<CoordinatorState>,
+        caller: Caller,
+        request: Request,
+    ) -> Bytes {
+        let (coordinator, leader) = (&self.0, &site.leader);
+        match request {
             // A leader that is handing over needs a lull.
             Request::AcceptCopy(_) | Request::ShadowsHave(..) | Request::Compare(_)
                 if leader.is_draining() =>
@@ -258,14 +281,15 @@ impl Services {
             Request::CopyEnd(stream) => reply(leader.copy_end(stream).await.map(ByteBuf::from)),
             Request::CopyPieces(at, keys) => reply(leader.read_pieces_for_copy(at, keys).await),
             Request::Copy(stream, transition, end) => {
-                reply(Box::pin(coordinator.copy(&site, stream, transition, end.into_vec())).await)
+                reply(Box::pin(coordinator.copy(site, stream, transition, end.into_vec())).await)
             }
-            Request::Compare(ask) => Box::pin(ask.answer(coordinator, &leader)).await,
+            Request::Compare(ask) => Box::pin(ask.answer(coordinator, leader)).await,
             Request::CopyCursor(stream) => reply(leader.copy_cursor(stream).await),
             Request::ShadowsHave(at, keys) => reply(leader.shadows_have(at, &keys).await),
             Request::AcceptCopy(batch) => {
-                reply(Box::pin(coordinator.accept_copy(&site, batch, caller.node)).await)
+                reply(Box::pin(coordinator.accept_copy(site, batch, caller.node)).await)
             }
+            _ => unreachable!("it is about a copy"),
         }
     }
 }

@@ -59,6 +59,7 @@ async fn headers(it: Story) {
         assert_eq!(join(number(&client, &pay(turn, "coins + 1")), release).await.0, 1);
         ask(&client, "ROLLBACK").await.unwrap();
     }
+    it.split(Cut::Hash).await;
     assert_eq!(number(&client, "SELECT count(*) FROM posting").await, 467);
 }
 

@@ -1,6 +1,6 @@
 //! The ways of dealing families out to partitions, and of writing the result as family maps.
 
-use rookery_layout::{FamilyMap, Rule, Slot, Table};
+use rookery_layout::{FamilyMap, Rule, Scheme, Slot, Table};
 use serde_bytes::ByteBuf;
 
 use crate::graph::{BYTES_TOLERANCE, Family, Graph};
@@ -47,14 +47,28 @@ struct Assignment<'a> {
     bytes: Vec<f64>,
 }
 
+/// Even maps, of which each further one is rotated. Equal names in two maps are equal by chance, and must not
+/// seem to belong together.
+pub(crate) fn hashings(present: &Scheme, maps: usize, partitions: usize) -> Vec<FamilyMap> {
+    let mut all = vec![present.next_even_map(partitions); maps];
+    for (map, turn) in all.iter_mut().skip(2).zip((1..partitions).cycle()) {
+        if let Rule::Buckets(buckets) = &mut map.rule {
+            buckets
+                .iter_mut()
+                .for_each(|it| it.0 = ((usize::from(it.0) + turn) % partitions) as u8);
+        }
+    }
+    all
+}
+
 impl Assigner<'_> {
-    fn hashing(&self) -> FamilyMap {
-        self.present.scheme().next_even_map(self.partitions)
+    fn hashings(&self) -> Vec<FamilyMap> {
+        hashings(self.present.scheme(), self.maps.len(), self.partitions)
     }
 
     pub fn deal(&self, method: Method) -> Option<Vec<FamilyMap>> {
         match method {
-            Method::Hash => Some(vec![self.hashing(); self.maps.len()]),
+            Method::Hash => Some(self.hashings()),
             Method::Load => Some(self.by_load()),
             Method::Ranges => Some(self.by_ranges()),
             Method::Metis => {
@@ -80,13 +94,15 @@ impl Assigner<'_> {
 
     /// Where the present maps put each family.
     fn unchanged(&self) -> Vec<usize> {
-        let rule = self.hashing();
-        let part = |it: &Family| self.maps[it.map].unwrap_or(&rule).slot(&it.name).0.into();
+        let rules = self.hashings();
+        let part =
+            |it: &Family| self.maps[it.map].unwrap_or(&rules[it.map]).slot(&it.name).0.into();
         self.graph.families.iter().map(part).collect()
     }
 
     fn hands(&self, parts: Vec<usize>) -> Assignment<'_> {
         let (mut loads, mut bytes) = (vec![0.0; self.partitions], vec![0.0; self.partitions]);
+        loads[0] = self.graph.home_load;
         for (family, &part) in self.graph.families.iter().zip(&parts) {
             loads[part] += family.load;
             bytes[part] += family.bytes;
@@ -95,8 +111,9 @@ impl Assigner<'_> {
     }
 
     fn by_load(&self) -> Vec<FamilyMap> {
-        let (families, rule) = (&self.graph.families, self.hashing());
-        let hashed = (0..families.len()).map(|it| rule.slot(self.name(it)).0.into());
+        let (families, rules) = (&self.graph.families, self.hashings());
+        let hashed =
+            (0..families.len()).map(|it| rules[families[it].map].slot(self.name(it)).0.into());
         let mut hands = self.hands(hashed.collect());
         let is_notable = |&it: &usize| families[it].load * self.partitions as f64 > NOTABLE_SHARE;
         let mut notable: Vec<_> = (0..families.len()).filter(is_notable).collect();
@@ -133,7 +150,7 @@ impl Assigner<'_> {
                 passed += families[member].load;
             }
         }
-        let (parts, mut maps) = (self.relabelled(parts), vec![self.hashing(); self.maps.len()]);
+        let (parts, mut maps) = (self.relabelled(parts), self.hashings());
         for members in by_map() {
             let runs = members.chunk_by(|&one, &next| parts[one] == parts[next]);
             let bound = |first| (ByteBuf::from(self.name(first)), Slot(parts[first] as u8));
@@ -149,7 +166,9 @@ impl Assigner<'_> {
         let count = self.partitions;
         let mut staying = vec![0.0; count * count];
         for (family, part) in self.graph.families.iter().zip(&parts) {
-            if let Some(now) = self.present.whereabouts(family.row).filter(|&now| now < count) {
+            if let Some(now) =
+                family.row.and_then(|it| self.present.whereabouts(it)).filter(|&now| now < count)
+            {
                 staying[part * count + now] += family.bytes;
             }
         }
@@ -166,16 +185,17 @@ impl Assigner<'_> {
 
     /// Hashing, which also spreads the families that are yet to be seen, and a list of exceptions.
     fn listing(&self, parts: &[usize]) -> Vec<FamilyMap> {
-        let rule = self.hashing();
-        (0..self.maps.len()).map(|map| self.listed(map, &rule.rule, parts)).collect()
+        let rules = self.hashings().into_iter().enumerate();
+        rules.map(|(map, it)| self.listed(map, &it.rule, parts)).collect()
     }
 
     /// The present maps with more exceptions, so that families which were not traced stay put.
     fn amending(&self, parts: &[usize]) -> Vec<FamilyMap> {
-        let hashing = self.hashing();
+        let hashings = self.hashings();
         let amended = |(map, present): (usize, &Option<&FamilyMap>)| {
-            let FamilyMap { table, rule } = present.unwrap_or(&hashing);
-            match table.amended(&self.exceptions(map, present.unwrap_or(&hashing), parts)) {
+            let hashing = &hashings[map];
+            let FamilyMap { table, rule } = present.unwrap_or(hashing);
+            match table.amended(&self.exceptions(map, present.unwrap_or(hashing), parts)) {
                 Some(table) => FamilyMap { table, rule: rule.clone() },
                 None => self.listed(map, rule, parts),
             }

@@ -97,6 +97,7 @@ fn placement(schema: &Schema, scheme: &Scheme, table: &Table) -> String {
         _ if scheme.partitions.len() == 1 => "whole, in one partition".into(),
         Placement::Whole(_) => "whole, in one partition".into(),
         Placement::Copied => "copied to every partition".into(),
+        Placement::WhereMade => "where it is made".into(),
         Placement::Hashed | Placement::WithRow { .. } => "by a hash of the whole key".into(),
         Placement::ByKey { family, map, .. } => {
             format!("by {} ({})", listed(&keyed(family)), rule(&scheme.maps[*map]))
@@ -128,6 +129,8 @@ fn reason(evidence: &Evidence<'_>, plan: &Plan, table: usize) -> String {
         Reason::Root if usage.rows == 0 => "not traced, so it goes by its key".into(),
         Reason::Root => "this names a family".into(),
         Reason::Keyless => "it has no key, and nothing ties it to another table".into(),
+        Reason::Ownerless => "its rows name no family, and are made beside rows that do".into(),
+        Reason::Searched => "it is small, and would be searched at every partition".into(),
         Reason::ReadMostly => format!(
             "it is small, and {} of the {} transactions that used it wrote it",
             usage.writers, usage.users

@@ -173,6 +173,12 @@ impl Router {
         {
             rows.iter().for_each(|(partition, (key, _))| self.remember(index, key, *partition));
         }
+        if (access, sees) == (kv::Access::UNLOCKED, kv::Sees::EarlierStatements) {
+            for (partition, (key, row)) in &rows {
+                self.claims.scanned.insert(*partition);
+                self.note_seen(index, (key, row), *partition);
+            }
+        }
         Ok(rows.into_iter().map(|(_, row)| row).collect())
     }
 }

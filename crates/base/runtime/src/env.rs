@@ -28,6 +28,11 @@ pub trait Env: Send + Sync + 'static {
 
     fn spawn_boxed(&self, task: BoxFuture<'static, ()>);
 
+    /// For a task that goes through all tenants without a pause. It holds up only others of its kind.
+    fn spawn_in_background(&self, task: BoxFuture<'static, ()>) {
+        self.spawn_boxed(task);
+    }
+
     /// Runs a job that may block, such as a disk write, where it holds up no task.
     fn offload_boxed(&self, job: Box<dyn FnOnce() + Send>);
 

@@ -6,13 +6,15 @@ use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{io, thread};
 
+use async_task::Runnable;
 use futures::future::{BoxFuture, poll_fn};
 use rand::RngCore;
 use rookery_budget::{Budget, uninterruptible};
 use rookery_runtime::{Env, Lane, Moment, UnixMicros};
+use rustix::thread::gettid;
 
-use crate::priority;
-use crate::scheduler::Scheduler;
+use crate::priority::{DEMOTED_NICENESS, demote, wake_promptly};
+use crate::scheduler::{STACK_BYTES, Scheduler};
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -20,22 +22,26 @@ pub struct ServerEnv {
     scheduler: &'static Scheduler,
     log: mpsc::Sender<Job>,
     background: mpsc::Sender<Job>,
+    background_tasks: mpsc::Sender<Job>,
 }
 
 impl ServerEnv {
     pub fn start(cores: usize) -> io::Result<ServerEnv> {
-        let demote = || priority::demote(rustix::thread::gettid(), priority::DEMOTED_NICENESS);
         Ok(ServerEnv {
             scheduler: Scheduler::start(cores)?,
-            log: start_lane("rookery-log", priority::wake_promptly)?,
-            background: start_lane("rookery-plan", demote)?,
+            log: start_lane("rookery-log", wake_promptly)?,
+            background: start_lane("rookery-plan", || demote(gettid(), DEMOTED_NICENESS))?,
+            // They take locks that workers want, and repairs wait for them.
+            background_tasks: start_lane("rookery-control", || {
+                demote(gettid(), DEMOTED_NICENESS / 2)
+            })?,
         })
     }
 }
 
 fn start_lane(name: &str, set_priority: fn()) -> io::Result<mpsc::Sender<Job>> {
     let (lane, jobs) = mpsc::channel();
-    thread::Builder::new().name(name.into()).spawn(move || {
+    thread::Builder::new().name(name.into()).stack_size(STACK_BYTES).spawn(move || {
         set_priority();
         jobs.into_iter().for_each(vital);
     })?;
@@ -62,6 +68,18 @@ impl Env for ServerEnv {
 
     fn spawn_boxed(&self, mut task: BoxFuture<'static, ()>) {
         self.scheduler.spawn(poll_fn(move |context| poll_vital(&mut task, context)));
+    }
+
+    fn spawn_in_background(&self, mut task: BoxFuture<'static, ()>) {
+        let (scheduler, lane) = (self.scheduler, self.background_tasks.clone());
+        let task = poll_fn(move |context| {
+            let _timers = scheduler.reactor().enter();
+            poll_vital(&mut task, context)
+        });
+        let queue = move |ready: Runnable| _ = lane.send(Box::new(|| _ = ready.run()));
+        let (ready, task) = async_task::spawn(task, queue);
+        task.detach();
+        ready.schedule();
     }
 
     fn offload_boxed(&self, job: Box<dyn FnOnce() + Send>) {

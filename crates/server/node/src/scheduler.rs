@@ -51,7 +51,7 @@ const PRECEDENCE_MAX: Duration = Duration::from_micros(600);
 const WORKERS_PER_KEPT: usize = 4;
 const WATCH_INTERVAL: Duration = Duration::from_millis(1);
 /// The SQL engine's limits on nesting are set for this.
-const STACK_BYTES: usize = 8 << 20;
+pub const STACK_BYTES: usize = 8 << 20;
 /// Threads for jobs that block are started as needed, and end after a few idle seconds.
 const BLOCKING_THREADS_MAX: usize = 512;
 

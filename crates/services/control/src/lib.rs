@@ -147,9 +147,9 @@ impl Control {
         );
         let directory = Directory::service(agent.clone(), coordinator.clone(), backups.clone());
         cluster.serve(ServiceId::Directory, directory);
-        cluster.env().spawn(node_sync::run(agent.clone()));
+        cluster.env().spawn_in_background(Box::pin(node_sync::run(agent.clone())));
         cluster.env().spawn(rebuilding::watch(agent.clone()));
-        cluster.env().spawn(strays::watch(agent.clone()));
+        cluster.env().spawn_in_background(Box::pin(strays::watch(agent.clone())));
         cluster.env().spawn(lost_disks::watch(agent.clone()));
         cluster.env().spawn(isolation::watch(agent.clone()));
         cluster.env().spawn(cluster.clone().verify_routinely(calls::CHECK_INTERVAL));

@@ -8,7 +8,7 @@ use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, heartbeat_interval};
 
 use super::slots::{Input, Slot};
-use super::{Host, RECALL_AGAIN_INTERVAL, RECALL_INTERVAL, TICK, is_due};
+use super::{Host, RECALL_AGAIN_INTERVAL, RECALL_INTERVAL, TICK, is_due, take_slice};
 use crate::message::{Message, ReplicaMessage};
 use crate::record::Standing;
 use crate::rejoin::ReplicaReport;
@@ -196,8 +196,8 @@ impl Host {
     /// missed their own removal, which nobody will ever speak to again.
     pub(super) fn compare_notes(&mut self) {
         let mut shared: BTreeMap<NodeId, Vec<PartitionId>> = BTreeMap::new();
-        for partition in self.hosted() {
-            for node in self.slots[&partition].record().members.all() {
+        for partition in take_slice(&mut self.uncompared) {
+            for node in self.members(partition).into_iter().flat_map(|it| it.all()) {
                 shared.entry(node).or_default().push(partition);
             }
         }

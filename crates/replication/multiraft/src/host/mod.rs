@@ -50,6 +50,8 @@ const LOG_STALL_MAX: Duration = Duration::from_secs(4);
 const PAUSE_MIN: Duration = Duration::from_secs(2);
 /// Chunks of snapshots that this node has asked for and not yet written.
 const CHUNKS_IN_FLIGHT_MAX: usize = 16;
+/// Routine work on all replicas is done so many at a time, since every commit waits behind it.
+const SLICE_REPLICAS_MAX: usize = 128;
 /// An application with an entry this large runs alone, so that it holds up no other tenant.
 const SHARED_ENTRY_BYTES_MAX: usize = 64 << 10;
 
@@ -270,6 +272,10 @@ pub struct Host {
     /// Replicas whose rows wait for the log write with this number.
     erasing: VecDeque<(u64, PartitionId)>,
     flushing_store: bool,
+    /// Those that have yet to hear that the last flush has ended. The next waits for that (REPLICA-3).
+    truncating: Vec<PartitionId>,
+    /// Those that this round of comparing notes has yet to ask about.
+    uncompared: Vec<PartitionId>,
     checkpoints: Checkpoints,
     due: Deadlines,
 }
@@ -322,6 +328,8 @@ impl Host {
             fetching: Vec::new(),
             erasing: VecDeque::new(),
             flushing_store: false,
+            truncating: Vec::new(),
+            uncompared: Vec::new(),
             checkpoints: Checkpoints::default(),
             due: Deadlines::default(),
         };
@@ -639,15 +647,13 @@ impl Host {
                     self.out.run(Work::Erase(partition));
                 }
                 self.answer_questions();
+                self.truncate_some();
             }
             Outcome::StoreFlushed { spare_bytes } => {
                 self.flushing_store = false;
                 self.checkpoints.spare_bytes = Some(spare_bytes);
-                for partition in std::mem::take(&mut self.untruncated) {
-                    let mut truncated = true;
-                    self.with(partition, |it, out| truncated = it.flush_finished(spare_bytes, out));
-                    self.untruncated.extend((!truncated).then_some(partition));
-                }
+                self.truncating = Vec::from_iter(self.untruncated.iter().copied());
+                self.truncate_some();
             }
             Outcome::Applied { views, to_checksum } => {
                 let effects =
@@ -707,9 +713,11 @@ impl Host {
         if now >= self.due.rejoin {
             self.ask_recall();
         }
-        if is_due(&mut self.due.comparison, now, COMPARISON_INTERVAL) {
-            self.compare_notes();
+        if self.uncompared.is_empty() && is_due(&mut self.due.comparison, now, COMPARISON_INTERVAL)
+        {
+            self.uncompared = self.hosted().collect();
         }
+        self.compare_notes();
         self.tick_foundings();
         self.retry_asides();
         self.rouse_dozers();
@@ -738,8 +746,21 @@ impl Host {
         }
     }
 
+    fn truncate_some(&mut self) {
+        let Some(spare_bytes) = self.checkpoints.spare_bytes else { return };
+        for partition in take_slice(&mut self.truncating) {
+            let mut truncated = true;
+            self.with(partition, |it, out| truncated = it.flush_finished(spare_bytes, out));
+            if truncated {
+                self.untruncated.remove(&partition);
+            }
+        }
+    }
+
     fn checkpoint(&mut self) {
-        if self.flushing_store || !(self.out.flush_wanted || self.is_checkpoint_due()) {
+        self.truncate_some();
+        let is_under_way = self.flushing_store || !self.truncating.is_empty();
+        if is_under_way || !(self.out.flush_wanted || self.is_checkpoint_due()) {
             return;
         }
         self.checkpoints.start(self.out.now);
@@ -793,6 +814,10 @@ impl Host {
             self.out.run(Work::Apply(vec![application]));
         }
     }
+}
+
+fn take_slice(partitions: &mut Vec<PartitionId>) -> Vec<PartitionId> {
+    partitions.split_off(partitions.len().saturating_sub(SLICE_REPLICAS_MAX))
 }
 
 fn is_due(deadline: &mut Moment, now: Moment, interval: Duration) -> bool {

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rookery_cluster::{Refusal, ReshapeError, RouteError, Shape};
 use rookery_layout::{PartitionId, TenantId};
@@ -112,12 +113,13 @@ impl DirectoryLeader {
             *self.monitor() = Default::default();
             self.begin_watching();
             let office = self.clone();
-            self.spawn_for_term(async move {
+            let rounds = self.for_term(async move {
                 if let Err(error) = office.recall_spare_nodes().await {
                     tracing::debug!(%error, "could not read which nodes are spare");
                 }
                 tokio::join!(biased; office.keep_watch(), office.make_rounds(), office.fly(), office.liaise(), office.remind_silent_cells(), office.keep_calendar(), office.purge_when_due());
             });
+            self.cluster().env().spawn_in_background(rounds);
         }
     }
 
@@ -130,16 +132,20 @@ impl DirectoryLeader {
         &self.directory.reconciler
     }
 
-    /// Ends `task` with the term, so that it cannot pull against the next leader's steward.
     fn spawn_for_term(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.cluster().env().spawn_boxed(self.for_term(task));
+    }
+
+    /// Ends `task` with the term, so that it cannot pull against the next leader's reconciler.
+    fn for_term(&self, task: impl Future<Output = ()> + Send + 'static) -> BoxFuture<'static, ()> {
         let leader = self.leader.clone();
-        self.cluster().env().spawn(async move {
+        Box::pin(async move {
             tokio::select! {
                 biased;
                 () = leader.deposed() => {}
                 () = task => {}
             }
-        });
+        })
     }
 
     async fn keep_watch(&self) {

@@ -2,7 +2,10 @@
 
 use rookery_budget::checkpoint;
 
+use crate::bits;
 use crate::datetime::{ZonedTime, out_of_range};
+use crate::hstore::Hstore;
+use crate::search::{CONFIGURATIONS, Query, Vector};
 use crate::text::{self, char_byte, char_value};
 use crate::types::oid_alias;
 use crate::{Array, Date, Error, Interval, MICROS_PER_DAY, Numeric, Result, Settings, SqlState};
@@ -60,8 +63,8 @@ pub fn write(value: &Value, ty: Type, out: &mut Vec<u8>) {
         Value::Float(float) => out.extend(float.to_be_bytes()),
         Value::Numeric(numeric) => write_numeric(numeric, out),
         Value::Text(text) if ty == Type::Char => out.push(char_byte(text)),
-        Value::Text(text) | Value::Bpchar(text) | Value::Enum(_, text) => {
-            out.extend_from_slice(text.as_bytes())
+        Value::Text(text) | Value::Bpchar(text) | Value::Citext(text) | Value::Enum(_, text) => {
+            write_text(text, ty, out)
         }
         Value::Bytea(_) if ty.category() == Category::Network => {
             out.extend(Network::of(value).into_iter().flat_map(|network| network.to_wire(ty)))
@@ -93,7 +96,33 @@ pub fn write(value: &Value, ty: Type, out: &mut Vec<u8>) {
     }
 }
 
-fn invalid(message: impl Into<String>) -> Error {
+/// A canonical text can always be read again.
+fn write_text(text: &str, ty: Type, out: &mut Vec<u8>) {
+    match ty {
+        Type::Bit | Type::Varbit => bits::write(text, out),
+        Type::Jsonpath => out.extend([JSONB_VERSION].iter().chain(text.as_bytes())),
+        Type::Tsvector => Vector::parse(text).unwrap_or_default().write(out),
+        Type::Tsquery => Query::parse(text).unwrap_or_default().write(out),
+        Type::Hstore => Hstore::parse(text).unwrap_or_default().write(out),
+        Type::Regconfig => out.extend(
+            CONFIGURATIONS.iter().filter(|it| it.1 == text).flat_map(|it| it.0.to_be_bytes()),
+        ),
+        _ => out.extend_from_slice(text.as_bytes()),
+    }
+}
+
+/// A string that ends in a zero.
+pub(crate) fn take_string<'a>(bytes: &mut &'a [u8]) -> Result<&'a str> {
+    let length = bytes
+        .iter()
+        .position(|&byte| byte == 0)
+        .ok_or_else(|| invalid("invalid string in message"))?;
+    let string = text::utf8(&bytes[..length]);
+    *bytes = &bytes[length + 1..];
+    string
+}
+
+pub(crate) fn invalid(message: impl Into<String>) -> Error {
     Error::new(SqlState::INVALID_BINARY_REPRESENTATION, message)
 }
 
@@ -105,7 +134,7 @@ pub(crate) fn take<const N: usize>(bytes: &mut &[u8]) -> Result<[u8; N]> {
     Ok(*taken)
 }
 
-fn take_i32(bytes: &mut &[u8]) -> Result<i32> {
+pub(crate) fn take_i32(bytes: &mut &[u8]) -> Result<i32> {
     take(bytes).map(i32::from_be_bytes)
 }
 
@@ -177,14 +206,19 @@ fn take_value(bytes: &mut &[u8], ty: Type) -> Result<Value> {
             Interval { micros: take_i64(bytes)?, days: take_i32(bytes)?, months: take_i32(bytes)? }
                 .into()
         }
-        Type::Jsonb => match take(bytes)? {
+        Type::Bit | Type::Varbit => bits::take(bytes)?,
+        Type::Tsvector => Vector::take(bytes)?.into_value()?,
+        Type::Tsquery => Query::take(bytes)?.into_value()?,
+        Type::Hstore => Hstore::take(bytes)?.into(),
+        Type::Regconfig => crate::search::configuration(&take_i32(bytes)?.to_string())?.into(),
+        Type::Jsonb | Type::Jsonpath => match take(bytes)? {
             [JSONB_VERSION] => take_text(bytes)?,
             [other] => return Err(invalid(format!("unsupported jsonb version number {other}"))),
         },
         Type::Unknown | Type::Text | Type::Varchar | Type::Bpchar | Type::Name | Type::Json => {
             take_text(bytes)?
         }
-        Type::Enum(_) => take_text(bytes)?,
+        Type::Enum(_) | Type::Citext => take_text(bytes)?,
         Type::Void => Value::Void,
         Type::Record => return Err(Error::unsupported("input of anonymous composite types")),
         Type::Array(element) => take_array(bytes, element.ty())?,

@@ -5,7 +5,7 @@
 //! rewrites nothing. Types too rare to deserve a form of their own keep their binary wire format.
 
 use crate::binary::{self, take, take_framed, write_framed};
-use crate::types::oid_alias;
+use crate::types::{canonical_text, oid_alias};
 use crate::{Date, Error, Numeric, Result, SqlState, Time, Timestamp, Type, Value};
 
 /// In place of a numeric's scale: the wire format follows, rather than a coefficient.
@@ -37,7 +37,9 @@ pub fn encode(value: &Value, out: &mut Vec<u8>) {
                 binary::write(value, Type::Numeric, out);
             }
         },
-        Value::Text(text) | Value::Bpchar(text) => out.extend_from_slice(text.as_bytes()),
+        Value::Text(text) | Value::Bpchar(text) | Value::Citext(text) => {
+            out.extend_from_slice(text.as_bytes())
+        }
         Value::Bytea(bytes) => out.extend_from_slice(bytes),
         Value::Enum(rank, label) => {
             out.extend(rank.to_be_bytes());
@@ -95,6 +97,8 @@ fn read(mut bytes: &[u8], ty: Type) -> Option<Value> {
             Value::text(str::from_utf8(bytes).ok()?)
         }
         Type::Bpchar => Value::Bpchar(str::from_utf8(bytes).ok()?.into()),
+        Type::Citext => Value::Citext(str::from_utf8(bytes).ok()?.into()),
+        canonical_text!() => Value::text(str::from_utf8(bytes).ok()?),
         Type::Enum(_) => Value::Enum(
             u32::from_be_bytes(take(&mut bytes).ok()?),
             str::from_utf8(bytes).ok()?.into(),

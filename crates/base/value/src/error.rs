@@ -14,6 +14,28 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Error(Box<(Report, Option<Abort>)>);
 
+impl Error {
+    /// Hides a code that a tenant's function chose, so that no node takes it for a conflict or a fault.
+    pub fn masked(mut self) -> Error {
+        if self.state != SqlState::RAISE_EXCEPTION {
+            self.message = format!("{}{}", self.state, self.message);
+            self.state = SqlState::MASKED;
+        }
+        self
+    }
+
+    /// As a handler or the client must see it.
+    pub fn unmasked(mut self) -> Error {
+        if self.state == SqlState::MASKED
+            && let Some(state) = self.message.get(..5).and_then(SqlState::parse)
+        {
+            self.message.drain(..5);
+            self.state = state;
+        }
+        self
+    }
+}
+
 /// The fields of PostgreSQL's ErrorResponse and NoticeResponse.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {

@@ -7,8 +7,8 @@
 //! K4. Descending order is the same bytes inverted, which keeps K2 and K3.
 
 use crate::cell::corrupt;
-use crate::types::oid_alias;
-use crate::value::{ordered_bits, unpadded};
+use crate::types::{canonical_text, oid_alias};
+use crate::value::{folded, ordered_bits, unpadded};
 use crate::{DAYS_PER_MONTH, Date, Interval, Json, MICROS_PER_DAY, Numeric, Result, Text, Time};
 use crate::{Timestamp, Type, Value};
 
@@ -71,7 +71,10 @@ pub fn skip(bytes: &mut &[u8], ty: Type, order: Order) -> Result<()> {
 pub fn is_lossless(ty: Type) -> bool {
     use Type::*;
     let ty = ty.element().unwrap_or(ty);
-    !matches!(ty, Float4 | Float8 | Numeric | Bpchar | Interval | Jsonb | Record | Row(_) | Enum(_))
+    !matches!(
+        ty,
+        Float4 | Float8 | Numeric | Bpchar | Citext | Interval | Jsonb | Record | Row(_) | Enum(_)
+    )
 }
 
 fn inverted_if(invert: bool, out: &mut Vec<u8>, body: impl FnOnce(&mut Vec<u8>)) {
@@ -97,6 +100,7 @@ fn push_value(value: &Value, out: &mut Vec<u8>) {
         Value::Numeric(numeric) => push_numeric(numeric, out),
         Value::Text(text) => push_text(text, out),
         Value::Bpchar(text) => push_text(unpadded(text), out),
+        Value::Citext(text) => push_text(&String::from_iter(folded(text)), out),
         Value::Uuid(bytes) => {
             out.push(MORE);
             out.extend(bytes);
@@ -238,6 +242,8 @@ impl<'b> Reader<'_, 'b> {
                 Value::Text(self.text()?)
             }
             Type::Bpchar => Value::Bpchar(self.text()?),
+            Type::Citext => Value::Citext(self.text()?),
+            canonical_text!() => Value::Text(self.text()?),
             Type::Uuid => {
                 let (bytes, mask) = (self.bytes.split_off(..17)?, self.mask);
                 Value::Uuid(bytes.last_chunk()?.map(|byte| byte ^ mask))

@@ -8,9 +8,13 @@
 
 mod abort;
 pub mod binary;
+pub mod bits;
 pub mod cast;
 pub mod cell;
+pub mod hstore;
+pub mod json_path;
 pub mod key;
+pub mod search;
 pub mod text;
 
 mod datetime;

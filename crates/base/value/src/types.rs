@@ -24,6 +24,7 @@ pub enum Category {
     String = b'S',
     Timespan = b'T',
     User = b'U',
+    Bits = b'V',
     Unknown = b'X',
     Internal = b'Z',
 }
@@ -188,6 +189,14 @@ types! {
     Record       2249  2287,  -1 Pseudo   "record"       "record";
     Int2Vector     22     0,  -1 Array    "int2vector"   "int2vector";
     OidVector      30     0,  -1 Array    "oidvector"    "oidvector";
+    Bit          1560  1561,  -1 Bits     "bit"          "bit";
+    Varbit       1562  1563,  -1 Bits     "varbit"       "bit varying";
+    Jsonpath     4072  4073,  -1 User     "jsonpath"     "jsonpath";
+    Tsvector     3614  3643,  -1 User     "tsvector"     "tsvector";
+    Tsquery      3615  3645,  -1 User     "tsquery"      "tsquery";
+    Regconfig    3734  3735,   4 User     "regconfig"    "regconfig";
+    Citext      15000 15001,  -1 String   "citext"       "citext";
+    Hstore      15002 15003,  -1 User     "hstore"       "hstore";
 }
 
 /// The pattern of every type that [`Type::is_oid_alias`].
@@ -203,6 +212,20 @@ macro_rules! oid_alias {
 }
 pub(crate) use oid_alias;
 
+/// The pattern of the types whose values are held, compared and stored as their one canonical text.
+macro_rules! canonical_text {
+    () => {
+        Type::Bit
+            | Type::Varbit
+            | Type::Jsonpath
+            | Type::Tsvector
+            | Type::Tsquery
+            | Type::Regconfig
+            | Type::Hstore
+    };
+}
+pub(crate) use canonical_text;
+
 /// Spellings that the grammar would have rewritten, for names that arrive as strings.
 const ALIASES: &[(&str, Type)] = &[
     ("int", Type::Int4),
@@ -212,7 +235,7 @@ const ALIASES: &[(&str, Type)] = &[
 ];
 
 impl Type {
-    /// An enum or a row type is displayed as its OID within this schema, a name that no renaming changes.
+    /// A type that is not in `pg_catalog` is displayed as its OID within this schema, a name that no renaming changes.
     pub const ENUM_SCHEMA: &str = "pg_enum";
     /// Set in the OID of an array of rows. Every OID that is drawn is less.
     pub const ROW_ARRAY_BIT: u32 = 1 << 30;
@@ -290,7 +313,7 @@ impl Type {
     /// Whether the others of its category give way to it when nothing else decides.
     pub const fn is_preferred(self) -> bool {
         use Type::*;
-        matches!(self, Bool | Float8 | Oid | Text | Timestamptz | Interval | Inet)
+        matches!(self, Bool | Float8 | Oid | Text | Timestamptz | Interval | Inet | Varbit)
     }
 
     /// The type of arrays of this one.
@@ -334,13 +357,27 @@ impl Type {
 
     /// Whether values can be compared, and so sorted, grouped and indexed.
     pub const fn is_ordered(self) -> bool {
-        !matches!(self.base(), Element::Json | Element::Void)
+        !matches!(self.base(), Element::Json | Element::Void | Element::Jsonpath)
+    }
+
+    /// The name of the extension that it, or the type of its items, belongs to.
+    pub const fn extension(self) -> Option<&'static str> {
+        if matches!(self.base(), Element::Citext | Element::Hstore) {
+            Some(self.entry().name)
+        } else {
+            None
+        }
+    }
+
+    /// Whether nodes that know only earlier formats cannot read it.
+    pub const fn needs_format_6(self) -> bool {
+        matches!(self.base().ty(), canonical_text!() | Type::Citext | Type::Row(_))
     }
 }
 
 impl fmt::Display for Type {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.definition() {
+        match self.definition().or(self.extension().map(|_| self.entry().oid)) {
             Some(oid) => write!(f, "{}.\"{oid}\"", Type::ENUM_SCHEMA)?,
             None => f.write_str(self.entry().sql_name)?,
         }

@@ -54,6 +54,10 @@ impl Typmod {
                 1..=CHARACTERS_MAX => Ok(Typmod(length + HEADER)),
                 _ => invalid(format!("length for type {name} cannot exceed {CHARACTERS_MAX}")),
             },
+            (Type::Bit | Type::Varbit, &[length @ 1..=CHARACTERS_MAX]) => Ok(Typmod(length)),
+            (Type::Bit | Type::Varbit, _) => {
+                invalid(format!("length for type {name} must be between 1 and {CHARACTERS_MAX}"))
+            }
             (Type::Numeric, &[precision]) => Typmod::new(ty, &[precision, 0]),
             (Type::Numeric, &[precision, scale]) => {
                 let max = NUMERIC_PRECISION_MAX;
@@ -120,6 +124,8 @@ impl Type {
             (Type::Array(element), ..) => element.ty().format(typmod) + "[]",
             (Type::Varchar | Type::Bpchar, Some(length), _) => format!("{self}({length})"),
             (Type::Bpchar, None, _) => "bpchar".into(),
+            (Type::Bit | Type::Varbit, ..) if !typmod.is_none() => format!("{self}({})", typmod.0),
+            (Type::Bit, ..) => "\"bit\"".into(),
             (Type::Numeric, _, Some((precision, scale))) => format!("numeric({precision},{scale})"),
             (Type::Time, ..) => format!("time{digits} without time zone"),
             (Type::Timetz, ..) => format!("time{digits} with time zone"),

@@ -32,7 +32,7 @@ pub enum Value {
     /// float8, and float4 widened.
     Float(f64),
     Numeric(Numeric),
-    /// text, varchar, name, "char", json and unknown.
+    /// text, varchar, name, "char", json and unknown, and the types that are held as their canonical text.
     Text(Text),
     /// char(n), with the trailing blanks that comparison ignores.
     Bpchar(Text),
@@ -54,6 +54,8 @@ pub enum Value {
     Null,
     /// An enum's rank, which alone is compared, and its label.
     Enum(u32, Text),
+    /// Text that is compared as if it were in lower case. From format 6 on.
+    Citext(Text),
 }
 
 const _: () = assert!(size_of::<Value>() <= 32);
@@ -178,7 +180,11 @@ impl Value {
         checkpoint();
         size_of::<Value>()
             + match self {
-                Value::Text(text) | Value::Bpchar(text) if text.is_heap_allocated() => text.len(),
+                Value::Text(text) | Value::Bpchar(text) | Value::Citext(text)
+                    if text.is_heap_allocated() =>
+                {
+                    text.len()
+                }
                 Value::Bytea(bytes) => bytes.len(),
                 Value::Numeric(numeric) => numeric.extra_bytes(),
                 Value::Jsonb(json) => json.memory_bytes(),
@@ -207,10 +213,16 @@ impl Value {
             Value::Array(_) => 14,
             Value::Record(..) => 15,
             Value::Enum(..) => 16,
-            Value::Void => 17,
-            Value::Null => 18,
+            Value::Citext(_) => 17,
+            Value::Void => 18,
+            Value::Null => 19,
         }
     }
+}
+
+/// As `lower` has it: one character for each.
+pub(crate) fn folded(text: &str) -> impl Iterator<Item = char> {
+    text.chars().map(|it| it.to_lowercase().next().unwrap_or(it))
 }
 
 pub(crate) fn unpadded(text: &str) -> &str {
@@ -234,6 +246,7 @@ impl Ord for Value {
             (Value::Numeric(a), Value::Numeric(b)) => a.cmp(b),
             (Value::Text(a), Value::Text(b)) => a.cmp(b),
             (Value::Bpchar(a), Value::Bpchar(b)) => unpadded(a).cmp(unpadded(b)),
+            (Value::Citext(a), Value::Citext(b)) => folded(a).cmp(folded(b)),
             (Value::Bytea(a), Value::Bytea(b)) => a.cmp(b),
             (Value::Uuid(a), Value::Uuid(b)) => a.cmp(b),
             (Value::Xid8(a), Value::Xid8(b)) => a.cmp(b),
@@ -279,6 +292,7 @@ impl Hash for Value {
             Value::Numeric(numeric) => numeric.hash(state),
             Value::Text(text) => text.hash(state),
             Value::Bpchar(text) => unpadded(text).hash(state),
+            Value::Citext(text) => folded(text).for_each(|it| it.hash(state)),
             Value::Bytea(bytes) => bytes.hash(state),
             Value::Uuid(bytes) => bytes.hash(state),
             Value::Xid8(id) => id.hash(state),

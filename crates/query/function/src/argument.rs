@@ -2,6 +2,9 @@
 
 use std::sync::Arc;
 
+use rookery_value::hstore::Hstore;
+use rookery_value::json_path::JsonPath;
+use rookery_value::search::{Query, Vector};
 use rookery_value::{
     Array, Date, Error, Interval, Json, Network, Numeric, Result, Time, Timestamp, Value, ZonedTime,
 };
@@ -70,6 +73,12 @@ arguments! {
     &'a Array: Value::Array(array) => &**array;
     Arc<Array>: Value::Array(array) => Arc::clone(array);
 }
+
+/// These are held as their canonical text, which can always be read again.
+macro_rules! parsed_arguments {
+    ($($ty:ty),*) => { arguments! { $($ty: Value::Text(text) => <$ty>::parse(text).ok()?;)* } };
+}
+parsed_arguments!(Hstore, JsonPath, Query, Vector);
 
 impl<'a> Argument<'a> for &'a Value {
     #[inline]

@@ -62,6 +62,10 @@ impl Call {
         self.function.volatility
     }
 
+    pub fn needs_format_6(&self) -> bool {
+        self.function.needs_format_6
+    }
+
     /// Whether any NULL argument makes the result NULL.
     pub fn is_strict(&self) -> bool {
         self.function.strict

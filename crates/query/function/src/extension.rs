@@ -5,10 +5,68 @@ pub struct Extension {
     pub name: &'static str,
     pub version: &'static str,
     pub comment: &'static str,
+    /// As PostgreSQL has them. Those without an entry are not supported.
     functions: &'static str,
 }
 
-pub const ALL: &[Extension] = &[];
+pub const ALL: &[Extension] = &[
+    Extension {
+        name: "btree_gin",
+        version: "1.3",
+        comment: "support for indexing common datatypes in GIN",
+        functions: "",
+    },
+    Extension {
+        name: "citext",
+        version: "1.6",
+        comment: "data type for case-insensitive character strings",
+        functions: "citext",
+    },
+    Extension {
+        name: "hstore",
+        version: "1.8",
+        comment: "data type for storing sets of (key, value) pairs",
+        functions: "akeys avals defined delete each exist hstore hstore_to_array hstore_to_json \
+            hstore_to_json_loose hstore_to_jsonb hstore_to_jsonb_loose hstore_to_matrix \
+            populate_record skeys slice svals",
+    },
+    Extension {
+        name: "pg_trgm",
+        version: "1.6",
+        comment: "text similarity measurement and index searching based on trigrams",
+        functions: "set_limit show_limit show_trgm similarity strict_word_similarity \
+            word_similarity",
+    },
+    Extension {
+        name: "pgcrypto",
+        version: "1.3",
+        comment: "cryptographic functions",
+        functions: "armor crypt dearmor decrypt decrypt_iv digest encrypt encrypt_iv \
+            gen_random_bytes gen_random_uuid gen_salt hmac pgp_key_id pgp_pub_decrypt \
+            pgp_pub_decrypt_bytea pgp_pub_encrypt pgp_pub_encrypt_bytea pgp_sym_decrypt \
+            pgp_sym_decrypt_bytea pgp_sym_encrypt pgp_sym_encrypt_bytea",
+    },
+    Extension {
+        name: "unaccent",
+        version: "1.1",
+        comment: "text search dictionary that removes accents",
+        functions: "unaccent",
+    },
+    Extension {
+        name: "uuid-ossp",
+        version: "1.1",
+        comment: "generate universally unique identifiers (UUIDs)",
+        functions: "uuid_generate_v1 uuid_generate_v1mc uuid_generate_v3 uuid_generate_v4 \
+            uuid_generate_v5 uuid_nil uuid_ns_dns uuid_ns_oid uuid_ns_url uuid_ns_x500",
+    },
+];
+
+/// That of an operator on text. Those on an extension's own types need no telling.
+pub fn of_operator(call: &crate::Call) -> Option<&'static Extension> {
+    let is_of_trigrams = call.arguments == [rookery_value::Type::Text; 2]
+        && (call.name().contains('%') || call.name().contains("<->"));
+    named("pg_trgm").filter(|_| is_of_trigrams)
+}
 
 pub fn named(name: &str) -> Option<&'static Extension> {
     ALL.iter().find(|extension| extension.name == name)

@@ -153,6 +153,12 @@ pub fn instantiate(pattern: Pattern, given: Type, element: Type) -> Result<Type>
 
 /// Applies each tie-breaker in turn. None of them leaves the list empty.
 fn narrow<T>(candidates: &mut Vec<Candidate<'_, T>>, notation: Notation<'_>, given: &[Type]) {
+    // A literal is taken for an extension's type only if nothing else will do, since few have the extension.
+    keep_best(candidates, |patterns| {
+        let is_of_extension =
+            |pattern: &Pattern| matches!(pattern, Pattern::Exactly(ty) if ty.extension().is_some());
+        given.iter().any(|ty| ty.extension().is_some()) || !patterns.iter().any(is_of_extension)
+    });
     // An operator first tries a literal of unknown type as the type on its other side.
     if let (Notation::Operator, &[ty, Type::Unknown] | &[Type::Unknown, ty]) = (notation, given) {
         keep_best(candidates, |patterns| patterns == [Pattern::Exactly(ty); 2]);

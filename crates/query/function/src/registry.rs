@@ -86,6 +86,8 @@ pub(crate) struct Function {
     /// A NULL argument gives NULL, or no rows, without running the body.
     pub strict: bool,
     pub volatility: Volatility,
+    /// Nodes that know only earlier formats lack it.
+    pub needs_format_6: bool,
 }
 
 impl Function {
@@ -113,7 +115,11 @@ impl AsRef<Signature> for Function {
 
 /// An entry is strict and immutable until it says otherwise.
 #[derive(Default)]
-pub(crate) struct Registry(FxHashMap<&'static str, Vec<Function>>);
+pub(crate) struct Registry {
+    by_name: FxHashMap<&'static str, Vec<Function>>,
+    /// That of the entries which are added now.
+    pub needs_format_6: bool,
+}
 
 impl Registry {
     pub fn function(&mut self, line: impl Into<String>, body: ScalarBody) -> &mut Function {
@@ -131,14 +137,20 @@ impl Registry {
     pub fn add(&mut self, line: impl Into<String>, body: Body) -> &mut Function {
         // There is one registry, and it lasts as long as the process.
         let signature = Signature::parse(line.into().leak());
-        let overloads = self.0.entry(signature.name).or_default();
+        let overloads = self.by_name.entry(signature.name).or_default();
         let volatility = Volatility::Immutable;
-        overloads.push_mut(Function { signature, body, strict: true, volatility })
+        overloads.push_mut(Function {
+            signature,
+            body,
+            strict: true,
+            volatility,
+            needs_format_6: self.needs_format_6,
+        })
     }
 }
 
 pub(crate) fn overloads(name: &str) -> &'static [Function] {
-    REGISTRY.0.get(name).map_or(&[], Vec::as_slice)
+    REGISTRY.by_name.get(name).map_or(&[], Vec::as_slice)
 }
 
 /// A name's overloads are all of one [`Kind`], so this is known before the arguments are bound.
@@ -157,7 +169,7 @@ pub fn variadic_parameters(name: &str) -> Option<usize> {
 
 /// Every entry, in the order of their names.
 pub fn signatures() -> impl Iterator<Item = &'static Signature> {
-    let mut names: Vec<_> = REGISTRY.0.keys().collect();
+    let mut names: Vec<_> = REGISTRY.by_name.keys().collect();
     names.sort();
     names.into_iter().flat_map(|name| overloads(name)).map(AsRef::as_ref)
 }

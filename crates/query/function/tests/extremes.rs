@@ -25,6 +25,7 @@ const SAMPLES: &[&str] = &[
     "-178956970 years -8 months -2147483648 days -2562047788 hours", "1 month -30 days",
     "00000000-0000-0000-0000-000000000000", "{}", "[]", r#"{"a": [1, {"é": null}]}"#, r#""\\""#,
     "{a,0,-1}", "{null}", "{-2147483648}", "[2147483645:2147483646]={1,2}",
+    "english", "a:1A é:16383", "!a <2> é:* | b", "a=>é,b=>NULL", "$.**[0 to last] ? (@ > 1)",
 ];
 
 /// Texts that mean something to one function or another.

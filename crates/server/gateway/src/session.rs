@@ -212,6 +212,12 @@ impl Session {
             false => ("idle_session_timeout", SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
         };
         let limit = self.settings.current().timeout(setting);
+        let (limit, state, idle) = match self.transaction_time_left() {
+            Some(left) if self.block.is_under_way() && limit.is_none_or(|limit| left < limit) => {
+                (Some(left), SqlState::TRANSACTION_TIMEOUT, "transaction")
+            }
+            _ => (limit, state, idle),
+        };
         let env = limit.map(|_| self.gateway.env.clone());
         let frame = poll_fn(|context| {
             if is_ready
@@ -260,6 +266,12 @@ impl Session {
         {
             return Err(error);
         }
+        if error.state == SqlState::QUERY_CANCELED
+            && self.transaction_time_left() == Some(Duration::ZERO)
+        {
+            let message = "terminating connection due to transaction timeout";
+            return Err(Error::new(SqlState::TRANSACTION_TIMEOUT, message));
+        }
         if self.share.budget().is_evicted() {
             // The eviction's own error would say that nothing was applied (R4).
             let is_in_doubt = error.state == SqlState::STATEMENT_COMPLETION_UNKNOWN;
@@ -271,7 +283,7 @@ impl Session {
         self.gateway.note_error(&self.database, &error);
         self.recorder.record_abort(&mut error, "");
         self.unvouched_parse = None;
-        self.client.output.error("ERROR", &error);
+        self.client.output.error("ERROR", &error.unmasked());
         self.abort().await;
         Ok(())
     }
@@ -308,7 +320,14 @@ impl Session {
         self.set_time_limit(limit.map(|it| it + latest_start(limit)));
     }
 
+    fn transaction_time_left(&self) -> Option<Duration> {
+        let limit = self.settings.current().timeout("transaction_timeout")?;
+        let micros = self.gateway.env.wall_clock().0 - self.block.start?.0;
+        Some(limit.saturating_sub(Duration::from_micros(micros.max(0) as u64)))
+    }
+
     fn set_time_limit(&mut self, limit: Option<Duration>) {
+        let limit = limit.into_iter().chain(self.transaction_time_left()).min();
         self.statement_deadline = limit.map(|limit| self.gateway.env.now() + limit);
         self.share.budget().set_deadline(self.statement_deadline.map(|deadline| deadline.0));
     }

@@ -4,7 +4,7 @@ use super::{context, is_oid, is_relabel};
 use crate::datetime::ZonedTime;
 use crate::text::{self, char_byte, char_value};
 use crate::value::unpadded;
-use crate::{Array, Network, Timestamp, Type, Value};
+use crate::{Array, Network, Timestamp, Type, Value, bits};
 use crate::{Error, Interval, Json, MICROS_PER_DAY, Numeric, Result, Settings, SqlState, Time};
 
 pub fn cast(value: Value, from: Type, to: Type, settings: &Settings) -> Result<Value> {
@@ -15,6 +15,13 @@ pub fn cast(value: Value, from: Type, to: Type, settings: &Settings) -> Result<V
     match (&value, to) {
         (Value::Text(text), Type::Int4) if from == Type::Char => {
             Ok(Value::Int(char_byte(text).cast_signed().into()))
+        }
+        (Value::Text(text), Type::Int4 | Type::Int8) if from == Type::Bit => {
+            bits::to_integer(text, to)
+        }
+        (Value::Int(int), Type::Bit) => Ok(bits::of_integer(*int, 1)),
+        (Value::Text(text), Type::Json | Type::Jsonb) if from == Type::Hstore => {
+            text::parse(&crate::hstore::Hstore::parse(text)?.to_json().to_string(), to, settings)
         }
         (Value::Bpchar(text), _) if to.is_string() => text::parse(unpadded(text), to, settings),
         (Value::Text(text) | Value::Bpchar(text), _) if from != Type::Char => {
@@ -63,18 +70,20 @@ pub fn cast(value: Value, from: Type, to: Type, settings: &Settings) -> Result<V
             let items = array.items.iter().map(|item| cast(item.clone(), from, to, settings));
             Array::gather(array.lower_bound, to, items)
         }
-        (Value::Array(array), Type::Int2Vector | Type::OidVector) => {
-            if array.items.is_empty() || array.items.iter().any(Value::is_null) {
-                let message = format!("array is not a valid {to}");
-                return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
-            }
-            Ok(Value::vector(array.element, array.items.clone()))
-        }
+        (Value::Array(array), Type::Int2Vector | Type::OidVector) => to_vector(array, to),
         _ if context(from, to).is_some() => {
             text::parse(&text::to_string(&value, from, settings), to, settings)
         }
         _ => Err(Error::new(SqlState::CANNOT_COERCE, format!("cannot cast type {from} to {to}"))),
     }
+}
+
+fn to_vector(array: &Array, to: Type) -> Result<Value> {
+    if array.items.is_empty() || array.items.iter().any(Value::is_null) {
+        let message = format!("array is not a valid {to}");
+        return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+    }
+    Ok(Value::vector(array.element, array.items.clone()))
 }
 
 fn out_of_range(what: impl std::fmt::Display) -> Error {

@@ -48,7 +48,9 @@ pub fn context(from: Type, to: Type) -> Option<CastContext> {
         (Name, Varchar | Bpchar) | (Text | Varchar | Bpchar, Char) => Assignment,
         (Date, Timestamp | Timestamptz) | (Timestamp, Timestamptz) | (Time, Interval) => Implicit,
         (Timestamp | Timestamptz, Date | Time | Timestamp) | (Interval, Time) => Assignment,
-        (Cidr, Inet) | (Time, Timetz) => Implicit,
+        (Cidr, Inet) | (Time, Timetz) | (Bit, Varbit) | (Varbit, Bit) => Implicit,
+        (Bit, Int4 | Int8) | (Int4 | Int8, Bit) | (Hstore, Json | Jsonb) => Explicit,
+        (Citext, Bpchar | Name) | (Text | Varchar | Bpchar | Name, Citext) => Assignment,
         (Timetz, Time) | (Timestamptz, Timetz) => Assignment,
         (Json, Jsonb) | (Jsonb, Json) | (Inet, Cidr) => Assignment,
         (Int4, Bool | Char) | (Bool | Char, Int4) | (Jsonb, Bool) => Explicit,
@@ -77,6 +79,7 @@ pub fn is_relabel(from: Type, to: Type) -> bool {
                 | (Float4, Float8)
                 | (Cidr, Inet)
                 | (Row(_), Record)
+                | (Bit | Varbit, Bit | Varbit)
                 | (Unknown | Text | Varchar | Name, Text | Varchar)
         )
 }

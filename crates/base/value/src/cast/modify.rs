@@ -15,6 +15,9 @@ pub fn apply_typmod(value: Value, ty: Type, typmod: Typmod, context: CastContext
         return Ok(value);
     }
     Ok(match &value {
+        Value::Text(bits) if matches!(ty, Type::Bit | Type::Varbit) => {
+            crate::bits::fit(bits, ty, typmod, context)?
+        }
         Value::Text(text) | Value::Bpchar(text) => {
             let Some(limit) = typmod.characters() else { return Ok(value) };
             if ty != Type::Bpchar && text.len() <= limit {

@@ -69,6 +69,13 @@ pub fn parse(text: &str, ty: Type, settings: &Settings) -> Result<Value> {
         Type::Json => Json::check(text).map(|()| Value::text(text))?,
         Type::Jsonb => Value::Jsonb(Json::parse(text)?.into()),
         Type::Void => Value::Void,
+        Type::Citext => Value::Citext(text.into()),
+        Type::Bit | Type::Varbit => crate::bits::parse(text)?,
+        Type::Jsonpath => crate::json_path::JsonPath::parse(text)?.to_string().into(),
+        Type::Tsvector => crate::search::Vector::parse(text)?.into_value()?,
+        Type::Tsquery => crate::search::Query::parse(text)?.into_value()?,
+        Type::Regconfig => crate::search::configuration(text)?.into(),
+        Type::Hstore => crate::hstore::Hstore::parse(text)?.into(),
         Type::Record => return Err(Error::unsupported("input of anonymous composite types")),
         Type::Array(element) => composite::parse_array(text, element.ty(), settings)?,
         Type::Int2Vector => composite::parse_vector(text, Type::Int2, settings)?,
@@ -112,7 +119,7 @@ pub fn write(value: &Value, ty: Type, settings: &Settings, out: &mut Vec<u8>) {
             let byte = char_byte(text);
             out.extend([b'\\', b'0' + (byte >> 6), b'0' + (byte >> 3 & 7), b'0' + (byte & 7)]);
         }
-        Value::Text(text) | Value::Bpchar(text) | Value::Enum(_, text) => {
+        Value::Text(text) | Value::Bpchar(text) | Value::Citext(text) | Value::Enum(_, text) => {
             out.extend_from_slice(text.as_bytes())
         }
         Value::Bytea(_) if ty.category() == Category::Network => out.extend(

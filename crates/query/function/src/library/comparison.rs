@@ -25,17 +25,23 @@ pub fn register(r: &mut Registry) {
     let mixed = |types: &'static [&str]| {
         types.iter().flat_map(move |&left| types.iter().map(move |&right| (left, right)))
     };
-    let alike = TYPES.split(' ').map(|ty| (ty, ty));
-    for (left, right) in mixed(&INTEGERS).chain(mixed(&FLOATS)).chain(alike) {
-        for (symbol, comparison) in OPERATORS {
-            r.add(format!("{symbol}({left}, {right}) -> bool"), Body::Comparison(comparison));
-        }
-    }
+    mixed(&INTEGERS).chain(mixed(&FLOATS)).for_each(|(left, right)| register_pair(r, left, right));
+    register_for(r, TYPES);
     r.function("booleq(bool, bool) -> bool", pure!(|a: bool, b: bool| a == b));
     r.function("boolne(bool, bool) -> bool", pure!(|a: bool, b: bool| a != b));
     r.function("num_nulls(any...) -> int4", |_, values, _| Ok(count(values, true))).takes_nulls();
     r.function("num_nonnulls(any...) -> int4", |_, values, _| Ok(count(values, false)))
         .takes_nulls();
+}
+
+pub fn register_for(r: &mut Registry, types: &str) {
+    types.split(' ').for_each(|ty| register_pair(r, ty, ty));
+}
+
+fn register_pair(r: &mut Registry, left: &str, right: &str) {
+    for (symbol, comparison) in OPERATORS {
+        r.add(format!("{symbol}({left}, {right}) -> bool"), Body::Comparison(comparison));
+    }
 }
 
 fn count(values: &[Value], null: bool) -> Value {

@@ -2,15 +2,20 @@
 
 mod aggregate;
 mod array;
+mod bits;
 mod catalog;
 mod comparison;
+mod crypto;
+mod hstore;
 mod json;
 mod network;
 mod number;
+mod search;
 mod series;
 mod session;
 mod string;
 mod time;
+mod trigram;
 
 use rookery_value::{Error, Result, SqlState, Value};
 
@@ -19,6 +24,7 @@ use crate::registry::Registry;
 
 pub use aggregate::is_ordered_set;
 pub use string::quote_identifier;
+pub use trigram::{trigrams, trigrams_of_pattern};
 
 pub fn register(r: &mut Registry) {
     aggregate::register(r);
@@ -32,6 +38,14 @@ pub fn register(r: &mut Registry) {
     session::register(r);
     string::register(r);
     time::register(r);
+    r.needs_format_6 = true;
+    bits::register(r);
+    comparison::register_for(r, "bit varbit tsvector tsquery regconfig citext hstore");
+    crypto::register(r);
+    hstore::register(r);
+    json::path::register(r);
+    search::register(r);
+    trigram::register(r);
 }
 
 fn invalid_parameter(message: impl Into<String>) -> Error {

@@ -73,7 +73,7 @@ fn size_pretty(bytes: &Numeric) -> Result<String> {
     Ok(format!("{} {}", shown.0, shown.1))
 }
 
-fn random_uuid(context: &mut dyn Context) -> Value {
+pub(super) fn random_uuid(context: &mut dyn Context) -> Value {
     let mut bytes = [0; 16];
     context.fill_random(&mut bytes);
     // Version 4, variant 1.

@@ -84,6 +84,14 @@ impl Binder<'_> {
         names: &[&str],
     ) -> Result<Expr> {
         let types: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
+        // PostgreSQL has versions of these that ignore case.
+        let minds_case = name.starts_with("regexp_")
+            || matches!(name, "replace" | "split_part" | "strpos" | "translate");
+        if minds_case && matches!(types[..], [Type::Citext, Type::Citext | Type::Unknown, ..]) {
+            return Err(
+                Error::unsupported(format!("{name} of citext")).with_hint("Cast it to text.")
+            );
+        }
         if Effect::named(name).next().is_some() && names.is_empty() {
             let choice = choose(name, Effect::named(name), &types)?;
             let mut arguments = self.convert_all(arguments, &choice.arguments)?;

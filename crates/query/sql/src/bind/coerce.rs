@@ -23,11 +23,11 @@ impl Binder<'_> {
         } else {
             ""
         };
-        let ty = match Type::from_name(own).or_else(|| self.own_type(&names, name.location)) {
-            Some(ty)
-                if ty.relation().is_some()
-                    && let Err(error) = self.all_names().require_upgrade("a row type") =>
-            {
+        let ty = match Type::from_name(own)
+            .filter(|ty| ty.extension().is_none())
+            .or_else(|| self.own_type(&names, name.location))
+        {
+            Some(ty) if let Err(error) = self.admit_type(ty) => {
                 return Err(error);
             }
             _ if name.setof || name.pct_type => return Err(Error::unsupported("SETOF or %TYPE")),
@@ -60,10 +60,21 @@ impl Binder<'_> {
         }
     }
 
-    /// An enum or a row type, or an array of one.
+    pub(super) fn admit_type(&self, ty: Type) -> Result<()> {
+        if ty.needs_format_6() {
+            self.all_names().require_upgrade(&format!("the type {ty}"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// An enum, a row type or that of an extension, or an array of one.
     pub(super) fn own_type(&mut self, path: &[&str], location: i32) -> Option<Type> {
         let names = self.all_names();
-        let ty = names.type_at(path).or_else(|| names.rows_at(path))?;
+        let ty = names
+            .type_at(path)
+            .or_else(|| names.extension_type_at(path))
+            .or_else(|| names.rows_at(path))?;
         self.rely_on_type(ty);
         self.note_relative(location, Expr::null(ty));
         Some(ty)
@@ -93,6 +104,10 @@ impl Binder<'_> {
             }
             _ => self.bind(node)?,
         };
+        if ty == Type::Bit && matches!(expr.ty, Type::Int4 | Type::Int8) {
+            let length = Expr::constant(typmod.0.max(1).into(), Type::Int4);
+            return Ok(self.function("_pg_bits", vec![expr, length], &[])?.with_typmod(typmod));
+        }
         let location = expr.location;
         if !cast::allowed(expr.ty, ty, CastContext::Explicit) {
             return cannot_cast(expr.ty, ty, cast.location);
@@ -314,6 +329,9 @@ impl Binder<'_> {
         function: &mut Call,
         arguments: Vec<Expr>,
     ) -> Result<Vec<Expr>> {
+        if function.needs_format_6() {
+            self.all_names().require_upgrade(&format!("this use of {}", function.name()))?;
+        }
         let arguments = self.convert_all(arguments, &function.arguments)?;
         if !matches!(function.result, Type::Text | Type::Json | Type::Jsonb) {
             return Ok(arguments);

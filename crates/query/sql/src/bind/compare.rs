@@ -58,7 +58,18 @@ impl Binder<'_> {
         operands
             .iter()
             .try_for_each(|operand| self.refuse_ctid_literal(operand, operands.iter()))?;
+        let ignores_case = types[0] == Type::Citext && matches!(symbol, "~~" | "!~~" | "~" | "!~");
+        let symbol = if ignores_case { &format!("{symbol}*") } else { symbol };
         let mut call = resolve_operator(symbol, &types).at(location)?;
+        if let Some(extension) = rookery_function::extension::of_operator(&call)
+            && !self.names().is_of_stored_text()
+            && self.catalog.extension_named(extension.name, self.lookups).is_none()
+        {
+            let message = format!("operator does not exist: {} {symbol} {}", types[0], types[1]);
+            let hint = format!("The extension \"{}\" has it.", extension.name);
+            return Err(Error::new(SqlState::UNDEFINED_FUNCTION, message).with_hint(hint))
+                .at(location);
+        }
         // As casts, the operands are no more volatile than their own types make them.
         if (symbol, call.result) == ("||", Type::Text) && call.arguments != [Type::Text; 2] {
             call = resolve_operator(symbol, &[Type::Text; 2])?;

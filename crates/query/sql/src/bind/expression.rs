@@ -86,7 +86,9 @@ impl Binder<'_> {
 
     fn dispatch(&mut self, node: &NodeEnum) -> Result<Expr> {
         let (expr, location) = match node {
-            NodeEnum::AConst(node) => (constant(node), node.location),
+            NodeEnum::AConst(node) => {
+                (constant(node).and_then(|it| self.admit_type(it.ty).map(|()| it)), node.location)
+            }
             NodeEnum::ColumnRef(node) => {
                 (self.column(node).map(|column| column.expr), node.location)
             }
@@ -473,7 +475,7 @@ fn constant(constant: &ast::AConst) -> Result<Expr> {
         },
         Some(a_const::Val::Boolval(truth)) => (truth.boolval.into(), Type::Bool),
         Some(a_const::Val::Sval(text)) => (Value::text(&text.sval), Type::Unknown),
-        Some(a_const::Val::Bsval(_)) => return Err(Error::unsupported("a bit string")),
+        Some(a_const::Val::Bsval(bits)) => (rookery_value::bits::parse(&bits.bsval)?, Type::Bit),
     };
     Ok(Expr::constant(value, ty))
 }

@@ -361,7 +361,10 @@ impl<'a> Binder<'a> {
         self.shape.footprint = self.footprint();
         self.shape.has_plain_subqueries =
             !(self.shape.targets.is_empty() || self.writes || self.effects);
-        self.parameters.clone().into_iter().flatten().for_each(|ty| self.rely_on_type(ty));
+        for ty in self.parameters.clone().into_iter().flatten() {
+            self.admit_type(ty)?;
+            self.rely_on_type(ty);
+        }
         let typed = |(position, ty): (usize, &Option<Type>)| {
             ty.ok_or_else(|| {
                 let message =

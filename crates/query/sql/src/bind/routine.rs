@@ -90,7 +90,16 @@ impl Binder<'_> {
 
     /// All that a name stands for, unless they are all built in. An earlier one hides a later one like it.
     fn overloads(&self, path: &[&str], spread: bool) -> Vec<Overload> {
-        let name = if let [name] = path { name } else { "" };
+        let name = match path {
+            [name]
+                if extension::of_function(name).is_none_or(|it| {
+                    it.shares(name) || self.all_names().extension_at(it.name, &[]).is_some()
+                }) =>
+            {
+                name
+            }
+            _ => "",
+        };
         let built_in = signatures_named(name).chain(Effect::named(name).map(AsRef::as_ref));
         let mut all = Vec::from_iter(built_in.map(Overload::BuiltIn));
         // A call of `lower` locks no name, unless the tenant has a `lower` too.
@@ -168,6 +177,9 @@ impl Binder<'_> {
             _ if let Some(oid) =
                 extension.and_then(|it| self.all_names().extension_at(it.name, qualifier)) =>
             {
+                if signatures_named(name).next().is_none() && Type::from_name(name).is_none() {
+                    return Err(Error::unsupported(format!("the function {name}")));
+                }
                 self.pin_call(oid, node.location);
                 Ok(name)
             }

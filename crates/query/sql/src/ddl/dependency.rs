@@ -214,7 +214,10 @@ fn naming(catalog: &Catalog, objects: &[Oid], except: Option<Oid>) -> Vec<Object
 
 /// Those of a type, a function or an extension.
 fn users_of(catalog: &Catalog, oid: Oid) -> Vec<Object> {
-    let is_it = |other: Type| other.definition() == Some(oid.0);
+    let extension = catalog.extension(oid).map(|it| &*it.name);
+    let is_it = |other: Type| {
+        other.definition() == Some(oid.0) || extension.is_some() && other.extension() == extension
+    };
     let uses = |formula: &Formula| mentions(&formula.sql, oid);
     let mut users = Vec::from_iter(catalog.entries().filter_map(|entry| match entry {
         Entry::Routine(own) if own.uses().any(|used| used == oid) => Some(Object::Routine(own.oid)),

@@ -50,6 +50,10 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
+    pub fn has_extension(&self, name: &str) -> bool {
+        self.catalog.extension_named(name, self.lookups()).is_some()
+    }
+
     pub fn find_extension(&self, name: &str) -> Result<InstalledExtension> {
         match self.catalog.extension_named(name, self.lookups()) {
             Some(found) => Ok(InstalledExtension::clone(found)),

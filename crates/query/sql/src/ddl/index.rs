@@ -111,7 +111,10 @@ impl Editor<'_, '_> {
         };
         require_ordered(ty)?;
         admit_order(method, element)?;
-        let class = admit_class(method, tree::names(&element.opclass).pop(), ty)?;
+
+        let class = admit_class(method, tree::names(&element.opclass).pop(), ty, |it| {
+            self.has_extension(it)
+        })?;
         if !collation.is_empty() {
             require_collatable(ty)?;
         }

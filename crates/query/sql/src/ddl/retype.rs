@@ -150,7 +150,7 @@ impl Editor<'_, '_> {
                     }
                     _ => continue,
                 };
-                admit_class(index.method, part.class.as_deref(), ty)?;
+                admit_class(index.method, part.class.as_deref(), ty, |it| self.has_extension(it))?;
             }
             for formula in index.predicate.iter_mut().filter(is_affected) {
                 let node = self.with_old_types(old, formula, bare(Type::Bool))?;

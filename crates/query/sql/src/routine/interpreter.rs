@@ -201,7 +201,7 @@ impl<'a, 'c> Interpreter<'a, 'c> {
             }
             Action::Call(sql, arguments) => Box::pin(self.call_procedure(sql, arguments)).await?,
             Action::Raise(raise) => Box::pin(self.raise(raise)).await?,
-            Action::Reraise => return Err(self.caught()?.clone()),
+            Action::Reraise => return Err(self.caught()?.clone().masked()),
             Action::Assert { condition, message } => {
                 Box::pin(self.assert(condition, message.as_ref())).await?
             }

@@ -18,21 +18,22 @@ impl<'a> Interpreter<'a, '_> {
         let settings = self.context.session.save_settings();
         let count = usize::from(!self.context.state.nesting.is_read_only);
         let savepoint = self.context.savepoints(count, None).pop();
-        let error = match self.steps(&block.body).await {
+        let masked = match self.steps(&block.body).await {
             Ok(flow) => {
                 savepoint.inspect(|savepoint| self.context.release(savepoint));
                 return Ok(flow);
             }
             Err(error) => error,
         };
+        let error = masked.clone().unmasked();
         let catches = |condition: &Option<SqlState>| match *condition {
             None => ![SqlState::ASSERT_FAILURE, SqlState::QUERY_CANCELED].contains(&error.state),
             Some(state) if state.as_str().ends_with("000") => state.class() == error.state.class(),
             Some(state) => state == error.state,
         };
         let handler = block.handlers.iter().find(|handler| handler.conditions.iter().any(catches));
-        let Some(handler) = handler.filter(|_| self.can_go_on_after(&error)) else {
-            return Err(error);
+        let Some(handler) = handler.filter(|_| self.can_go_on_after(&masked)) else {
+            return Err(masked);
         };
         // The handler learns of the error, and so of what that has read.
         self.context.lock_lookups(None).await?;
@@ -56,7 +57,7 @@ impl<'a> Interpreter<'a, '_> {
             || matches!(error.state.class(), "08" | "40" | "53" | "57" | "58" | "RK" | "XX")
             || error.state == SqlState::LOCK_NOT_AVAILABLE
                 && self.context.state.nesting.is_read_only;
-        (error.routine.as_deref() == Some(RAISED) || !is_fatal) && !self.context.is_out_of_work()
+        (error.state == SqlState::MASKED || !is_fatal) && !self.context.is_out_of_work()
     }
 
     pub fn caught(&self) -> Result<&Error> {
@@ -145,7 +146,7 @@ impl<'a> Interpreter<'a, '_> {
             },
         );
         error.message = message.or(name).unwrap_or_else(|| error.state.to_string());
-        let Some(severity) = raise.severity else { return Err(error) };
+        let Some(severity) = raise.severity else { return Err(error.masked()) };
         let report = Report { context: Some(self.place()), ..Report::clone(&error) };
         self.context.session.notify(Notice { severity, report });
         Ok(())

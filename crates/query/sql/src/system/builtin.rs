@@ -144,7 +144,9 @@ pub fn role_named(context: &Context<'_>, name: &str) -> Result<Oid> {
 
 fn pg_type(context: &Context<'_>, sheet: &mut Sheet) {
     let own = context.catalog().enumerations().flat_map(|own| [Some(own.ty()), own.ty().array()]);
-    for ty in Type::all().chain(own.flatten()) {
+    let exists =
+        |&ty: &Type| ty.extension().is_none() || context.names().extension_schema(ty).is_some();
+    for ty in Type::all().filter(exists).chain(own.flatten()) {
         let (schema, name) = context.names().type_path(ty);
         let Layout { by_value, alignment, storage, collation } = Layout::of(ty);
         let kind = match ty.element().unwrap_or(ty) {
@@ -248,7 +250,7 @@ fn codec_name(ty: Type, codec: &str) -> String {
         Array(_) => format!("array_{codec}"),
         Enum(_) => format!("enum_{codec}"),
         Numeric | Uuid | Inet | Cidr | Date | Time | Timetz | Timestamp | Timestamptz
-        | Interval | Json | Jsonb | Void | Record => {
+        | Interval | Json | Jsonb | Void | Record | Bit | Varbit | Jsonpath | Hstore => {
             format!("{}_{codec}", ty.name())
         }
         _ => format!("{}{codec}", ty.name()),

@@ -278,7 +278,7 @@ impl<'a, 'p> Names<'a, 'p> {
         }
     }
 
-    /// The symbol of the operator that a dotted name stands for. All are in `pg_catalog`.
+    /// The symbol of the operator that a dotted name stands for. All are in `pg_catalog`, or in an extension's schema.
     pub fn operator<'s>(self, path: &[&'s str]) -> Result<Option<&'s str>> {
         self.refuse_other_database(path)?;
         // An earlier build may have stored text that names another schema.
@@ -286,9 +286,11 @@ impl<'a, 'p> Names<'a, 'p> {
             && schema != "pg_catalog"
             && !self.is_of_stored_text()
         {
-            self.require_schema(schema)?;
-            let message = format!("operator does not exist: {schema}.{symbol}");
-            return Err(Error::new(SqlState::UNDEFINED_FUNCTION, message));
+            let oid = self.require_schema(schema)?;
+            if !self.catalog.extensions().any(|extension| extension.schema == oid) {
+                let message = format!("operator does not exist: {schema}.{symbol}");
+                return Err(Error::new(SqlState::UNDEFINED_FUNCTION, message));
+            }
         }
         Ok(path.last().copied())
     }

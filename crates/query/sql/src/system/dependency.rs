@@ -182,6 +182,10 @@ fn others_depend(catalog: &Catalog, depend: &mut impl FnMut(Address, Address, &s
             .into_iter()
             .for_each(|it| depend(own, address(catalog, it), "n"));
     }
+    for own in catalog.extensions() {
+        let members = Type::all().filter(|ty| ty.extension() == Some(&own.name));
+        members.for_each(|ty| depend((PG_TYPE, Oid(ty.oid()), 0), (PG_EXTENSION, own.oid, 0), "e"));
+    }
     for own in catalog.enumerations() {
         own.ty()
             .array()

@@ -412,7 +412,7 @@ fn table_privileges(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) 
 
 pub fn data_type(ty: Type) -> String {
     match ty {
-        Type::Enum(_) | Type::Row(_) => "USER-DEFINED".into(),
+        Type::Enum(_) | Type::Row(_) | Type::Citext | Type::Hstore => "USER-DEFINED".into(),
         _ if ty.element().is_some() => "ARRAY".into(),
         _ => ty.to_string(),
     }

@@ -6,7 +6,9 @@ use super::{SystemTable, fixed, values};
 use crate::catalog::{Method, Oid};
 
 /// The classes that are no type's default, each with its oid.
-const OTHERS: [(u32, &str, Method, Type); 7] = [
+const OTHERS: [(u32, &str, Method, Type); 9] = [
+    (9001, "gin_trgm_ops", Method::Gin, Type::Text),
+    (9002, "citext_pattern_ops", Method::Btree, Type::Citext),
     (4091, "jsonb_path_ops", Method::Gin, Type::Jsonb),
     (4217, "text_pattern_ops", Method::Btree, Type::Text),
     (4218, "varchar_pattern_ops", Method::Btree, Type::Text),
@@ -58,7 +60,9 @@ fn input_types() -> impl Iterator<Item = Type> {
 }
 
 fn has_default(method: Method, ty: Type) -> bool {
-    ty.is_ordered() && (method != Method::Gin || ty == Type::Jsonb || ty.is_array())
+    ty.is_ordered()
+        && (method != Method::Gin
+            || matches!(ty, Type::Jsonb | Type::Tsvector | Type::Hstore | Type::Array(_)))
 }
 
 fn default_name(method: Method, ty: Type) -> String {
@@ -68,6 +72,7 @@ fn default_name(method: Method, ty: Type) -> String {
         other => other.name(),
     };
     match method {
+        Method::Gin if ty == Type::Hstore => "gin_hstore_ops".into(),
         Method::Brin if name == "inet" => "inet_inclusion_ops".into(),
         Method::Brin => format!("{name}_minmax_ops"),
         _ => format!("{name}_ops"),
@@ -82,7 +87,18 @@ pub(super) fn class_oid(method: Method, named: Option<&str>, ty: Type) -> Oid {
 }
 
 /// Checks that a class suits a part of type `ty`. Gives its name, unless it goes without saying.
-pub fn admit_class(method: Method, named: Option<&str>, ty: Type) -> Result<Option<String>> {
+pub fn admit_class(
+    method: Method,
+    named: Option<&str>,
+    ty: Type,
+    has_extension: impl Fn(&str) -> bool,
+) -> Result<Option<String>> {
+    let has_default =
+        |method, ty: Type| has_default(method, ty) || ty.is_ordered() && has_extension("btree_gin");
+    if named == Some("gin_trgm_ops") && !has_extension("pg_trgm") {
+        let message = "operator class \"gin_trgm_ops\" does not exist for access method \"gin\"";
+        return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
+    }
     let Some(name) = named else {
         if has_default(method, ty) {
             return Ok(None);

@@ -25,7 +25,10 @@ pub fn tables() -> Vec<SystemTable> {
 /// As in PostgreSQL, it leaves out the casts of arrays, and those that any type has through its text.
 fn pg_cast(_: &Context<'_>, sheet: &mut Sheet) {
     use Type::*;
-    let types = || Type::all().filter(|&ty| ty.element().is_none() && ty != Unknown);
+    let types = || {
+        Type::all()
+            .filter(|&ty| ty.element().is_none() && ty != Unknown && ty.extension().is_none())
+    };
     let pairs = types().flat_map(|from| types().map(move |to| (from, to)));
     let is_listed = |&(from, to): &(Type, Type)| match (from, to) {
         (Char, _) | (Text | Varchar | Bpchar, Char) if to != Name => true,
@@ -102,6 +105,17 @@ impl<'a> Names<'a, '_> {
         }
     }
 
+    pub fn extension_type_at(self, path: &[&str]) -> Option<Type> {
+        let (name, qualifier) = path.split_last()?;
+        let ty = Type::from_name(name)?;
+        self.extension_at(ty.extension()?, qualifier).map(|_| ty)
+    }
+
+    /// That of the extension which a type belongs to, if it is switched on.
+    pub(super) fn extension_schema(self, ty: Type) -> Option<Oid> {
+        Some(self.catalog.extension_named(ty.extension()?, self.lookups)?.schema)
+    }
+
     /// [`Names::type_at`], for a statement that alters or drops it.
     pub fn require_enumeration(self, path: &[&str]) -> Result<&'a Enumeration> {
         self.refuse_other_database(path)?;
@@ -132,12 +146,15 @@ impl<'a> Names<'a, '_> {
             None if let Some(rows) = ty.relation().and_then(|_| self.row_type(Oid(ty.oid()))) => {
                 (rows.class.schema(), self.row_type_name(rows))
             }
-            None => (PG_CATALOG, ty.name().to_owned()),
+            None => (self.extension_schema(ty).unwrap_or(PG_CATALOG), ty.name().to_owned()),
         }
     }
 
     pub(super) fn is_type_visible(self, ty: Type) -> bool {
         let name = self.type_path(ty).1;
+        if ty.extension().is_some() {
+            return self.extension_type_at(&[&name]).is_some();
+        }
         Type::from_name(&name).or_else(|| self.type_at(&[&name])).or_else(|| self.rows_at(&[&name]))
             == Some(ty)
     }
@@ -151,7 +168,8 @@ impl<'a> Names<'a, '_> {
         for piece in pieces {
             let found = piece.split_once('"').and_then(|(oid, rest)| {
                 Some((
-                    self.type_of(Oid(oid.parse().ok()?)).filter(|it| it.definition().is_some())?,
+                    self.type_of(Oid(oid.parse().ok()?))
+                        .filter(|it| it.definition().is_some() || it.extension().is_some())?,
                     rest,
                 ))
             });

@@ -20,6 +20,7 @@ use crate::tree::{self, each};
 
 /// A statement that has inserted this many rows is taken to be a load.
 const SINGLE_ROWS_MAX: usize = 256;
+const RANDOM_UUIDS: [&str; 2] = ["gen_random_uuid", "uuid_generate_v4"];
 
 /// The values for the columns that were listed. `None` is DEFAULT.
 type Row = Vec<Option<Expr>>;
@@ -227,7 +228,7 @@ impl Insert {
             // A trigger may use the value before the row does.
             if matches!(value, Value::Uuid(_))
                 && !self.writer.has_triggers()
-                && matches!(expr.as_apply(), Some((Op::Call(call), [])) if call.name() == "gen_random_uuid")
+                && matches!(expr.as_apply(), Some((Op::Call(call), [])) if RANDOM_UUIDS.contains(&call.name()))
             {
                 let mut random = Vec::new();
                 key::encode(&value, Order::ASCENDING, &mut random);

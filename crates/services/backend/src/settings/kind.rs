@@ -30,6 +30,7 @@ pub enum Kind {
     Role,
     Zone,
     Encoding,
+    SearchConfiguration,
     DateStyle,
 }
 
@@ -78,6 +79,10 @@ pub fn canonical(definition: &Definition, value: &str, user: &str) -> Result<Str
         }
         Kind::OneOf(all) => among(all).ok_or_else(invalid),
         Kind::Only(all) => among(all).ok_or_else(unsupported),
+        Kind::SearchConfiguration => match rookery_value::search::configuration(value) {
+            Err(error) if error.state == SqlState::UNDEFINED_OBJECT => Err(invalid()),
+            found => Ok(format!("pg_catalog.{}", found?)),
+        },
         Kind::Zone => Ok(zone(value).ok_or_else(invalid)?.name().to_owned()),
         Kind::Encoding => match value.replace(['-', '_', '\''], "").to_ascii_uppercase().as_str() {
             "UTF8" | "UNICODE" => Ok("UTF8".to_owned()),

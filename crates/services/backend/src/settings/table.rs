@@ -45,7 +45,9 @@ const fn setting(name: &'static str, default: &'static str, kind: Kind) -> Defin
 pub const TABLE: &[Definition] = &[
     // What Rookery acts on.
     setting("application_name", "", Text),
+    setting("check_function_bodies", "on", Flag),
     setting("client_min_messages", "notice", SEVERITIES),
+    setting("default_text_search_config", "pg_catalog.english", SearchConfiguration),
     setting("default_transaction_read_only", "off", Flag),
     setting("extra_float_digits", "1", Integer(-15, 3)),
     setting("idle_in_transaction_session_timeout", "0", Milliseconds),
@@ -58,6 +60,7 @@ pub const TABLE: &[Definition] = &[
     setting("statement_timeout", "0", Milliseconds),
     setting("TimeZone", "UTC", Zone),
     setting("transaction_read_only", "off", Flag),
+    setting("transaction_timeout", "0", Milliseconds),
     // Whatever these ask for, a transaction is serializable and a commit is durable.
     setting("default_transaction_deferrable", "off", Flag),
     setting("default_transaction_isolation", "read committed", LEVELS),
@@ -85,7 +88,6 @@ pub const TABLE: &[Definition] = &[
     setting("standard_conforming_strings", "on", Always),
     setting("transform_null_equals", "off", Always),
     // Advice that no answer depends on.
-    setting("check_function_bodies", "on", Flag),
     setting("constraint_exclusion", "partition", FlagOr(&["partition"])),
     setting("cpu_index_tuple_cost", "0.005", Real),
     setting("cpu_operator_cost", "0.0025", Real),
@@ -140,6 +142,10 @@ pub const TABLE: &[Definition] = &[
     setting("row_security", "on", Flag),
     setting("seq_page_cost", "1", Real),
     setting("synchronize_seqscans", "on", Flag),
+    setting("tcp_keepalives_count", "0", COUNT),
+    setting("tcp_keepalives_idle", "0", Text),
+    setting("tcp_keepalives_interval", "0", Text),
+    setting("tcp_user_timeout", "0", Milliseconds),
     setting("temp_buffers", "8MB", Text),
     setting("work_mem", "4MB", Kilobytes),
     setting("xmloption", "content", OneOf(&["content", "document"])),

@@ -4,6 +4,7 @@ mod access;
 mod build;
 mod edit;
 mod node;
+pub mod path;
 mod record;
 
 use crate::registry::Registry;

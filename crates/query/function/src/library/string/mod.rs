@@ -5,7 +5,7 @@ mod edit;
 mod format;
 mod hash;
 mod like;
-mod pattern;
+pub mod pattern;
 mod regexp;
 mod submatch;
 

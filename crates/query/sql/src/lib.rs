@@ -11,6 +11,7 @@
 
 pub mod activity;
 mod advisory;
+mod notification;
 mod bind;
 mod cache;
 pub mod catalog;
@@ -35,6 +36,7 @@ mod variants;
 mod write;
 
 pub use advisory::AdvisoryLock;
+pub use notification::Notification;
 pub use cache::Cache;
 pub use context::{Context, Savepoint, TransactionState, may_show_catalog};
 pub use copy::{CopyIn, CopyOut};

@@ -51,8 +51,9 @@ pub enum Class {
     },
     /// None is `CLOSE ALL`.
     CloseCursor(Option<String>),
-    /// `UNLISTEN`, which pools send whether or not anything was listened to.
-    Unlisten,
+    Listen(String),
+/// None is `UNLISTEN *`.
+Unlisten(Option<String>),
     /// To be refused with 0A000 when its turn comes. It names the feature.
     Unsupported(&'static str),
 }

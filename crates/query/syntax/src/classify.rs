@@ -64,7 +64,8 @@ pub(crate) fn classify(tree: &NodeEnum, text: &str) -> Class {
             returns_rows: !fetch.ismove,
         },
         NodeEnum::ClosePortalStmt(close) => Class::CloseCursor(unless_all(&close.portalname)),
-        NodeEnum::UnlistenStmt(_) => Class::Unlisten,
+        NodeEnum::ListenStmt(it) => Class::Listen(it.conditionname.clone()),
+NodeEnum::UnlistenStmt(it) => Class::Unlisten(Some(it.conditionname.clone()).filter(|it| !it.is_empty())),
         NodeEnum::CopyStmt(copy) if copy.is_program || !copy.filename.is_empty() => {
             Class::Unsupported("COPY with a file or program on the server")
         }

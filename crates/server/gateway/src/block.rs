@@ -188,6 +188,9 @@ impl Session {
         self.block = Block::default();
         self.portals.end_transaction(committed);
         self.settings.end_transaction(committed);
+if self.listening.is_some() {
+Box::pin(self.settle_channels(committed)).await;
+}
     }
 
     fn savepoint(&mut self, name: &str) -> Result<()> {
@@ -216,7 +219,8 @@ impl Session {
         // This succeeds even if the transaction was lost, whose next statement or commit then fails.
         // An ORM that cannot return to its savepoint may never roll back, and so lose its connection.
         self.remote.roll_back_to(depth).await;
-        self.keep_savepoints(depth + 1);
+        self.listening.iter_mut().for_each(|it| it.roll_back_to(depth));
+self.keep_savepoints(depth + 1);
         self.settings.restore(&self.block.savepoints[depth].1);
         self.close_portals(|portal| portal.depth.is_some_and(|opened| opened > depth));
         self.block.state = State::Explicit;
@@ -225,6 +229,7 @@ impl Session {
 
     fn keep_savepoints(&mut self, count: usize) {
         self.block.savepoints.truncate(count);
+self.listening.iter_mut().for_each(|it| it.keep_savepoints(count));
         let backlog = &mut self.remote.backlog;
         backlog.savepoints = count;
         backlog.savepoints_kept = backlog.savepoints_kept.min(count);

@@ -212,8 +212,8 @@ impl Session {
                 &format!("{} {rows}", if *returns_rows { "FETCH" } else { "MOVE" })
             }
             Class::CloseCursor(name) => self.close_cursor(name.as_deref())?,
-            // LISTEN is refused, so there is nothing to stop.
-            Class::Unlisten => "UNLISTEN",
+            Class::Listen(channel) => self.listen(channel).await?,
+Class::Unlisten(channel) => self.unlisten(channel.clone())?,
             Class::Unsupported(feature) => return Err(Error::unsupported(feature)),
             _ => {
                 self.client.output.send(EmptyQueryResponse::new());
@@ -245,6 +245,7 @@ impl Session {
                 self.close_cursor(None)?;
                 self.statements.deallocate(None)?;
                 self.settings.reset_all()?;
+self.unlisten(None)?;
                 self.remote.unlock().await;
                 self.discard_temporary(true).await?;
                 // As in PostgreSQL, it commits at once, or a later error would bring the settings back.

@@ -21,6 +21,7 @@ mod extended;
 mod held;
 mod lanes;
 mod limits;
+mod listening;
 mod login;
 mod message;
 mod outcome;

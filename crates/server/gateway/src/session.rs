@@ -1,6 +1,7 @@
 //! One client's conversation: reading its messages in turn, and simple queries.
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -35,6 +36,11 @@ const OUTPUT_BYTES_MAX: usize = 64 << 10;
 /// A transaction with more exchanges than this has no latency to spare for batches.
 const SHORT_EXCHANGES_MAX: u32 = 6;
 
+enum Event {
+Frame(Frame),
+Notifications(Vec<rookery_backend::channels::Delivery>),
+}
+
 pub struct Session {
     pub gateway: Arc<Gateway>,
     pub client: Client,
@@ -52,6 +58,7 @@ pub struct Session {
     pub settings: Layers,
     pub drawn: Drawn,
     pub temporary_schema: Option<String>,
+pub listening: Option<Box<crate::listening::Listening>>,
     /// The connection is closed, and only tidying is left.
     pub has_parted: bool,
     /// What the last step left to be done in another transaction.
@@ -91,6 +98,7 @@ impl Session {
             settings: Layers::new(settings),
             drawn: Drawn::default(),
             temporary_schema: None,
+listening: None,
             has_parted: false,
             withholds_rows: false,
             sequel: None,
@@ -202,7 +210,7 @@ impl Session {
     }
 
     /// Unless it `is_ready`, the client is waiting to hear that, perhaps after a commit.
-    async fn next_frame(&mut self, is_ready: bool) -> Result<Frame> {
+    async fn next_event(&mut self, is_ready: bool) -> Result<Event> {
         let (setting, state, idle) = match self.block.is_under_way() {
             true => (
                 "idle_in_transaction_session_timeout",
@@ -227,11 +235,21 @@ impl Session {
                 let message = "terminating connection because this node is shutting down";
                 return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message)).into();
             }
-            let frame = self.client.poll_frame(context);
-            if frame.is_pending() {
-                self.retire_when_idle()?;
-            }
-            frame
+            let mut listening = self.listening.as_mut().filter(|_| is_ready && !self.block.is_under_way());
+// They take turns, so that neither a busy client nor a busy channel shuts the other out.
+if let Some(it) = listening.take_if(|it| std::mem::replace(&mut it.goes_first, true))
+    && let Poll::Ready(all) = it.poll(context) {
+    it.goes_first = false;
+    return all.map(Event::Notifications).into();
+}
+let frame = self.client.poll_frame(context);
+if frame.is_pending() {
+    if let Some(Poll::Ready(all)) = listening.map(|it| it.poll(context)) {
+        return all.map(Event::Notifications).into();
+    }
+    self.retire_when_idle()?;
+}
+frame.map_ok(Event::Frame)
         });
         let Some((limit, env)) = limit.zip(env) else { return frame.await };
         let elapsed =

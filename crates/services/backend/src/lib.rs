@@ -18,9 +18,10 @@
 //! B7. A step whose gateway may take it to need its `consent` does not commit without that.
 //!
 //! This crate knows nothing of connections, and between transactions keeps nothing of a session but
-//! its `advisory` locks.
+//! its `advisory` locks and the `channels` that it listens to.
 
 mod advisory;
+pub mod channels;
 mod consent;
 mod contention;
 mod cutting;
@@ -71,6 +72,7 @@ pub struct Backend {
     latencies: Arc<LatencyCounter>,
     delays: Arc<Delays>,
     waiters: advisory::Waiters,
+hubs: channels::Hubs,
     owners: Arc<Owners>,
     network: SharedNetwork,
     traces: Arc<Traces>,
@@ -172,7 +174,11 @@ impl LeaderService for Backend {
                     let discard = Box::pin(self.discard_leftovers(&leader, &caller, account));
                     reply = format::encode(&discard.await);
                 }
-                Action::Resolve(ticket) => {
+                Action::Channels(action) => {
+let answer = Box::pin(self.hubs.answer(&leader, caller.link, action));
+reply = format::encode(&answer.await);
+}
+Action::Resolve(ticket) => {
                     self.coordinator.attend(&leader);
                     reply = format::encode(&leader.resolve(ticket).await.map(verdict));
                 }

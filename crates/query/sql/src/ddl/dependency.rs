@@ -9,7 +9,8 @@ use rookery_value::{SqlState, Type};
 use super::editor::Editor;
 use super::formula::mentions;
 use crate::bind::Binder;
-use crate::catalog::{
+use crate::system::has_default_class;
+use crate::catalog::{Method,
     Catalog, ColumnDefault, Entry, Formula, IndexPart, Oid, PartSource, Relation, Table, View,
 };
 use crate::system::Names;
@@ -242,9 +243,12 @@ fn users_of(catalog: &Catalog, oid: Oid) -> Vec<Object> {
         }
         let checks = table.checks.iter().filter(|check| uses(&check.condition));
         users.extend(checks.map(|check| Object::Check(table.oid, check.oid)));
-        let computes = |part: &IndexPart| matches!(&part.source, PartSource::Expression(formula) if uses(formula));
-        let indexes = table.indexes.iter().filter(|index| {
-            index.predicate.as_ref().is_some_and(uses) || index.parts.iter().any(computes)
+        let computes = |part: &IndexPart| { matches!(&part.source, PartSource::Expression(formula) if uses(formula))
+|| (extension, part.class.as_deref()) == (Some("pg_trgm"), Some("gin_trgm_ops")) };
+        let is_scalar = |part: &IndexPart| { matches!(part.source, PartSource::Column(id)
+                if part.class.is_none() && !has_default_class(Method::Gin, table.column(id).ty)) };
+let indexes = table.indexes.iter().filter(|index| {
+            index.predicate.as_ref().is_some_and(uses) || index.parts.iter().any(computes) || (extension, index.method) == (Some("btree_gin"), Method::Gin) && index.parts.iter().any(is_scalar)
         });
         users.extend(indexes.map(|index| Object::Index(table.oid, index.oid)));
     }

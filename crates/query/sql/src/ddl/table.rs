@@ -98,7 +98,7 @@ impl Editor<'_, '_> {
             comment: None,
             on_commit,
             materialized: None,
-            triggers: Vec::new(),
+            triggers: Vec::new(), has_row_security: false,
             options: Vec::new(),
         };
         self.catalog.put(Entry::Table(Arc::new(table)));

@@ -178,7 +178,12 @@ impl Editor<'_, '_> {
         use AlterTableType::*;
         let Relation::Table(table) = self.relation(oid) else { return Ok(false) };
         // In PostgreSQL, ALL takes in the triggers that enforce foreign keys.
-        let is_linked =
+        if let kind @ (AtEnableRowSecurity | AtDisableRowSecurity) = command.subtype() {
+    if kind == AtEnableRowSecurity { self.names().require_upgrade("row security")?; }
+    self.change_table(oid, |table| table.has_row_security = kind == AtEnableRowSecurity);
+    return Ok(true);
+}
+let is_linked =
             !table.foreign_keys.is_empty() || self.catalog.references_to(oid).next().is_some();
         let enabled = match command.subtype() {
             AtEnableTrig | AtEnableTrigAll | AtEnableTrigUser => 'O',

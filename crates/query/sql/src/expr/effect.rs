@@ -20,7 +20,7 @@ use crate::{advisory, system};
 const SLEEP_SECONDS_MAX: f64 = 1e7;
 
 static TABLE: Lazy<Vec<Effect>> = Lazy::new(|| {
-    [table(), advisory::functions(), system::functions(), system::monitoring::functions()]
+    [table(), advisory::functions(), crate::notification::functions(), system::functions(), system::monitoring::functions()]
         .into_iter()
         .flatten()
         .collect()
@@ -94,6 +94,10 @@ async fn id_if_written(context: &mut Context<'_>) -> Result<Option<rookery_kv::T
 }
 
 impl Effect {
+pub fn taking_nulls(self) -> Effect {
+Effect { is_strict: false, ..self }
+}
+
     /// A function that may wait, and may change something.
     pub fn action(line: &'static str, body: Act) -> Effect {
         let (signature, body) = (Signature::parse(line), Body::Action(body));

@@ -48,7 +48,7 @@ pub use class::{Class, Names, split_name};
 pub use fields::Field;
 pub use function::functions;
 pub use name::{depends_on_catalog, is_named};
-pub use operator_class::admit_class;
+pub use operator_class::{admit_class, has_default_class};
 use row_type::relation_of;
 
 use crate::Context;

@@ -27,7 +27,7 @@ pub fn tables() -> Vec<SystemTable> {
         opcfamily oid = 0, opcintype oid, opcdefault bool, opckeytype oid = 0";
     vec![fixed(2616, "pg_opclass", columns, |_, sheet| {
         for (method, ..) in Method::ALL {
-            for ty in input_types().filter(|&ty| has_default(method, ty)) {
+            for ty in input_types().filter(|&ty| has_default_class(method, ty)) {
                 let input = match ty {
                     Type::Array(_) => ANYARRAY,
                     Type::Enum(_) => ANYENUM,
@@ -59,7 +59,7 @@ fn input_types() -> impl Iterator<Item = Type> {
     Type::all().chain([Type::Enum(0)]).filter(|&ty| input_type(ty) == ty)
 }
 
-fn has_default(method: Method, ty: Type) -> bool {
+pub fn has_default_class(method: Method, ty: Type) -> bool {
     ty.is_ordered()
         && (method != Method::Gin
             || matches!(ty, Type::Jsonb | Type::Tsvector | Type::Hstore | Type::Array(_)))
@@ -93,14 +93,14 @@ pub fn admit_class(
     ty: Type,
     has_extension: impl Fn(&str) -> bool,
 ) -> Result<Option<String>> {
-    let has_default =
-        |method, ty: Type| has_default(method, ty) || ty.is_ordered() && has_extension("btree_gin");
+    let has_default_class =
+        |method, ty: Type| has_default_class(method, ty) || ty.is_ordered() && has_extension("btree_gin");
     if named == Some("gin_trgm_ops") && !has_extension("pg_trgm") {
         let message = "operator class \"gin_trgm_ops\" does not exist for access method \"gin\"";
         return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
     }
     let Some(name) = named else {
-        if has_default(method, ty) {
+        if has_default_class(method, ty) {
             return Ok(None);
         }
         let method = method.name();
@@ -111,8 +111,8 @@ pub fn admit_class(
     let other = OTHERS.iter().find(|it| (it.1, it.2) == (name, method)).map(|it| it.3);
     // `varchar_ops` and `cidr_ops` are other names for the classes of `text` and `inet`.
     let is_it = |&ty: &Type| {
-        has_default(method, ty) && default_name(method, ty) == name
-            || name.strip_suffix("_ops") == Some(ty.name()) && has_default(method, ty)
+        has_default_class(method, ty) && default_name(method, ty) == name
+            || name.strip_suffix("_ops") == Some(ty.name()) && has_default_class(method, ty)
     };
     let input = other.or_else(|| Type::all().chain([Type::Enum(0)]).find(is_it));
     let input = input.ok_or_else(|| Error::unsupported(format!("operator class \"{name}\"")))?;

@@ -1,0 +1,90 @@
+//! LISTEN and NOTIFY.
+
+use std::time::Duration;
+
+use postgres::Client;
+use postgres::fallible_iterator::FallibleIterator;
+
+use crate::harness::{Cluster, connect, eventually, sql, try_sql};
+
+fn listen(url: &str, statements: &str) -> Client {
+    let mut session = connect(url).unwrap();
+    session.batch_execute(statements).unwrap();
+    session
+}
+
+/// The payloads before the one that says "end".
+fn heard(session: &mut Client) -> Vec<String> {
+    let mut all = session.notifications();
+    let mut all = all.timeout_iter(Duration::from_secs(30));
+    let next = || all.next().unwrap().expect("a notification").payload().to_owned();
+    std::iter::repeat_with(next).take_while(|payload| payload != "end").collect()
+}
+
+#[test]
+fn listeners_at_every_node_hear_what_committed_in_the_order_of_the_commits() {
+    let cluster = Cluster::start();
+    for url in [cluster.create("whole"), cluster.create_split("split")] {
+        sql(&url, "CREATE TABLE counter (id int PRIMARY KEY, n int);
+            INSERT INTO counter SELECT generate_series(0, 6), 0");
+        let mut listeners = [0, 1, 2].map(|node| listen(&cluster.url_at(&url, node), "LISTEN news"));
+        std::thread::scope(|scope| {
+            for own in 1..=6 {
+                let mut session = connect(&cluster.url_at(&url, own % 3)).unwrap();
+                let count = format!("UPDATE counter SET n = n + 1 WHERE id = {own};
+                    UPDATE counter SET n = n + 1 WHERE id = 0 RETURNING pg_notify('news', n::text)");
+                scope.spawn(move || {
+                    for _ in 0..20 {
+                        while let Err(error) = session.batch_execute(&count) {
+                            assert_eq!(error.code().unwrap().code(), "40001");
+                        }
+                    }
+                });
+            }
+        });
+        sql(&url, "NOTIFY news, 'end'");
+        for listener in &mut listeners {
+            assert_eq!(heard(listener), Vec::from_iter((1..=120).map(|n| n.to_string())));
+        }
+    }
+}
+
+#[test]
+fn listening_and_notifying_are_undone_with_their_transaction() {
+    let cluster = Cluster::start();
+    let url = cluster.create("own");
+    let mut listener = listen(&url, "BEGIN; LISTEN a; LISTEN b; SAVEPOINT s; LISTEN c; UNLISTEN a; ROLLBACK TO s; UNLISTEN b; COMMIT;
+        BEGIN; UNLISTEN *; LISTEN d; ROLLBACK");
+    sql(&url, "BEGIN; NOTIFY a, 'undone'; ROLLBACK;
+        BEGIN; NOTIFY a, 'z'; NOTIFY b; NOTIFY c; NOTIFY d; SAVEPOINT s; NOTIFY a, 'undone'; ROLLBACK TO s;
+        DO $$ BEGIN NOTIFY a, 'caught'; RAISE 'no'; EXCEPTION WHEN OTHERS THEN NOTIFY a, 'y'; END $$;
+        NOTIFY a, 'z'; COMMIT");
+    sql(&cluster.create("other"), "NOTIFY a, 'foreign'");
+    listener.batch_execute("NOTIFY a, 'end'").unwrap();
+    assert_eq!(heard(&mut listener), ["z", "y"]);
+}
+
+#[test]
+fn a_listener_that_may_have_missed_something_loses_its_connection() {
+    let cluster = Cluster::start();
+    let url = cluster.create("own");
+    sql(&url, "CREATE TABLE t ()");
+    let is_cut_off = |session: &mut Client| session.batch_execute("").err().map(drop);
+
+    let mut behind = listen(&url, "BEGIN; LISTEN a; COMMIT; BEGIN");
+    for _ in 0..8 {
+        sql(&url, "SELECT count(pg_notify('a', n || repeat('x', 7900))) FROM generate_series(1, 1000) n");
+    }
+    behind.batch_execute("ROLLBACK").unwrap();
+    eventually("the end of a listener that is far behind", || is_cut_off(&mut behind));
+
+    let leader = cluster.leader("own");
+    let url = cluster.url_at(&url, (leader + 1) % 3);
+    let mut listener = listen(&url, "LISTEN a");
+    cluster.kill(leader);
+    eventually("the end of a listener whose leader died", || is_cut_off(&mut listener));
+    eventually("a new leader", || try_sql(&url, "LISTEN a").ok());
+    let mut listener = listen(&url, "LISTEN a");
+    sql(&url, "NOTIFY a, 'again'; NOTIFY a, 'end'");
+    assert_eq!(heard(&mut listener), ["again"]);
+}

@@ -1,0 +1,286 @@
+//! LISTEN and NOTIFY. The leader of a tenant's home has a *hub*, in memory, while anyone listens or notifies.
+//!
+//! N1. A transaction takes its place in the hub's queue before it commits, so while it has its locks. Its
+//!     notifications go out once it and all before it have been settled, to whoever listens then.
+//! N2. A listener that may have missed one is cut off: when the leader is deposed, when a commit's
+//!     outcome is not known, when a commit began at an earlier hub, and when the listener is far behind.
+//! N3. A listener has the leader confirmed when it subscribes, and whenever it has heard nothing for a while.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::future::{FutureExt, pending};
+use rookery_cluster::Cluster;
+use rookery_layout::{Account, PartitionId};
+use rookery_runtime::panic::Mutex;
+use rookery_runtime::{Link, NodeId, ServiceId, SharedEnv, format};
+use rookery_sql::Notification;
+use rookery_transaction::Leader;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, oneshot};
+
+use crate::protocol::{Action, Request, Step, StepId};
+
+/// Of a hub's notifications that some listener has yet to fetch.
+const BACKLOG_BYTES_MAX: usize = 32 << 20;
+const REPLY_BYTES: usize = 256 << 10;
+const POLL_MAX: Duration = Duration::from_secs(10);
+/// After this, a commit's outcome counts as not known.
+const COMMIT_MAX: Duration = Duration::from_secs(60);
+const SEARCH_MAX: Duration = Duration::from_secs(5);
+const SETTLE_ATTEMPTS: usize = 10;
+
+/// Answered with `Some` of the deliveries, which only a poll has, or with `None` if it failed.
+#[derive(Serialize, Deserialize)]
+pub enum ChannelAction {
+    Announce { transaction: StepId, pid: i32, notifications: Vec<Notification> },
+    /// `None` if nobody knows.
+    Settle { transaction: StepId, is_committed: Option<bool>, is_at_home: bool },
+    Subscribe { listener: u64, is_new: bool, channels: BTreeSet<String> },
+    Poll { listener: u64 },
+    Leave { listener: u64 },
+}
+
+/// With the process id of the session that sent it.
+pub type Delivery = (i32, Notification);
+
+/// The way to a tenant's hub.
+#[derive(Clone)]
+pub struct HubRoute {
+    pub cluster: Arc<Cluster>,
+    pub account: Account,
+    pub home: PartitionId,
+    pub hints: Vec<NodeId>,
+}
+
+impl HubRoute {
+    pub async fn ask(&self, action: ChannelAction) -> Option<Vec<Delivery>> {
+        let action = Action::<Step>::Channels(action);
+        let request = format::encode(&Request { account: self.account, action }).into();
+        let call = self.cluster.call(self.home, &self.hints, ServiceId::Backend, request, SEARCH_MAX);
+        format::decode(&call.await.ok()?.1).ok()?
+    }
+}
+
+/// A transaction's place in the queue (N1). Dropping it settles that.
+pub(crate) struct Announcement {
+    route: HubRoute,
+    transaction: StepId,
+    is_at_home: bool,
+    pub is_committed: Option<bool>,
+}
+
+impl Drop for Announcement {
+    fn drop(&mut self) {
+        let Announcement { transaction, is_at_home, is_committed, .. } = *self;
+        let route = self.route.clone();
+        self.route.cluster.env().spawn(async move {
+            for _ in 0..SETTLE_ATTEMPTS {
+                let settle = ChannelAction::Settle { transaction, is_committed, is_at_home };
+                if route.ask(settle).await.is_some() {
+                    break;
+                }
+            }
+        });
+    }
+}
+
+/// This node's hubs.
+pub(crate) struct Hubs {
+    cluster: Arc<Cluster>,
+    by_home: Mutex<BTreeMap<PartitionId, Weak<Hub>>>,
+}
+
+/// Lives as long as the tasks that watch its listeners and its queue.
+struct Hub {
+    leader: Arc<Leader>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    queue: VecDeque<Place>,
+    listeners: BTreeMap<u64, Listener>,
+    backlog_bytes: Arc<AtomicUsize>,
+}
+
+struct Place {
+    transaction: StepId,
+    pid: i32,
+    notifications: Vec<Notification>,
+    is_committed: bool,
+    _watched: oneshot::Sender<()>,
+}
+
+struct Listener {
+    channels: BTreeSet<String>,
+    backlog: VecDeque<Arc<Batch>>,
+    news: Arc<Notify>,
+    _watched: oneshot::Sender<()>,
+}
+
+struct Batch {
+    pid: i32,
+    notifications: Vec<Notification>,
+    bytes: usize,
+    backlog_bytes: Arc<AtomicUsize>,
+}
+
+impl Drop for Batch {
+    fn drop(&mut self) {
+        self.backlog_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        self.news.notify_one();
+    }
+}
+
+fn channels_of(notifications: &[Notification]) -> BTreeSet<String> {
+    let names = BTreeSet::from_iter(notifications.iter().map(|it| &it.channel));
+    names.into_iter().cloned().collect()
+}
+
+impl State {
+    /// False if the transaction has no place here that is still open.
+    fn settle(&mut self, transaction: StepId, is_committed: Option<bool>) -> bool {
+        let is_it = |it: &Place| it.transaction == transaction && !it.is_committed;
+        let Some(index) = self.queue.iter().position(is_it) else { return false };
+        if is_committed.is_none() {
+            let channels = channels_of(&self.queue[index].notifications);
+            self.listeners.retain(|_, it| it.channels.is_disjoint(&channels));
+        }
+        match is_committed {
+            Some(true) => self.queue[index].is_committed = true,
+            _ => drop(self.queue.remove(index)),
+        }
+        while let Some(first) = self.queue.pop_front_if(|it| it.is_committed) {
+            self.deliver(first.pid, first.notifications);
+        }
+        true
+    }
+
+    fn deliver(&mut self, pid: i32, notifications: Vec<Notification>) {
+        let channels = channels_of(&notifications);
+        let bytes = notifications.iter().map(Notification::size_bytes).sum::<usize>()
+            + self.listeners.len() * size_of::<Arc<Batch>>();
+        self.backlog_bytes.fetch_add(bytes, Relaxed);
+        let batch = Arc::new(Batch { pid, notifications, bytes, backlog_bytes: self.backlog_bytes.clone() });
+        for listener in self.listeners.values_mut().filter(|it| !it.channels.is_disjoint(&channels)) {
+            listener.backlog.push_back(batch.clone());
+            listener.news.notify_one();
+        }
+        let behind = |it: &Listener| it.backlog.iter().map(|batch| batch.bytes).sum::<usize>();
+        if self.backlog_bytes.load(Relaxed) > BACKLOG_BYTES_MAX {
+            let worst = self.listeners.values().map(behind).max().unwrap_or(0);
+            self.listeners.retain(|_, it| behind(it) <= worst / 2);
+        }
+    }
+}
+
+impl Hub {
+    /// Calls `on_loss` if the link breaks, the leader is deposed or the `limit` passes before the result is dropped.
+    fn watch(self: &Arc<Self>, env: &SharedEnv, link: Link, limit: Option<Duration>, on_loss: impl FnOnce(&mut State) + Send + 'static) -> oneshot::Sender<()> {
+        let (hub, (watched, ended)) = (self.clone(), oneshot::channel());
+let timer = limit.map_or_else(|| pending().boxed(), |limit| env.sleep(limit));
+        env.spawn(async move {
+            tokio::select! {
+                biased;
+                _ = ended => return,
+                () = link.broken() => {}
+                () = timer => {}
+                () = hub.leader.deposed() => {}
+            }
+            on_loss(&mut hub.state.lock());
+        });
+        watched
+    }
+
+    async fn poll(&self, env: &SharedEnv, listener: u64) -> Option<Vec<Delivery>> {
+        let news = self.state.lock().listeners.get(&listener)?.news.clone();
+        if env.timeout(POLL_MAX, news.notified()).await.is_err() {
+            self.leader.confirm().await.ok()?;
+        }
+        let mut state = self.state.lock();
+        let listener = state.listeners.get_mut(&listener)?;
+        let (mut deliveries, mut bytes) = (Vec::new(), 0);
+        while let Some(batch) = listener.backlog.pop_front_if(|_| bytes < REPLY_BYTES) {
+            let wanted = batch.notifications.iter().filter(|it| listener.channels.contains(&it.channel));
+            deliveries.extend(wanted.map(|it| (batch.pid, it.clone())));
+            bytes += batch.bytes;
+        }
+        if !listener.backlog.is_empty() {
+            news.notify_one();
+        }
+        Some(deliveries)
+    }
+}
+
+impl Hubs {
+    pub fn new(cluster: Arc<Cluster>) -> Hubs {
+        Hubs { cluster, by_home: Mutex::default() }
+    }
+
+    /// For a transaction that is about to commit at `anchor`, and must not if this fails.
+    pub async fn announce(&self, anchor: &Leader, account: Account, step: &Step<'_>, notifications: Vec<Notification>) -> Option<Box<Announcement>> {
+        let (home, transaction) = (anchor.layout().home(), step.id);
+        let route = HubRoute { cluster: self.cluster.clone(), account, home, hints: anchor.voters() };
+        let is_at_home = anchor.partition() == home;
+        let place = Box::new(Announcement { route, transaction, is_at_home, is_committed: Some(false) });
+        place.route.ask(ChannelAction::Announce { transaction, pid: step.session.pid, notifications }).await?;
+        Some(place)
+    }
+
+    fn of(&self, leader: &Arc<Leader>) -> Arc<Hub> {
+        let mut all = self.by_home.lock();
+        let known = all.get(&leader.partition()).and_then(Weak::upgrade);
+        known.filter(|hub| Arc::ptr_eq(&hub.leader, leader)).unwrap_or_else(|| {
+            let hub = Arc::new(Hub { leader: leader.clone(), state: Mutex::default() });
+            if !leader.is_deposed() && all.insert(leader.partition(), Arc::downgrade(&hub)).is_none() {
+                all.retain(|_, hub| hub.strong_count() > 0);
+            }
+            hub
+        })
+    }
+
+    pub async fn answer(&self, leader: &Arc<Leader>, link: Link, action: ChannelAction) -> Option<Vec<Delivery>> {
+        let (hub, env) = (self.of(leader), self.cluster.env());
+        match action {
+            ChannelAction::Announce { transaction, pid, notifications } => {
+                let mut state = hub.state.lock();
+                let _watched = hub.watch(env, link, Some(COMMIT_MAX), move |state| _ = state.settle(transaction, None));
+                state.queue.push_back(Place { transaction, pid, notifications, is_committed: false, _watched });
+            }
+            ChannelAction::Settle { transaction, is_committed, is_at_home } => {
+                // A commit at the home comes before all that a later leader's listeners read.
+                let may_have_committed = is_committed != Some(false);
+if may_have_committed && !is_at_home {
+                    leader.confirm().await.ok()?;
+                }
+                let mut state = hub.state.lock();
+                if !state.settle(transaction, is_committed) && may_have_committed {
+                    state.listeners.clear();
+                }
+            }
+            ChannelAction::Subscribe { listener, is_new, channels } => {
+                leader.confirm().await.ok()?;
+                let mut state = hub.state.lock();
+                if is_new {
+                    let _watched = hub.watch(env, link, None, move |state| drop(state.listeners.remove(&listener)));
+                    let (backlog, news) = Default::default();
+                    state.listeners.insert(listener, Listener { channels, backlog, news, _watched });
+                } else {
+                    state.listeners.get_mut(&listener)?.channels = channels;
+                }
+            }
+            ChannelAction::Poll { listener } => return hub.poll(env, listener).await,
+            ChannelAction::Leave { listener } => drop(hub.state.lock().listeners.remove(&listener)),
+        }
+        Some(Vec::new())
+    }
+}

@@ -284,6 +284,9 @@ self.state.private.clone_from(&savepoint.private);
         if self.state.nesting.never_waits {
             return Ok(());
         }
+        if self.kv.needs_no_locks() {
+            return self.refresh().await;
+        }
         for &oid in entries {
             self.lock_entry(oid).await?;
         }

@@ -127,9 +127,23 @@ listening: None,
         let (mut skipping, mut is_ready) = (false, true);
         let mut exchanges = 0_u32;
         loop {
-            let Frame { tag, body } = self.next_frame(is_ready).await?;
-            self.retirement.iter_mut().for_each(|it| it.note_message(&*self.gateway.env));
-            self.check_login().await?;
+            // One that came along with the last has been checked along with that.
+            let arrived = if is_ready { None } else { self.client.take_frame()? };
+            let Frame { tag, body } = match arrived {
+                Some(frame) => frame,
+                None => {
+                    let frame = match self.next_event(is_ready).await? {
+Event::Frame(frame) => frame,
+Event::Notifications(all) => {
+Box::pin(self.pass_on(all)).await?;
+continue;
+}
+};
+                    self.retirement.iter_mut().for_each(|it| it.note_message(&*self.gateway.env));
+                    self.check_login().await?;
+                    frame
+                }
+            };
             self.is_extended = tag != b'Q';
             let result = match tag {
                 b'X' => return Ok(()),
@@ -211,15 +225,15 @@ listening: None,
 
     /// Unless it `is_ready`, the client is waiting to hear that, perhaps after a commit.
     async fn next_event(&mut self, is_ready: bool) -> Result<Event> {
-        let (setting, state, idle) = match self.block.is_under_way() {
+        let summary = self.settings.summary();
+        let (limit, state, idle) = match self.block.is_under_way() {
             true => (
-                "idle_in_transaction_session_timeout",
+                summary.idle_in_transaction_session_timeout,
                 SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
                 "idle-in-transaction",
             ),
-            false => ("idle_session_timeout", SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
+            false => (summary.idle_session_timeout, SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
         };
-        let limit = self.settings.current().timeout(setting);
         let (limit, state, idle) = match self.transaction_time_left() {
             Some(left) if self.block.is_under_way() && limit.is_none_or(|limit| left < limit) => {
                 (Some(left), SqlState::TRANSACTION_TIMEOUT, "transaction")
@@ -329,17 +343,18 @@ frame.map_ok(Event::Frame)
 
     pub fn start_watch(&mut self) {
         self.seat.signal.forget_cancel();
-        self.set_time_limit(self.settings.current().timeout("statement_timeout"));
+        let limit = self.settings.summary().statement_timeout;
+        self.set_time_limit(limit);
     }
 
     /// A step of several statements is timed as a whole, and its last must still get all its time.
     pub fn allow_for_earlier_statements(&mut self) {
-        let limit = self.settings.current().timeout("statement_timeout");
+        let limit = self.settings.summary().statement_timeout;
         self.set_time_limit(limit.map(|it| it + latest_start(limit)));
     }
 
-    fn transaction_time_left(&self) -> Option<Duration> {
-        let limit = self.settings.current().timeout("transaction_timeout")?;
+    fn transaction_time_left(&mut self) -> Option<Duration> {
+        let limit = self.settings.summary().transaction_timeout?;
         let micros = self.gateway.env.wall_clock().0 - self.block.start?.0;
         Some(limit.saturating_sub(Duration::from_micros(micros.max(0) as u64)))
     }

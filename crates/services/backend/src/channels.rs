@@ -22,7 +22,7 @@ use rookery_transaction::Leader;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 
-use crate::protocol::{Action, Request, Step, StepId};
+use crate::protocol::{Action, Request, Step, StepId, TxnOutcome};
 
 /// Of a hub's notifications that some listener has yet to fetch.
 const BACKLOG_BYTES_MAX: usize = 32 << 20;
@@ -65,12 +65,18 @@ impl HubRoute {
     }
 }
 
-/// A transaction's place in the queue (N1). Dropping it settles that.
+/// A transaction's place in the queue (N1). If it is dropped unsettled, the outcome is not known.
 pub(crate) struct Announcement {
     route: HubRoute,
     transaction: StepId,
     is_at_home: bool,
-    pub is_committed: Option<bool>,
+    is_committed: Option<bool>,
+}
+
+impl Announcement {
+    pub fn settle(mut self, fate: TxnOutcome) {
+        self.is_committed = (fate != TxnOutcome::Unknown).then_some(fate == TxnOutcome::Committed);
+    }
 }
 
 impl Drop for Announcement {
@@ -231,9 +237,10 @@ impl Hubs {
         let (home, transaction) = (anchor.layout().home(), step.id);
         let route = HubRoute { cluster: self.cluster.clone(), account, home, hints: anchor.voters() };
         let is_at_home = anchor.partition() == home;
-        let place = Box::new(Announcement { route, transaction, is_at_home, is_committed: Some(false) });
+        let mut place = Box::new(Announcement { route, transaction, is_at_home, is_committed: Some(false) });
         place.route.ask(ChannelAction::Announce { transaction, pid: step.session.pid, notifications }).await?;
-        Some(place)
+        place.is_committed = None;
+Some(place)
     }
 
     fn of(&self, leader: &Arc<Leader>) -> Arc<Hub> {

@@ -259,7 +259,11 @@ impl Binder<'_> {
         if is_named(to) {
             return self.named_literal(literal, to);
         }
-        let value = text::parse(literal, to, &Settings::default())?;
+        let day_first = Settings { is_day_first: true, ..Settings::default() };
+let (value, needs_day_first) = match text::parse(literal, to, &Settings::default()) {
+    Err(error) if error.state == SqlState::DATETIME_FIELD_OVERFLOW => (text::parse(literal, to, &day_first).or(Err(error))?, true),
+    value => (value?, false),
+};
         if to.relation().is_some() {
             // A field may depend on the session, so it is only checked now.
             self.catalog.complete(value, to, &Settings::default())?;
@@ -275,9 +279,8 @@ impl Binder<'_> {
             let elsewhere = text::parse(
                 literal,
                 to,
-                &Settings { zone, now, interval_style, ..Settings::default() },
-            );
-            if elsewhere.ok().as_ref() != Some(&value) {
+                &Settings { zone, now, interval_style, ..day_first });
+if needs_day_first || elsewhere.ok().as_ref() != Some(&value) {
                 if let Some(parameter) = self.as_parameter(literal, to, Typmod::NONE) {
                     return Ok(parameter);
                 }

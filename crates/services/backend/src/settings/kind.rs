@@ -90,13 +90,16 @@ pub fn canonical(definition: &Definition, value: &str, user: &str) -> Result<Str
             "SQLASCII" => Ok("SQL_ASCII".to_owned()),
             _ => Err(unsupported()),
         },
-        Kind::DateStyle if value.split(',').all(is_default_date_style) => Ok(default.to_owned()),
+        Kind::DateStyle if has_only(value, &["iso", "mdy", "us", "default"]) => Ok(default.to_owned()),
+Kind::DateStyle if has_only(value, &["iso", "dmy", "euro", "european"]) => Ok(DAY_FIRST.to_owned()),
         Kind::Always | Kind::DateStyle | Kind::Role => Err(unsupported()),
     }
 }
 
-fn is_default_date_style(word: &str) -> bool {
-    ["iso", "mdy", "us", "default"].iter().any(|known| known.eq_ignore_ascii_case(word.trim()))
+pub const DAY_FIRST: &str = "ISO, DMY";
+
+pub fn has_only(list: &str, known: &[&str]) -> bool {
+    list.split(',').all(|word| known.iter().any(|known| known.eq_ignore_ascii_case(word.trim())))
 }
 
 fn flag(value: &str) -> Option<&'static str> {

@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rookery_runtime::format::Format;
 use rookery_value::{Error, IntervalStyle, Result, SqlState, TimeZone, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,23 @@ const BYTES_MAX: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings<T = Arc<str>>(T);
+
+/// The settings that every statement asks for, read in one pass.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub statement_timeout: Option<Duration>,
+    pub lock_timeout: Option<Duration>,
+    pub idle_in_transaction_session_timeout: Option<Duration>,
+    pub idle_session_timeout: Option<Duration>, pub transaction_timeout: Option<Duration>,
+    pub is_read_only: bool,
+}
+
+impl Settings {
+    /// Whether one is a clone of the other. It does not look at their text.
+    pub fn is_same(&self, other: &Settings) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
 
 impl<T: AsRef<str>> Settings<T> {
     pub fn borrowed(&self) -> Settings<&str> {
@@ -88,26 +106,53 @@ impl<T: AsRef<str>> Settings<T> {
 
     /// Only those that decide how values are read.
     pub fn for_input(&self) -> Settings {
-        pack(self.pairs().filter(|pair| matches!(pair.0, "timezone" | "intervalstyle")))
+        pack(self.pairs().filter(|pair| matches!(pair.0, "timezone" | "intervalstyle" | "datestyle")))
     }
 
-    /// One of the timeouts, all of which are off by default.
-    pub fn timeout(&self, name: &str) -> Option<Duration> {
-        self.explicit(name).and_then(kind::duration).filter(|limit| !limit.is_zero())
+    pub fn summary(&self) -> Summary {
+        let (mut summary, mut read_only) = (Summary::default(), None);
+        for (name, value) in self.pairs() {
+            let limit = || kind::duration(value).filter(|limit| !limit.is_zero());
+            match name {
+                "statement_timeout" => summary.statement_timeout = limit(),
+                "lock_timeout" => summary.lock_timeout = limit(),
+                "idle_in_transaction_session_timeout" => {
+                    summary.idle_in_transaction_session_timeout = limit();
+                }
+                "idle_session_timeout" => summary.idle_session_timeout = limit(), "transaction_timeout" => summary.transaction_timeout = limit(),
+                "transaction_read_only" => read_only = Some(value),
+                "default_transaction_read_only" => read_only = read_only.or(Some(value)),
+                _ => {}
+            }
+        }
+        Summary { is_read_only: read_only == Some("on"), ..summary }
     }
 
     pub fn is_read_only(&self) -> bool {
-        let explicit = self.explicit("transaction_read_only");
-        explicit.or_else(|| self.explicit("default_transaction_read_only")) == Some("on")
+        self.summary().is_read_only
     }
 
-    /// The settings that decide how values are read and written.
+    /// [`check`], for a change of these settings while `format` is in force.
+pub fn admit(&self, name: &str, value: Option<&str>, user: &str, format: Format) -> Result<Option<String>> {
+    let checked = check(name, value, user)?;
+    match value.filter(|_| name == "datestyle") {
+        // A style alone leaves the order as it is.
+        Some(style) if kind::has_only(style, &["iso"]) => Ok(self.explicit(name).map(str::to_owned).or(checked)),
+        Some(_) if format < Format::SIX && checked.as_deref() == Some(kind::DAY_FIRST) => {
+            Err(Error::unsupported("DateStyle DMY before `rookery fleet upgrade`"))
+        }
+        _ => Ok(checked),
+    }
+}
+
+/// The settings that decide how values are read and written.
     pub fn for_values(&self, now: Timestamp) -> Result<rookery_value::Settings> {
         let mut settings = rookery_value::Settings { now, ..Default::default() };
         for (name, value) in self.pairs() {
             match name {
                 "timezone" if value != "UTC" => settings.zone = TimeZone::named(value)?,
-                "extra_float_digits" => settings.extra_float_digits = value.parse().unwrap_or(1),
+                "datestyle" => settings.is_day_first = value == kind::DAY_FIRST,
+"extra_float_digits" => settings.extra_float_digits = value.parse().unwrap_or(1),
                 "intervalstyle" if let Some(style) = IntervalStyle::named(value) => {
                     settings.interval_style = style
                 }

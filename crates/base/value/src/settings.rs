@@ -13,9 +13,9 @@ pub struct Settings {
     /// If positive, floats are written in the fewest digits that read back exactly.
     pub extra_float_digits: i32,
     pub interval_style: IntervalStyle,
-/// DateStyle's `DMY`. Nothing that depends on it is computed at another node.
-#[serde(skip)]
-pub is_day_first: bool,
+    /// DateStyle's `DMY`. Nothing that depends on it is computed at another node.
+    #[serde(skip)]
+    pub is_day_first: bool,
 }
 
 impl Default for Settings {
@@ -24,7 +24,8 @@ impl Default for Settings {
             zone: TimeZone::UTC,
             now: Timestamp(0),
             extra_float_digits: 1,
-            interval_style: IntervalStyle::Postgres, is_day_first: false,
+            interval_style: IntervalStyle::Postgres,
+            is_day_first: false,
         }
     }
 }

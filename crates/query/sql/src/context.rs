@@ -64,8 +64,8 @@ pub struct TransactionState {
     pub(crate) nesting: Nesting,
     /// What the outermost function that is running has done so far.
     pub(crate) routine_work: u64,
-/// For the caller to take, and send along with the commit.
-pub notifications: crate::notification::Notifications,
+    /// For the caller to take, and send along with the commit.
+    pub notifications: crate::notification::Notifications,
     /// Each with how many it had taken before.
     pub(crate) advisory: BTreeMap<AdvisoryLock, usize>,
     /// Set when it asks for an advisory lock, for the caller to take and then confirm the leader.
@@ -130,7 +130,7 @@ pub struct Savepoint {
     private: Option<Private>,
     duties: Arc<DeferredChecks>,
     advisory_locks: usize,
-notifications: usize,
+    notifications: usize,
     nesting: Nesting,
 }
 
@@ -165,7 +165,7 @@ impl Context<'_> {
             private: private.clone(),
             duties: duties.clone(),
             advisory_locks: self.state.advisory.len(),
-notifications: self.state.notifications.len(),
+            notifications: self.state.notifications.len(),
             nesting: self.state.nesting.clone(),
         };
         (0..count).map(savepoint).collect()
@@ -178,7 +178,7 @@ notifications: self.state.notifications.len(),
             self.state.advisory.retain(|_, earlier| *earlier < savepoint.advisory_locks);
         }
         self.state.notifications.truncate(savepoint.notifications);
-self.state.private.clone_from(&savepoint.private);
+        self.state.private.clone_from(&savepoint.private);
         self.state.duties.clone_from(&savepoint.duties);
         self.state.nesting.clone_from(&savepoint.nesting);
         // Any that are left are those of a statement that was cancelled.

@@ -11,7 +11,6 @@
 
 pub mod activity;
 mod advisory;
-mod notification;
 mod bind;
 mod cache;
 pub mod catalog;
@@ -22,6 +21,7 @@ mod error;
 mod execute;
 mod explain;
 mod expr;
+mod notification;
 mod outcome;
 mod plan;
 mod prepared;
@@ -36,13 +36,13 @@ mod variants;
 mod write;
 
 pub use advisory::AdvisoryLock;
-pub use notification::Notification;
 pub use cache::Cache;
 pub use context::{Context, Savepoint, TransactionState, may_show_catalog};
 pub use copy::{CopyIn, CopyOut};
 pub use ddl::{DdlContinuation, Leftover, leftover_schemas, remove_temporary};
 pub use error::{kv_error, memory_error};
 pub use execute::{SpillQueue, evaluate_fragment};
+pub use notification::Notification;
 pub use outcome::{Outcome, Portal, Tag};
 pub use prepared::{OutputColumn, Prepared};
 pub use scheme::resolve_layout;

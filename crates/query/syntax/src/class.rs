@@ -52,8 +52,8 @@ pub enum Class {
     /// None is `CLOSE ALL`.
     CloseCursor(Option<String>),
     Listen(String),
-/// None is `UNLISTEN *`.
-Unlisten(Option<String>),
+    /// None is `UNLISTEN *`.
+    Unlisten(Option<String>),
     /// To be refused with 0A000 when its turn comes. It names the feature.
     Unsupported(&'static str),
 }

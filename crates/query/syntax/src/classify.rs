@@ -65,7 +65,7 @@ pub(crate) fn classify(tree: &NodeEnum, text: &str) -> Class {
         },
         NodeEnum::ClosePortalStmt(close) => Class::CloseCursor(unless_all(&close.portalname)),
         NodeEnum::ListenStmt(it) => Class::Listen(it.conditionname.clone()),
-NodeEnum::UnlistenStmt(it) => Class::Unlisten(Some(it.conditionname.clone()).filter(|it| !it.is_empty())),
+        NodeEnum::UnlistenStmt(it) => Class::Unlisten(unless_all(&it.conditionname)),
         NodeEnum::CopyStmt(copy) if copy.is_program || !copy.filename.is_empty() => {
             Class::Unsupported("COPY with a file or program on the server")
         }

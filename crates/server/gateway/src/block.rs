@@ -188,9 +188,9 @@ impl Session {
         self.block = Block::default();
         self.portals.end_transaction(committed);
         self.settings.end_transaction(committed);
-if self.listening.is_some() {
-Box::pin(self.settle_channels(committed)).await;
-}
+        if self.listening.is_some() {
+            Box::pin(self.settle_channels(committed)).await;
+        }
     }
 
     fn savepoint(&mut self, name: &str) -> Result<()> {
@@ -220,7 +220,7 @@ Box::pin(self.settle_channels(committed)).await;
         // An ORM that cannot return to its savepoint may never roll back, and so lose its connection.
         self.remote.roll_back_to(depth).await;
         self.listening.iter_mut().for_each(|it| it.roll_back_to(depth));
-self.keep_savepoints(depth + 1);
+        self.keep_savepoints(depth + 1);
         self.settings.restore(&self.block.savepoints[depth].1);
         self.close_portals(|portal| portal.depth.is_some_and(|opened| opened > depth));
         self.block.state = State::Explicit;
@@ -229,7 +229,7 @@ self.keep_savepoints(depth + 1);
 
     fn keep_savepoints(&mut self, count: usize) {
         self.block.savepoints.truncate(count);
-self.listening.iter_mut().for_each(|it| it.keep_savepoints(count));
+        self.listening.iter_mut().for_each(|it| it.keep_savepoints(count));
         let backlog = &mut self.remote.backlog;
         backlog.savepoints = count;
         backlog.savepoints_kept = backlog.savepoints_kept.min(count);

@@ -214,7 +214,7 @@ impl Session {
             }
             Class::CloseCursor(name) => self.close_cursor(name.as_deref())?,
             Class::Listen(channel) => self.listen(channel).await?,
-Class::Unlisten(channel) => self.unlisten(channel.clone())?,
+            Class::Unlisten(channel) => self.unlisten(channel.clone())?,
             Class::Unsupported(feature) => return Err(Error::unsupported(feature)),
             _ => {
                 self.client.output.send(EmptyQueryResponse::new());
@@ -246,7 +246,7 @@ Class::Unlisten(channel) => self.unlisten(channel.clone())?,
                 self.close_cursor(None)?;
                 self.statements.deallocate(None)?;
                 self.settings.reset_all()?;
-self.unlisten(None)?;
+                self.unlisten(None)?;
                 self.remote.unlock().await;
                 self.discard_temporary(true).await?;
                 // As in PostgreSQL, it commits at once, or a later error would bring the settings back.

@@ -27,8 +27,8 @@ pub struct Listening {
     /// The transaction's, each with the number of savepoints that it is under.
     changes: Vec<(usize, Change)>,
     deliveries: mpsc::Receiver<Vec<Delivery>>,
-/// Before the client's next message, if both are there.
-pub goes_first: bool,
+    /// Before the client's next message, if both are there.
+    pub goes_first: bool,
 }
 
 enum Change {
@@ -69,7 +69,8 @@ impl Listening {
         }
         if channels != self.subscribed {
             let (listener, is_new) = (self.id, self.subscribed.is_empty());
-            let subscribe = ChannelAction::Subscribe { listener, is_new, channels: channels.clone() };
+            let subscribe =
+                ChannelAction::Subscribe { listener, is_new, channels: channels.clone() };
             let lost = || Error::aborted(AbortCause::Failover, "LISTEN was lost in a failover");
             self.route.ask(subscribe).await.ok_or_else(lost)?;
             self.subscribed = channels;
@@ -107,13 +108,27 @@ impl Session {
         let (is_new, tenant) = (self.listening.is_none(), self.remote.tenant().await);
         let listening = self.listening.get_or_insert_with(|| {
             let hints = tenant.replicas.get(&tenant.home).cloned().unwrap_or_default();
-            let route = HubRoute { cluster: self.gateway.cluster.clone(), account: tenant.account, home: tenant.home, hints };
+            let route = HubRoute {
+                cluster: self.gateway.cluster.clone(),
+                account: tenant.account,
+                home: tenant.home,
+                hints,
+            };
             let (channels, subscribed, changes) = Default::default();
-            Box::new(Listening { route, id: self.gateway.env.random_u64(), channels, subscribed, changes, deliveries, goes_first: true })
+            Box::new(Listening {
+                route,
+                id: self.gateway.env.random_u64(),
+                channels,
+                subscribed,
+                changes,
+                deliveries,
+                goes_first: true,
+            })
         });
         let channels = listening.subscribed.iter().cloned().chain([channel.to_owned()]).collect();
         let outcome = listening.subscribe(channels).await;
-        let outcome = outcome.and_then(|()| listening.note(self.block.depth(), Change::Listen(channel.into())));
+        let outcome = outcome
+            .and_then(|()| listening.note(self.block.depth(), Change::Listen(channel.into())));
         if is_new {
             self.gateway.env.spawn(fetch(listening.route.clone(), listening.id, sender));
             self.listening.take_if(|_| outcome.is_err());
@@ -129,7 +144,9 @@ impl Session {
     }
 
     pub async fn settle_channels(&mut self, committed: bool) {
-        let Some(listening) = self.listening.as_mut().filter(|it| !it.changes.is_empty()) else { return };
+        let Some(listening) = self.listening.as_mut().filter(|it| !it.changes.is_empty()) else {
+            return;
+        };
         for (_, change) in listening.changes.drain(..).filter(|_| committed) {
             match change {
                 Change::Listen(channel) => _ = listening.channels.insert(channel),

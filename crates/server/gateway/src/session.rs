@@ -37,8 +37,8 @@ const OUTPUT_BYTES_MAX: usize = 64 << 10;
 const SHORT_EXCHANGES_MAX: u32 = 6;
 
 enum Event {
-Frame(Frame),
-Notifications(Vec<rookery_backend::channels::Delivery>),
+    Frame(Frame),
+    Notifications(Vec<rookery_backend::channels::Delivery>),
 }
 
 pub struct Session {
@@ -58,7 +58,7 @@ pub struct Session {
     pub settings: Layers,
     pub drawn: Drawn,
     pub temporary_schema: Option<String>,
-pub listening: Option<Box<crate::listening::Listening>>,
+    pub listening: Option<Box<crate::listening::Listening>>,
     /// The connection is closed, and only tidying is left.
     pub has_parted: bool,
     /// What the last step left to be done in another transaction.
@@ -98,7 +98,7 @@ impl Session {
             settings: Layers::new(settings),
             drawn: Drawn::default(),
             temporary_schema: None,
-listening: None,
+            listening: None,
             has_parted: false,
             withholds_rows: false,
             sequel: None,
@@ -133,12 +133,12 @@ listening: None,
                 Some(frame) => frame,
                 None => {
                     let frame = match self.next_event(is_ready).await? {
-Event::Frame(frame) => frame,
-Event::Notifications(all) => {
-Box::pin(self.pass_on(all)).await?;
-continue;
-}
-};
+                        Event::Frame(frame) => frame,
+                        Event::Notifications(all) => {
+                            Box::pin(self.pass_on(all)).await?;
+                            continue;
+                        }
+                    };
                     self.retirement.iter_mut().for_each(|it| it.note_message(&*self.gateway.env));
                     self.check_login().await?;
                     frame
@@ -249,21 +249,23 @@ continue;
                 let message = "terminating connection because this node is shutting down";
                 return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message)).into();
             }
-            let mut listening = self.listening.as_mut().filter(|_| is_ready && !self.block.is_under_way());
-// They take turns, so that neither a busy client nor a busy channel shuts the other out.
-if let Some(it) = listening.take_if(|it| std::mem::replace(&mut it.goes_first, true))
-    && let Poll::Ready(all) = it.poll(context) {
-    it.goes_first = false;
-    return all.map(Event::Notifications).into();
-}
-let frame = self.client.poll_frame(context);
-if frame.is_pending() {
-    if let Some(Poll::Ready(all)) = listening.map(|it| it.poll(context)) {
-        return all.map(Event::Notifications).into();
-    }
-    self.retire_when_idle()?;
-}
-frame.map_ok(Event::Frame)
+            let mut listening =
+                self.listening.as_mut().filter(|_| is_ready && !self.block.is_under_way());
+            // They take turns, so that neither a busy client nor a busy channel shuts the other out.
+            if let Some(it) = listening.take_if(|it| std::mem::replace(&mut it.goes_first, true))
+                && let Poll::Ready(all) = it.poll(context)
+            {
+                it.goes_first = false;
+                return all.map(Event::Notifications).into();
+            }
+            let frame = self.client.poll_frame(context);
+            if frame.is_pending() {
+                if let Some(Poll::Ready(all)) = listening.map(|it| it.poll(context)) {
+                    return all.map(Event::Notifications).into();
+                }
+                self.retire_when_idle()?;
+            }
+            frame.map_ok(Event::Frame)
         });
         let Some((limit, env)) = limit.zip(env) else { return frame.await };
         let elapsed =

@@ -230,7 +230,12 @@ impl Session {
         if name == IDEMPOTENCY_KEY {
             settings::check_idempotency_key(value, local)?;
         }
-        let value = self.settings.current().admit(name, value, &self.user, self.gateway.cluster.format())?;
+        let value = self.settings.current().admit(
+            name,
+            value,
+            &self.user,
+            self.gateway.cluster.format(),
+        )?;
         let is_late = self.block.has_queried || self.block.depth() > 0;
         let tightens = name == "transaction_read_only" && value.as_deref() == Some("on");
         if is_late

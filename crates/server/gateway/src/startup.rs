@@ -152,8 +152,8 @@ impl Unauthenticated<'_> {
         let too_fast = |error| Error::new(SqlState::TOO_MANY_CONNECTIONS, format!("{error}"));
         let note = |error: &Error| gateway.note_error(&tenant.name, error);
         permit.admit(RequestKind::Login).await.map_err(too_fast).inspect_err(note)?;
-        let settings =
-            initial_settings(parameters, &user, gateway.cluster.format())?.with("session_authorization", Some(&user))?;
+        let settings = initial_settings(parameters, &user, gateway.cluster.format())?
+            .with("session_authorization", Some(&user))?;
         let share = SessionShare::open(&gateway.shares, tenant.account);
         let (secret, budget) = (gateway.env.random_u64() as i32, share.budget().clone());
         let (address, now) = (self.origin.address, gateway.env.wall_clock());
@@ -269,7 +269,11 @@ async fn authenticate(
 }
 
 /// What the startup message asks for, which is also what RESET returns to.
-fn initial_settings(mut parameters: BTreeMap<String, String>, user: &str, format: rookery_runtime::format::Format) -> Result<Settings> {
+fn initial_settings(
+    mut parameters: BTreeMap<String, String>,
+    user: &str,
+    format: rookery_runtime::format::Format,
+) -> Result<Settings> {
     let replication = parameters.remove("replication");
     if replication.is_some_and(|mode| !["false", "off", "no", "0"].contains(&mode.as_str())) {
         return Err(Error::unsupported("replication"));
@@ -281,7 +285,8 @@ fn initial_settings(mut parameters: BTreeMap<String, String>, user: &str, format
         if name == settings::IDEMPOTENCY_KEY {
             settings::check_idempotency_key(Some(&value), false)?;
         }
-        initial = initial.with(&name, initial.admit(&name, Some(&value), user, format)?.as_deref())?;
+        initial =
+            initial.with(&name, initial.admit(&name, Some(&value), user, format)?.as_deref())?;
     }
     Ok(initial)
 }

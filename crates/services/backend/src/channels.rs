@@ -36,12 +36,28 @@ const SETTLE_ATTEMPTS: usize = 10;
 /// Answered with `Some` of the deliveries, which only a poll has, or with `None` if it failed.
 #[derive(Serialize, Deserialize)]
 pub enum ChannelAction {
-    Announce { transaction: StepId, pid: i32, notifications: Vec<Notification> },
+    Announce {
+        transaction: StepId,
+        pid: i32,
+        notifications: Vec<Notification>,
+    },
     /// `None` if nobody knows.
-    Settle { transaction: StepId, is_committed: Option<bool>, is_at_home: bool },
-    Subscribe { listener: u64, is_new: bool, channels: BTreeSet<String> },
-    Poll { listener: u64 },
-    Leave { listener: u64 },
+    Settle {
+        transaction: StepId,
+        is_committed: Option<bool>,
+        is_at_home: bool,
+    },
+    Subscribe {
+        listener: u64,
+        is_new: bool,
+        channels: BTreeSet<String>,
+    },
+    Poll {
+        listener: u64,
+    },
+    Leave {
+        listener: u64,
+    },
 }
 
 /// With the process id of the session that sent it.
@@ -60,7 +76,8 @@ impl HubRoute {
     pub async fn ask(&self, action: ChannelAction) -> Option<Vec<Delivery>> {
         let action = Action::<Step>::Channels(action);
         let request = format::encode(&Request { account: self.account, action }).into();
-        let call = self.cluster.call(self.home, &self.hints, ServiceId::Backend, request, SEARCH_MAX);
+        let call =
+            self.cluster.call(self.home, &self.hints, ServiceId::Backend, request, SEARCH_MAX);
         format::decode(&call.await.ok()?.1).ok()?
     }
 }
@@ -176,8 +193,14 @@ impl State {
         let bytes = notifications.iter().map(Notification::size_bytes).sum::<usize>()
             + self.listeners.len() * size_of::<Arc<Batch>>();
         self.backlog_bytes.fetch_add(bytes, Relaxed);
-        let batch = Arc::new(Batch { pid, notifications, bytes, backlog_bytes: self.backlog_bytes.clone() });
-        for listener in self.listeners.values_mut().filter(|it| !it.channels.is_disjoint(&channels)) {
+        let batch = Arc::new(Batch {
+            pid,
+            notifications,
+            bytes,
+            backlog_bytes: self.backlog_bytes.clone(),
+        });
+        for listener in self.listeners.values_mut().filter(|it| !it.channels.is_disjoint(&channels))
+        {
             listener.backlog.push_back(batch.clone());
             listener.news.notify_one();
         }
@@ -191,9 +214,15 @@ impl State {
 
 impl Hub {
     /// Calls `on_loss` if the link breaks, the leader is deposed or the `limit` passes before the result is dropped.
-    fn watch(self: &Arc<Self>, env: &SharedEnv, link: Link, limit: Option<Duration>, on_loss: impl FnOnce(&mut State) + Send + 'static) -> oneshot::Sender<()> {
+    fn watch(
+        self: &Arc<Self>,
+        env: &SharedEnv,
+        link: Link,
+        limit: Option<Duration>,
+        on_loss: impl FnOnce(&mut State) + Send + 'static,
+    ) -> oneshot::Sender<()> {
         let (hub, (watched, ended)) = (self.clone(), oneshot::channel());
-let timer = limit.map_or_else(|| pending().boxed(), |limit| env.sleep(limit));
+        let timer = limit.map_or_else(|| pending().boxed(), |limit| env.sleep(limit));
         env.spawn(async move {
             tokio::select! {
                 biased;
@@ -216,7 +245,8 @@ let timer = limit.map_or_else(|| pending().boxed(), |limit| env.sleep(limit));
         let listener = state.listeners.get_mut(&listener)?;
         let (mut deliveries, mut bytes) = (Vec::new(), 0);
         while let Some(batch) = listener.backlog.pop_front_if(|_| bytes < REPLY_BYTES) {
-            let wanted = batch.notifications.iter().filter(|it| listener.channels.contains(&it.channel));
+            let wanted =
+                batch.notifications.iter().filter(|it| listener.channels.contains(&it.channel));
             deliveries.extend(wanted.map(|it| (batch.pid, it.clone())));
             bytes += batch.bytes;
         }
@@ -233,14 +263,25 @@ impl Hubs {
     }
 
     /// For a transaction that is about to commit at `anchor`, and must not if this fails.
-    pub async fn announce(&self, anchor: &Leader, account: Account, step: &Step<'_>, notifications: Vec<Notification>) -> Option<Box<Announcement>> {
+    pub async fn announce(
+        &self,
+        anchor: &Leader,
+        account: Account,
+        step: &Step<'_>,
+        notifications: Vec<Notification>,
+    ) -> Option<Box<Announcement>> {
         let (home, transaction) = (anchor.layout().home(), step.id);
-        let route = HubRoute { cluster: self.cluster.clone(), account, home, hints: anchor.voters() };
+        let route =
+            HubRoute { cluster: self.cluster.clone(), account, home, hints: anchor.voters() };
         let is_at_home = anchor.partition() == home;
-        let mut place = Box::new(Announcement { route, transaction, is_at_home, is_committed: Some(false) });
-        place.route.ask(ChannelAction::Announce { transaction, pid: step.session.pid, notifications }).await?;
+        let mut place =
+            Box::new(Announcement { route, transaction, is_at_home, is_committed: Some(false) });
+        place
+            .route
+            .ask(ChannelAction::Announce { transaction, pid: step.session.pid, notifications })
+            .await?;
         place.is_committed = None;
-Some(place)
+        Some(place)
     }
 
     fn of(&self, leader: &Arc<Leader>) -> Arc<Hub> {
@@ -248,25 +289,40 @@ Some(place)
         let known = all.get(&leader.partition()).and_then(Weak::upgrade);
         known.filter(|hub| Arc::ptr_eq(&hub.leader, leader)).unwrap_or_else(|| {
             let hub = Arc::new(Hub { leader: leader.clone(), state: Mutex::default() });
-            if !leader.is_deposed() && all.insert(leader.partition(), Arc::downgrade(&hub)).is_none() {
+            if !leader.is_deposed()
+                && all.insert(leader.partition(), Arc::downgrade(&hub)).is_none()
+            {
                 all.retain(|_, hub| hub.strong_count() > 0);
             }
             hub
         })
     }
 
-    pub async fn answer(&self, leader: &Arc<Leader>, link: Link, action: ChannelAction) -> Option<Vec<Delivery>> {
+    pub async fn answer(
+        &self,
+        leader: &Arc<Leader>,
+        link: Link,
+        action: ChannelAction,
+    ) -> Option<Vec<Delivery>> {
         let (hub, env) = (self.of(leader), self.cluster.env());
         match action {
             ChannelAction::Announce { transaction, pid, notifications } => {
                 let mut state = hub.state.lock();
-                let _watched = hub.watch(env, link, Some(COMMIT_MAX), move |state| _ = state.settle(transaction, None));
-                state.queue.push_back(Place { transaction, pid, notifications, is_committed: false, _watched });
+                let _watched = hub.watch(env, link, Some(COMMIT_MAX), move |state| {
+                    _ = state.settle(transaction, None)
+                });
+                state.queue.push_back(Place {
+                    transaction,
+                    pid,
+                    notifications,
+                    is_committed: false,
+                    _watched,
+                });
             }
             ChannelAction::Settle { transaction, is_committed, is_at_home } => {
                 // A commit at the home comes before all that a later leader's listeners read.
                 let may_have_committed = is_committed != Some(false);
-if may_have_committed && !is_at_home {
+                if may_have_committed && !is_at_home {
                     leader.confirm().await.ok()?;
                 }
                 let mut state = hub.state.lock();
@@ -278,9 +334,13 @@ if may_have_committed && !is_at_home {
                 leader.confirm().await.ok()?;
                 let mut state = hub.state.lock();
                 if is_new {
-                    let _watched = hub.watch(env, link, None, move |state| drop(state.listeners.remove(&listener)));
+                    let _watched = hub.watch(env, link, None, move |state| {
+                        drop(state.listeners.remove(&listener))
+                    });
                     let (backlog, news) = Default::default();
-                    state.listeners.insert(listener, Listener { channels, backlog, news, _watched });
+                    state
+                        .listeners
+                        .insert(listener, Listener { channels, backlog, news, _watched });
                 } else {
                     state.listeners.get_mut(&listener)?.channels = channels;
                 }

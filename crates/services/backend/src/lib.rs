@@ -74,7 +74,7 @@ pub struct Backend {
     latencies: Arc<LatencyCounter>,
     delays: Arc<Delays>,
     waiters: advisory::Waiters,
-hubs: channels::Hubs,
+    hubs: channels::Hubs,
     owners: Arc<Owners>,
     network: SharedNetwork,
     /// This node's own gateway, whose link never breaks.
@@ -111,7 +111,7 @@ impl Backend {
             delays: cluster.delays().clone(),
             waiters,
             hubs: channels::Hubs::new(cluster.clone()),
-owners: Arc::default(),
+            owners: Arc::default(),
             own_gateway: Caller { node: network.me(), link: Default::default() },
             network,
             traces,
@@ -188,10 +188,10 @@ impl LeaderService for Backend {
                     reply = format::encode(&discard.await);
                 }
                 Action::Channels(action) => {
-let answer = Box::pin(self.hubs.answer(&leader, caller.link, action));
-reply = format::encode(&answer.await);
-}
-Action::Resolve(ticket) => {
+                    let answer = Box::pin(self.hubs.answer(&leader, caller.link, action));
+                    reply = format::encode(&answer.await);
+                }
+                Action::Resolve(ticket) => {
                     self.coordinator.attend(&leader);
                     reply = format::encode(&leader.resolve(ticket).await.map(verdict));
                 }

@@ -56,8 +56,8 @@ pub enum Action<S> {
     Cut(rookery_partitioner::Goal),
     /// From the control plane: see [`crate::discard_leftovers`].
     DiscardLeftovers,
-/// From format 6 on.
-Channels(crate::channels::ChannelAction),
+    /// From format 6 on.
+    Channels(crate::channels::ChannelAction),
 }
 
 /// A transaction goes by the id of its first step.

@@ -374,7 +374,8 @@ impl rookery_function::Context for Session<'_, '_> {
                 return Err(Error::unsupported("setting two idempotency keys in one statement"));
             }
         }
-        let value = self.settings().admit(name, value, self.user(), rookery_sql::Session::format(self))?;
+        let value =
+            self.settings().admit(name, value, self.user(), rookery_sql::Session::format(self))?;
         let changed = self.settings().with(name, value.as_deref())?;
         let shown = changed.get(name).unwrap_or_default().to_owned();
         self.for_values = changed.for_values(self.for_values.now)?;

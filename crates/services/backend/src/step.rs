@@ -301,24 +301,31 @@ impl Backend {
                 return Err(Box::pin(self.abort(Some(open), error)).await);
             }
             let mut announcement = None;
-if !open.state.notifications.is_empty() {
-    let all = open.state.notifications.take();
-    announcement = Box::pin(self.hubs.announce(leader, advisory_locks.account, step, all)).await;
-    if announcement.is_none() {
-        return Err(Box::pin(self.abort(Some(open), kv_error(kv::Error::LeaderLost))).await);
-    }
-}
-draft.is_committing = true;
+            if !open.state.notifications.is_empty() {
+                let all = open.state.notifications.take();
+                announcement =
+                    Box::pin(self.hubs.announce(leader, advisory_locks.account, step, all)).await;
+                if announcement.is_none() {
+                    return Err(
+                        Box::pin(self.abort(Some(open), kv_error(kv::Error::LeaderLost))).await
+                    );
+                }
+            }
+            draft.is_committing = true;
             let commit = pin!(self.commit(open, receipt));
             let commit = budget.charge_polls(commit);
             let outcome = match writes {
                 true => commit.await,
-                false => self.unless_stopped(id, &budget, STOP_GRACE, commit).await.unwrap_or_else(|error| Err(error.into())),
+                false => self
+                    .unless_stopped(id, &budget, STOP_GRACE, commit)
+                    .await
+                    .unwrap_or_else(|error| Err(error.into())),
             };
-if let Some(announcement) = announcement {
-    announcement.settle(outcome.as_ref().map_or_else(|it| it.fate, |()| TxnOutcome::Committed));
-}
-return outcome;
+            if let Some(announcement) = announcement {
+                announcement
+                    .settle(outcome.as_ref().map_or_else(|it| it.fate, |()| TxnOutcome::Committed));
+            }
+            return outcome;
         }
         let reply = &mut draft.reply;
         {

@@ -375,7 +375,9 @@ impl<'a> Fields<'a> {
                 (None, Some(month), &[year, day]) if year.len() > 2 => (year, month, day),
                 (None, Some(month), &[day, year]) => (year, month, day),
                 (None, None, &[year, month, day]) if year.len() > 2 => (year, number(month)?, day),
-(None, None, &[day, month, year]) if settings.is_day_first => (year, number(month)?, day),
+                (None, None, &[day, month, year]) if settings.is_day_first => {
+                    (year, number(month)?, day)
+                }
                 (None, None, &[month, day, year]) => (year, number(month)?, day),
                 (None, None, &[year, day]) if year.len() > 2 && day.len() == 3 => {
                     let january = Date::from_civil(self.year(year)?, 1, 1).ok_or(Fault::Range)?;

@@ -94,9 +94,9 @@ impl Binder<'_> {
         }
         if Effect::named(name).next().is_some() && names.is_empty() {
             let choice = choose(name, Effect::named(name), &types)?;
-if matches!(name, "pg_notify" | "pg_trigger_depth") {
-self.all_names().require_upgrade(name)?;
-}
+            if matches!(name, "pg_notify" | "pg_trigger_depth") {
+                self.all_names().require_upgrade(name)?;
+            }
             let mut arguments = self.convert_all(arguments, &choice.arguments)?;
             // A NULL does not know its enum, and `enum_range(NULL::mood)` needs to.
             let enumeration = choice.arguments.first().and_then(|ty| ty.enumeration());

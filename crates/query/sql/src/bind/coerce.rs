@@ -260,10 +260,12 @@ impl Binder<'_> {
             return self.named_literal(literal, to);
         }
         let day_first = Settings { is_day_first: true, ..Settings::default() };
-let (value, needs_day_first) = match text::parse(literal, to, &Settings::default()) {
-    Err(error) if error.state == SqlState::DATETIME_FIELD_OVERFLOW => (text::parse(literal, to, &day_first).or(Err(error))?, true),
-    value => (value?, false),
-};
+        let (value, needs_day_first) = match text::parse(literal, to, &Settings::default()) {
+            Err(error) if error.state == SqlState::DATETIME_FIELD_OVERFLOW => {
+                (text::parse(literal, to, &day_first).or(Err(error))?, true)
+            }
+            value => (value?, false),
+        };
         if to.relation().is_some() {
             // A field may depend on the session, so it is only checked now.
             self.catalog.complete(value, to, &Settings::default())?;
@@ -276,11 +278,9 @@ let (value, needs_day_first) = match text::parse(literal, to, &Settings::default
         if !cast::is_immutable(Type::Unknown, to) {
             let (zone, now) = (TimeZone::fixed(3600), Timestamp(1_234_567_890_123_456));
             let interval_style = IntervalStyle::SqlStandard;
-            let elsewhere = text::parse(
-                literal,
-                to,
-                &Settings { zone, now, interval_style, ..day_first });
-if needs_day_first || elsewhere.ok().as_ref() != Some(&value) {
+            let elsewhere =
+                text::parse(literal, to, &Settings { zone, now, interval_style, ..day_first });
+            if needs_day_first || elsewhere.ok().as_ref() != Some(&value) {
                 if let Some(parameter) = self.as_parameter(literal, to, Typmod::NONE) {
                     return Ok(parameter);
                 }

@@ -19,7 +19,7 @@ enum Extension {
     ColumnTuning(ColumnId, Tuning),
     /// From format 6 on.
     Trigger(Box<Trigger>),
-RowSecurity,
+    RowSecurity,
 }
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
@@ -37,7 +37,7 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
                 Extension::AbandonedIndex(oid) => table.index_mut(oid).is_abandoned = true,
                 Extension::ColumnTuning(id, tuning) => table.column_mut(id).tuning = tuning,
                 Extension::Trigger(trigger) => table.triggers.push(*trigger),
-Extension::RowSecurity => table.has_row_security = true,
+                Extension::RowSecurity => table.has_row_security = true,
             }
         }
     }
@@ -58,7 +58,11 @@ pub(super) fn encode(entry: &Entry) -> Vec<u8> {
     }
     let stale = table.indexes.iter().filter(|index| index.is_stale);
     extensions.extend(stale.map(|index| Extension::StaleIndex(index.oid)));
-    let format = if table.triggers.is_empty() && !table.has_row_security { Format::FIVE } else { Format::SIX };
+    let format = if table.triggers.is_empty() && !table.has_row_security {
+        Format::FIVE
+    } else {
+        Format::SIX
+    };
     format::encode_in(format, &(entry, extensions))
 }
 
@@ -69,7 +73,7 @@ fn extensions_of(table: &Table) -> Vec<Extension> {
     (abandoned.map(|index| Extension::AbandonedIndex(index.oid)))
         .chain(tuned.map(|column| Extension::ColumnTuning(column.id, column.tuning.clone())))
         .chain(table.has_row_security.then_some(Extension::RowSecurity))
-.chain(table.triggers.iter().map(|trigger| Extension::Trigger(Box::new(trigger.clone()))))
+        .chain(table.triggers.iter().map(|trigger| Extension::Trigger(Box::new(trigger.clone()))))
         .collect()
 }
 
@@ -98,7 +102,8 @@ mod tests {
                 on_commit: OnCommit::PreserveRows,
                 options: Vec::new(),
                 materialized: None,
-                triggers: Vec::new(), has_row_security: false,
+                triggers: Vec::new(),
+                has_row_security: false,
             }));
             let bytes = encode(&entry);
             assert_eq!(decode(&bytes), Ok(entry));

@@ -32,9 +32,9 @@ pub struct Table {
     /// By name, which is the order in which they fire.
     #[serde(skip)]
     pub triggers: Vec<Trigger>,
-/// It hides no row from a table's owner, who is the only user.
-#[serde(skip)]
-pub has_row_security: bool,
+    /// It hides no row from a table's owner, who is the only user.
+    #[serde(skip)]
+    pub has_row_security: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,11 +9,12 @@ use rookery_value::{SqlState, Type};
 use super::editor::Editor;
 use super::formula::mentions;
 use crate::bind::Binder;
-use crate::system::has_default_class;
-use crate::catalog::{Method,
-    Catalog, ColumnDefault, Entry, Formula, IndexPart, Oid, PartSource, Relation, Table, View,
+use crate::catalog::{
+    Catalog, ColumnDefault, Entry, Formula, IndexPart, Method, Oid, PartSource, Relation, Table,
+    View,
 };
 use crate::system::Names;
+use crate::system::has_default_class;
 use crate::system::spelling::{objects_in, objects_in_view};
 
 /// Something that can be dropped. The parts of a table come with the table's oid.
@@ -243,12 +244,19 @@ fn users_of(catalog: &Catalog, oid: Oid) -> Vec<Object> {
         }
         let checks = table.checks.iter().filter(|check| uses(&check.condition));
         users.extend(checks.map(|check| Object::Check(table.oid, check.oid)));
-        let computes = |part: &IndexPart| { matches!(&part.source, PartSource::Expression(formula) if uses(formula))
-|| (extension, part.class.as_deref()) == (Some("pg_trgm"), Some("gin_trgm_ops")) };
-        let is_scalar = |part: &IndexPart| { matches!(part.source, PartSource::Column(id)
-                if part.class.is_none() && !has_default_class(Method::Gin, table.column(id).ty)) };
-let indexes = table.indexes.iter().filter(|index| {
-            index.predicate.as_ref().is_some_and(uses) || index.parts.iter().any(computes) || (extension, index.method) == (Some("btree_gin"), Method::Gin) && index.parts.iter().any(is_scalar)
+        let computes = |part: &IndexPart| {
+            matches!(&part.source, PartSource::Expression(formula) if uses(formula))
+                || (extension, part.class.as_deref()) == (Some("pg_trgm"), Some("gin_trgm_ops"))
+        };
+        let is_scalar = |part: &IndexPart| {
+            matches!(part.source, PartSource::Column(id)
+                if part.class.is_none() && !has_default_class(Method::Gin, table.column(id).ty))
+        };
+        let indexes = table.indexes.iter().filter(|index| {
+            index.predicate.as_ref().is_some_and(uses)
+                || index.parts.iter().any(computes)
+                || (extension, index.method) == (Some("btree_gin"), Method::Gin)
+                    && index.parts.iter().any(is_scalar)
         });
         users.extend(indexes.map(|index| Object::Index(table.oid, index.oid)));
     }

@@ -95,7 +95,7 @@ pub async fn run(
         NodeEnum::ConstraintsSetStmt(set) => maintenance::set_constraints(context, set).await?,
         // Every commit is durable already.
         NodeEnum::CheckPointStmt(_) => {}
-NodeEnum::NotifyStmt(it) => context.send_notification(&it.conditionname, &it.payload)?,
+        NodeEnum::NotifyStmt(it) => context.send_notification(&it.conditionname, &it.payload)?,
         NodeEnum::DoStmt(block) => routine::run_block(context, block).await?,
         NodeEnum::IndexStmt(create) if create.concurrent => backfill::begin(context, statement)?,
         _ => {
@@ -205,7 +205,7 @@ fn command(statement: &NodeEnum) -> Option<&'static str> {
         NodeEnum::RenameStmt(rename) => alter(rename.rename_type())?,
         NodeEnum::DropStmt(statement) => commands_for(statement.remove_type())?[1],
         NodeEnum::DoStmt(_) => "DO",
-NodeEnum::NotifyStmt(_) => "NOTIFY",
+        NodeEnum::NotifyStmt(_) => "NOTIFY",
         NodeEnum::CreateFunctionStmt(create) if create.is_procedure => "CREATE PROCEDURE",
         NodeEnum::CreateFunctionStmt(_) => "CREATE FUNCTION",
         NodeEnum::AlterFunctionStmt(statement) => alter(statement.objtype())?,

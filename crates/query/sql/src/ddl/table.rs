@@ -98,7 +98,8 @@ impl Editor<'_, '_> {
             comment: None,
             on_commit,
             materialized: None,
-            triggers: Vec::new(), has_row_security: false,
+            triggers: Vec::new(),
+            has_row_security: false,
             options: Vec::new(),
         };
         self.catalog.put(Entry::Table(Arc::new(table)));

@@ -179,11 +179,13 @@ impl Editor<'_, '_> {
         let Relation::Table(table) = self.relation(oid) else { return Ok(false) };
         // In PostgreSQL, ALL takes in the triggers that enforce foreign keys.
         if let kind @ (AtEnableRowSecurity | AtDisableRowSecurity) = command.subtype() {
-    if kind == AtEnableRowSecurity { self.names().require_upgrade("row security")?; }
-    self.change_table(oid, |table| table.has_row_security = kind == AtEnableRowSecurity);
-    return Ok(true);
-}
-let is_linked =
+            if kind == AtEnableRowSecurity {
+                self.names().require_upgrade("row security")?;
+            }
+            self.change_table(oid, |table| table.has_row_security = kind == AtEnableRowSecurity);
+            return Ok(true);
+        }
+        let is_linked =
             !table.foreign_keys.is_empty() || self.catalog.references_to(oid).next().is_some();
         let enabled = match command.subtype() {
             AtEnableTrig | AtEnableTrigAll | AtEnableTrigUser => 'O',

@@ -20,10 +20,16 @@ use crate::{advisory, system};
 const SLEEP_SECONDS_MAX: f64 = 1e7;
 
 static TABLE: Lazy<Vec<Effect>> = Lazy::new(|| {
-    [table(), advisory::functions(), crate::notification::functions(), system::functions(), system::monitoring::functions()]
-        .into_iter()
-        .flatten()
-        .collect()
+    [
+        table(),
+        advisory::functions(),
+        crate::notification::functions(),
+        system::functions(),
+        system::monitoring::functions(),
+    ]
+    .into_iter()
+    .flatten()
+    .collect()
 });
 
 pub struct Effect {
@@ -94,10 +100,6 @@ async fn id_if_written(context: &mut Context<'_>) -> Result<Option<rookery_kv::T
 }
 
 impl Effect {
-pub fn taking_nulls(self) -> Effect {
-Effect { is_strict: false, ..self }
-}
-
     /// A function that may wait, and may change something.
     pub fn action(line: &'static str, body: Act) -> Effect {
         let (signature, body) = (Signature::parse(line), Body::Action(body));

@@ -93,8 +93,9 @@ pub fn admit_class(
     ty: Type,
     has_extension: impl Fn(&str) -> bool,
 ) -> Result<Option<String>> {
-    let has_default_class =
-        |method, ty: Type| has_default_class(method, ty) || ty.is_ordered() && has_extension("btree_gin");
+    let has_default_class = |method, ty: Type| {
+        has_default_class(method, ty) || ty.is_ordered() && has_extension("btree_gin")
+    };
     if named == Some("gin_trgm_ops") && !has_extension("pg_trgm") {
         let message = "operator class \"gin_trgm_ops\" does not exist for access method \"gin\"";
         return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));

@@ -25,14 +25,20 @@ fn heard(session: &mut Client) -> Vec<String> {
 fn listeners_at_every_node_hear_what_committed_in_the_order_of_the_commits() {
     let cluster = Cluster::start();
     for url in [cluster.create("whole"), cluster.create_split("split")] {
-        sql(&url, "CREATE TABLE counter (id int PRIMARY KEY, n int);
-            INSERT INTO counter SELECT generate_series(0, 6), 0");
-        let mut listeners = [0, 1, 2].map(|node| listen(&cluster.url_at(&url, node), "LISTEN news"));
+        sql(
+            &url,
+            "CREATE TABLE counter (id int PRIMARY KEY, n int);
+            INSERT INTO counter SELECT generate_series(0, 6), 0",
+        );
+        let mut listeners =
+            [0, 1, 2].map(|node| listen(&cluster.url_at(&url, node), "LISTEN news"));
         std::thread::scope(|scope| {
             for own in 1..=6 {
                 let mut session = connect(&cluster.url_at(&url, own % 3)).unwrap();
-                let count = format!("UPDATE counter SET n = n + 1 WHERE id = {own};
-                    UPDATE counter SET n = n + 1 WHERE id = 0 RETURNING pg_notify('news', n::text)");
+                let count = format!(
+                    "UPDATE counter SET n = n + 1 WHERE id = {own};
+                    UPDATE counter SET n = n + 1 WHERE id = 0 RETURNING pg_notify('news', n::text)"
+                );
                 scope.spawn(move || {
                     for _ in 0..20 {
                         while let Err(error) = session.batch_execute(&count) {
@@ -73,7 +79,10 @@ fn a_listener_that_may_have_missed_something_loses_its_connection() {
 
     let mut behind = listen(&url, "BEGIN; LISTEN a; COMMIT; BEGIN");
     for _ in 0..8 {
-        sql(&url, "SELECT count(pg_notify('a', n || repeat('x', 7900))) FROM generate_series(1, 1000) n");
+        sql(
+            &url,
+            "SELECT count(pg_notify('a', n || repeat('x', 7900))) FROM generate_series(1, 1000) n",
+        );
     }
     behind.batch_execute("ROLLBACK").unwrap();
     eventually("the end of a listener that is far behind", || is_cut_off(&mut behind));

@@ -9,8 +9,12 @@ fn triggers_lose_no_update_and_outlive_a_restore() {
     let cluster = Cluster::start();
     let vault = tempfile::tempdir().unwrap();
     cluster.run(&format!("fleet backups --to {} --every never", vault.path().display()));
-    for (name, url) in [("whole", cluster.create("whole")), ("split", cluster.create_split("split"))] {
-        sql(&url, "CREATE TABLE pair (id int PRIMARY KEY, a int, b int, version int);
+    for (name, url) in
+        [("whole", cluster.create("whole")), ("split", cluster.create_split("split"))]
+    {
+        sql(
+            &url,
+            "CREATE TABLE pair (id int PRIMARY KEY, a int, b int, version int);
             CREATE TABLE total (id int PRIMARY KEY, n int);
             INSERT INTO pair VALUES (1, 0, 0, 0); INSERT INTO total VALUES (2, 0);
             CREATE FUNCTION bump() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE seen int; BEGIN
@@ -18,7 +22,8 @@ fn triggers_lose_no_update_and_outlive_a_restore() {
                 SELECT n INTO seen FROM total; UPDATE total SET n = seen + 1;
                 RETURN new;
             END $$;
-            CREATE TRIGGER bump BEFORE UPDATE ON pair FOR EACH ROW EXECUTE FUNCTION bump()");
+            CREATE TRIGGER bump BEFORE UPDATE ON pair FOR EACH ROW EXECUTE FUNCTION bump()",
+        );
         std::thread::scope(|scope| {
             for column in ["a", "b", "a", "b"] {
                 let mut session = connect(&url).unwrap();

@@ -239,7 +239,8 @@ impl Session {
 
     fn has_state(&self, retirement: &Retirement) -> bool {
         self.temporary_schema.is_some()
-            || self.remote.holds_locks() || self.listening.is_some()
+            || self.remote.holds_locks()
+            || self.listening.is_some()
             || self.portals.holds_rows()
             || retirement.has_prepared_by_sql
             || retirement

@@ -90,8 +90,12 @@ pub fn canonical(definition: &Definition, value: &str, user: &str) -> Result<Str
             "SQLASCII" => Ok("SQL_ASCII".to_owned()),
             _ => Err(unsupported()),
         },
-        Kind::DateStyle if has_only(value, &["iso", "mdy", "us", "default"]) => Ok(default.to_owned()),
-Kind::DateStyle if has_only(value, &["iso", "dmy", "euro", "european"]) => Ok(DAY_FIRST.to_owned()),
+        Kind::DateStyle if has_only(value, &["iso", "mdy", "us", "default"]) => {
+            Ok(default.to_owned())
+        }
+        Kind::DateStyle if has_only(value, &["iso", "dmy", "euro", "european"]) => {
+            Ok(DAY_FIRST.to_owned())
+        }
         Kind::Always | Kind::DateStyle | Kind::Role => Err(unsupported()),
     }
 }

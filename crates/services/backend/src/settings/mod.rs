@@ -32,7 +32,8 @@ pub struct Summary {
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub idle_in_transaction_session_timeout: Option<Duration>,
-    pub idle_session_timeout: Option<Duration>, pub transaction_timeout: Option<Duration>,
+    pub idle_session_timeout: Option<Duration>,
+    pub transaction_timeout: Option<Duration>,
     pub is_read_only: bool,
 }
 
@@ -106,7 +107,10 @@ impl<T: AsRef<str>> Settings<T> {
 
     /// Only those that decide how values are read.
     pub fn for_input(&self) -> Settings {
-        pack(self.pairs().filter(|pair| matches!(pair.0, "timezone" | "intervalstyle" | "datestyle")))
+        pack(
+            self.pairs()
+                .filter(|pair| matches!(pair.0, "timezone" | "intervalstyle" | "datestyle")),
+        )
     }
 
     pub fn summary(&self) -> Summary {
@@ -119,7 +123,8 @@ impl<T: AsRef<str>> Settings<T> {
                 "idle_in_transaction_session_timeout" => {
                     summary.idle_in_transaction_session_timeout = limit();
                 }
-                "idle_session_timeout" => summary.idle_session_timeout = limit(), "transaction_timeout" => summary.transaction_timeout = limit(),
+                "idle_session_timeout" => summary.idle_session_timeout = limit(),
+                "transaction_timeout" => summary.transaction_timeout = limit(),
                 "transaction_read_only" => read_only = Some(value),
                 "default_transaction_read_only" => read_only = read_only.or(Some(value)),
                 _ => {}
@@ -133,26 +138,34 @@ impl<T: AsRef<str>> Settings<T> {
     }
 
     /// [`check`], for a change of these settings while `format` is in force.
-pub fn admit(&self, name: &str, value: Option<&str>, user: &str, format: Format) -> Result<Option<String>> {
-    let checked = check(name, value, user)?;
-    match value.filter(|_| name == "datestyle") {
-        // A style alone leaves the order as it is.
-        Some(style) if kind::has_only(style, &["iso"]) => Ok(self.explicit(name).map(str::to_owned).or(checked)),
-        Some(_) if format < Format::SIX && checked.as_deref() == Some(kind::DAY_FIRST) => {
-            Err(Error::unsupported("DateStyle DMY before `rookery fleet upgrade`"))
+    pub fn admit(
+        &self,
+        name: &str,
+        value: Option<&str>,
+        user: &str,
+        format: Format,
+    ) -> Result<Option<String>> {
+        let checked = check(name, value, user)?;
+        match value.filter(|_| name == "datestyle") {
+            // A style alone leaves the order as it is.
+            Some(style) if kind::has_only(style, &["iso"]) => {
+                Ok(self.explicit(name).map(str::to_owned).or(checked))
+            }
+            Some(_) if format < Format::SIX && checked.as_deref() == Some(kind::DAY_FIRST) => {
+                Err(Error::unsupported("DateStyle DMY before `rookery fleet upgrade`"))
+            }
+            _ => Ok(checked),
         }
-        _ => Ok(checked),
     }
-}
 
-/// The settings that decide how values are read and written.
+    /// The settings that decide how values are read and written.
     pub fn for_values(&self, now: Timestamp) -> Result<rookery_value::Settings> {
         let mut settings = rookery_value::Settings { now, ..Default::default() };
         for (name, value) in self.pairs() {
             match name {
                 "timezone" if value != "UTC" => settings.zone = TimeZone::named(value)?,
                 "datestyle" => settings.is_day_first = value == kind::DAY_FIRST,
-"extra_float_digits" => settings.extra_float_digits = value.parse().unwrap_or(1),
+                "extra_float_digits" => settings.extra_float_digits = value.parse().unwrap_or(1),
                 "intervalstyle" if let Some(style) = IntervalStyle::named(value) => {
                     settings.interval_style = style
                 }

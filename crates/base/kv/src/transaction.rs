@@ -1,5 +1,6 @@
 //! What a statement can do inside a transaction. Beginning and ending one is not its business.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -34,6 +35,16 @@ pub trait Transaction: Send {
         sees: Sees,
     ) -> Result<Option<Vec<u8>>>;
 
+    /// [`Transaction::get`] of the first of `keys`, for a query that only reads. It gives at least one, and stops short if they are large.
+    async fn get_many(
+        &mut self,
+        index: IndexId,
+        keys: &[&[u8]],
+        access: Access,
+    ) -> Result<Vec<Option<Vec<u8>>>> {
+        get_each(self, index, keys, access).await
+    }
+
     /// A row that was read in order to update it may hold changes that are not yet durable. These
     /// are then the versions that could come to stand instead, and the client's answer will wait.
     fn rivals(&self, _index: IndexId, _key: &[u8]) -> &[Vec<u8>] {
@@ -46,6 +57,12 @@ pub trait Transaction: Send {
 
     /// Returns the next rows of a scan and moves it past them. No rows means that it is over.
     async fn scan(&mut self, scan: &mut Scan) -> Result<Vec<Pair>>;
+
+    /// Locks the rest of a scan that only reads, and lets other threads read it. `None` if that cannot be, or would be
+    /// unfair to other tenants. What they read stays true, but the reader must not be kept for long.
+    async fn share(&mut self, _scan: &Scan) -> Result<Option<Arc<dyn RangeReader>>> {
+        Ok(None)
+    }
 
     /// Only a split tenant has this.
     fn spread(&mut self) -> Option<&mut dyn Spread> {
@@ -258,4 +275,29 @@ pub enum TransactionStatus {
     Expired,
     /// The id has not been given out.
     InTheFuture,
+}
+
+/// [`Transaction::get_many`] stops after the row that takes it past this.
+pub const GOT_BYTES_MAX: usize = 1 << 20;
+
+/// [`Transaction::get_many`], one key at a time.
+pub async fn get_each(
+    transaction: &mut (impl Transaction + ?Sized),
+    index: IndexId,
+    keys: &[&[u8]],
+    access: Access,
+) -> Result<Vec<Option<Vec<u8>>>> {
+    let (mut rows, mut bytes) = (Vec::with_capacity(keys.len()), 0);
+    while let Some(key) = keys.get(rows.len()).filter(|_| bytes < GOT_BYTES_MAX) {
+        let row = transaction.get(index, key, access, Sees::EarlierStatements).await?;
+        bytes += row.as_ref().map_or(0, Vec::len);
+        rows.push(row);
+    }
+    Ok(rows)
+}
+
+/// See [`Transaction::share`].
+pub trait RangeReader: Send + Sync {
+    /// The first rows of a part of the range, and the key that follows them in all of it. It blocks.
+    fn read(&self, part: &KeyRange, size_max: IndexSize) -> Result<(PackedRows, Option<Vec<u8>>)>;
 }

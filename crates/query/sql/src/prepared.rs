@@ -558,7 +558,8 @@ impl Context<'_> {
     ) -> Result<Prepared> {
         let (catalog, search_path) = (self.catalog(), self.session.search_path());
         let parameter_count = declared.len().max(statement.parameter_count);
-        let binder = Binder::new(names, declared).knowing(&*self.kv, self.cache).given(evidence);
+        let binder =
+            Binder::new(names, declared).knowing(&*self.kv, self.cache).given(evidence, statement);
         let mut binder =
             binder.with_literals_after(parameter_count).with_variables(variables.clone());
         let action = Action::bind(&mut binder, statement, variables.is_some())?;

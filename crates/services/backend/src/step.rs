@@ -302,14 +302,9 @@ impl Backend {
             }
             let mut announcement = None;
             if !open.state.notifications.is_empty() {
-                let all = open.state.notifications.take();
-                announcement =
-                    Box::pin(self.hubs.announce(leader, advisory_locks.account, step, all)).await;
-                if announcement.is_none() {
-                    return Err(
-                        Box::pin(self.abort(Some(open), kv_error(kv::Error::LeaderLost))).await
-                    );
-                }
+                let (account, all) = (advisory_locks.account, open.state.notifications.take());
+                let place = Box::pin(self.hubs.announce(leader, account, step, all)).await;
+                announcement = Some(place.ok_or_else(|| kv_error(kv::Error::LeaderLost))?);
             }
             draft.is_committing = true;
             let commit = pin!(self.commit(open, receipt));

@@ -160,6 +160,14 @@ impl Spread for Traced {
         self.inner_spread().prefetch_reads(reads).await
     }
 
+    async fn prefetch_scans(
+        &mut self,
+        scans: Vec<Scan>,
+        rows: Option<(IndexId, Access)>,
+    ) -> Result<Vec<Vec<u8>>> {
+        self.inner_spread().prefetch_scans(scans, rows).await
+    }
+
     async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>> {
         self.note_scan(scan);
         let rows = self.inner_spread().sift(scan, fragment).await?;
@@ -209,6 +217,14 @@ impl Transaction for Traced {
         let rows = self.inner.kv().scan(scan).await?;
         self.note_rows(scan, &rows);
         Ok(rows)
+    }
+
+    /// The scan has been noted at its first step.
+    async fn share(
+        &mut self,
+        scan: &Scan,
+    ) -> Result<Option<std::sync::Arc<dyn rookery_kv::RangeReader>>> {
+        if self.reconnaissance.is_some() { Ok(None) } else { self.inner.kv().share(scan).await }
     }
 
     fn set_plain_read(&mut self, is_plain: bool) {

@@ -24,7 +24,14 @@ pub fn index(context: &Context<'_>, table: &Arc<Table>, index: &Index, pretty: b
         };
         let collation =
             part.collation.as_ref().map(|name| format!(" COLLATE {}", quote_identifier(name)));
-        let class = part.class.as_ref().map(|name| format!(" {name}"));
+        let class = part.class.as_ref().map(|name| {
+            let prefix = match &**name {
+                "gin_trgm_ops" => names.extension_prefix("pg_trgm"),
+                "citext_pattern_ops" => names.extension_prefix("citext"),
+                _ => None,
+            };
+            format!(" {}{name}", prefix.unwrap_or_default())
+        });
         [index_part(context, table, part, pretty)]
             .into_iter()
             .chain(collation)

@@ -225,6 +225,9 @@ fn columns(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
 
 /// In characters and in bytes.
 pub fn lengths(ty: Type, typmod: Typmod) -> [Value; 2] {
+    if matches!(ty, Type::Bit | Type::Varbit) && !typmod.is_none() {
+        return values![typmod.0, Value::Null];
+    }
     if !matches!(ty, Type::Text | Type::Varchar | Type::Bpchar) {
         return Default::default();
     }

@@ -380,6 +380,14 @@ impl<'a> Names<'a, '_> {
         self.search_path.iter().filter(|name| *name != "pg_temp" && !is_temporary(name))
     }
 
+    /// What goes before the name of one of its operators or classes, if the search path does not find them.
+    pub(super) fn extension_prefix(self, name: &str) -> Option<String> {
+        let own = self.catalog.extension_named(name, self.lookups)?;
+        let schema =
+            self.schema_name(own.schema).filter(|_| self.extension_at(name, &[]).is_none())?;
+        Some(format!("{}.", quote_identifier(schema)))
+    }
+
     /// The oid of an extension, if it is switched on in the schema that `qualifier` names, or on the search path.
     pub fn extension_at(self, name: &str, qualifier: &[&str]) -> Option<Oid> {
         let own = self.catalog.extension_named(name, self.lookups)?;

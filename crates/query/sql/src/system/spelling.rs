@@ -520,7 +520,8 @@ impl Speller<'_, '_> {
                     self.converted(left, tested)?,
                     self.converted(right, tree::given(item.array())?)?,
                 );
-                Ok(self.quantified(left, symbol, operation.kind() == AexprOpAll, right))
+                let symbol = self.qualified(symbol, [tested, item]);
+                Ok(self.quantified(left, &symbol, operation.kind() == AexprOpAll, right))
             }
             (AexprBetween, [low, high]) => {
                 let terms = vec![self.binary(left, ">=", low)?, self.binary(left, "<=", high)?];
@@ -542,6 +543,7 @@ impl Speller<'_, '_> {
             _ => (Grip::Operator, [Grip::Whole; 2]),
         };
         let (left, right) = (self.converted(left, types[0])?, self.converted(right, types[1])?);
+        let symbol = self.qualified(symbol, types);
         Ok(Phrase(
             format!("{} {symbol} {}", self.within(left, leasts[0]), self.within(right, leasts[1])),
             grip,
@@ -559,7 +561,16 @@ impl Speller<'_, '_> {
             array = self.cast(array, format!("{item}[]"));
         }
         let left = self.converted(left, tested)?;
-        Ok(self.quantified(left, symbol, symbol == "<>", array))
+        Ok(self.quantified(left, &self.qualified(symbol, [tested, item]), symbol == "<>", array))
+    }
+
+    /// An operator, with its schema if it is an extension's that the search path does not find.
+    fn qualified(&self, symbol: &str, types: [Type; 2]) -> String {
+        let call = rookery_function::resolve_operator(symbol, &types).ok();
+        let own = call.and_then(|call| Some(rookery_function::extension::of_operator(&call)?.name));
+        let prefix =
+            own.or(types[0].extension()).and_then(|it| self.context.names().extension_prefix(it));
+        prefix.map_or(symbol.to_owned(), |prefix| format!("OPERATOR({prefix}{symbol})"))
     }
 
     fn quantified(&self, left: Phrase, symbol: &str, all: bool, array: Phrase) -> Phrase {

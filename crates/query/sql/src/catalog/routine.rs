@@ -28,7 +28,6 @@ pub struct Routine {
     pub settings: Vec<(String, String)>,
     pub is_security_definer: bool,
     /// These are kept only to be shown again.
-    pub is_leakproof: bool,
     pub parallel: char,
     pub cost: Option<String>,
     pub rows: Option<String>,
@@ -253,7 +252,10 @@ impl DeclaredType {
 impl Trigger {
     /// Its function, and the types and functions of its condition.
     pub fn uses(&self) -> impl Iterator<Item = Oid> {
-        self.condition.iter().flat_map(Formula::enumerations).chain([self.function])
+        let own = crate::routine::built_in::built_in_trigger(self.function)
+            .is_none()
+            .then_some(self.function);
+        self.condition.iter().flat_map(Formula::enumerations).chain(own)
     }
 
     pub fn columns_named(&self) -> impl Iterator<Item = ColumnId> {

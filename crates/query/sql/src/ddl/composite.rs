@@ -112,7 +112,9 @@ impl Editor<'_, '_> {
             };
             let mut types = Vec::from_iter((old != new).then_some(oid));
             while let Some(ty) = types.pop() {
-                for entry in self.catalog.entries().filter(|entry| uses_type(entry, ty)) {
+                for entry in
+                    self.catalog.entries().filter(|entry| uses_type(&self.catalog, entry, ty))
+                {
                     let (name, user) =
                         (self.relation(oid).name(), self.describe_relation(entry.oid()));
                     match entry {
@@ -135,16 +137,21 @@ impl Editor<'_, '_> {
     }
 }
 
-fn uses_type(entry: &Entry, ty: Oid) -> bool {
+fn uses_type(catalog: &Catalog, entry: &Entry, ty: Oid) -> bool {
+    // The `*` of a function's rows is not spelled out in a view's text.
+    let gives_it = |oid: Oid| {
+        oid == ty
+            || catalog.routine(oid).is_some_and(|it| it.result.concrete() == Some(Type::Row(ty.0)))
+    };
     let is_it = |own: Type| own.relation() == Some(ty.0);
     match entry {
         Entry::Table(table) => {
             table.columns.iter().any(|it| is_it(it.ty))
                 || table.formulas().any(|it| it.enumerations().any(|it| it == ty))
-                || table.materialized.iter().any(|it| it.view.enumerations().any(|it| it == ty))
+                || table.materialized.iter().any(|it| it.view.enumerations().any(gives_it))
         }
         Entry::View(view) => {
-            view.columns.iter().any(|it| is_it(it.ty)) || view.enumerations().any(|it| it == ty)
+            view.columns.iter().any(|it| is_it(it.ty)) || view.enumerations().any(gives_it)
         }
         Entry::Composite(own) => own.columns.iter().any(|it| is_it(it.ty)),
         _ => false,

@@ -55,6 +55,20 @@ impl Object {
         }
     }
 
+    /// The one that it is a part of.
+    pub fn table(self) -> Option<Oid> {
+        use Object::*;
+        match self {
+            Column(it, _)
+            | Default(it, _)
+            | Index(it, _)
+            | Check(it, _)
+            | ForeignKey(it, _)
+            | Trigger(it, _) => Some(it),
+            _ => None,
+        }
+    }
+
     pub fn constraint(table: &Table, name: &str) -> Option<Object> {
         let index = table.indexes.iter().find(|i| i.constraint.is_some() && i.name == name);
         let check = table.checks.iter().find(|check| check.name == name);

@@ -96,7 +96,10 @@ impl Editor<'_, '_> {
     }
 
     pub fn remove(&mut self, targets: &[Object], cascade: bool) -> Result<()> {
-        let (doomed, users) = self.catalog.with_dependents(targets);
+        let (doomed, mut users) = self.catalog.with_dependents(targets);
+        users.retain(|(user, _)| {
+            user.table().is_none_or(|it| !targets.contains(&Object::Table(it)))
+        });
         if !cascade && !users.is_empty() {
             return Err(self.obstructed(targets, &users));
         }

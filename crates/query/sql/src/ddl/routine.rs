@@ -40,7 +40,6 @@ fn blank(schema: Oid, name: &str) -> Routine {
         is_strict: false,
         settings: Vec::new(),
         is_security_definer: false,
-        is_leakproof: false,
         parallel: 'u',
         cost: None,
         rows: None,
@@ -234,7 +233,13 @@ impl Editor<'_, '_> {
                     return invalid("invalid attribute in procedure definition");
                 }
                 ("strict", _) => routine.is_strict = tree::option_flag(option)?,
-                ("leakproof", _) => routine.is_leakproof = tree::option_flag(option)?,
+                ("leakproof", _) if tree::option_flag(option)? => {
+                    return Err(Error::new(
+                        SqlState::INSUFFICIENT_PRIVILEGE,
+                        "only superuser can define a leakproof function",
+                    ));
+                }
+                ("leakproof", _) => {}
                 ("volatility", _) if text == "immutable" => {
                     routine.volatility = Volatility::Immutable
                 }

@@ -9,6 +9,7 @@ use super::editor::Editor;
 use super::formula;
 use crate::bind::{Clause, Variables};
 use crate::catalog::{DeclaredType, Formula, Oid, Relation, Table, Timing, Trigger, TriggerEvent};
+use crate::routine::built_in::TRIGGER_FUNCTIONS;
 use crate::tree::{self, each};
 use crate::write::target_positions;
 
@@ -90,6 +91,11 @@ impl Editor<'_, '_> {
         match self.names().routines_at(path).into_iter().find(|it| it.has_inputs([])) {
             Some(found) if found.result == DeclaredType::TRIGGER => Ok(found.oid),
             Some(_) => invalid(format!("function {name} must return type trigger")),
+            None if let [own] | ["pg_catalog", own] = path
+                && let Some(found) = TRIGGER_FUNCTIONS.iter().find(|it| it.1 == *own) =>
+            {
+                Ok(found.0)
+            }
             None if path
                 .last()
                 .is_some_and(|it| rookery_function::absent::includes_function(it)) =>

@@ -7,6 +7,7 @@
 //!
 //! Left out: COMMIT and ROLLBACK, and cursors that outlive a call.
 
+pub mod built_in;
 mod interpreter;
 mod iteration;
 mod nesting;
@@ -65,6 +66,8 @@ pub struct Firing<'a> {
     pub table: &'a Table,
     pub trigger: &'a Trigger,
     pub event: TriggerEvent,
+    /// The columns that an update sets. Only a BEFORE trigger of a row is told.
+    pub set: rookery_kv::ColumnSet,
     pub old: Value,
     pub new: Value,
     /// Arrays of all the statement's old and new rows, if the trigger has asked for them.
@@ -141,6 +144,9 @@ impl Firing<'_> {
     /// Gives the row that the function returns, or NULL.
     pub async fn run(self, context: &mut Context<'_>) -> Result<Value> {
         let Firing { table, trigger, .. } = self;
+        if let Some(name) = built_in::built_in_trigger(trigger.function) {
+            return self.run_built_in(name, context);
+        }
         context.rely_on(&[trigger.function]).await?;
         let routine = context.catalog().routine(trigger.function).cloned();
         let routine = routine.ok_or_else(|| Error::internal("a trigger has lost its function"))?;

@@ -187,7 +187,7 @@ fn own_row(routine: &Routine, sheet: &mut Sheet) {
         variadic.map_or(0, DeclaredType::oid),
         &routine.noun()[..1],
         routine.is_security_definer,
-        routine.is_leakproof,
+        false,
         routine.is_strict,
         routine.returns_set,
         ["i", "s", "v"][routine.volatility as usize],
@@ -339,7 +339,6 @@ fn definition(context: &Context<'_>, routine: &Routine) -> String {
         (routine.parallel == 'r', " PARALLEL RESTRICTED"),
         (routine.is_strict, " STRICT"),
         (routine.is_security_definer, " SECURITY DEFINER"),
-        (routine.is_leakproof, " LEAKPROOF"),
         (cost != DEFAULT_COST, &format!(" COST {cost}")),
         (routine.returns_set && rows != DEFAULT_ROWS, &format!(" ROWS {rows}")),
     ];

@@ -584,6 +584,9 @@ fn operand_types(symbol: &str, left: Type, right: Type) -> Result<[Type; 2]> {
     if left.is_integer() && right.is_integer() {
         return Ok([left, right]);
     }
+    if left == Type::Citext && right == Type::Unknown && symbol.contains('~') {
+        return Ok([left; 2]);
+    }
     let call = rookery_function::resolve_operator(symbol, &[left, right])?;
     tree::given(call.arguments.try_into().ok())
 }

@@ -115,6 +115,8 @@ fn words(trigger: &Trigger) -> [&'static str; 2] {
 fn action(context: &Context<'_>, trigger: &Trigger) -> String {
     let name =
         context.catalog().routine(trigger.function).map(|it| context.names().routine_name(it));
+    let name =
+        name.or(crate::routine::built_in::built_in_trigger(trigger.function).map(String::from));
     let arguments = Vec::from_iter(trigger.arguments.iter().map(|it| quoted(it)));
     format!("EXECUTE FUNCTION {}({})", name.unwrap_or_default(), arguments.join(", "))
 }

@@ -86,6 +86,7 @@ impl TableWriter {
             let (old, mut row) = (self.as_row(old)?, self.as_row(new.as_deref())?);
             for trigger in Vec::from_iter(self.row_triggers(event).filter(|it| it.is_before)) {
                 let firing = Firing::new(&self.table, trigger, event.0, [old.clone(), row.clone()]);
+                let firing = Firing { set: event.1, ..firing };
                 if firing.is_due(context).await? {
                     match firing.run(context).await? {
                         Value::Null => return Ok(false),
@@ -179,7 +180,15 @@ impl<'a> Firing<'a> {
         event: TriggerEvent,
         [old, new]: [Value; 2],
     ) -> Self {
-        Firing { table, trigger, event, old, new, transition_tables: Default::default() }
+        Firing {
+            table,
+            trigger,
+            event,
+            set: ColumnSet::NONE,
+            old,
+            new,
+            transition_tables: Default::default(),
+        }
     }
 }
 

@@ -133,6 +133,9 @@ impl Parser<'_> {
             return Ok(Variable { is_cursor: true, ..Variable::default() });
         }
         let is_constant = self.eat("constant");
+        if self.sees("refcursor") {
+            return Err(Error::unsupported("giving a cursor a name"));
+        }
         let ty = Some(self.type_name(&[":", "=", "default", "not", "collate"])?);
         if self.sees("collate") {
             return Err(Error::unsupported("COLLATE in the declaration of a variable"));

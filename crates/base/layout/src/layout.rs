@@ -6,7 +6,6 @@ use rookery_kv::{IndexId, KeyRange, cells};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use crate::family::spread;
 use crate::placement::{family_of_key, family_of_range, key_of_row};
 use crate::{FamilyMap, PartitionId, Placement, Slot};
 
@@ -46,6 +45,12 @@ pub enum Destination {
     Everywhere,
     /// Wherever this key is. If that is nowhere, any partition of the scheme will do.
     Beside(IndexId, Vec<u8>),
+}
+
+impl Destination {
+    pub fn parent(&self) -> Option<(IndexId, &[u8])> {
+        if let Destination::Beside(index, key) = self { Some((*index, key)) } else { None }
+    }
 }
 
 impl Layout {
@@ -141,6 +146,8 @@ impl Scheme {
             Placement::ByColumns { columns, map } => {
                 self.maps[*map].slot(&key_of_row(columns, row))
             }
+            // For a row that no transaction is making. Any partition would be right.
+            Placement::WhereMade => self.hashed_slot(key),
             _ => self.slot_of_key(index, key).expect("the other placements are keyed"),
         };
         Destination::Partition(self.partitions[usize::from(slot.0)])
@@ -187,8 +194,15 @@ impl Scheme {
                 Placement::ByKey { map, .. } | Placement::ByColumns { map, .. } => {
                     self.maps[*map] == other.maps[*map]
                 }
+                Placement::Hashed => self.key_buckets() == other.key_buckets(),
                 _ => placement.follows().is_none_or(|parent| self.places_alike(other, parent)),
             }
+    }
+
+    /// Whether the index is [`Placement::WhereMade`], or goes beside one that is.
+    pub fn goes_where_made(&self, index: IndexId) -> bool {
+        let mut ancestors = std::iter::successors(Some(index), |&it| self.placement(it).follows());
+        ancestors.any(|it| *self.placement(it) == Placement::WhereMade)
     }
 
     /// How many indexes must be in place before this one.
@@ -232,7 +246,7 @@ impl Scheme {
     fn slot_of_key(&self, index: IndexId, key: &[u8]) -> Option<Slot> {
         match self.placement(index) {
             Placement::Whole(slot) => Some(*slot),
-            Placement::Hashed => Some(Slot(spread(key, self.partitions.len()) as u8)),
+            Placement::Hashed => Some(self.hashed_slot(key)),
             Placement::ByKey { fields, family, map } => {
                 // A key that is not of the expected shape still needs exactly one owner.
                 let family = family_of_key(fields, family, key).map(|(family, _)| family);

@@ -42,6 +42,9 @@ pub enum Placement {
         /// An entry that starts with a NULL is under no parent, and goes with its row here.
         table: IndexId,
     },
+    /// Floating, from format 6: a new row stays with the transaction that makes it. This is for rows
+    /// that name no owner, such as the header of a transfer.
+    WhereMade,
 }
 
 /// One value within a key.
@@ -70,7 +73,8 @@ impl Placement {
     }
 
     pub fn floats(&self) -> bool {
-        matches!(self, Placement::ByColumns { .. }) || self.follows().is_some()
+        matches!(self, Placement::ByColumns { .. } | Placement::WhereMade)
+            || self.follows().is_some()
     }
 
     /// The index that its entries are under.
@@ -96,6 +100,14 @@ impl Placement {
     /// The entry that all keys of a range are under.
     pub fn parent_of_range<'k>(&self, range: &'k KeyRange) -> Option<(IndexId, &'k [u8])> {
         self.parent_of_key(&range.start).filter(|it| KeyRange::prefixed(it.1).covers(range))
+    }
+
+    /// Whether a row has a NULL in place of its parent's key.
+    pub fn lacks_parent(&self, row: &[u8]) -> bool {
+        let Placement::WithParent { columns, .. } = self else { return false };
+        let is_given =
+            |it: &KeyColumn| cells::iter(row).any(|cell| cell.0 == it.column && cell.1.is_some());
+        !columns.iter().all(is_given)
     }
 
     /// Whether a patch may give a row another family.

@@ -20,7 +20,9 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::fresh::Survey;
+use crate::key_map::MapAsk;
 use crate::op::{Answer, Op};
+use crate::sequence::Draw;
 use crate::site::CoordinatorState;
 use crate::{Coordinator, comparison, contention, glance};
 
@@ -79,6 +81,13 @@ pub(crate) enum Request {
     /// From format 6, these two replace `Work` and `Prepare`. The first is answered with [`TimedWorked`].
     TimedWork(Work),
     PrepareAt(GlobalTxnId, Vec<PartitionId>, Timestamp),
+    /// From format 6: from the home to the partitions of a move.
+    IsFolding,
+    /// From format 6, as are the next two.
+    KeyMap(MapAsk),
+    /// Several `SequenceDraw`s, with one witness. Each has a result of its own.
+    SequenceDraws(Vec<Draw>, Option<u64>),
+    ForgetCachedValues(SequenceId),
 }
 
 impl Request {
@@ -155,6 +164,7 @@ impl LeaderService for Services {
         };
         // It may hold a very large row.
         drop(encoded);
+        self.0.requests.count(&request);
         let site = match &request {
             Request::Work(Work { owner, join: None, .. })
             | Request::TimedWork(Work { owner, join: None, .. }) => {
@@ -221,19 +231,13 @@ impl Services {
             Request::Sample(index, runs) => reply(leader.sample(index, runs as usize).await),
             Request::Glance(keys) => reply(glance::rows(&leader, keys).await),
             Request::ReserveIds(count) => reply(leader.reserve_ids(count)),
-            Request::SequenceDraw(id, rule, spare, witness) => {
-                let drawn = leader.sequence_draw(id, rule, spare).await;
-                reply(confirm(&leader, caller.node, witness).await.and(drawn))
-            }
-            Request::SequenceGiveBack(id, drawn) => {
-                leader.sequence_give_back(id, drawn).await;
-                reply(Ok(()))
-            }
-            Request::SequenceState(id) => {
-                let state = leader.sequence_state(id).await;
-                reply(leader.confirm().await.and(state))
-            }
-            Request::SequenceSet(id, state) => reply(leader.sequence_set(id, state).await),
+            Request::KeyMap(ask) => ask.answer(coordinator, &site).await,
+            Request::SequenceDraw(..)
+            | Request::SequenceDraws(..)
+            | Request::SequenceGiveBack(..)
+            | Request::SequenceState(_)
+            | Request::SequenceSet(..)
+            | Request::ForgetCachedValues(_) => serve_sequence(&site, caller, request).await,
             Request::StatusOf(id) => reply(leader.status_of(id).await),
             Request::Relayout(target, order, insistence) => {
                 reply(coordinator.pursue(&site, target, order, insistence).await)
@@ -246,7 +250,28 @@ impl Services {
                 leader.throttle(delay);
                 reply(Ok(()))
             }
+            Request::IsFolding => {
+                reply(leader.await_rows().await.map(|()| leader.state().is_folding()))
+            }
             Request::Abandon(order) => reply(coordinator.abandon(&site, order).await),
+            Request::CopyEnd(_)
+            | Request::CopyPieces(..)
+            | Request::Copy(..)
+            | Request::CopyCursor(_)
+            | Request::ShadowsHave(..)
+            | Request::AcceptCopy(_)
+            | Request::Compare(_) => Box::pin(self.serve_copy(&site, caller, request)).await,
+        }
+    }
+
+    async fn serve_copy(
+        &self,
+        site: &Arc<CoordinatorState>,
+        caller: Caller,
+        request: Request,
+    ) -> Bytes {
+        let (coordinator, leader) = (&self.0, &site.leader);
+        match request {
             // A leader that is handing over needs a lull.
             Request::AcceptCopy(_) | Request::ShadowsHave(..) | Request::Compare(_)
                 if leader.is_draining() =>
@@ -256,15 +281,47 @@ impl Services {
             Request::CopyEnd(stream) => reply(leader.copy_end(stream).await.map(ByteBuf::from)),
             Request::CopyPieces(at, keys) => reply(leader.read_pieces_for_copy(at, keys).await),
             Request::Copy(stream, transition, end) => {
-                reply(Box::pin(coordinator.copy(&site, stream, transition, end.into_vec())).await)
+                reply(Box::pin(coordinator.copy(site, stream, transition, end.into_vec())).await)
             }
-            Request::Compare(ask) => Box::pin(ask.answer(coordinator, &leader)).await,
+            Request::Compare(ask) => Box::pin(ask.answer(coordinator, leader)).await,
             Request::CopyCursor(stream) => reply(leader.copy_cursor(stream).await),
             Request::ShadowsHave(at, keys) => reply(leader.shadows_have(at, &keys).await),
             Request::AcceptCopy(batch) => {
-                reply(Box::pin(coordinator.accept_copy(&site, batch, caller.node)).await)
+                reply(Box::pin(coordinator.accept_copy(site, batch, caller.node)).await)
             }
+            _ => unreachable!("it is about a copy"),
         }
+    }
+}
+
+async fn serve_sequence(site: &CoordinatorState, caller: Caller, request: Request) -> Bytes {
+    let leader = &site.leader;
+    match request {
+        Request::SequenceDraw(id, rule, spare, witness) => {
+            let drawn = leader.sequence_draw(id, rule, spare).await;
+            reply(confirm(leader, caller.node, witness).await.and(drawn))
+        }
+        Request::SequenceDraws(draws, witness) => {
+            let mut all = Vec::new();
+            for Draw { id, rule, spare } in draws {
+                all.push(leader.sequence_draw(id, rule, spare).await);
+            }
+            reply(confirm(leader, caller.node, witness).await.map(|()| all))
+        }
+        Request::ForgetCachedValues(id) => {
+            site.draws.forget(id);
+            reply(Ok(()))
+        }
+        Request::SequenceGiveBack(id, drawn) => {
+            leader.sequence_give_back(id, drawn).await;
+            reply(Ok(()))
+        }
+        Request::SequenceState(id) => {
+            let state = leader.sequence_state(id).await;
+            reply(leader.confirm().await.and(state))
+        }
+        Request::SequenceSet(id, state) => reply(leader.sequence_set(id, state).await),
+        _ => unreachable!("it is about a sequence"),
     }
 }
 

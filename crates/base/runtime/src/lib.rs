@@ -16,7 +16,7 @@ mod network;
 pub mod panic;
 
 pub use cluster_id::ClusterId;
-pub use env::{Elapsed, Env, Moment, SharedEnv, UnixMicros};
+pub use env::{Elapsed, Env, Lane, Moment, SharedEnv, UnixMicros};
 pub use future::boxed;
 pub use network::{
     CallError, Caller, CellId, FAR_IDLE_MAX, Link, MESSAGE_BYTES_MAX, Network, NodeId, NodeInfo,

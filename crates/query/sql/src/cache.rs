@@ -4,9 +4,11 @@
 //! old one goes when the last transaction that uses it ends.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::RwLock;
 use rookery_kv::{IndexId, SchemaVersion};
+use rookery_runtime::format::Format;
 use rookery_syntax::plpgsql::Program;
 use rookery_value::Result;
 use rustc_hash::FxHashMap;
@@ -27,6 +29,8 @@ const PLAN_TEXT_BYTES_MAX: usize = 512 << 10;
 pub struct Cache {
     /// Each job of the tenant's parallel scans holds a copy while it runs.
     pub(crate) scan_jobs: Arc<()>,
+    /// An index that lacks its terms, of a table that a statement was lately planned for. Zero is none.
+    unfilled: AtomicU32,
     newest: RwLock<Option<Arc<Generation>>>,
     /// By where each table keeps its rows. They outlive changes of the schema.
     statistics: RwLock<FxHashMap<IndexId, Arc<Statistics>>>,
@@ -70,6 +74,17 @@ impl Plans {
 }
 
 impl Cache {
+    pub(crate) fn note_unfilled(&self, index: Oid) {
+        self.unfilled.store(index.0, Relaxed);
+    }
+
+    /// The first step of work that should be done in the background.
+    pub fn take_chore(&self, session: &dyn crate::Session) -> Option<crate::DdlContinuation> {
+        let take = |index| (index != 0 && session.format() >= Format::SIX).then_some(0);
+        let index = self.unfilled.fetch_update(Relaxed, Relaxed, take).ok()?;
+        Some(crate::DdlContinuation::Invert(crate::ddl::Inversion::Begin(Oid(index))))
+    }
+
     pub(crate) fn get(&self, version: SchemaVersion) -> Option<Arc<Generation>> {
         self.newest.read().as_ref().filter(|newest| newest.version == version).cloned()
     }

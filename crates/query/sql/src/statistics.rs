@@ -137,6 +137,8 @@ fn sampled_value(column: &Column, own: Option<cells::Cell<'_>>) -> Option<Value>
 struct Seen<'a> {
     value: &'a Value,
     run: usize,
+    /// A run is read outwards from its middle, which mostly lies where keys leave a hole, and so where values change.
+    is_past_middle: bool,
     share: f64,
 }
 
@@ -145,10 +147,11 @@ impl Distribution {
     fn new(runs: &[SampledRun], values: &[Option<Value>], rows: f64) -> Distribution {
         let total = runs.iter().map(|run| run.weight).sum::<f64>().max(1.0);
         let places = runs.iter().enumerate().flat_map(|(at, run)| {
-            std::iter::repeat_n((at, run.weight / run.rows.len() as f64 / total), run.rows.len())
+            let rows = run.rows.len();
+            (0..rows).map(move |row| (at, row >= rows / 2, run.weight / rows as f64 / total))
         });
-        let seen = places.zip(values).filter_map(|((run, share), value)| {
-            value.as_ref().map(|value| Seen { value, run, share })
+        let seen = places.zip(values).filter_map(|((run, is_past_middle, share), value)| {
+            value.as_ref().map(|value| Seen { value, run, is_past_middle, share })
         });
         let (nulls, seen): (Vec<_>, Vec<_>) = seen.partition(|seen| seen.value.is_null());
         let share_of = |seen: &[&Seen]| seen.iter().map(|seen| seen.share).sum::<f64>();
@@ -172,12 +175,15 @@ impl Distribution {
             (seen.len().pow(2) - within.sum::<usize>()) as f64
         };
         let in_order = Vec::from_iter(seen.iter().filter(|seen| is_rare(seen)));
-        // One run may begin where the last has ended, amid a value that lies together.
-        let is_scattered = |seen: &&[&Seen]| seen[seen.len() - 1].run > seen[0].run + 1;
+        // One run may begin where the last has ended, amid a few rows that lie together.
+        let is_scattered = |seen: &&[&Seen]| {
+            seen[seen.len() - 1].run > seen[0].run + 1 || seen.len() >= runs[seen[0].run].rows.len()
+        };
         let agreeing: f64 =
             sorted.chunk_by(|a, b| a.value == b.value).filter(is_scattered).map(pairs_apart).sum();
         let everywhere = rest * agreeing / pairs_apart(&in_order).max(1.0);
-        let neighbours = || in_order.windows(2).filter(|pair| pair[0].run == pair[1].run);
+        let half = |seen: &Seen| (seen.run, seen.is_past_middle);
+        let neighbours = || in_order.windows(2).filter(|pair| half(pair[0]) == half(pair[1]));
         let changes = neighbours().filter(|pair| pair[0].value != pair[1].value).count();
         let together = match rest * values.len() as f64 {
             // A value that was not seen has one row, or as many as a sampled row stands for.

@@ -21,6 +21,7 @@
 //! its `advisory` locks.
 
 mod advisory;
+mod chores;
 mod consent;
 mod contention;
 mod cutting;

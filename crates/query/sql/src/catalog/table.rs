@@ -455,6 +455,11 @@ impl Index {
         self.is_valid && !self.is_filling
     }
 
+    /// Whether it is a GIN index that has yet to be given all its entries.
+    pub(crate) fn lacks_terms(&self) -> bool {
+        self.method == Method::Gin && (!self.has_terms || self.is_filling)
+    }
+
     /// For one that is getting new storage.
     pub(crate) fn adopt(&mut self, format: Format) {
         self.has_terms |= self.method == Method::Gin && format >= Format::SIX;

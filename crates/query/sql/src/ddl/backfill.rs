@@ -23,6 +23,7 @@ use rookery_value::{Error, Result, SqlState, Value};
 use serde::{Deserialize, Serialize};
 
 use super::editor::Editor;
+use super::inversion::Inversion;
 use super::job::duplicated;
 use super::maintenance::refuse_in_block;
 use super::{Arguments, change_schema};
@@ -53,6 +54,8 @@ pub enum DdlContinuation {
     Abandon {
         index: Oid,
     },
+    /// Since format 6.
+    Invert(Inversion),
 }
 
 pub fn begin(context: &mut Context<'_>, statement: &Statement) -> Result<()> {
@@ -72,6 +75,9 @@ impl DdlContinuation {
             DdlContinuation::Fill { index, .. } if !is_given_up && format >= Format::FIVE => {
                 Some(DdlContinuation::Abandon { index })
             }
+            DdlContinuation::Invert(ref step) if !is_given_up => {
+                step.undoing().map(DdlContinuation::Invert)
+            }
             _ => None,
         }
     }
@@ -84,6 +90,7 @@ impl DdlContinuation {
             match self {
                 DdlContinuation::Define { text } => define(context, &text).await,
                 DdlContinuation::Fill { index, rest } => fill(context, index, rest, failures).await,
+                DdlContinuation::Invert(step) => step.run(context, failures).await,
                 DdlContinuation::Validate { index } => validate(context, index).await,
                 DdlContinuation::Abandon { index } => abandon(context, index).await,
             }
@@ -106,9 +113,28 @@ async fn define(context: &mut Context<'_>, text: &str) -> Result<()> {
 }
 
 async fn fill(context: &mut Context<'_>, index: Oid, rest: KeyRange, failures: u32) -> Result<()> {
+    secure(context, index).await?;
+    let rest = fill_batch(context, index, rest, failures).await?;
+    context.session.leave(match rest.is_empty() {
+        true => DdlContinuation::Validate { index },
+        false => DdlContinuation::Fill { index, rest },
+    });
+    Ok(())
+}
+
+pub(super) async fn secure(context: &mut Context<'_>, index: Oid) -> Result<()> {
     context.kv.intend_to_write().await.sql()?;
     context.refresh().await?;
-    context.rely_on(&[table_of(context, index)?]).await?;
+    context.rely_on(&[table_of(context, index)?]).await.map(drop)
+}
+
+/// Returns the rows that are left.
+pub(super) async fn fill_batch(
+    context: &mut Context<'_>,
+    index: Oid,
+    rest: KeyRange,
+    failures: u32,
+) -> Result<KeyRange> {
     let writer = context.generation().writer(table_of(context, index)?)?;
     let (table, mut indexes) = (&*writer.table, writer.secondary.iter());
     let own = indexes.find(|it| it.index.oid == index).ok_or_else(dropped)?;
@@ -139,11 +165,7 @@ async fn fill(context: &mut Context<'_>, index: Oid, rest: KeyRange, failures: u
             Some(_) => return Err(duplicated(context, table, own, &values)?),
         }
     }
-    context.session.leave(match rows.is_empty() || scan.range.is_empty() {
-        true => DdlContinuation::Validate { index },
-        false => DdlContinuation::Fill { index, rest: scan.range },
-    });
-    Ok(())
+    Ok(if rows.is_empty() { KeyRange::EMPTY } else { scan.range })
 }
 
 async fn validate(context: &mut Context<'_>, index: Oid) -> Result<()> {
@@ -167,7 +189,7 @@ async fn abandon(context: &mut Context<'_>, index: Oid) -> Result<()> {
     editor.save().await
 }
 
-fn table_of(context: &Context<'_>, index: Oid) -> Result<Oid> {
+pub(super) fn table_of(context: &Context<'_>, index: Oid) -> Result<Oid> {
     match context.catalog().relation(index) {
         Some(Relation::Index(table, _)) => Ok(table.oid),
         _ => Err(dropped()),

@@ -23,6 +23,7 @@ mod extension;
 pub mod formula;
 mod grant;
 mod index;
+mod inversion;
 mod job;
 mod maintenance;
 mod naming;
@@ -50,6 +51,7 @@ pub use dependency::needs_key;
 use editor::Editor;
 pub use editor::write_head;
 pub use index::rebuild_stale;
+pub use inversion::Inversion;
 pub use maintenance::lock_mode_name;
 
 /// The parameters of CREATE TABLE AS.

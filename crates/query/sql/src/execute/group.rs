@@ -96,11 +96,6 @@ impl Grouper {
                 let rest = Box::pin(self.gather_elsewhere(scan, context, frame)).await?;
                 plan.input.cursor(Box::new(rest))
             }
-            Step::Scan(scan) => {
-                let mut scanning = Scanning::new(scan, self.appetite);
-                scanning.grouping = Some(plan.clone());
-                plan.input.cursor(Box::new(scanning))
-            }
             _ => plan.input.open_for(self.appetite),
         }))
     }

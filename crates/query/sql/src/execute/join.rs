@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use rookery_value::Result;
+use rookery_value::{Result, Value};
 
 use super::hash::{HashTable, Probing};
 use super::sort::Sorter;
@@ -23,6 +23,8 @@ pub(super) struct Joining {
     stale: Option<CacheId>,
     /// The remaining left rows, once [`Join::sorts_for`] has gone to disk.
     sorted: Option<Box<Sorter>>,
+    /// Those of the last of them.
+    states: Vec<Value>,
 }
 
 impl Joining {
@@ -32,7 +34,7 @@ impl Joining {
             Pairing::Semi | Pairing::Anti => Appetite::AtMost(1),
             Pairing::Inner | Pairing::Left(_) => appetite.loosened(),
         };
-        let (right, is_matching, matched, sorted) = Default::default();
+        let (right, is_matching, matched, sorted, states) = Default::default();
         Joining {
             plan: plan.clone(),
             left,
@@ -42,6 +44,7 @@ impl Joining {
             appetite,
             stale: plan.drawn,
             sorted,
+            states,
         }
     }
 
@@ -83,9 +86,16 @@ impl Joining {
         let sorted = self.sorted.get_or_insert_default();
         while self.left.next(context, frame).await? {
             let key = values(&hashed.probes, context, frame).await?;
-            sorted.push_under(key, frame.save(&self.plan.carried), context, frame).await?;
+            let row = frame
+                .copies(&self.plan.carried)
+                .chain(self.left.operator.states().iter().cloned())
+                .collect();
+            sorted.push_under(key, row, context, frame).await?;
         }
-        Ok(sorted.pop().await?.map(|entry| frame.fill(&self.plan.carried, entry.row)).is_some())
+        let Some(mut entry) = sorted.pop().await? else { return Ok(false) };
+        self.states = entry.row.split_off(self.plan.carried.len());
+        frame.fill(&self.plan.carried, entry.row);
+        Ok(true)
     }
 }
 
@@ -104,6 +114,10 @@ impl Operator for Joining {
                 return Ok(found);
             }
         }
+    }
+
+    fn states(&self) -> &[Value] {
+        if self.sorted.is_some() { &self.states } else { self.left.operator.states() }
     }
 
     fn ready(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<bool>> {

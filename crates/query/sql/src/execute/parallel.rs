@@ -12,7 +12,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use rookery_function::Effort;
 use rookery_kv::sample::log_distance;
-use rookery_kv::{self as kv, ColumnSet, IndexSize, KeyRange, RangeReader};
+use rookery_kv::{self as kv, IndexSize, KeyRange, RangeReader};
 use rookery_value::{Result, Value};
 
 use super::Frame;
@@ -22,7 +22,7 @@ use crate::catalog::row;
 use crate::context::Context;
 use crate::error::KvResult;
 use crate::expr::{Expr, NoSession};
-use crate::plan::{Grouping, Scan};
+use crate::plan::Scan;
 
 /// A morsel is meant to have half of these.
 const MORSEL_ROWS_MAX: usize = 8192;
@@ -78,25 +78,24 @@ struct Morsel {
 impl Parallel {
     pub fn new(
         plan: &Arc<Scan>,
-        grouping: Option<&Grouping>,
         range: KeyRange,
         context: &mut Context<'_>,
         frame: &Frame,
     ) -> Parallel {
-        let all = plan.row.table.columns.iter().enumerate();
-        let decoded = all.clone().filter(|(at, it)| {
-            plan.decoded.overlaps(ColumnSet::of(it.id)) || plan.covered.has(*at)
-        });
-        let columns = Vec::from_iter(decoded.map(|it| it.0));
+        let all = 0..plan.row.table.columns.len();
+        let columns = Vec::from_iter(all.clone().filter(|&position| plan.fills(position)));
         let mut packer = Packer::new(plan, context, frame);
-        packer.columns = all.map(|it| plan.row.slot(it.0)).collect();
+        packer.columns = all.map(|position| plan.row.slot(position)).collect();
         let filter =
             Vec::from_iter(plan.filter.iter().map_while(|test| packer.expr(test)).map(Expr::from));
-        let grouping = grouping
+        let grouping = plan
+            .grouping
+            .as_deref()
             .filter(|_| filter.len() == plan.filter.len())
             .and_then(|it| packer.grouping(it));
         let folder = grouping.map(|(keys, calls)| Folder::new(keys, calls));
-        let rows = (MORSEL_VALUES_MAX / columns.len().max(1)).min(MORSEL_ROWS_MAX) as i64;
+        let rows = (MORSEL_VALUES_MAX / columns.len().max(1))
+            .min(plan.morsel_rows.unwrap_or(MORSEL_ROWS_MAX)) as i64;
         let size_max = IndexSize { rows, bytes: MORSEL_BYTES_MAX };
         let (rows, values, states, state_count) = Default::default();
         let (folds, parts) = (folder.is_some(), [(range, None)].into());

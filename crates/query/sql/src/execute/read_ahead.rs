@@ -165,6 +165,11 @@ impl Operator for ReadingAhead {
         }
     }
 
+    /// Only a whole tenant's scans have any, and there no row is held back.
+    fn states(&self) -> &[Value] {
+        self.input.operator.states()
+    }
+
     fn ready(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<bool>> {
         if self.batch_rows == 0 {
             return self.input.ready(context, frame);

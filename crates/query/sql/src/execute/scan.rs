@@ -15,7 +15,7 @@ use super::{Appetite, Frame, Operator, Snapshot, Tested, all_hold, test_now};
 use crate::catalog::{Table, row};
 use crate::context::Context;
 use crate::error::KvResult;
-use crate::plan::{Aggregation, Over, Scan, Sort};
+use crate::plan::{Over, Scan, Sort};
 use crate::tree;
 
 /// A reader that has come back for this many rows is given the rest without a limit.
@@ -46,8 +46,6 @@ pub(super) struct Scanning {
     unannounced: usize,
     /// The sort that its rows go straight to, and how many of them will be read from there.
     pub best: Option<(Arc<Over<Sort>>, usize)>,
-    /// Likewise the grouping.
-    pub grouping: Option<Arc<Over<Aggregation>>>,
     /// It reads the open range for as long as it can.
     parallel: Option<Box<Parallel>>,
     /// The count of rows read at which that is tried for the open range.
@@ -74,7 +72,6 @@ impl Scanning {
             stretches,
             open,
             postings: None,
-            grouping: None,
             parallel: None,
             parallel_from: None,
             batch,
@@ -228,10 +225,7 @@ impl Scanning {
         frame: &mut Frame,
     ) -> Result<bool> {
         while let Some(scan) = self.open.as_mut().filter(|_| context.kv.spread().is_none()) {
-            let grouping = self.grouping.as_ref().map(|over| &over.task.grouping);
-            let new = || {
-                Box::new(Parallel::new(&self.plan, grouping, scan.range.clone(), context, frame))
-            };
+            let new = || Box::new(Parallel::new(&self.plan, scan.range.clone(), context, frame));
             let parallel = self.parallel.get_or_insert_with(new);
             while let Some(passed) = parallel.give(frame) {
                 if all_hold(&self.plan.filter[passed..], context, frame).await? {
@@ -306,7 +300,9 @@ impl Scanning {
                 return Ok(Some(entry));
             }
             if let Some(scan) = self.open.as_mut().filter(|scan| !scan.range.is_empty()) {
-                scan.limit = self.batch_rows;
+                let is_first = self.parallel_from == Some(self.rows_read + 1);
+                scan.limit =
+                    self.batch_rows.or(self.plan.morsel_rows.filter(|_| is_first).map(|_| 1));
                 let batch = match self.fragment.as_ref().zip(context.kv.spread()) {
                     Some((fragment, spread)) => spread.sift(scan, fragment).await.sql(),
                     None => match &self.snapshot {
@@ -359,7 +355,8 @@ impl Scanning {
                     let may_share = self.is_plain()
                         && !(self.plan.keeps_key || self.follows_entries())
                         && scan.direction == kv::Direction::Forward;
-                    self.parallel_from = may_share.then_some(self.rows_read + PARALLEL_AFTER_ROWS);
+                    let serial_rows = self.plan.morsel_rows.map_or(PARALLEL_AFTER_ROWS, |_| 1);
+                    self.parallel_from = may_share.then_some(self.rows_read + serial_rows);
                     self.open = Some(scan);
                 }
             }

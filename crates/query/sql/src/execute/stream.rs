@@ -57,6 +57,10 @@ impl Operator for Filtering {
         Ok(None)
     }
 
+    fn states(&self) -> &[Value] {
+        self.input.operator.states()
+    }
+
     fn rewind(&mut self) -> bool {
         self.passed = None;
         self.input.rewind()

@@ -167,6 +167,8 @@ impl Planner<'_> {
             None if self.is_in_doubt(source) => candidate.rows.min(selectivity.rows),
             None => candidate.rows,
         };
+        let narrower = self.evidence.overruns.iter().filter(|it| it.0.is_within(source, path));
+        let entries = narrower.fold(entries, |entries, it| entries.max(*it.1 as f64));
         (entries.max(self.overrun(source, candidate)).max(1.0), selectivity.of_all(left))
     }
 

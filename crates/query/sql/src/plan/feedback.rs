@@ -60,6 +60,22 @@ impl PathId {
     pub(super) fn of(source: &TableSource, path: &Path) -> PathId {
         PathId(source.row.first, path.index, path.spans.first().map_or(0, |span| span.equal.len()))
     }
+
+    /// Whether it is of the same mention, and asks for equality in all that `path` restricts. That then has no fewer rows.
+    pub(super) fn is_within(&self, source: &TableSource, path: &Path) -> bool {
+        let shape = |index| source.indexes.iter().find(|shape| Some(shape.position) == index);
+        let (Some(own), Some(other), [span]) = (shape(self.1), shape(path.index), &path.spans[..])
+        else {
+            return false;
+        };
+        self.0 == source.row.first
+            && other.predicate.is_empty()
+            && span.lower.is_none()
+            && span.upper.is_none()
+            && other.parts[..span.equal.len()]
+                .iter()
+                .all(|part| own.parts.iter().take(self.2).any(|it| it == part))
+    }
 }
 
 impl Feedback {

@@ -10,14 +10,14 @@ use super::{CacheId, FullJoin, Hashed, Join, Pairing, Plan, Planner, Relation, S
 use crate::expr::{Comparison, Expr, Op, SlotSet};
 
 /// What it costs to put a row in a hash table, and in one that goes to disk.
-pub(super) const HASH_COST: f64 = 3.0;
+const HASH_COST: f64 = 3.0;
 const SPILLED_HASH_COST: f64 = 12.0;
 /// The guess at how many hashed rows share a key.
 const MATCHES: f64 = 2.0;
 /// More rows than this are expected to go to disk.
 const HASHED_ROWS_MAX: f64 = 1_000_000.0;
 /// Fewer lookups by an index than this are never given up for a scan, which would lock more.
-pub(super) const HASHED_RUNS_MIN: f64 = 200.0;
+const HASHED_RUNS_MIN: f64 = 200.0;
 
 impl Planner<'_> {
     /// Inner and left joins.

@@ -17,6 +17,7 @@
 
 mod covered;
 mod dice;
+mod eager;
 mod estimate;
 mod feedback;
 mod join;

@@ -15,7 +15,7 @@ use super::{
     Limit, Lookup, Over, Plan, Query, Relation, Sort, SortKey, Stage, Step,
 };
 use crate::Cache;
-use crate::expr::{Comparison, Expr, Op, SlotSet};
+use crate::expr::{Comparison, Expr, Op, Slot, SlotSet};
 
 /// The guess at how often a correlated subquery, or the step of a recursion, will run.
 pub(super) const CORRELATED_RUNS: f64 = 10.0;
@@ -157,6 +157,10 @@ impl<'a> Planner<'a> {
 
         let (wish, keeps_order) = self.wish_below(&input, &stage, &early, above.wish);
         let rows_left = self.rows_left(&input, &stage);
+        let read = (matches!(stage, Stage::Group(_)) && !input.is_volatile()).then(|| {
+            let above = early.iter().flat_map(Expr::slots).chain(carried.iter().copied());
+            super::scan::slots_read(&input).into_iter().chain(above).collect()
+        });
         let lookups = match &stage {
             Stage::Compute(values) if !input.is_volatile() => {
                 values.iter().flat_map(|(_, expr)| Lookup::within(expr)).collect()
@@ -173,7 +177,11 @@ impl<'a> Planner<'a> {
         let below = Demand { conditions: early, needed, wish, repeat: above.repeat, direct };
         let Planned { plan: input, ordered } = match &stage {
             Stage::Lock(claims) => self.lock(input, claims, below),
-            Stage::Group(grouping) => self.group_input(input, grouping, below),
+            Stage::Group(grouping) => {
+                let mut planned = self.group_input(input, grouping, below);
+                grouping.offer_to(&mut planned.plan, read);
+                planned
+            }
             _ => self.meet(input, below),
         };
 
@@ -181,26 +189,7 @@ impl<'a> Planner<'a> {
         let presorted =
             Vec::from_iter(wish.order.iter().filter(|_| ordered).map(|key| key.expr.clone()));
         let rows = stage.rows_from(input.rows, rows_left);
-        let step = match stage {
-            Stage::Lock(_) => input.step,
-            Stage::Sort(keys) if presorted.len() == keys.len() => input.step,
-            Stage::Compute(task) if task.is_empty() => input.step,
-            Stage::Compute(task) => Step::Compute(Arc::new(Over { input, task, carried })),
-            Stage::Expand(task) => Step::Expand(Arc::new(Over { input, task, carried })),
-            Stage::Group(grouping) => {
-                let keeps_order = !presorted.is_empty();
-                let presorted = if keeps_order { presorted } else { grouping.presorted_in(&input) };
-                let task = Aggregation { grouping, presorted, keeps_order };
-                Step::Group(Arc::new(Over { input, task, carried }))
-            }
-            Stage::Window(task) => Step::Window(Arc::new(Over { input, task: *task, carried })),
-            Stage::Sort(keys) => {
-                let task = Sort { keys, presorted };
-                Step::Sort(Arc::new(Over { input, task, carried }))
-            }
-            Stage::Distinct(task) => Step::Distinct(Arc::new(Over { input, task, carried })),
-            Stage::Limit(task) => Step::Limit(Arc::new(Over { input, task: *task, carried })),
-        };
+        let step = stage.over(input, carried, presorted);
         let ordered = rows <= 1.0 || (keeps_order && ordered);
         Planned { plan: Plan { step, rows }.filter(late), ordered }
     }
@@ -231,6 +220,32 @@ impl<'a> Planner<'a> {
         let rows = arms.len() as f64;
         let step = Step::Append(Arc::new(Append { arms, slots: Vec::new() }));
         Planned { plan: Plan { step, rows }, ordered: false }
+    }
+}
+
+impl Stage {
+    /// `presorted` has the keys of the order that was wished of `input`, if that is met.
+    fn over(self, input: Plan, carried: Vec<Slot>, presorted: Vec<Expr>) -> Step {
+        match self {
+            Stage::Lock(_) => input.step,
+            Stage::Sort(keys) if presorted.len() == keys.len() => input.step,
+            Stage::Compute(task) if task.is_empty() => input.step,
+            Stage::Compute(task) => Step::Compute(Arc::new(Over { input, task, carried })),
+            Stage::Expand(task) => Step::Expand(Arc::new(Over { input, task, carried })),
+            Stage::Group(grouping) => {
+                let keeps_order = !presorted.is_empty();
+                let presorted = if keeps_order { presorted } else { grouping.presorted_in(&input) };
+                let task = Aggregation { grouping, presorted, keeps_order };
+                Step::Group(Arc::new(Over { input, task, carried }))
+            }
+            Stage::Window(task) => Step::Window(Arc::new(Over { input, task: *task, carried })),
+            Stage::Sort(keys) => {
+                let task = Sort { keys, presorted };
+                Step::Sort(Arc::new(Over { input, task, carried }))
+            }
+            Stage::Distinct(task) => Step::Distinct(Arc::new(Over { input, task, carried })),
+            Stage::Limit(task) => Step::Limit(Arc::new(Over { input, task: *task, carried })),
+        }
     }
 }
 

@@ -73,6 +73,11 @@ impl Planner<'_> {
     ) -> Planned {
         let rows =
             self.estimate_path(source, &candidate, &demand.conditions, demand.wish).planned_rows();
+        let unfilled = source.row.table.indexes.iter().find(|index| index.lacks_terms());
+        unfilled
+            .zip(self.knowledge)
+            .into_iter()
+            .for_each(|(index, (_, cache))| cache.note_unfilled(index.oid));
         let watch = self.watch(source, &candidate, &demand.conditions, demand.wish);
         let conditions = demand.conditions.into_iter().enumerate();
         // Without locks, a row may have changed since its entry was read.
@@ -104,6 +109,8 @@ impl Planner<'_> {
             keeps_stored: false,
             search: None,
             watch,
+            grouping: None,
+            morsel_rows: self.dice.roll(40).filter(|&rows| is_plain && (1..20).contains(&rows)),
         };
         if let Some(claim) = self.claims.iter_mut().rfind(|open| open.lock.row.first == row.first) {
             let stops_early = demand.wish.limit.is_some() && !candidate.ordered;

@@ -11,13 +11,14 @@ use std::sync::Arc;
 use rookery_value::Type;
 
 use super::estimate::{SEVERAL, filtered, rows_passed};
-use super::join::HASH_COST;
 use super::path::InterestingOrder;
 use super::planner::{Demand, Planned, Repeat};
 use super::{CacheId, Join, Lookup, Pairing, Plan, Planner, Relation, Stage, Step, TableSource};
 use crate::expr::{Comparison, Expr, Op, SlotSet, Subquery, Yield};
 
 const SETS_TRIED_MAX: usize = 4;
+/// For each item. It is sorted, and unlike a hash table it cannot go to disk.
+const SET_COST: f64 = 6.0;
 
 /// `tested IN (SELECT item FROM relation)`.
 struct Set {
@@ -222,7 +223,7 @@ impl Planner<'_> {
             let driven = self.estimate(outer, &conditions, *wish);
             share = share.min(driven.rows / all.rows);
             let tested = if set.is_exact { 0.0 } else { probes(driven.rows) };
-            once.cost + once.rows * HASH_COST + driven.cost_in_order() + tested
+            once.cost + once.rows * SET_COST + driven.cost_in_order() + tested
         }));
         let limit = wish.limit.map(|limit| rows_passed(all.rows.max(1.0), share, limit));
         let first = self.estimate(outer, others, InterestingOrder { limit, ..*wish });

@@ -116,6 +116,10 @@ pub struct Scan {
     /// SKIP LOCKED: the search that it is a part of.
     pub search: Option<CacheId>,
     pub watch: Option<Watch>,
+    /// Only a plan by chance has this. It takes threads after its first row, in morsels of so many.
+    pub morsel_rows: Option<usize>,
+    /// It may give one row for several that agree in these keys, with the states of these aggregates.
+    pub grouping: Option<Arc<Grouping>>,
 }
 
 /// Locks the rows that scans have found, and reads the rest of their columns.
@@ -286,7 +290,13 @@ impl Scan {
         self.path.index.map_or(table.rows, |position| table.indexes[position].entries)
     }
 
-    /// Whether that is a secondary index, whose entries point to the rows.
+    /// Whether it puts a column in its slot.
+    pub fn fills(&self, position: usize) -> bool {
+        self.decoded.overlaps(ColumnSet::of(self.row.table.columns[position].id))
+            || self.covered.has(position)
+    }
+
+    /// Whether its path runs through a secondary index, whose entries point to the rows.
     pub fn reads_entries(&self) -> bool {
         self.index() != self.row.table.rows
     }

@@ -31,7 +31,7 @@ type Key = smallvec::SmallVec<[Value; 4]>;
 /// Parents that one pass over a table has found and locked. Most have many children.
 #[derive(Default)]
 pub struct KnownParents {
-    keys: FxHashSet<Vec<u8>>,
+    keys: FxHashSet<smallvec::SmallVec<[u8; 16]>>,
     bytes: usize,
     /// The key that is being checked.
     buffer: Vec<u8>,
@@ -44,7 +44,7 @@ impl KnownParents {
             self.bytes = 0;
         }
         self.bytes += self.buffer.len() + KNOWN_PARENT_OVERHEAD_BYTES;
-        self.keys.insert(self.buffer.clone());
+        self.keys.insert(self.buffer[..].into());
     }
 }
 
@@ -184,7 +184,7 @@ impl Link {
     ) -> Result<()> {
         let Some(key) = self.needed_parent(context, values)? else { return Ok(()) };
         self.to_parent.encode(&key, &mut known.buffer);
-        if known.keys.contains(&known.buffer) {
+        if known.keys.contains(&known.buffer[..]) {
             return Ok(());
         }
         if !self.parent_exists(context, &key, &mut known.buffer).await? {

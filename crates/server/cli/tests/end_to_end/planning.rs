@@ -303,6 +303,8 @@ fn a_long_scan_gives_each_row_once_and_in_order_however_its_keys_lie() {
             "select md5(string_agg(c::text, '')) from (select c from # where v <> 3 order by a, b, c) s",
             "select v, count(*), sum(c), max(b) from # where c % 11 > 0 group by 1 order by 1",
             "select count(w), sum(w) from # where v between 2 and 4",
+            "select g % 2, count(*), sum(c) from # left join generate_series(1, 9) g on g / 2 = v group by 1 order by 1",
+            "select count(*), max(w) from # left join generate_series(1, 9) g on g = a where g is null or g > v",
             "select a, count(v), min(c) from # group by 1 order by 1",
             "select count(*), sum(c) from # where v > 2 and c in (select generate_series(1, 9000))",
             "select count(*), sum(n) from (select c / 2, count(*) as n from # group by 1) s",

@@ -16,6 +16,8 @@ mod drains;
 #[cfg(test)]
 mod dropped;
 #[cfg(test)]
+mod inversion;
+#[cfg(test)]
 mod isolation;
 #[cfg(test)]
 mod logins;

@@ -1,0 +1,68 @@
+//! Work on a tenant's schema that no client waits for: giving entries to GIN indexes from before format 6.
+//!
+//! Planning a statement comes across it, so an idle tenant costs nothing (R8), and a new leader takes it up again.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use rookery_layout::Account;
+use rookery_transaction::Leader;
+
+use crate::Backend;
+use crate::leftovers::is_passing;
+use crate::protocol::{DdlContinuation, Reply, TxnOutcome, Work};
+use crate::step::Attachment;
+
+const PAUSE: Duration = Duration::from_millis(20);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const FAILURES_MAX: u32 = 20;
+
+impl Backend {
+    pub(crate) fn start_chore(
+        &self,
+        leader: &Arc<Leader>,
+        mut account: Account,
+        attachment: &Arc<Attachment>,
+        first: DdlContinuation,
+    ) {
+        let Some(backend) = self.me.upgrade().filter(|_| !attachment.has_chore.swap(true, Relaxed))
+        else {
+            return;
+        };
+        // It must leave the tenant room for its own writes.
+        account.quota.size_bytes -= account.quota.size_bytes / 4;
+        let (leader, attachment) = (leader.clone(), attachment.clone());
+        self.env.spawn(async move {
+            let has_failed = Box::pin(backend.do_chore(&leader, account, first)).await;
+            attachment.has_chore.store(has_failed, Relaxed);
+        });
+    }
+
+    /// Says whether it has failed for good.
+    async fn do_chore(
+        &self,
+        leader: &Arc<Leader>,
+        account: Account,
+        first: DdlContinuation,
+    ) -> bool {
+        let (mut next, mut failures, mut has_failed) = (Some(Box::new(first)), 0, false);
+        while let Some(part) = next.take().filter(|_| failures < FAILURES_MAX) {
+            self.env.sleep(if failures == 0 { PAUSE } else { RETRY_PAUSE }).await;
+            let step = self.own_step(None, Work::DdlContinuation(part.clone(), failures));
+            let Reply { result, fate, effects, .. } =
+                self.step(leader, &self.own_gateway, &account, &step).await;
+            (next, failures) = match result {
+                Ok(_) if fate == TxnOutcome::Committed => (effects.sequel, 0),
+                Err(error)
+                    if !is_passing(error.state) && !error.state.as_str().starts_with("55") =>
+                {
+                    has_failed = true;
+                    (part.after_failure(&error, self.coordinator.format()).map(Box::new), 0)
+                }
+                _ => (Some(part), failures + 1),
+            };
+        }
+        has_failed
+    }
+}

@@ -92,7 +92,6 @@ impl Backend {
 
     /// One statement, of a session that has this temporary schema.
     fn step_in<'a>(&self, schema: &'a str, text: &'a str) -> Step<'a> {
-        let (session, now) = (self.env.random_u64(), self.env.wall_clock());
         let arguments = Arguments::Bound(Vec::new(), Default::default());
         let query = Query { text, declared: Default::default(), arguments, shape: None };
         let output = Output {
@@ -102,6 +101,16 @@ impl Backend {
             preface: Preface::Nothing,
             skip: false,
         };
+        self.own_step(Some(schema), Work::Execute(query, output))
+    }
+
+    /// A transaction of one step, of no client's session.
+    pub(crate) fn own_step<'a>(
+        &self,
+        temporary_schema: Option<&'a str>,
+        work: Work<'a>,
+    ) -> Step<'a> {
+        let (session, now) = (self.env.random_u64(), self.env.wall_clock());
         Step {
             id: StepId { session, number: 0 },
             transaction: None,
@@ -122,12 +131,12 @@ impl Backend {
                 follows_command: false,
                 drawn: Default::default(),
                 holds_locks: false,
-                temporary_schema: Some(schema),
+                temporary_schema,
                 transaction_start: now,
                 statement_start: now,
             },
             backlog: Default::default(),
-            work: Work::Execute(query, output),
+            work,
             following: Vec::new(),
             // Nobody resolves it: the next try sees in the catalog whether this one committed.
             then: Then::Commit(Some(CommitToken {
@@ -141,6 +150,6 @@ impl Backend {
 }
 
 /// A lost leader, a conflict, or a node that is short of something just now.
-fn is_passing(state: SqlState) -> bool {
+pub(crate) fn is_passing(state: SqlState) -> bool {
     ["08", "40", "53000", "57"].iter().any(|prefix| state.as_str().starts_with(prefix))
 }

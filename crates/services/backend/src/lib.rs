@@ -66,6 +66,7 @@ use protocol::{Action, Reply, Request, Step, Verdict};
 use trace::Traces;
 
 pub struct Backend {
+    me: std::sync::Weak<Backend>,
     env: SharedEnv,
     coordinator: Arc<Coordinator>,
     shares: Arc<Shares>,
@@ -100,7 +101,8 @@ impl Backend {
         let (network, pace) = (cluster.network().clone(), cluster.pace().clone());
         network.serve(ServiceId::Trace, traces.clone());
         let (waiters, cutter) = (Default::default(), cutter.into());
-        let backend = Arc::new(Backend {
+        let backend = Arc::new_cyclic(|me| Backend {
+            me: me.clone(),
             env,
             coordinator,
             shares,

@@ -185,6 +185,16 @@ fn schemas(path: &str, view: &SessionView<'_>) -> Arc<[String]> {
     names.filter_map(meant).collect()
 }
 
+impl Session<'_, '_> {
+    /// If planning has come across one.
+    pub fn start_chore(&self, attachment: &Arc<crate::step::Attachment>) {
+        if let Some(first) = attachment.cache.take_chore(self) {
+            let AdvisoryLocks { backend, leader, account, .. } = *self.advisory_locks;
+            backend.start_chore(leader, account, attachment, first);
+        }
+    }
+}
+
 impl rookery_sql::Session for Session<'_, '_> {
     fn search_path(&self) -> &Arc<[String]> {
         self.search_path.as_ref().unwrap_or(&PUBLIC)

@@ -87,6 +87,8 @@ impl Draft {
 pub(crate) struct Attachment {
     pub cache: sql::Cache,
     pub predictor: Arc<Predictor>,
+    /// One is running, or has failed and is not to be tried again for now.
+    pub has_chore: std::sync::atomic::AtomicBool,
 }
 
 pub(crate) struct Open {

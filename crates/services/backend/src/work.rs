@@ -211,6 +211,7 @@ impl Worker<'_, '_, '_> {
             Box::pin(self.finish_portals(Some(&prepared))).await?;
         }
         self.session.effects.is_relocatable = prepared.is_pure_read();
+        self.session.start_chore(&self.open.attachment);
         self.open.kv.name_statement(query.text);
         self.schedule(&prepared, &arguments, self.begins && lone).await?;
         self.session.prepared = match &query.arguments {

@@ -20,13 +20,13 @@ const TABLES: &str = "
     CREATE TABLE u (n int); CREATE INDEX ON u USING gin ((ARRAY[1 / n])); INSERT INTO u VALUES (0)";
 const SEARCH: &str = "SELECT id FROM t WHERE tags @> '{7}' ORDER BY id + 0";
 
-async fn fill(fleet: Arc<Fleet>, stack: SqlStack, partitions: u32) {
+async fn fill(fleet: Arc<Fleet>, stack: SqlStack, partitions: usize) {
     run::start(&fleet).await;
     fleet.stack.found(&fleet).await;
     let mut session = SqlSession::new(&fleet, &stack.listing, 0);
     session.run_script(TABLES).await.unwrap();
     if partitions > 1 {
-        let order = SplitDatabase { partitions: partitions as _, by: Cut::Hash };
+        let order = SplitDatabase { partitions, by: Cut::Hash };
         let split =
             stack.control(&fleet, |it| async move { it.split_database(&name(0), order).await });
         split.await.unwrap().unwrap();

@@ -9,7 +9,6 @@ use rookery_runtime::format::Format;
 use super::{SqlSession, SqlStack, name};
 use crate::fleet::Fleet;
 use crate::run;
-use crate::stack::Operator;
 use crate::world::{Process, World};
 
 const MACHINES: usize = 3;

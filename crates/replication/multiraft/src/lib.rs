@@ -23,6 +23,7 @@
 mod apply;
 mod checkpoint;
 mod command;
+mod fold;
 mod goal;
 mod group_commit;
 mod host;

@@ -69,6 +69,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Rows live in slots, and there is one join](slots-and-one-join.md)
 - [What the planner knows of values](statistics.md)
 - [Choosing an index from the data](index-choice.md)
+- [Joins, subqueries and groups by cost](joins-by-cost.md)
+- [Long scans](long-scans.md)
+- [GIN indexes](inverted-indexes.md)
 - [Spilling to disk](spilling.md)
 - [The catalog, and constraints in bounded memory](catalog-and-constraints.md)
 - [Changing the schema side by side](changing-the-schema-side-by-side.md)

@@ -58,8 +58,8 @@ pub trait Transaction: Send {
     /// Returns the next rows of a scan and moves it past them. No rows means that it is over.
     async fn scan(&mut self, scan: &mut Scan) -> Result<Vec<Pair>>;
 
-    /// Locks the rest of a scan that only reads, and lets other threads read it. `None` if that cannot be, or would be
-    /// unfair to other tenants. What they read stays true, but the reader must not be kept for long.
+    /// Locks the rest of a scan that only reads, and lets any thread read it, if that can be.
+    /// What is read so stays true, but the reader must not be kept for long.
     async fn share(&mut self, _scan: &Scan) -> Result<Option<Arc<dyn RangeReader>>> {
         Ok(None)
     }
@@ -298,6 +298,15 @@ pub async fn get_each(
 
 /// See [`Transaction::share`].
 pub trait RangeReader: Send + Sync {
-    /// The first rows of a part of the range, and the key that follows them in all of it. It blocks.
-    fn read(&self, part: &KeyRange, size_max: IndexSize) -> Result<(PackedRows, Option<Vec<u8>>)>;
+    /// The first rows of a part of the range, and where all of it goes on, unless it has ended. Unless it
+    /// `may_block` it stops at the first row that is not in memory.
+    fn read(
+        &self,
+        part: &KeyRange,
+        size_max: IndexSize,
+        may_block: bool,
+    ) -> Result<(PackedRows, Option<Vec<u8>>)>;
+
+    /// Among neighbours a statement keeps to its own turns.
+    fn is_among_neighbours(&self) -> bool;
 }

@@ -44,7 +44,7 @@ impl LocalTransaction {
             None => reader.scan(index, &scan.range, direction, BATCH_ROWS_MAX).await?,
         };
         batch.take_from(&mut scan.range, direction);
-        if !scan.range.is_empty() && self.may_read_aside(scan, &view) {
+        if !scan.range.is_empty() && self.may_read_aside(scan, &view) && !is_crowded(&self.leader) {
             let ((sender, rows), range) = (oneshot::channel(), scan.range.clone());
             self.leader.env.offload_boxed(Box::new(move || {
                 let space = Space::Committed(index);
@@ -55,13 +55,11 @@ impl LocalTransaction {
         Ok(batch.rows)
     }
 
-    /// Among neighbours a statement keeps to its own turns.
     fn may_read_aside(&self, &Scan { index, access, .. }: &Scan, view: &Arc<View>) -> bool {
         !self.buffer.layers.iter().any(|layer| layer.writes_to(index))
             && !Reader::committed(&self.leader, view).has_overflow(index)
             && access != Access::UNLOCKED
             && access.writes().is_empty()
-            && self.leader.allowance.get().is_some_and(|it| !it.is_crowded())
     }
 
     pub(crate) async fn share_range(
@@ -75,6 +73,11 @@ impl LocalTransaction {
     }
 }
 
+/// Among neighbours a statement keeps to its own turns.
+fn is_crowded(leader: &Leader) -> bool {
+    leader.allowance.get().is_none_or(|it| it.is_crowded())
+}
+
 struct SharedRange {
     leader: Arc<Leader>,
     view: Arc<View>,
@@ -83,10 +86,15 @@ struct SharedRange {
 }
 
 impl RangeReader for SharedRange {
+    fn is_among_neighbours(&self) -> bool {
+        is_crowded(&self.leader)
+    }
+
     fn read(
         &self,
         part: &KeyRange,
         size_max: IndexSize,
+        may_block: bool,
     ) -> kv::Result<(PackedRows, Option<Vec<u8>>)> {
         let range = KeyRange { start: part.start.clone(), end: self.end.clone() };
         let (space, mut rows, mut next) =
@@ -100,10 +108,20 @@ impl RangeReader for SharedRange {
             rows.push(key, row);
             ControlFlow::Continue(())
         };
-        self.view
-            .visit(space, &range, Direction::Forward, Reach::Disk, take)
-            .map_err(disk_error)?;
         let reader = Reader::committed(&self.leader, &self.view);
+        let reach = match (may_block, self.is_among_neighbours()) {
+            (false, _) => Reach::Memory,
+            (true, false) => Reach::Disk,
+            (true, true) => reader.reach_after_a_miss(),
+        };
+        match self.view.visit(space, &range, Direction::Forward, reach, take) {
+            Err(storage::Error::NotInMemory) => {
+                next = Some(
+                    rows.iter().last().map_or(range.start, |last| KeyRange::successor(last.0)),
+                );
+            }
+            visited => visited.map_err(disk_error)?,
+        }
         rows.iter().for_each(|(key, row)| reader.touch(space, key, row));
         Ok((rows, next))
     }

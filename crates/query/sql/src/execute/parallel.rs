@@ -4,7 +4,9 @@
 //! follow. The statement takes their results in order. Nothing knows where the keys lie, so each morsel is
 //! as wide as the last one suggests. One that proves too wide leaves the rest, and one that is empty says where the next key is.
 //!
-//! A job stops short at a row that fails or is costly, and the scan then goes on without threads.
+//! Among neighbours the statement does each job itself, within its turns, and only waits for the disk elsewhere.
+//!
+//! A job stops short at a row that fails or is costly, and the scan then goes on row by row.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,7 +14,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use rookery_function::Effort;
 use rookery_kv::sample::log_distance;
-use rookery_kv::{self as kv, IndexSize, KeyRange, RangeReader};
+use rookery_kv::{self as kv, IndexSize, KeyRange, PackedRows, RangeReader};
 use rookery_value::{Result, Value};
 
 use super::Frame;
@@ -28,6 +30,7 @@ use crate::plan::Scan;
 const MORSEL_ROWS_MAX: usize = 8192;
 const MORSEL_VALUES_MAX: usize = 32 << 10;
 const MORSEL_BYTES_MAX: i64 = 1 << 20;
+const TURN_ROWS_MAX: i64 = 1024;
 const THREADS: usize = 4;
 /// Beyond these, of one scan or of its tenant, only the morsel that is awaited is started.
 const STARTED_MAX: usize = 2 * THREADS;
@@ -126,13 +129,17 @@ impl Parallel {
         }
         let Some(reader) = context.kv.share(scan).await.sql()? else { return Ok(None) };
         self.start_jobs(&reader, context);
-        let Some((part, Some(job))) = self.parts.pop_front() else { return Ok(None) };
-        let morsel = job.await.sql()?;
+        let morsel = match self.parts[0].1.take() {
+            Some(job) => job.await.sql()?,
+            None => {
+                let part = self.parts[0].0.clone();
+                self.work.run_here(&reader, part, self.folds, context).await?
+            }
+        };
         self.width = self.width.max(morsel.widths[0]).min(morsel.widths[1]);
         self.folds &= 4 * morsel.rows < morsel.rows_read + COSTLY_ROWS;
         (self.rows, self.values, self.state_count) =
             (morsel.rows, morsel.values.into_iter(), morsel.state_count);
-        self.parts.push_front((part, None));
         match morsel.next {
             Some(next) => self.skip_to(next, scan),
             None => scan.range = KeyRange::EMPTY,
@@ -151,7 +158,7 @@ impl Parallel {
     }
 
     fn start_jobs(&mut self, reader: &Arc<dyn RangeReader>, context: &Context<'_>) {
-        for at in 0..THREADS {
+        for at in (0..THREADS).take_while(|_| !reader.is_among_neighbours()) {
             let is_busy = self.parts.iter().filter(|part| part.1.is_some()).count() >= STARTED_MAX
                 || Arc::strong_count(&context.cache.scan_jobs) > TENANT_JOBS_MAX;
             let Some((part, job @ None)) = self.parts.get_mut(at).filter(|_| at == 0 || !is_busy)
@@ -185,8 +192,32 @@ fn beyond(key: &[u8], log_distance: f64) -> Option<Vec<u8>> {
 }
 
 impl Work {
+    async fn run_here(
+        &self,
+        reader: &Arc<dyn RangeReader>,
+        part: KeyRange,
+        folds: bool,
+        context: &mut Context<'_>,
+    ) -> Result<Morsel> {
+        let size_max =
+            IndexSize { rows: self.size_max.rows.min(TURN_ROWS_MAX), bytes: MORSEL_BYTES_MAX / 4 };
+        let (mut entries, mut next) = reader.read(&part, size_max, false).sql()?;
+        if next.as_ref() == Some(&part.start) {
+            let reader = reader.clone();
+            (entries, next) =
+                context.aside(move || reader.read(&part, size_max, true)).await.sql()?;
+        }
+        let morsel = self.evaluate(
+            &entries,
+            Morsel { next, widths: [f64::MIN, 0.0], ..Morsel::default() },
+            (folds, true),
+        );
+        context.kv.yield_now().await;
+        Ok(morsel)
+    }
+
     fn run(&self, reader: &dyn RangeReader, part: &KeyRange, folds: bool) -> kv::Result<Morsel> {
-        let (entries, next) = reader.read(part, self.size_max)?;
+        let (entries, next) = reader.read(part, self.size_max, true)?;
         let (size, most) = (entries.size(), self.size_max);
         let fullness =
             (size.rows as f64 / most.rows as f64).max(size.bytes as f64 / most.bytes as f64);
@@ -198,13 +229,21 @@ impl Work {
             }
             (_, None) => [f64::MIN, 0.0],
         };
-        let mut morsel = Morsel { next, widths, ..Morsel::default() };
+        Ok(self.evaluate(&entries, Morsel { next, widths, ..Morsel::default() }, (folds, false)))
+    }
+
+    fn evaluate(
+        &self,
+        entries: &PackedRows,
+        mut morsel: Morsel,
+        (folds, has_one_turn): (bool, bool),
+    ) -> Morsel {
         let mut folder = self.folder.as_ref().filter(|_| folds).map(Folder::anew);
         let (plan, mut session, mut turn_began) = (&*self.plan, NoSession::default(), 0);
         let (mut row, reads_entries) =
             (vec![Value::Null; plan.row.table.columns.len()], plan.reads_entries());
         for (key, stored) in entries.iter() {
-            if morsel.is_stuck {
+            if morsel.is_stuck || has_one_turn && turn_began > 0 {
                 morsel.next = Some(key.to_vec());
                 break;
             }
@@ -221,11 +260,8 @@ impl Work {
             };
             // Its groups may have taken a part of the row, so the scan must read the whole morsel again.
             if take().is_err() {
-                return Ok(Morsel {
-                    next: entries.iter().next().map(|it| it.0.to_vec()),
-                    is_stuck: true,
-                    ..Morsel::default()
-                });
+                let next = entries.iter().next().map(|it| it.0.to_vec());
+                return Morsel { next, is_stuck: true, ..Morsel::default() };
             }
             morsel.rows_read += 1;
             if session.effort.is_turn_over() {
@@ -236,7 +272,7 @@ impl Work {
         for Partial { mut row, states } in folder.into_iter().flat_map(Folder::partials) {
             self.send(&mut row, states, &mut morsel);
         }
-        Ok(morsel)
+        morsel
     }
 
     #[inline]

@@ -8,7 +8,7 @@
 //! calls ([`Operator::ready`]), and only the rest pay for a future at each step.
 //!
 //! Steps stream unless they must hold rows back. Those that do charge the frame for the memory,
-//! and most of them `spill` to disk when it runs short. A window's partition and
+//! and most of them `spill` to disk when it runs short. What a recursion has seen and
 //! subqueries' sets do not, and fail with 53200 at the limit. Every step counts its rows towards
 //! giving other tenants a turn. In a split tenant a scan sends its filter, and the sort or the
 //! grouping just above it, to the partitions that have the rows (`pushdown`, `fragment`).
@@ -22,6 +22,7 @@ mod hash;
 mod join;
 mod key_table;
 mod lock;
+mod pages;
 mod parallel;
 mod postings;
 mod pushdown;

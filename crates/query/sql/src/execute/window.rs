@@ -8,8 +8,10 @@ use async_trait::async_trait;
 use rookery_function::{Accumulator, Call};
 use rookery_value::key::Order;
 use rookery_value::{Error, Interval, Result, SqlState, Value};
+use serde::{Deserialize, Serialize};
 
 use super::frame::Charge;
+use super::pages::Pages;
 use super::sort::compare;
 use super::{Cursor, Frame, Operator, all_hold, values};
 use crate::context::Context;
@@ -26,9 +28,11 @@ pub(super) struct Windowing {
 
 #[derive(Default)]
 struct Partition {
-    rows: Vec<Row>,
+    rows: Pages<Row>,
     /// Where each group of peers starts, and last where the partition ends.
     starts: Vec<usize>,
+    /// The group of the row that is being computed.
+    peers: usize,
     /// One for each call.
     running: Vec<Option<Running>>,
     charge: Charge,
@@ -37,6 +41,7 @@ struct Partition {
 /// An aggregate, and the rows that it has taken so far.
 type Running = (Box<dyn Accumulator>, Range<usize>);
 
+#[derive(Serialize, Deserialize)]
 struct Row {
     carried: Vec<Value>,
     order: Vec<Value>,
@@ -60,7 +65,8 @@ impl Windowing {
             return Ok(None);
         }
         let window = &self.plan.task;
-        let (mut order, mut arguments) = (Vec::new(), Vec::new());
+        let mut order = Vec::with_capacity(window.order.len());
+        let mut arguments = Vec::with_capacity(window.calls.len());
         for key in &window.order {
             order.push(key.expr.value(context, frame).await?);
         }
@@ -85,13 +91,13 @@ impl Windowing {
             None => self.read(context, frame).await?,
         };
         let Some((key, row)) = first else { return Ok(()) };
-        self.partition.push(row, frame)?;
+        self.partition.push(row, context, frame).await?;
         while let Some(next) = self.read(context, frame).await? {
             if next.0 != key {
                 self.ahead = Some(next);
                 break;
             }
-            self.partition.push(next.1, frame)?;
+            self.partition.push(next.1, context, frame).await?;
         }
         self.partition.starts.push(self.partition.rows.len());
         self.partition.running.resize_with(self.plan.task.calls.len(), || None);
@@ -106,7 +112,11 @@ impl Operator for Windowing {
             self.load(context, frame).await?;
         }
         let (partition, at, window) = (&mut self.partition, self.position, &self.plan.task);
-        let Some(row) = partition.rows.get(at) else { return Ok(false) };
+        if at == partition.rows.len() {
+            return Ok(false);
+        }
+        let row = partition.rows.get(at).await?;
+        partition.peers = row.peers;
         frame.fill(&self.plan.carried, row.carried.iter().cloned());
         let start = partition.edge(window, false, at, context, frame).await?;
         let rows = start..partition.edge(window, true, at, context, frame).await?.max(start);
@@ -116,7 +126,7 @@ impl Operator for Windowing {
                 WindowFunction::Aggregate(call) => {
                     partition.aggregate(call, number, rows.clone(), context, frame).await?
                 }
-                _ => partition.compute(function, number, at, rows.clone())?,
+                _ => partition.compute(function, number, at, rows.clone()).await?,
             };
         }
         self.position += 1;
@@ -125,21 +135,29 @@ impl Operator for Windowing {
 }
 
 impl Partition {
-    fn push(&mut self, mut row: Row, frame: &mut Frame) -> Result<()> {
-        if self.rows.last().is_none_or(|last| last.order != row.order) {
-            self.starts.push(self.rows.len());
+    async fn push(
+        &mut self,
+        mut row: Row,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<()> {
+        let count = self.rows.len();
+        if count == 0 || self.rows.get(count - 1).await?.order != row.order {
+            self.charge.add(frame, size_of::<usize>())?;
+            self.starts.push(count);
         }
         row.peers = self.starts.len() - 1;
-        let arguments = row.arguments.iter().flatten().flatten();
-        self.charge.add(frame, size_of::<Row>())?;
-        self.charge.add_row(frame, row.carried.iter().chain(&row.order).chain(arguments))?;
-        self.rows.push(row);
-        Ok(())
+        let values =
+            row.carried.iter().chain(&row.order).chain(row.arguments.iter().flatten().flatten());
+        let bytes = size_of::<Row>()
+            + size_of_val(&row.arguments[..])
+            + values.map(Value::memory_bytes).sum::<usize>();
+        self.rows.push(row, bytes, context, frame).await
     }
 
     /// Where the frame of the row `at` starts, or where the rows after it do.
     async fn edge(
-        &self,
+        &mut self,
         window: &Window,
         is_end: bool,
         at: usize,
@@ -157,24 +175,26 @@ impl Partition {
             }
             FrameEdge::Key { edge, offset, precedes } => {
                 checked_offset(offset.value(context, frame).await?, is_end)?;
-                let (order, own) = (window.order[0].order, &self.rows[at].order[0]);
+                let (order, own) =
+                    (window.order[0].order, &self.rows.get(at).await?.order[0].clone());
                 let key = match edge.value(context, frame).await {
                     // An infinite offset from the opposite infinity takes in every number.
                     Ok(key) if is_nan(&key) && !is_nan(own) => {
-                        return Ok(self.end_of_values(order, is_end));
+                        return self.end_of_values(order, is_end).await;
                     }
                     Err(error) if error.state == SqlState::NUMERIC_VALUE_OUT_OF_RANGE => {
                         match own {
                             Value::Float(own) => Value::Float(f64::INFINITY.copysign(*own)),
-                            _ => return Ok(self.end_of_values(order, !precedes)),
+                            _ => return self.end_of_values(order, !precedes).await,
                         }
                     }
                     key => key?,
                 };
-                return Ok(self.rows.partition_point(|row| {
+                let is_before = |row: &Row| {
                     let ordering = compare(&row.order[0], &key, order);
                     ordering == Ordering::Less || (is_end && ordering == Ordering::Equal)
-                }));
+                };
+                return self.rows.partition_point(is_before).await;
             }
         };
         let moved = |from: usize, last: usize| {
@@ -182,22 +202,23 @@ impl Partition {
         };
         Ok(match window.unit {
             FrameUnit::Rows => moved(at, self.rows.len()),
-            _ => self.starts[moved(self.rows[at].peers, self.starts.len() - 1)],
+            _ => self.starts[moved(self.peers, self.starts.len() - 1)],
         })
     }
 
     /// Where the rows whose key is neither NULL nor NaN start, or where the rows after them do.
-    fn end_of_values(&self, order: Order, is_last: bool) -> usize {
-        self.rows.partition_point(|row| match &row.order[0] {
+    async fn end_of_values(&mut self, order: Order, is_last: bool) -> Result<usize> {
+        let is_before = |row: &Row| match &row.order[0] {
             Value::Null => order.nulls_first,
             key if is_nan(key) => order.descending,
             _ => is_last,
-        })
+        };
+        self.rows.partition_point(is_before).await
     }
 
     /// The stretches of `rows` that lie before the excluded ones, among them, and after them.
     fn without(&self, exclusion: Exclusion, at: usize, rows: Range<usize>) -> [Range<usize>; 3] {
-        let peers = self.rows[at].peers;
+        let peers = self.peers;
         let gap = match exclusion {
             Exclusion { peers: true, .. } => self.starts[peers]..self.starts[peers + 1],
             Exclusion { current: true, .. } => at..at + 1,
@@ -224,10 +245,8 @@ impl Partition {
             None => (call.accumulator()?, rows.start..rows.start),
         };
         let is_whole = own.is_empty() && after.is_empty();
-        for row in
-            [taken.end..rows.end, own, after].into_iter().flat_map(|stretch| &self.rows[stretch])
-        {
-            if let Some(arguments) = &row.arguments[number] {
+        for at in (taken.end..rows.end).chain(own).chain(after) {
+            if let Some(arguments) = &self.rows.get(at).await?.arguments[number] {
                 accumulator.add(arguments, context.functions().settings())?;
             }
             frame.take_turns(context).await;
@@ -237,18 +256,27 @@ impl Partition {
         result
     }
 
-    fn compute(
-        &self,
+    async fn arguments(&mut self, number: usize, at: usize) -> Result<&[Value]> {
+        Ok(self.rows.get(at).await?.arguments[number].as_deref().unwrap_or_default())
+    }
+
+    async fn value_at(&mut self, number: usize, at: Option<usize>) -> Result<Option<Value>> {
+        let Some(at) = at else { return Ok(None) };
+        Ok(Some(self.arguments(number, at).await?[0].clone()))
+    }
+
+    async fn compute(
+        &mut self,
         function: &WindowFunction,
         number: usize,
         at: usize,
         [before, own, after]: [Range<usize>; 3],
     ) -> Result<Value> {
         let mut rows = before.chain(own).chain(after);
-        let arguments = |at: usize| self.rows[at].arguments[number].as_deref().unwrap_or_default();
-        let value_at = |at: Option<usize>| at.map(|at| arguments(at)[0].clone());
-        let (total, peers) = (self.rows.len(), self.rows[at].peers);
-        Ok(match (function, arguments(at)) {
+        let deciding = if *function == WindowFunction::Ntile { 0 } else { at };
+        let arguments = self.arguments(number, deciding).await?.to_vec();
+        let (total, peers) = (self.rows.len(), self.peers);
+        Ok(match (function, &arguments[..]) {
             (WindowFunction::RowNumber, _) => Value::Int(at as i64 + 1),
             (WindowFunction::Rank, _) => Value::Int(self.starts[peers] as i64 + 1),
             (WindowFunction::DenseRank, _) => Value::Int(peers as i64 + 1),
@@ -258,7 +286,7 @@ impl Partition {
             (WindowFunction::CumeDist, _) => {
                 Value::Float(self.starts[peers + 1] as f64 / total as f64)
             }
-            (WindowFunction::Ntile, _) if let [Value::Int(buckets)] = arguments(0) => {
+            (WindowFunction::Ntile, [Value::Int(buckets)]) => {
                 let state = SqlState::INVALID_ARGUMENT_FOR_NTILE_FUNCTION;
                 Value::Int(bucket(at, total, positive(*buckets, "ntile", state)?) as i64 + 1)
             }
@@ -268,13 +296,15 @@ impl Partition {
                 };
                 let steps = if *function == WindowFunction::Lag { -steps } else { steps };
                 let other = at.checked_add_signed(steps as isize).filter(|&other| other < total);
-                value_at(other).or_else(|| rest.get(1).cloned()).into()
+                self.value_at(number, other).await?.or_else(|| rest.get(1).cloned()).into()
             }
-            (WindowFunction::FirstValue, _) => value_at(rows.next()).into(),
-            (WindowFunction::LastValue, _) => value_at(rows.next_back()).into(),
+            (WindowFunction::FirstValue, _) => self.value_at(number, rows.next()).await?.into(),
+            (WindowFunction::LastValue, _) => self.value_at(number, rows.next_back()).await?.into(),
             (WindowFunction::NthValue, [_, Value::Int(nth)]) => {
                 let state = SqlState::INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION;
-                value_at(rows.nth(positive(*nth, "nth_value", state)? - 1)).into()
+                self.value_at(number, rows.nth(positive(*nth, "nth_value", state)? - 1))
+                    .await?
+                    .into()
             }
             _ => Value::Null,
         })

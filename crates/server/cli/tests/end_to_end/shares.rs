@@ -101,21 +101,23 @@ fn a_tenant_s_memory_and_connections_end_at_its_share_and_leave_room_for_others(
         cluster.run(&format!("db move {name} --partition {} --to 0 --wait", home(&cluster, name)));
         cluster.url_at(&url, 0)
     });
-    // A window's partition cannot spill.
-    let window = |mebibytes: usize| {
+    // What a recursive UNION has seen cannot spill.
+    let holding = |mebibytes: usize| {
         let rows = mebibytes * 1750;
-        format!("SELECT max(repeat('x', 400) || n) OVER () FROM generate_series(1, {rows}) n")
+        format!(
+            "WITH RECURSIVE r (n, wide) AS (VALUES (0, '') UNION SELECT n + 1, repeat('x', 480) FROM r WHERE n < {rows})
+            SELECT n FROM r OFFSET {rows}")
     };
     let [mut first, mut second] = [(); 2].map(|()| connect(&hog).unwrap());
-    assert_eq!(state(&mut first, &window(20)), "53200");
-    let hold = format!("BEGIN; DECLARE held CURSOR FOR {}; FETCH 1 FROM held", window(7));
+    assert_eq!(state(&mut first, &holding(20)), "53200");
+    let hold = format!("BEGIN; DECLARE held CURSOR FOR {}; FETCH 1 FROM held", holding(7));
     assert_eq!(state(&mut first, &hold), "ok");
-    let refusal = failure(&mut second, &format!("BEGIN; SELECT 1; {}", window(4))).unwrap();
+    let refusal = failure(&mut second, &format!("BEGIN; SELECT 1; {}", holding(4))).unwrap();
     assert_eq!(refusal.code().code(), "40001");
     assert!(refusal.message().contains("its share of the node's memory"), "{refusal}");
-    assert_eq!(state(&mut connect(&other).unwrap(), &window(2)), "ok");
+    assert_eq!(state(&mut connect(&other).unwrap(), &holding(2)), "ok");
     assert_eq!(state(&mut first, "COMMIT"), "ok");
-    assert_eq!(state(&mut second, &format!("ROLLBACK; {}", window(7))), "ok");
+    assert_eq!(state(&mut second, &format!("ROLLBACK; {}", holding(7))), "ok");
 
     let mut held = Vec::new();
     let refusal = loop {

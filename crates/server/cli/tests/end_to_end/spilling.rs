@@ -13,7 +13,9 @@ const ROWS: &str = "
     FROM generate_series(0, 39999) n";
 
 /// Each gives 0 to 19,999 in order. `$` is the number in `wide`.
-const QUERIES: [&str; 12] = [
+const QUERIES: [&str; 13] = [
+    "SELECT $ FROM (SELECT lag(wide, 20000) OVER w AS wide, first_value(id) OVER w AS earlier, id, count(*) OVER w AS n
+        FROM t WINDOW w AS (ORDER BY id RANGE 2 PRECEDING)) s WHERE id >= 20000 AND earlier = id - 2 AND n = 3 ORDER BY 1",
     "SELECT $ FROM t a JOIN t b USING (wide) WHERE a.id < b.id GROUP BY 1 HAVING count(*) = 1 ORDER BY 1",
     "SELECT $ FROM t a WHERE NOT EXISTS (SELECT FROM t b WHERE b.wide = a.wide AND b.id < a.id)
      GROUP BY 1 HAVING count(*) = 1 ORDER BY 1",

@@ -15,6 +15,7 @@
 
 mod block;
 mod blockers;
+mod by_name;
 mod client;
 mod command;
 mod extended;

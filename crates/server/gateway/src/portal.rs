@@ -11,8 +11,8 @@ use rookery_backend::settings::Settings;
 use rookery_backend::wire::{Formats, Preface};
 use rookery_syntax::{Class, Direction, Excerpt};
 use rookery_value::{Error, Result, SqlState};
-use rustc_hash::FxHashMap;
 
+use crate::by_name::ByName;
 use crate::command::{Wanted, is_remote};
 use crate::held::Held;
 use crate::outcome::Ending;
@@ -93,7 +93,7 @@ impl Binding {
 
 #[derive(Default)]
 pub struct Portals {
-    by_name: FxHashMap<String, Portal>,
+    by_name: ByName<Portal>,
     ids_given: u64,
 }
 
@@ -117,7 +117,7 @@ impl Portals {
 
     /// Refuses a new portal whose name is taken, or that with `bytes` would be one too many.
     fn check_room(&self, name: &str, bytes: usize) -> Result<()> {
-        if self.by_name.contains_key(name) {
+        if self.by_name.get(name).is_some() {
             let message = format!("cursor \"{name}\" already exists");
             return Err(Error::new(SqlState::DUPLICATE_CURSOR, message));
         }
@@ -159,7 +159,7 @@ impl Portals {
     }
 
     pub fn end_transaction(&mut self, committed: bool) {
-        self.by_name.retain(|_, portal| {
+        self.by_name.retain(|portal| {
             let is_new = portal.depth.take().is_some();
             matches!(&portal.rows, Rows::Held(held) if held.outlives) && (committed || !is_new)
         });
@@ -183,11 +183,12 @@ impl Session {
     }
 
     pub fn close_portals(&mut self, closes: impl Fn(&Portal) -> bool) {
-        for (_, portal) in self.portals.by_name.extract_if(|_, portal| closes(portal)) {
-            if let Rows::AtLeader(id) = portal.rows {
-                self.remote.backlog.closed.push(id);
+        self.portals.by_name.retain(|portal| {
+            if let (true, Rows::AtLeader(id)) = (closes(portal), &portal.rows) {
+                self.remote.backlog.closed.push(*id);
             }
-        }
+            !closes(portal)
+        });
     }
 
     /// Call it before a statement that may write. A query shows the database as it was at its Bind,
@@ -195,7 +196,8 @@ impl Session {
     pub async fn open_bound_portals(&mut self, is_wanted: fn(&str) -> bool) -> Result<()> {
         let waiting = (self.portals.by_name.iter())
             .filter(|(name, portal)| portal.may_be_query && portal.is_unrun() && is_wanted(name));
-        for name in Vec::from_iter(waiting.map(|(name, _)| name.clone())) {
+        let names = Vec::from_iter(waiting.map(|(name, _)| name.to_owned()));
+        for name in names {
             let unvouched_parse = self.unvouched_parse.take();
             Box::pin(self.open_bound_portal(&name)).await?;
             self.unvouched_parse = unvouched_parse;

@@ -16,8 +16,8 @@ use rookery_runtime::UnixMicros;
 use rookery_runtime::format::Format;
 use rookery_syntax::{Class, Excerpt, Statement};
 use rookery_value::{Error, Result, SqlState, Type};
-use rustc_hash::FxHashMap;
 
+use crate::by_name::ByName;
 use crate::command::{Wanted, is_remote};
 use crate::outcome::Ending;
 use crate::pipeline::Next;
@@ -90,7 +90,7 @@ impl Prepared {
 
 #[derive(Default)]
 pub struct Statements {
-    by_name: FxHashMap<String, Arc<Prepared>>,
+    by_name: ByName<Arc<Prepared>>,
     bytes: usize,
 }
 
@@ -111,7 +111,7 @@ impl Statements {
     }
 
     pub fn insert(&mut self, name: String, prepared: Arc<Prepared>) -> Result<()> {
-        if self.by_name.contains_key(&name) {
+        if self.by_name.get(&name).is_some() {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(Error::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
         }

@@ -1,0 +1,58 @@
+//! A session's statements or portals. Nearly every message is about the unnamed one, which needs no look-up.
+
+use rustc_hash::FxHashMap;
+
+pub struct ByName<T> {
+    unnamed: Option<T>,
+    named: FxHashMap<String, T>,
+}
+
+impl<T> Default for ByName<T> {
+    fn default() -> ByName<T> {
+        ByName { unnamed: None, named: FxHashMap::default() }
+    }
+}
+
+impl<T> ByName<T> {
+    pub fn len(&self) -> usize {
+        self.named.len() + usize::from(self.unnamed.is_some())
+    }
+
+    pub fn get(&self, name: &str) -> Option<&T> {
+        if name.is_empty() { self.unnamed.as_ref() } else { self.named.get(name) }
+    }
+
+    pub fn get_mut(&mut self, name: &str) -> Option<&mut T> {
+        if name.is_empty() { self.unnamed.as_mut() } else { self.named.get_mut(name) }
+    }
+
+    pub fn insert(&mut self, name: String, value: T) {
+        if name.is_empty() {
+            self.unnamed = Some(value)
+        } else {
+            drop(self.named.insert(name, value))
+        }
+    }
+
+    pub fn remove(&mut self, name: &str) -> Option<T> {
+        if name.is_empty() { self.unnamed.take() } else { self.named.remove(name) }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &T)> {
+        let named = self.named.iter().map(|(name, it)| (name.as_str(), it));
+        self.unnamed.iter().map(|it| ("", it)).chain(named)
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &T> {
+        self.unnamed.iter().chain(self.named.values())
+    }
+
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.unnamed.iter_mut().chain(self.named.values_mut())
+    }
+
+    pub fn retain(&mut self, mut keeps: impl FnMut(&mut T) -> bool) {
+        self.unnamed.take_if(|it| !keeps(it));
+        self.named.retain(|_, it| keeps(it));
+    }
+}

@@ -71,6 +71,8 @@ pub struct RemoteTransaction {
     gateway: Arc<Gateway>,
     tenant: Tenant,
     edition: Option<Edition>,
+    /// The session has found its login to hold in this edition.
+    pub is_login_checked: bool,
     /// Where the transaction runs. The next one starts there too, unless the atlas knows better.
     anchor: PartitionId,
     /// Where the session's advisory locks are, and so where all its transactions must run.
@@ -123,6 +125,7 @@ impl RemoteTransaction {
             locks_node: None,
             tenant,
             edition: None,
+            is_login_checked: false,
             last_step,
             asked: Mutex::default(),
             state,
@@ -138,7 +141,7 @@ impl RemoteTransaction {
     pub async fn tenant(&mut self) -> &Tenant {
         let tenants = &self.gateway.tenants;
         if !self.edition.is_some_and(|edition| tenants.is_current(edition)) {
-            tenants.await_news(&self.tenant, self.edition).await;
+            Box::pin(tenants.await_news(&self.tenant, self.edition)).await;
             _ = self.follow_tenant();
         }
         &self.tenant
@@ -619,6 +622,7 @@ impl RemoteTransaction {
         if !self.edition.is_some_and(|edition| tenants.is_current(edition)) {
             let (tenant, edition) = tenants.follow(&self.tenant).ok_or_else(|| self.dropped())?;
             (self.tenant, self.edition) = (tenant, Some(edition));
+            self.is_login_checked = false;
         }
         Ok(())
     }

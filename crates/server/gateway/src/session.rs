@@ -197,7 +197,11 @@ impl Session {
 
     /// Whoever stole a password must not outstay it, nor a login that raced with a suspension.
     pub async fn check_login(&mut self) -> Result<()> {
-        let tenant = self.remote.tenant().await;
+        self.remote.tenant().await;
+        if self.remote.is_login_checked {
+            return Ok(());
+        }
+        let tenant = self.remote.last_tenant();
         if tenant.is_suspended {
             self.seat.signal.terminate(crate::SUSPENDED);
             return Err(rookery_budget::Stop::Evicted.into());
@@ -206,6 +210,7 @@ impl Session {
             let message = "terminating connection because its password has been retired";
             return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message));
         }
+        self.remote.is_login_checked = true;
         Ok(())
     }
 

@@ -48,15 +48,19 @@ impl<T: AsRef<str>> Settings<T> {
     }
 
     fn pairs(&self) -> impl Iterator<Item = (&str, &str)> {
-        let mut parts = self.0.as_ref().split('\0');
-        std::iter::from_fn(move || parts.next().zip(parts.next()))
+        let mut rest = self.0.as_ref();
+        // The parts are short, and `str::split` takes longer to set out than this does to arrive.
+        let mut part = move || {
+            let (part, others) = rest.split_at(rest.bytes().position(|byte| byte == 0)?);
+            rest = &others[1..];
+            Some(part)
+        };
+        std::iter::from_fn(move || Some((part()?, part()?)))
     }
 
     /// The value that was set, if any was.
     pub fn explicit(&self, name: &str) -> Option<&str> {
-        // Every statement asks for several that are seldom set, and this is the quick way to say so.
-        let mut pairs = self.0.as_ref().contains(name).then(|| self.pairs())?;
-        pairs.find(|pair| pair.0 == name).map(|pair| pair.1)
+        self.pairs().find(|pair| pair.0 == name).map(|pair| pair.1)
     }
 
     /// What `SHOW` says, or `None` if there is no such setting.

@@ -17,7 +17,7 @@ const ROW_BYTES_MAX: usize = rookery_runtime::MESSAGE_BYTES_MAX / 32 * 31;
 /// A statement that takes more than one step.
 pub(crate) enum Stream {
     /// With the number of rows that have gone to this output.
-    Rows(Box<Portal>, Output, u64),
+    Rows(Portal, Output, u64),
     CopyOut(Box<sql::CopyOut>),
     CopyIn(Box<sql::CopyIn>),
 }
@@ -25,7 +25,7 @@ pub(crate) enum Stream {
 pub(crate) struct Portal {
     rows: Box<sql::Portal>,
     /// All that remains of `rows`, if it was finished early.
-    finished: Option<sql::SpillQueue>,
+    finished: Option<Box<sql::SpillQueue>>,
     /// What the row after those came to.
     failure: Option<Error>,
     /// If not, no write can change its rows.
@@ -33,8 +33,8 @@ pub(crate) struct Portal {
 }
 
 impl Portal {
-    pub fn new(rows: Box<sql::Portal>, reads_relations: bool) -> Box<Portal> {
-        Box::new(Portal { rows, finished: None, failure: None, reads_relations })
+    pub fn new(rows: Box<sql::Portal>, reads_relations: bool) -> Portal {
+        Portal { rows, finished: None, failure: None, reads_relations }
     }
 
     pub fn may_need_finishing(&self) -> bool {
@@ -143,7 +143,7 @@ impl Worker<'_, '_, '_> {
                 };
                 self.session.is_reading_ahead = false;
                 portal.rows.forget_snapshot();
-                portal.finished = Some(finished);
+                portal.finished = Some(Box::new(finished));
             }
             self.open.portals.insert(id, portal);
         }

@@ -110,7 +110,7 @@ pub(crate) struct Open {
     /// Not counting those that PostgreSQL would have committed at once.
     pub has_run_statement: bool,
     /// The gateway bounds their number.
-    pub portals: BTreeMap<PortalId, Box<Portal>>,
+    pub portals: BTreeMap<PortalId, Portal>,
     /// The statement that is midway, if one is.
     pub stream: Option<Stream>,
     pub prolonged: Prolonged,

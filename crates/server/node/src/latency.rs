@@ -23,6 +23,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_util::either::Either;
 
+use crate::direct::Direct;
+
 /// Beyond this, peers would take each other for dead.
 pub const ROUND_TRIP_MAX: Duration = Duration::from_millis(200);
 /// What one connection may have on its way, like a window of TCP.
@@ -33,7 +35,7 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_millis(100);
 /// How long the last bytes of a closed connection wait for a receiver that does not read.
 const LINGER_MAX: Duration = Duration::from_secs(30);
 
-pub type Connection = Either<TcpStream, Delayed>;
+pub type Connection = Either<Direct, Delayed>;
 
 /// The default adds nothing.
 #[derive(Clone, Default)]
@@ -59,7 +61,9 @@ impl Latency {
     }
 
     fn delay(&self, stream: TcpStream, share: fn(Duration) -> Duration) -> Connection {
-        let Some((round_trip, schedule)) = self.0.clone() else { return Either::Left(stream) };
+        let Some((round_trip, schedule)) = self.0.clone() else {
+            return Either::Left(Direct(stream));
+        };
         let socket = Arc::new(Socket { stream, queue: Mutex::default() });
         Either::Right(Delayed { socket, delay: share(round_trip), schedule })
     }

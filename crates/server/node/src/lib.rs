@@ -14,6 +14,7 @@ mod credentials;
 mod cutter;
 mod damage;
 mod data_dir;
+mod direct;
 mod dns;
 mod env;
 mod gauges;

@@ -105,20 +105,7 @@ async fn usher<F: Future<Output = ()> + Send + 'static>(
     while let Some(stream) = queue.recv().await {
         let Ok(stream) = TcpStream::from_std(stream) else { continue };
         let mut served = Box::pin(serve(stream));
-        // A trial: see journal/a-short-path.md.
-        let prefetches = std::env::current_exe().is_ok_and(|it| it.ends_with("prefetching"));
-        tracing::info!(bytes = size_of::<F>(), "a connection's state");
-        let mut contained = poll_fn(move |context| {
-            let start = std::ptr::from_ref::<F>(&served).cast::<i8>();
-            for offset in (0..size_of::<F>()).step_by(64).filter(|_| prefetches) {
-                #[allow(unsafe_code)]
-                unsafe {
-                    std::arch::x86_64::_mm_prefetch::<2>(start.wrapping_add(offset))
-                };
-            }
-            contain(served.as_mut()).poll_unpin(context).map(drop)
-        })
-        .boxed();
+        let mut contained = async move { _ = contain(served.as_mut()).await }.boxed();
         let mut connection = poll_fn(move |context| poll_vital(&mut contained, context)).boxed();
         if futures::poll!(&mut connection).is_pending() {
             spawn(connection);

@@ -103,6 +103,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Speed
 - [As few threads as keep up](few-threads.md)
 - [Batching by load](batching-by-load.md)
+- [A short path for a statement at its own leader](a-short-path.md)
 - [Why eight threads cost twice as much as one](the-leaders-mutex.md)
 - [The allocator](allocator.md)
 - [Rows in front of RocksDB](row-cache.md)

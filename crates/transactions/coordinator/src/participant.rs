@@ -20,7 +20,9 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::fresh::Survey;
+use crate::key_map::MapAsk;
 use crate::op::{Answer, Op};
+use crate::sequence::Draw;
 use crate::site::CoordinatorState;
 use crate::{Coordinator, comparison, contention, glance};
 
@@ -81,6 +83,11 @@ pub(crate) enum Request {
     PrepareAt(GlobalTxnId, Vec<PartitionId>, Timestamp),
     /// From format 6: from the home to the partitions of a move.
     IsFolding,
+    /// From format 6, as are the next two.
+    KeyMap(MapAsk),
+    /// Several `SequenceDraw`s, with one witness. Each has a result of its own.
+    SequenceDraws(Vec<Draw>, Option<u64>),
+    ForgetCachedValues(SequenceId),
 }
 
 impl Request {
@@ -157,6 +164,7 @@ impl LeaderService for Services {
         };
         // It may hold a very large row.
         drop(encoded);
+        self.0.requests.count(&request);
         let site = match &request {
             Request::Work(Work { owner, join: None, .. })
             | Request::TimedWork(Work { owner, join: None, .. }) => {
@@ -223,19 +231,13 @@ impl Services {
             Request::Sample(index, runs) => reply(leader.sample(index, runs as usize).await),
             Request::Glance(keys) => reply(glance::rows(&leader, keys).await),
             Request::ReserveIds(count) => reply(leader.reserve_ids(count)),
-            Request::SequenceDraw(id, rule, spare, witness) => {
-                let drawn = leader.sequence_draw(id, rule, spare).await;
-                reply(confirm(&leader, caller.node, witness).await.and(drawn))
-            }
-            Request::SequenceGiveBack(id, drawn) => {
-                leader.sequence_give_back(id, drawn).await;
-                reply(Ok(()))
-            }
-            Request::SequenceState(id) => {
-                let state = leader.sequence_state(id).await;
-                reply(leader.confirm().await.and(state))
-            }
-            Request::SequenceSet(id, state) => reply(leader.sequence_set(id, state).await),
+            Request::KeyMap(ask) => ask.answer(coordinator, &site).await,
+            Request::SequenceDraw(..)
+            | Request::SequenceDraws(..)
+            | Request::SequenceGiveBack(..)
+            | Request::SequenceState(_)
+            | Request::SequenceSet(..)
+            | Request::ForgetCachedValues(_) => serve_sequence(&site, caller, request).await,
             Request::StatusOf(id) => reply(leader.status_of(id).await),
             Request::Relayout(target, order, insistence) => {
                 reply(coordinator.pursue(&site, target, order, insistence).await)
@@ -289,6 +291,37 @@ impl Services {
             }
             _ => unreachable!("it is about a copy"),
         }
+    }
+}
+
+async fn serve_sequence(site: &CoordinatorState, caller: Caller, request: Request) -> Bytes {
+    let leader = &site.leader;
+    match request {
+        Request::SequenceDraw(id, rule, spare, witness) => {
+            let drawn = leader.sequence_draw(id, rule, spare).await;
+            reply(confirm(leader, caller.node, witness).await.and(drawn))
+        }
+        Request::SequenceDraws(draws, witness) => {
+            let mut all = Vec::new();
+            for Draw { id, rule, spare } in draws {
+                all.push(leader.sequence_draw(id, rule, spare).await);
+            }
+            reply(confirm(leader, caller.node, witness).await.map(|()| all))
+        }
+        Request::ForgetCachedValues(id) => {
+            site.draws.forget(id);
+            reply(Ok(()))
+        }
+        Request::SequenceGiveBack(id, drawn) => {
+            leader.sequence_give_back(id, drawn).await;
+            reply(Ok(()))
+        }
+        Request::SequenceState(id) => {
+            let state = leader.sequence_state(id).await;
+            reply(leader.confirm().await.and(state))
+        }
+        Request::SequenceSet(id, state) => reply(leader.sequence_set(id, state).await),
+        _ => unreachable!("it is about a sequence"),
     }
 }
 

@@ -99,6 +99,7 @@ impl Editor<'_, '_> {
             on_commit,
             materialized: None,
             triggers: Vec::new(),
+            has_row_security: false,
             options: Vec::new(),
         };
         self.catalog.put(Entry::Table(Arc::new(table)));

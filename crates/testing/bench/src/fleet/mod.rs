@@ -277,6 +277,7 @@ impl Run {
         let begun = Instant::now();
         let start = begun + Duration::from_secs(self.warmup_seconds);
         Ok(Clock {
+            surge: None,
             begun,
             start,
             end: start + Duration::from_secs(self.seconds.into()),

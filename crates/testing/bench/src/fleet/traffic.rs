@@ -29,6 +29,7 @@ const REST_MIN: Duration = Duration::from_secs(1);
 const LINGER: Duration = Duration::from_millis(200);
 /// Of its peak, what a tenant sends when it is at its quietest.
 const TROUGH: f64 = 0.1;
+const SURGE_FACTOR: f64 = 6.0;
 const VISIT_INTERVAL_SECONDS: f64 = 120.0;
 
 #[derive(Clone, Copy)]
@@ -39,6 +40,8 @@ pub struct Clock {
     pub end: Instant,
     pub begun_unix: Duration,
     pub day: Duration,
+    /// Until then, tenants with a level rate send a sixth of it.
+    pub surge: Option<Instant>,
     /// After this a transaction is given up.
     pub patience: Duration,
 }
@@ -149,6 +152,7 @@ impl Traffic {
                 f64::from(dice.random_bool(1.0 / VISIT_INTERVAL_SECONDS))
             }
             Class::Claiming => f64::from(moment >= self.clock.start),
+            _ if self.clock.surge > Some(moment) => 1.0 / SURGE_FACTOR,
             _ => 1.0,
         }
     }

@@ -22,7 +22,7 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use self::judge::Verdict;
-use self::rig::{Rig, Shape};
+use self::rig::{Retirable, Rig, Shape};
 use self::search::{NodeSearch, RateSearch, rate_at};
 use self::site::{Cluster, Outcome, Site, Trial};
 use self::summary::{Finding, Highest, Summary};
@@ -40,6 +40,7 @@ const RECOVERY_SECONDS: u16 = 10;
 /// How many void trials are repeated, outside the search for a rate. Any more void the run.
 const REPEATS: u32 = 3;
 const WINDOW_SECONDS: u16 = 30;
+const SURGE_WINDOW_SECONDS: u16 = 10;
 const STATUS_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -88,6 +89,9 @@ pub struct Options {
     /// How long the autopilot has.
     #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u16).range(30..=7200))]
     autopilot_seconds: u16,
+    /// The autopilot gets a sixth of --rate until this second, and is judged in windows of 10 s.
+    #[arg(long, value_name = "SECOND")]
+    surge: Option<u16>,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -153,8 +157,13 @@ pub async fn run(options: Options, format: Format) -> Result<()> {
 impl Options {
     fn setting(&self) -> String {
         let Options { seed, tenants, products_mib, seconds, .. } = self;
-        let Shape { node_cores, node_mib, disk, postgres_settings, .. } = &self.shape;
+        let Shape { node_cores, node_mib, disk, postgres_settings, retirable, .. } = &self.shape;
         let changes = postgres_settings.iter().map(|it| format!("\nPostgreSQL has {it}."));
+        let changes = changes.chain(match retirable {
+            Retirable::All => Some("\nEvery pool can be retired.".into()),
+            Retirable::Half => None,
+            Retirable::None => Some("\nNo pool can be retired.".into()),
+        });
         format!(
             "Larkspur, seed {seed}: {tenants} tenants, {products_mib} MiB of products, trials of {seconds} s.\n\
             Nodes of {node_cores} cores and {node_mib} MiB, {:?} apart; flushes of {} us, {} of them and {} MiB a second.",
@@ -167,7 +176,7 @@ impl Options {
 
     fn trial(&self, tps: u32, round: u32, is_first: bool) -> Trial {
         let warmup_seconds = if is_first { FIRST_WARMUP_SECONDS } else { WARMUP_SECONDS };
-        Trial { tps, round, warmup_seconds, seconds: self.seconds, loss: None }
+        Trial { tps, round, warmup_seconds, seconds: self.seconds, loss: None, surge_second: None }
     }
 }
 
@@ -271,7 +280,9 @@ impl Run<'_> {
         let mut site = Site::open(self.rig, Side::Rookery, from, &self.tenants).await?;
         let Cluster::Rookery(cluster) = &mut site.cluster else { unreachable!() };
         cluster.grow(self.rig, all)?;
-        let running = site.start(Trial { seconds, ..self.options.trial(tps, 0, true) }).await?;
+        let surge_second = self.options.surge;
+        let trial = Trial { seconds, surge_second, ..self.options.trial(tps, 0, true) };
+        let running = site.start(trial).await?;
         let Cluster::Rookery(cluster) = &site.cluster else { unreachable!() };
         let (mut unused, mut since_second) = (Vec::from_iter(from..all), 0);
         while Instant::now() + STATUS_PAUSE < running.clock.end {
@@ -282,13 +293,15 @@ impl Run<'_> {
                 eprintln!("  second {since_second}: {} nodes are in use", all - unused.len());
             }
         }
-        let windows = (0..seconds / WINDOW_SECONDS).map(|it| it * WINDOW_SECONDS);
-        let windows = Vec::from_iter(windows.map(|first| first..first + WINDOW_SECONDS));
+        let length = surge_second.map_or(WINDOW_SECONDS, |_| SURGE_WINDOW_SECONDS);
+        let windows =
+            Vec::from_iter((0..seconds / length).map(|it| it * length..(it + 1) * length));
         let verdicts = running.judge(&windows).await?;
         for (window, verdict) in windows.iter().zip(&verdicts) {
             eprintln!("  seconds {window:?}: {verdict}");
             self.summary.void.extend(verdict.void(&[], 0.0));
         }
+        cluster.decisions().iter().for_each(|decisions| eprintln!("{decisions}"));
         for &node in &unused {
             site.kill(node).await?;
         }

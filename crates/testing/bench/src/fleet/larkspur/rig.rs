@@ -39,6 +39,16 @@ pub struct Shape {
     /// Keep the logs of Rookery's nodes in this directory.
     #[arg(long, value_name = "DIR")]
     pub logs: Option<PathBuf>,
+    /// The tenants whose connections Rookery may retire. The others keep their nodes in use.
+    #[arg(long, default_value = "half")]
+    pub retirable: Retirable,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Retirable {
+    All,
+    Half,
+    None,
 }
 
 pub struct Rig {

@@ -177,6 +177,11 @@ impl Cluster {
         Ok((0..self.nodes.len()).filter(is_unused).collect())
     }
 
+    /// The autopilot's state and its last decisions, as an operator sees them.
+    pub fn decisions(&self) -> Result<String> {
+        Ok(String::from_utf8(self.operate("fleet autopilot")?)?)
+    }
+
     pub fn create(&self, tenants: &[Tenant]) -> Result<Vec<Database>> {
         let api = Api::new(API, &self.token);
         let create = |it: &Tenant| {

@@ -14,7 +14,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep_until};
 
 use super::judge::Verdict;
-use super::rig::Rig;
+use super::rig::{Retirable, Rig};
 use super::{Side, network, postgres, rookery};
 use crate::database::{Database, Setback};
 use crate::disk::{Caps, Counts, Disk};
@@ -83,6 +83,8 @@ pub struct Trial {
     pub seconds: u16,
     /// The node that is killed after the warm-up, and for how many seconds nothing is then judged.
     pub loss: Option<(usize, u16)>,
+    /// Before it, only a sixth of the rate is sent.
+    pub surge_second: Option<u16>,
 }
 
 #[derive(Clone, Serialize)]
@@ -173,7 +175,11 @@ impl<'a> Site<'a> {
         let created = began.elapsed();
         let mut jobs = tenants.iter().zip(databases).enumerate().map(|(at, (tenant, database))| {
             let database = database.secured_by(rig.tls.clone());
-            let is_retirable = at.is_multiple_of(2);
+            let is_retirable = match rig.shape.retirable {
+                Retirable::All => true,
+                Retirable::Half => at.is_multiple_of(2),
+                Retirable::None => false,
+            };
             let database =
                 if is_retirable { database } else { database.with_options(NOT_RETIRABLE) };
             fill(tenant.clone(), database)
@@ -268,7 +274,8 @@ impl<'a> Site<'a> {
         let seconds = trial.seconds + trial.loss.map_or(0, |loss| loss.1);
         let end = start + Duration::from_secs(seconds.into());
         let (begun_unix, day) = (Duration::ZERO, Duration::from_hours(24));
-        let clock = Clock { begun, start, end, begun_unix, day, patience: PATIENCE };
+        let surge = trial.surge_second.map(|it| start + Duration::from_secs(it.into()));
+        let clock = Clock { begun, start, end, begun_unix, day, surge, patience: PATIENCE };
         let send = |(tenant, pool)| tokio::spawn(Traffic::new(tenant, clock).send(pool));
         Ok(Running { clock, samples: tenants.iter().zip(pools).map(send).collect(), tenants })
     }

@@ -223,6 +223,11 @@ pub struct IndexSize {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SequenceId(pub u64);
 
+impl SequenceId {
+    /// Numbers the catalog's entries.
+    pub const CATALOG: SequenceId = SequenceId(u64::MAX);
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SequenceRule {
     pub start: i64,

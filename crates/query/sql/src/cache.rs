@@ -6,12 +6,13 @@
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use rookery_kv::{IndexId, SchemaVersion};
+use rookery_kv::{IndexId, SchemaVersion, Transaction};
 use rookery_value::{Result, Type};
 use rustc_hash::FxHashMap;
 
 use crate::Prepared;
 use crate::catalog::{Catalog, Oid};
+use crate::error::KvResult;
 use crate::statistics::Statistics;
 use crate::write::TableWriter;
 
@@ -62,6 +63,21 @@ impl Plans {
 }
 
 impl Cache {
+    /// Has the catalog ready for the next statement.
+    pub async fn preload(&self, kv: &mut dyn Transaction) -> Result<()> {
+        if self.get(kv.schema_version().sql()?).is_none() {
+            self.load(kv).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn load(&self, kv: &mut dyn Transaction) -> Result<Arc<Generation>> {
+        let (version, rows) = kv.read_catalog().await.sql()?;
+        let generation = Generation::new(version, Catalog::decode(&rows)?);
+        self.offer(&generation);
+        Ok(generation)
+    }
+
     pub(crate) fn get(&self, version: SchemaVersion) -> Option<Arc<Generation>> {
         self.newest.read().as_ref().filter(|newest| newest.version == version).cloned()
     }

@@ -236,12 +236,7 @@ impl Context<'_> {
         }
         let committed = match self.cache.get(version) {
             Some(generation) => generation,
-            None => {
-                let (version, rows) = self.kv.read_catalog().await.sql()?;
-                let generation = Generation::new(version, Catalog::decode(&rows)?);
-                self.cache.offer(&generation);
-                generation
-            }
+            None => self.cache.load(self.kv).await?,
         };
         if let Some(Private { generation, edits }) = &mut self.state.private {
             let catalog = committed.catalog.overlaid(&generation.catalog, edits);

@@ -97,6 +97,16 @@ impl Prepared {
         })
     }
 
+    /// The counters that its columns' defaults draw from.
+    pub fn default_sequences(
+        &self,
+    ) -> impl Iterator<Item = (rookery_kv::SequenceId, rookery_kv::SequenceRule)> {
+        self.bound.default_sequences.iter().filter_map(|&oid| match self.catalog.relation(oid)? {
+            crate::catalog::Relation::Sequence(it) => Some((it.counter, it.rule)),
+            _ => None,
+        })
+    }
+
     pub fn parameters(&self) -> &[Type] {
         &self.bound.parameters
     }

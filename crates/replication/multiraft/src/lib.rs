@@ -7,7 +7,7 @@
 //! It differs from textbook Raft in four ways, all so that a tenant is free while it is idle:
 //!
 //! - **Liveness is per node** (`peers`). Groups have no heartbeat and no election timer. A group
-//!   is ticked only while it has work unfinished, and leaves memory after a minute without any.
+//!   is ticked only while it has work unfinished, and after a minute without any it is evicted if memory is short.
 //! - **Elections are on demand** (`replica::election`). A group whose leader died stays leaderless
 //!   until somebody wants it, so losing a node that led thousands of idle tenants causes no storm.
 //! - **Reads are confirmed outside the log** (`replica::confirming`), in messages that share one
@@ -55,6 +55,7 @@ pub use message::Envelope;
 pub use quarantines::{Quarantine, Quarantines, Returns};
 pub use record::{Position, RecordSummary};
 pub use rejoin::DiskOrigin;
+pub use replica::IDLE_AFTER;
 pub use runs::Stamp;
 pub use set_aside::{SetAsideSurvey, SetAsideView};
 pub use shadow::{ShadowStep, Shadowing};

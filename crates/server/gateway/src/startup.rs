@@ -137,6 +137,10 @@ impl Unauthenticated<'_> {
         let database = parameters.remove("database").filter(|name| !name.is_empty());
         let database = database.unwrap_or_else(|| user.clone());
         let tenant = find(gateway, &database, &user).await?;
+        // An election takes about as long as the password's exchange. A stranger can cause one a minute at most.
+        if user == tenant.user && !tenant.is_suspended {
+            gateway.cluster.wake(tenant.home);
+        }
         let binding = self.tls.as_ref().and_then(|certificate| certificate.binding.as_deref());
         let verifier = authenticate(gateway, client, &tenant, &user, binding).await?;
         if tenant.is_suspended {
@@ -169,6 +173,8 @@ impl Unauthenticated<'_> {
             return Err(Error::new(SqlState::CANNOT_CONNECT_NOW, message)
                 .with_hint("Connect again. Its name leads elsewhere within seconds."));
         }
+        let hints = tenant.replicas.get(&tenant.home).map_or(&[][..], Vec::as_slice);
+        rookery_backend::wake(&gateway.cluster, tenant.account, tenant.home, hints);
         Ok(Admission { tenant, settings, seat, share, verifier, pool })
     }
 

@@ -22,6 +22,8 @@ pub struct Parts {
     pub origin: DiskOrigin,
     pub settings: Settings,
     pub resources: Resources,
+    /// Idle replicas are evicted while more than this many are in memory.
+    pub loaded_replicas_max: usize,
     /// Offered to SQL clients.
     pub tls: Option<Certificates>,
     pub cutter: Cutter,
@@ -42,7 +44,8 @@ impl Node {
     pub fn assemble(parts: Parts) -> rookery_storage::Result<Node> {
         let Parts { env, network, log, store, origin, settings, resources, tls, .. } = parts;
         let shares = Shares::start(env.clone(), network.clone(), resources);
-        let cluster = Cluster::start(env, network, log, store.clone(), origin);
+        let cluster =
+            Cluster::start(env, network, log, store.clone(), origin, parts.loaded_replicas_max);
         let coordinator = Coordinator::start(&cluster);
         let owners = Backend::start(
             &cluster,

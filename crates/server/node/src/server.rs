@@ -38,6 +38,11 @@ use crate::port::{self, Port};
 use crate::shared_ports::Sharing;
 use crate::{Config, Node, Parts, SharedPorts, damage, gauges, memory_limit, process};
 
+/// A node has this much memory for each idle replica that it keeps loaded, which takes about a twelfth of it.
+const MEMORY_BYTES_PER_LOADED_REPLICA: u64 = 192 << 10;
+/// Some of a node's housekeeping, and its stop, take time for each.
+const LOADED_REPLICAS_MAX: u64 = 20_000;
+
 /// The layers bound their own retirement. This is for when they are stuck on a disk.
 const RETIREMENT_MAX: Duration = Duration::from_secs(30);
 /// A parsed statement that nobody uses leaves memory within twice this (R8).
@@ -117,6 +122,8 @@ impl Server {
             store: store.clone(),
             origin,
             settings,
+            loaded_replicas_max: (resources.memory_bytes / MEMORY_BYTES_PER_LOADED_REPLICA)
+                .min(LOADED_REPLICAS_MAX) as usize,
             resources,
             tls: Some(certificates.clone()),
         };

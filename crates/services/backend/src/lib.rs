@@ -39,6 +39,7 @@ pub mod settings;
 mod step;
 pub mod survey;
 mod trace;
+mod waking;
 pub mod wire;
 mod work;
 
@@ -61,6 +62,7 @@ use open_txns::OpenTransactions;
 pub use owners::Owners;
 use protocol::{Action, Request, Step, Verdict};
 use trace::Traces;
+pub use waking::wake;
 
 pub struct Backend {
     env: SharedEnv,
@@ -171,6 +173,10 @@ impl LeaderService for Backend {
                 Action::DiscardLeftovers => {
                     let discard = Box::pin(self.discard_leftovers(&leader, &caller, account));
                     reply = format::encode(&discard.await);
+                }
+                Action::Wake => {
+                    let mut loading = Box::pin(waking::load_catalog(&leader, account));
+                    _ = self.examine(account, loading.as_mut()).await;
                 }
                 Action::Resolve(ticket) => {
                     self.coordinator.attend(&leader);

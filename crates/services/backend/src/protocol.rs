@@ -56,6 +56,8 @@ pub enum Action<S> {
     Cut(rookery_partitioner::Goal),
     /// From the control plane: see [`crate::discard_leftovers`].
     DiscardLeftovers,
+    /// See [`crate::wake`]. The reply is empty. It needs format 6.
+    Wake,
 }
 
 /// A transaction goes by the id of its first step.

@@ -185,7 +185,9 @@ impl Worker<'_, '_, '_> {
         declared: &[Option<Type>],
         then: Then,
     ) -> Result<Description> {
+        let schema = self.open.kv.kv().schema_version().map_err(kv_error)?;
         let mut prepared = self.prepare(text, declared).await?;
+        crate::waking::reserve_sequences(&self.open.leader, &prepared, schema);
         // A description is a read of the catalog, which must stay true if the transaction goes on.
         if matches!(then, Then::Stay) {
             prepared = self.sql().0.secure(&prepared).await?.unwrap_or(prepared);

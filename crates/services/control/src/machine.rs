@@ -169,6 +169,9 @@ impl Agent {
 
     pub async fn readings(&self, briefing: Briefing) -> Readings {
         *self.slow_nodes.lock() = (briefing.slow_nodes, self.cluster.env().now());
+        if self.is_slow(self.cluster.network().me()) {
+            self.cluster.env().spawn(self.cluster.clone().hand_over_idle());
+        }
         if briefing.is_active {
             self.probes.continue_among(&self.cluster, self.mates());
         }

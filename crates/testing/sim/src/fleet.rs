@@ -34,6 +34,8 @@ pub struct Fleet {
     pub redundancy: Arc<Redundancy>,
     /// Has the nodes that start from now on compare their replicas this often, and not only daily.
     pub check_interval: OnceLock<Duration>,
+    /// Has them keep so many idle replicas in memory. Otherwise memory is always short.
+    pub loaded_replicas_max: OnceLock<usize>,
     machines: Vec<Mutex<Machine>>,
 }
 
@@ -105,6 +107,7 @@ impl Fleet {
             stack,
             redundancy: Arc::default(),
             check_interval: OnceLock::new(),
+            loaded_replicas_max: OnceLock::new(),
             machines,
         })
     }
@@ -274,8 +277,19 @@ impl Fleet {
         let network = self.wires.plug_in(index, info, process.clone());
         let files = std::mem::replace(&mut machine.origin, DiskOrigin::LastUsed);
         let origin = Stamp::read(&*log).judge(machine.kept).unwrap_or(files);
-        let hardware =
-            Hardware { env: process.clone(), network, log, store: store.clone(), origin };
+        let loaded_replicas_max = self
+            .loaded_replicas_max
+            .get()
+            .copied()
+            .unwrap_or(std::env::var("KEEP").map_or(0, |_| 1000));
+        let hardware = Hardware {
+            env: process.clone(),
+            network,
+            log,
+            store: store.clone(),
+            origin,
+            loaded_replicas_max,
+        };
         let cluster = self.stack.assemble(index, hardware);
         if let Some(&interval) = self.check_interval.get() {
             process.run(cluster.clone().verify_routinely(interval));

@@ -41,12 +41,16 @@ pub struct Report {
     pub trace: String,
 }
 
+/// In the last third of each thousand seeds, nodes have memory for idle replicas.
 pub fn run(workload: Workload, seed: u64, traced: bool) -> Report {
     let world = World::new(seed);
     let (trace, _recording) = trace::record(&world, traced);
     let scenario = Scenario::draw(workload, &world.dice);
     let scenario = if seed % 3 == 1 { scenario.in_zones(&world.dice) } else { scenario };
     let (outside, crowd) = populate(&world, scenario);
+    if seed % 1000 >= 650 {
+        crowd.fleet.loaded_replicas_max.get_or_init(|| world.dice.pick(&[2, 1000, 1000]));
+    }
     let verdict = catch_unwind(AssertUnwindSafe(|| {
         let (timer, life) = (crowd.fleet.outside.clone(), live(crowd.clone()));
         let lived = world.block_on(&outside, async move { timer.timeout(LIFE_MAX, life).await });

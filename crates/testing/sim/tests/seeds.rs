@@ -40,6 +40,12 @@ fn changes_of_members_survive_faults() {
     sweep(Workload::Churn, 0..6);
 }
 
+#[test]
+fn nodes_that_keep_idle_replicas_in_memory_survive_faults() {
+    sweep(Workload::Kv, 700..730);
+    sweep(Workload::Sql, 700..706);
+}
+
 /// A story has the case itself, since a change of schedule will have lost it from these.
 #[test]
 fn the_seeds_pass_in_which_a_node_once_panicked_over_a_snapshot() {

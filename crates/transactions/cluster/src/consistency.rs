@@ -40,7 +40,7 @@ const ORDERED: Effort =
 const STEP_BYTES: usize = 128 << 10;
 /// After a step that has stalled.
 const REST_MAX: Duration = Duration::from_secs(2);
-/// A leader stays in memory for a minute after its last use, so each that is used gets a look.
+/// A leader counts as used for a minute after its last use, so each that is used gets a look.
 const LOOK_INTERVAL: Duration = Duration::from_secs(30);
 /// A node that has just started has enough to do.
 const FIRST_LOOK_AFTER: Duration = Duration::from_secs(600);
@@ -149,7 +149,9 @@ impl Cluster {
         self.env.sleep(FIRST_LOOK_AFTER.min(interval)).await;
         loop {
             let next_look = self.env.now() + LOOK_INTERVAL.min(interval);
-            for leader in self.leaders().iter().filter(|_| self.format() >= Format::FIVE) {
+            let mut leaders = self.leaders();
+            leaders.retain(|it| self.format() >= Format::FIVE && !self.is_unused(it));
+            for leader in &leaders {
                 if let Err(error) = self.take_routine_turn(leader, interval).await {
                     tracing::debug!(partition = %leader.partition(), %error, "a check is put off");
                 }

@@ -1,6 +1,7 @@
 //! The task that owns the host: events in, effects out, and no decision of its own.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -36,7 +37,7 @@ pub(crate) struct Disk {
 pub(crate) async fn run(
     cluster: Arc<Cluster>,
     disk: Disk,
-    origin: DiskOrigin,
+    (origin, loaded_max): (DiskOrigin, usize),
     mut events: mpsc::UnboundedReceiver<Event>,
     mut questions: mpsc::UnboundedReceiver<Question>,
 ) {
@@ -47,6 +48,7 @@ pub(crate) async fn run(
             Err(error) => return cluster.fail(error),
         };
     let mut host = Host::new(cluster.network.me(), origin, survey, env.random_u64(), env.now());
+    host.keep_loaded(loaded_max);
     cluster.network.serve(ServiceId::Replication, Arc::new(Inbox(cluster.clone())));
     env.spawn(tick(cluster.clone()));
     let mut batch = Vec::new();
@@ -72,6 +74,9 @@ pub(crate) async fn run(
         for effect in host.flush() {
             cluster.carry_out(effect, &disk);
         }
+        if cluster.is_short_of_memory.load(Relaxed) != host.is_short_of_memory() {
+            cluster.is_short_of_memory.store(host.is_short_of_memory(), Relaxed);
+        }
         // An alarm that is too early does no harm, so most deadlines need no timer of their own.
         if let Some(deadline) = host.deadline()
             && alarm.as_ref().is_none_or(|&(set_for, _)| deadline < set_for)
@@ -93,8 +98,11 @@ async fn tick(cluster: Arc<Cluster>) {
         cluster.tell(Event::Tick { linked: told.clone() });
         cluster.pace.review(cluster.env.now());
         if ticks.is_multiple_of(TICKS_PER_TENDING) {
-            let now = cluster.env.now();
-            cluster.leaders.read().values().for_each(|leader| leader.tend(now));
+            let (now, is_short) = (cluster.env.now(), cluster.is_short_of_memory.load(Relaxed));
+            for leader in cluster.leaders.read().values() {
+                leader.tend(now);
+                leader.tend_sequences(now, is_short);
+            }
             cluster.consistency.expire(now);
             cluster.former_leaders.lock().retain(|_, leaders| {
                 leaders.retain(|leader| leader.strong_count() > 0);

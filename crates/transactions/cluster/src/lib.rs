@@ -10,6 +10,7 @@
 mod consistency;
 mod dispatch;
 mod driver;
+mod idle;
 mod pace;
 mod reshape;
 mod room;
@@ -17,7 +18,7 @@ mod router;
 mod set_aside;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -48,6 +49,8 @@ const RETIRING_DRAIN_MAX: Duration = Duration::from_secs(1);
 /// Between one handover and the next. Thousands at once would keep the heirs too busy to answer the
 /// transactions that are being waited for.
 const RETIRING_INTERVAL: Duration = Duration::from_micros(250);
+/// For a leader that hands over to give back the values that it has reserved. By then that is in the log, or they are skipped.
+const SEQUENCES_PATIENCE: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The waits that all of a node's tenants have alike. The autopilot takes them every few seconds.
@@ -84,18 +87,21 @@ pub struct Cluster {
     disks: Arc<Disks>,
     set_aside: set_aside::Files,
     format: AtomicU8,
+    is_short_of_memory: AtomicBool,
     failure: OnceLock<storage::Error>,
     failing: Notify,
 }
 
 impl Cluster {
-    /// `store` must merge with `rookery_kv::cells::merge`.
+    /// `store` must merge with `rookery_kv::cells::merge`. Idle replicas are evicted while more than
+    /// `loaded_max` are in memory.
     pub fn start(
         env: SharedEnv,
         network: SharedNetwork,
         log: Arc<dyn Log>,
         store: Arc<dyn Store>,
         origin: DiskOrigin,
+        loaded_max: usize,
     ) -> Arc<Cluster> {
         let (events, event_queue) = mpsc::unbounded_channel();
         let (questions, question_queue) = mpsc::unbounded_channel();
@@ -121,10 +127,12 @@ impl Cluster {
             disks: Arc::default(),
             set_aside: Default::default(),
             format: Format::BASE.0.into(),
+            is_short_of_memory: false.into(),
             failure: OnceLock::new(),
             failing: Notify::new(),
         });
-        cluster.env.spawn(driver::run(cluster.clone(), disk, origin, event_queue, question_queue));
+        let host = (origin, loaded_max);
+        cluster.env.spawn(driver::run(cluster.clone(), disk, host, event_queue, question_queue));
         cluster.network.serve(ServiceId::Room, Arc::new(room::Listener(cluster.disks.clone())));
         cluster.serve(ServiceId::Membership, Arc::new(reshape::Membership(cluster.clone())));
         let checks = Arc::new(consistency::Services(cluster.clone()));
@@ -328,7 +336,7 @@ impl Cluster {
         self.leaders.read().get(&partition).cloned()
     }
 
-    /// Every leader that is awake on this node.
+    /// Every leader that is in memory on this node.
     pub fn leaders(&self) -> Vec<Arc<Leader>> {
         let mut leaders: Vec<_> = self.leaders.read().values().cloned().collect();
         leaders.sort_unstable_by_key(|leader| leader.partition());
@@ -392,7 +400,7 @@ impl Cluster {
     pub async fn retire(&self) {
         self.tell(Event::Retire);
         let leaders = self.leaders();
-        let hand_over = async |turn: u32, leader: &Leader| {
+        let hand_over = async |turn: u32, leader: &Arc<Leader>| {
             self.env.sleep(RETIRING_INTERVAL * turn).await;
             let draining = leader.drain();
             draining.finish(RETIRING_DRAIN_MAX).await;
@@ -418,7 +426,8 @@ impl Cluster {
 
     /// Hands over the awake leaderships that one of `transferees` can take. It may be elected again.
     pub async fn hand_all_to(&self, transferees: &[NodeId]) {
-        let hand_over = async |leader: Arc<Leader>| {
+        let hand_over = async |(turn, leader): (u32, Arc<Leader>)| {
+            self.env.sleep(RETIRING_INTERVAL * turn).await;
             let mut voters = leader.voters();
             voters.retain(|voter| transferees.contains(voter));
             if !voters.is_empty() {
@@ -427,7 +436,7 @@ impl Cluster {
                 _ = self.env.timeout(RETIRING_DRAIN_MAX, self.hand_over(&leader, voters)).await;
             }
         };
-        futures::future::join_all(self.leaders().into_iter().map(&hand_over)).await;
+        futures::future::join_all((0..).zip(self.leaders()).map(&hand_over)).await;
     }
 
     /// Resolves if the disk fails. The node has then stopped taking part, and should exit.
@@ -446,7 +455,8 @@ impl Cluster {
         self.failing.notify_waiters();
     }
 
-    async fn hand_over(&self, leader: &Leader, transferees: Vec<NodeId>) {
+    async fn hand_over(&self, leader: &Arc<Leader>, transferees: Vec<NodeId>) {
+        self.env.timeout(SEQUENCES_PATIENCE, leader.return_sequences()).await.ok();
         self.tell(Event::HandOver { partition: leader.partition(), transferees });
         leader.deposed().await;
     }

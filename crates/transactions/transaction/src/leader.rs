@@ -743,9 +743,14 @@ impl Leader {
             shared.in_flight.shrink_to_fit();
             shared.lenders.shrink_to_fit();
             shared.confirming.shrink_to_fit();
-            let leader = self.clone();
-            self.env.spawn(async move { drop(leader.return_sequences().await) });
         }
+    }
+
+    /// Zero until it rests.
+    pub fn unused_for(&self, now: Moment) -> Duration {
+        let shared = self.shared();
+        let since = shared.used_at.unwrap_or(shared.remind_at);
+        if shared.rests && !shared.used { now - since } else { Duration::ZERO }
     }
 
     pub fn is_idle(&self) -> bool {

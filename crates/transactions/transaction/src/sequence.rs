@@ -1,13 +1,15 @@
 //! Sequences: counters that no rollback turns back.
 //!
-//! The leader durably reserves a block of values and hands them out from memory. Blocks start at
-//! one value and double while they go quickly, and what is left is returned when the partition goes
-//! quiet. So a sequence skips values only at a failover, and only as many as it was about to use.
+//! The leader durably reserves a block of values and hands them out from memory. As in PostgreSQL, a
+//! block has 32 values at least. Blocks double while they go quickly. What is left is returned before
+//! a handover, and when the partition has long been quiet or may be evicted. So a sequence skips values
+//! only at a failover, and only if it was lately used.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use rookery_kv::{self as kv, IndexId, SequenceId, SequenceRule, SequenceState};
 use rookery_runtime::Moment;
 use serde::{Deserialize, Serialize};
@@ -19,10 +21,13 @@ use crate::{Leader, LocalTransaction};
 
 pub(crate) const SEQUENCES: IndexId = IndexId::SEQUENCES;
 
+const BLOCK_VALUES_MIN: i128 = 32;
 const BLOCK_VALUES_MAX: i128 = 1 << 14;
 /// A block that is used up sooner than this is followed by a larger one.
 const BLOCK_LIFE: Duration = Duration::from_secs(1);
 const BLOCKS_MAX: usize = 4096;
+/// A tenant that returns within this time draws without waiting for the disk.
+const UNUSED_MAX: Duration = Duration::from_secs(900);
 
 #[derive(Default)]
 pub(crate) struct Sequences(parking_lot::Mutex<BTreeMap<SequenceId, Arc<Mutex<Option<Block>>>>>);
@@ -36,6 +41,8 @@ struct Block {
     size: i128,
     reserved_at: Moment,
     streak: Streak,
+    /// The sequence's state, if the block was reserved ahead and `last_value` has yet to be given out.
+    before: Option<SequenceState>,
 }
 
 /// A stretch of one sequence's life, within which it gives no value twice. It ends when the sequence
@@ -59,8 +66,22 @@ impl Drawn {
 }
 
 impl Block {
+    fn draw(&mut self) -> Option<(i64, Streak)> {
+        if !self.has_values() {
+            return None;
+        }
+        if self.before.take().is_none() {
+            (self.last_value, self.left) = (self.last_value + self.rule.increment, self.left - 1);
+        }
+        Some((self.last_value, self.streak))
+    }
+
+    fn has_values(&self) -> bool {
+        self.left > 0 || self.before.is_some()
+    }
+
     fn state(self) -> SequenceState {
-        SequenceState { last_value: self.last_value, is_called: true }
+        self.before.unwrap_or(SequenceState { last_value: self.last_value, is_called: true })
     }
 }
 
@@ -68,11 +89,10 @@ pub(crate) fn key(id: SequenceId) -> [u8; 8] {
     id.0.to_be_bytes()
 }
 
-fn value_after(state: Option<SequenceState>, rule: &SequenceRule) -> Option<i64> {
+fn value_after(state: SequenceState, rule: &SequenceRule) -> Option<i64> {
     match state {
-        None => Some(rule.start),
-        Some(SequenceState { last_value, is_called: false }) => Some(last_value),
-        Some(SequenceState { last_value, is_called: true }) => {
+        SequenceState { last_value, is_called: false } => Some(last_value),
+        SequenceState { last_value, is_called: true } => {
             let next = last_value.checked_add(rule.increment);
             let wrapped =
                 rule.cycle.then_some(if rule.increment > 0 { rule.min } else { rule.max });
@@ -117,27 +137,49 @@ impl Leader {
     ) -> kv::Result<Option<(i64, Streak)>> {
         let block = self.sequences.block(id);
         let mut block = block.lock().await;
-        if let Some(block) = block.as_mut().filter(|block| block.left > 0 && block.rule == *rule) {
-            (block.last_value, block.left) = (block.last_value + rule.increment, block.left - 1);
-            return Ok(Some((block.last_value, block.streak)));
+        if let Some(drawn) = block.as_mut().filter(|it| it.rule == *rule).and_then(Block::draw) {
+            return Ok(Some(drawn));
         }
-        Box::pin(self.reserve_block(id, rule, &mut block)).await
+        // Taken out, so that if this is cancelled midway the next draw trusts only the row.
+        let old = block.take();
+        *block = Box::pin(self.reserve_block(id, rule, old, None)).await?;
+        Ok(block.as_mut().and_then(Block::draw))
     }
 
-    /// Returns the first value of the new block.
+    /// Begins to reserve a block for a sequence that is about to be drawn from, unless it has one.
+    /// It is a sequence of the catalog with this version.
+    pub fn reserve_ahead(
+        self: &Arc<Self>,
+        id: SequenceId,
+        rule: SequenceRule,
+        schema: kv::SchemaVersion,
+    ) {
+        let block = self.sequences.block(id).try_lock_owned();
+        let Some(mut block) = block.ok().filter(|it| it.is_none()) else { return };
+        let leader = self.clone();
+        self.env.spawn(async move {
+            *block = leader.reserve_block(id, &rule, None, Some(schema)).await.ok().flatten();
+        });
+    }
+
+    /// `None` if no value is left, or the schema is no longer the one given.
     async fn reserve_block(
         self: &Arc<Self>,
         id: SequenceId,
         rule: &SequenceRule,
-        block: &mut Option<Block>,
-    ) -> kv::Result<Option<(i64, Streak)>> {
-        // Taken out, so that if this is cancelled midway the next draw trusts only the row.
-        let (old, now) = (block.take(), self.env.now());
+        old: Option<Block>,
+        schema: Option<kv::SchemaVersion>,
+    ) -> kv::Result<Option<Block>> {
+        let now = self.env.now();
         let mut transaction = self.begin(None)?;
         let stored = transaction.lock_record(SEQUENCES, &key(id)).await?;
-        let Some(value) = value_after(old.map(Block::state).or(stored), rule) else {
+        // It may have been dropped, which would look as if it had never been used.
+        if schema.is_some_and(|it| it != self.schema_version()) {
             return Ok(None);
-        };
+        }
+        let unused = SequenceState { last_value: rule.start, is_called: false };
+        let before = old.map(Block::state).or(stored).unwrap_or(unused);
+        let Some(value) = value_after(before, rule) else { return Ok(None) };
         let goes_on = |old: &Block| {
             old.rule == *rule && old.last_value.checked_add(rule.increment) == Some(value)
         };
@@ -145,10 +187,12 @@ impl Leader {
             Some(old) => old.streak,
             None => Streak(kv::Transaction::unique_id(&mut transaction)?),
         };
+        // That one is seldom drawn from twice, and a return would cost another commit.
+        let least = if id == SequenceId::CATALOG { 1 } else { BLOCK_VALUES_MIN };
         let size = match old {
             Some(old) if now - old.reserved_at < BLOCK_LIFE => (old.size * 2).min(BLOCK_VALUES_MAX),
-            Some(old) => (old.size / 2).max(1),
-            None => 1,
+            Some(old) => (old.size / 2).max(least),
+            None => least,
         };
         let (increment, limit) =
             (i128::from(rule.increment), if rule.increment > 0 { rule.max } else { rule.min });
@@ -156,9 +200,8 @@ impl Leader {
         let last_value = (i128::from(value) + left * increment) as i64;
         transaction.put_record(SEQUENCES, &key(id), &SequenceState { last_value, is_called: true });
         transaction.commit(None).await.map_err(|_| kv::Error::LeaderLost)?;
-        *block =
-            Some(Block { rule: *rule, last_value: value, left, size, reserved_at: now, streak });
-        Ok(Some((value, streak)))
+        let (rule, before) = (*rule, Some(before));
+        Ok(Some(Block { rule, last_value: value, left, size, reserved_at: now, streak, before }))
     }
 
     /// Draws a value, and up to `spare` more if they are already reserved.
@@ -222,21 +265,35 @@ impl Leader {
         transaction.commit(None).await.map_err(|_| kv::Error::LeaderLost)
     }
 
-    /// Gives back the values that are reserved and unused.
-    pub(crate) async fn return_sequences(self: Arc<Self>) -> kv::Result<()> {
-        let ids: Vec<SequenceId> = self.sequences.0.lock().keys().copied().collect();
-        for id in ids {
-            let block = self.sequences.block(id);
-            let mut block = block.lock().await;
-            let Some(unused) = block.take().filter(|block| block.left > 0) else { continue };
-            let mut transaction = self.begin(None)?;
-            // It has no row if it was dropped.
-            if transaction.lock_record::<SequenceState>(SEQUENCES, &key(id)).await?.is_some() {
-                transaction.put_record(SEQUENCES, &key(id), &unused.state());
-                transaction.commit(None).await?;
-            }
+    /// About once a second. `may_be_evicted` says that this leader could be gone a minute after its last use.
+    pub fn tend_sequences(self: &Arc<Self>, now: Moment, may_be_evicted: bool) {
+        let unused_max = if may_be_evicted { Duration::ZERO } else { UNUSED_MAX };
+        let has_blocks = !self.sequences.0.lock().is_empty();
+        if has_blocks && self.unused_for(now) > unused_max {
+            let leader = self.clone();
+            self.env.spawn(async move { leader.return_sequences().await });
         }
-        self.sequences.0.lock().retain(|_, block| Arc::strong_count(block) > 1);
+    }
+
+    /// Gives back the values that are reserved and unused. Where that fails, they are skipped.
+    pub async fn return_sequences(self: &Arc<Self>) {
+        let ids: Vec<SequenceId> = self.sequences.0.lock().keys().copied().collect();
+        join_all(ids.into_iter().map(|id| self.return_block(id))).await;
+        // One that was drawn from meanwhile has a new block.
+        let is_empty = |block: &mut Mutex<Option<Block>>| block.get_mut().is_none();
+        self.sequences.0.lock().retain(|_, block| !Arc::get_mut(block).is_some_and(is_empty));
+    }
+
+    async fn return_block(self: &Arc<Self>, id: SequenceId) -> kv::Result<()> {
+        let block = self.sequences.block(id);
+        let mut block = block.lock().await;
+        let Some(unused) = block.take().filter(Block::has_values) else { return Ok(()) };
+        let mut transaction = self.begin(None)?;
+        // It has no row if it was dropped.
+        if transaction.lock_record::<SequenceState>(SEQUENCES, &key(id)).await?.is_some() {
+            transaction.put_record(SEQUENCES, &key(id), &unused.state());
+            transaction.commit(None).await?;
+        }
         Ok(())
     }
 }

@@ -100,6 +100,7 @@ pub struct Binder<'a> {
     declines_to_wait: bool,
     effects: bool,
     moves_sequences: bool,
+    default_sequences: Vec<Oid>,
     /// Counts the volatile things bound, so that a caller can tell whether a part has any.
     volatiles: usize,
     /// Its rows are kept, so what reads them is not volatile, but the calls are made as they are read.
@@ -142,6 +143,8 @@ pub struct Bound {
     pub is_volatile: bool,
     /// Whether it calls `nextval` or `setval`.
     pub moves_sequences: bool,
+    /// Those that the defaults of serial and identity columns draw from.
+    pub default_sequences: Vec<Oid>,
     pub doubts: crate::plan::Doubts,
     pub feedback: Arc<crate::plan::Feedback>,
     /// The rows of the tables that it searches with SKIP LOCKED.
@@ -161,6 +164,12 @@ impl Bound {
 pub struct Sources(Option<Relation>);
 
 impl<'a> Binder<'a> {
+    pub fn note_default_sequence(&mut self, sequence: Oid) {
+        if !self.default_sequences.contains(&sequence) {
+            self.default_sequences.push(sequence);
+        }
+    }
+
     /// `parameters` has the types that the client declared, and may stop short.
     pub fn new(names: Names<'a, 'a>, parameters: &[Option<Type>]) -> Binder<'a> {
         let Names { catalog, search_path, lookups, database } = names;
@@ -188,6 +197,7 @@ impl<'a> Binder<'a> {
             declines_to_wait: false,
             effects: false,
             moves_sequences: false,
+            default_sequences: Vec::new(),
             volatiles: 0,
             has_volatile_with: false,
             depth: 0,
@@ -321,6 +331,7 @@ impl<'a> Binder<'a> {
             effects: self.effects,
             is_volatile: self.volatiles > 0,
             moves_sequences: self.moves_sequences,
+            default_sequences: self.default_sequences,
             doubts: self.planner.doubts.into_inner(),
             feedback: self.planner.feedback,
             searched: self.planner.searched,

@@ -20,7 +20,7 @@ const ENTRIES_MAX: usize = 20_000;
 const CATALOG_BYTES_MAX: usize = 16 << 20;
 
 /// No sequence of a client's has so high a number.
-const ID_COUNTER: SequenceId = SequenceId(u64::MAX);
+const ID_COUNTER: SequenceId = SequenceId::CATALOG;
 const ID_RULE: SequenceRule = SequenceRule {
     start: Oid::FIRST_USER.0 as i64,
     increment: BLOCK_IDS as i64,

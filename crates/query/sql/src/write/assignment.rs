@@ -188,6 +188,7 @@ pub fn default_of(binder: &mut Binder<'_>, row: &TableRow, position: usize) -> R
             binder.formula(&formula.sql, row, Clause::Default)?
         }
         Some(ColumnDefault::Sequence(sequence) | ColumnDefault::Identity { sequence, .. }) => {
+            binder.note_default_sequence(*sequence);
             Expr::nextval(*sequence)
         }
     };

@@ -1,6 +1,7 @@
 //! All the replicas of one node, and the events and effects that connect them to the world.
 
 mod aside;
+mod eviction;
 mod inbox;
 #[cfg(test)]
 mod model;
@@ -230,6 +231,9 @@ pub struct Lag {
 pub struct Host {
     out: ReplicaContext,
     slots: FxHashMap<PartitionId, Slot>,
+    /// How many of them were in memory when that was last counted, and how many may stay there idle.
+    loaded: usize,
+    loaded_max: usize,
     rejoin: Rejoin,
     /// This process made the node's identity, so it remembers all that the node ever promised.
     newborn: bool,
@@ -295,6 +299,8 @@ impl Host {
         let mut host = Host {
             out: ReplicaContext::new(me, survey.quarantines, seed, now),
             slots: FxHashMap::default(),
+            loaded: 0,
+            loaded_max: 0,
             rejoin: Rejoin::new(me, survey.sightings, survey.told),
             newborn: origin == DiskOrigin::New,
             bars_write: 0,
@@ -661,8 +667,8 @@ impl Host {
             }
         }
         if self.out.log.crawls() {
-            let transferees =
-                self.replicas().map(|(partition, it, out)| (partition, it.quicker_heirs(out)));
+            let in_use = self.replicas().filter(|(_, it, _)| !it.is_idle(now));
+            let transferees = in_use.map(|(partition, it, out)| (partition, it.quicker_heirs(out)));
             for (partition, transferees) in
                 transferees.filter(|it| !it.1.is_empty()).collect::<Vec<_>>()
             {

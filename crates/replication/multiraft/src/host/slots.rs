@@ -4,7 +4,7 @@
 //!            input               loaded              closed              erased
 //! Dormant ----------> Waiting ----------> Loaded ----------> Waiting ----------> Dormant
 //!    ^                                      |                                  (a tombstone)
-//!    +------------- a minute idle ----------+
+//!    +--------------- evicted --------------+
 //! ```
 
 use std::time::Duration;
@@ -339,26 +339,6 @@ impl Host {
         self.slots.insert(partition, slot(record, self));
         for input in inputs {
             self.deliver(partition, input);
-        }
-    }
-
-    pub(super) fn evict(&mut self) {
-        self.later_lists
-            .retain(|it, list| list.made_at() > self.slots[it].record().members.made_at());
-        let remains = |node| !self.rejoin.forgotten.contains(&node);
-        for (partition, slot) in &mut self.slots {
-            if let Slot::Loaded(replica) = slot
-                && replica.is_evictable(self.out.now)
-                && !self.awake.contains(partition)
-                && !self.untruncated.contains(partition)
-                // Its claim to be salvaged rests on having led, and must not weaken once it is made.
-                && (replica.led_in == 0 || replica.record().members.majority(remains))
-            {
-                tracing::debug!(%partition, "a replica leaves memory");
-                replica.end_leadership(&mut self.out);
-                replica.bear_witness(None, &mut self.out);
-                *slot = Slot::Dormant(Box::new(replica.record().clone()));
-            }
         }
     }
 }

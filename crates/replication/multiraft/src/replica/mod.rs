@@ -46,8 +46,8 @@ const RETAINED_BYTES: std::ops::RangeInclusive<u64> = (1 << 20)..=(4 << 30);
 /// A follower that is being filled from a snapshot would have to start again. For that, this many times
 /// the snapshot is kept beyond the upper bound, but never more than the disk has left to spare.
 const RETAINED_SNAPSHOTS_MAX: u64 = 16;
-/// A replica leaves memory after this long without a request or a message.
-const IDLE_MAX: Duration = Duration::from_secs(60);
+/// A replica may be evicted after this long without a request or a message.
+pub const IDLE_AFTER: Duration = Duration::from_secs(60);
 /// Followers learn of a commit with the next entry. They are told apart only if none comes for this long.
 pub(crate) const DOZE: Duration = Duration::from_secs(2);
 
@@ -568,8 +568,12 @@ impl Replica {
         !self.has_jobs() && !self.is_switching()
     }
 
+    pub fn is_idle(&self, now: Moment) -> bool {
+        now - self.used_at >= IDLE_AFTER
+    }
+
     pub fn is_evictable(&self, now: Moment) -> bool {
-        now - self.used_at >= IDLE_MAX && !self.has_jobs() && !self.owes()
+        self.is_idle(now) && !self.has_jobs() && !self.owes()
     }
 
     /// Takes back all that this run has yet to say, since another may have said otherwise (RUN-3).

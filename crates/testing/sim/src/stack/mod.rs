@@ -45,6 +45,7 @@ pub struct Hardware {
     pub log: Arc<dyn Log>,
     pub store: Arc<dyn Store>,
     pub origin: DiskOrigin,
+    pub loaded_replicas_max: usize,
 }
 
 /// Tenants are numbered from zero. What returns an `Option` tries once, and may be called again.

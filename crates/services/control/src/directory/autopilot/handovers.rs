@@ -1,8 +1,7 @@
 //! Putting the partitions that are in use before the packer's `leaders`, and ordering what it chooses.
 //!
-//! Partitions that have long been idle are left alone, even on a slow node: to move them would wake them
-//! (R8), and their names lead elsewhere once they have left memory. So is the directory, which no commit
-//! waits for (R12).
+//! Partitions that have long been idle are left alone: to move them would wake them (R8), and a slow node
+//! hands over those that it has in memory by itself. So is the directory, which no commit waits for (R12).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -109,8 +109,8 @@ impl KvStack {
 #[async_trait]
 impl Stack for KvStack {
     fn assemble(&self, machine: usize, hardware: Hardware) -> Arc<Cluster> {
-        let Hardware { env, network, log, store, origin } = hardware;
-        let cluster = Cluster::start(env.clone(), network, log, store, origin);
+        let Hardware { env, network, log, store, origin, loaded_replicas_max } = hardware;
+        let cluster = Cluster::start(env.clone(), network, log, store, origin, loaded_replicas_max);
         cluster.take_up_format(format::Format::NEWEST);
         let coordinator = Coordinator::start(&cluster);
         coordinator.limit_move_batches(super::move_batch_rows(machine));

@@ -63,6 +63,8 @@ mod upgrade;
 #[cfg(test)]
 mod waits;
 #[cfg(test)]
+mod waking;
+#[cfg(test)]
 mod zones;
 
 use std::collections::BTreeMap;
@@ -241,7 +243,7 @@ async fn voters_of(fleet: &Fleet, partition: PartitionId) -> Option<Vec<NodeId>>
 #[async_trait]
 impl Stack for SqlStack {
     fn assemble(&self, machine: usize, hardware: Hardware) -> Arc<Cluster> {
-        let Hardware { env, network, log, store, origin } = hardware;
+        let Hardware { env, network, log, store, origin, loaded_replicas_max } = hardware;
         let store = self
             .shared_mirrors
             .as_ref()
@@ -285,6 +287,7 @@ impl Stack for SqlStack {
             origin,
             settings,
             resources,
+            loaded_replicas_max,
             tls: None,
             cutter,
             is_tracing: true,

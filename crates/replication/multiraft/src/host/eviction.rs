@@ -1,0 +1,58 @@
+//! Which idle replicas stay in memory: the most recently used (LRU), up to a count that the node is given.
+//!
+//! One that stays has no timer and sends nothing (R8), and its tenant's next request needs no election.
+
+use rookery_layout::PartitionId;
+
+use super::Host;
+use super::slots::Slot;
+
+/// Memory counts as short from this many eighths of the count, so that leaders can prepare to go.
+const SHORT_EIGHTHS: usize = 7;
+
+impl Host {
+    /// Until this is called, no idle replica is kept. Those in use stay however many there are.
+    pub fn keep_loaded(&mut self, replicas_max: usize) {
+        self.loaded_max = replicas_max;
+    }
+
+    /// Whether idle replicas are being evicted, or soon may be.
+    pub fn is_short_of_memory(&self) -> bool {
+        self.loaded >= self.loaded_max / 8 * SHORT_EIGHTHS
+    }
+
+    pub(super) fn evict(&mut self) {
+        self.later_lists
+            .retain(|it, list| list.made_at() > self.slots[it].record().members.made_at());
+        self.loaded = self.replicas().count();
+        if self.loaded <= self.loaded_max {
+            return;
+        }
+        for partition in self.longest_idle().take(self.loaded - self.loaded_max) {
+            let Some(Slot::Loaded(replica)) = self.slots.get_mut(&partition) else { continue };
+            tracing::debug!(%partition, "a replica leaves memory");
+            replica.end_leadership(&mut self.out);
+            replica.bear_witness(None, &mut self.out);
+            let record = Box::new(replica.record().clone());
+            self.slots.insert(partition, Slot::Dormant(record));
+        }
+    }
+
+    fn longest_idle(&self) -> impl Iterator<Item = PartitionId> + use<> {
+        let remains = |node| !self.rejoin.forgotten.contains(&node);
+        let mut idle = Vec::new();
+        for (partition, slot) in &self.slots {
+            if let Slot::Loaded(replica) = slot
+                && replica.is_evictable(self.out.now)
+                && !self.awake.contains(partition)
+                && !self.untruncated.contains(partition)
+                // Its claim to be salvaged rests on having led, and must not weaken once it is made.
+                && (replica.led_in == 0 || replica.record().members.majority(remains))
+            {
+                idle.push((replica.used_at, *partition));
+            }
+        }
+        idle.sort_unstable();
+        idle.into_iter().map(|(_, partition)| partition)
+    }
+}

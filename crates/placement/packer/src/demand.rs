@@ -9,9 +9,13 @@ use serde::{Deserialize, Serialize};
 use crate::profile::{Load, Profile, SLOTS, Second};
 use crate::{DiskModel, disk};
 
+/// A node's processors are full at this share, with what it would inherit from one that fails. Its
+/// tenants' latency mostly stops the packing before that.
+pub(crate) const CORES_CEILING: f32 = 0.95;
+/// One partition has no reserve for a failure beside it, and cannot be relieved by moving others.
+const PARTITION_CORES_CEILING: f32 = 0.8;
 /// A node is full at these shares of what it has. The rest is for tenants that wake, for errors in
 /// the measurements, and for the time that relief takes.
-const CORES_CEILING: f32 = 0.8;
 const KNEE_CEILING: f32 = 0.8;
 /// The cache holds blocks, and so more than the rows that are wanted.
 const CACHE_CEILING: f32 = 0.6;
@@ -107,6 +111,13 @@ impl Capacity {
             self.replicas_max(),
         ];
         ceilings.iter().all(|it| (1e-3..1e18).contains(it)).then_some(Amounts(ceilings))
+    }
+
+    /// How much of it one partition should have at most.
+    pub fn partition_ceilings(&self, stored_bytes: f32) -> Option<Amounts> {
+        let mut ceilings = self.ceilings(stored_bytes)?;
+        ceilings.0[Resource::Processor as usize] = self.cores * PARTITION_CORES_CEILING;
+        Some(ceilings)
     }
 
     /// All that it has, as a data sheet would put it.

@@ -5,6 +5,9 @@
 //! all at once, and it stops short of even. A leader goes to one of its followers if that will do, since
 //! that copies nothing. Only a node that is *pressed* sends one further, and to nodes that are empty.
 //! A new load is balanced on principle. After that a node must be near trouble, or it would never settle.
+//!
+//! A leader whose connections are *pinned* leaves them only while its node is pressed. That node goes
+//! on forwarding for it, so it is spared only a part of the work. It keeps its replica, and gets the leader back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +16,7 @@ use rookery_runtime::NodeId;
 use crate::Line;
 
 /// A slow node's large leaders go only where they leave this utilization, or less.
-const TAKER_UTILIZATION_MAX: f32 = 0.75;
+const TAKER_UTILIZATION_MAX: f32 = PRESSED_UTILIZATION;
 /// A leader that takes less of a machine than this fits anywhere.
 const SMALL_UTILIZATION: f32 = 0.01;
 /// Added for each leader that is taken, so that those without any load are spread too.
@@ -22,9 +25,17 @@ const LEADER_UTILIZATION: f32 = 1e-5;
 const GIVER_UTILIZATION_MIN: f32 = 0.3;
 /// A node is pressed above the first. It, or one that is strained, is to get down to the second, and
 /// by the third share at least.
-const PRESSED_UTILIZATION: f32 = 0.7;
-const RELIEVED_UTILIZATION: f32 = 0.55;
-const RELIEF_SHARE_MIN: f32 = 0.2;
+pub const PRESSED_UTILIZATION: f32 = 0.9;
+const RELIEVED_UTILIZATION: f32 = 0.7;
+const RELIEF_SHARE_MIN: f32 = 0.15;
+/// One that is both does less than it is asked to, by an unknown amount, and so is to get down to this.
+const UNSWAMPED_UTILIZATION: f32 = 0.55;
+/// A node that is busier takes nothing for balance.
+const FULL_UTILIZATION: f32 = 0.85;
+/// Of a leader's work, what stays at a node that has its connections.
+pub const FORWARDING_SHARE: f32 = 0.5;
+/// A leader goes back to its connections if that leaves their node no busier than this.
+const REUNITED_UTILIZATION_MAX: f32 = 0.6;
 /// Between two nodes' utilizations, for a leader to go from one to the other.
 const GAP_MIN: f32 = 0.1;
 const PRESSED_GAP_MIN: f32 = 0.05;
@@ -83,8 +94,10 @@ pub struct Led {
     pub replica_cores: f32,
     pub stored_bytes: u64,
     pub mobility: Mobility,
-    /// The node that led it until that was found slow or failed, or at which its connections are pinned.
+    /// The node that led it until that was found slow or failed.
     pub displaced_from: Option<NodeId>,
+    /// Where its connections are, if they would not follow it.
+    pub pinned_at: Option<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -120,7 +133,9 @@ pub enum Motive {
 
 impl Led {
     fn returns_to(&self) -> Option<NodeId> {
-        self.displaced_from.filter(|node| self.voters.iter().skip(1).any(|it| it == node))
+        self.pinned_at
+            .or(self.displaced_from)
+            .filter(|node| self.voters.iter().skip(1).any(|it| it == node))
     }
 }
 
@@ -205,9 +220,12 @@ impl<'a> Planner<'a> {
 
     fn balance(&mut self, phase: Phase) {
         let pressed = self.utilization.iter().filter_map(|(&node, &utilization)| {
-            let aim = RELIEVED_UTILIZATION.min(utilization * (1.0 - RELIEF_SHARE_MIN));
-            (self.hosts[&node].is_strained || utilization > PRESSED_UTILIZATION)
-                .then_some((node, aim))
+            let aim = match (self.hosts[&node].is_strained, utilization > PRESSED_UTILIZATION) {
+                (false, false) => return None,
+                (true, true) => UNSWAMPED_UTILIZATION,
+                _ => RELIEVED_UTILIZATION.min(utilization * (1.0 - RELIEF_SHARE_MIN)),
+            };
+            Some((node, aim))
         });
         let aims = BTreeMap::from_iter(pressed);
         for _ in 0..BALANCING_MAX {
@@ -239,7 +257,10 @@ impl<'a> Planner<'a> {
     ) -> Option<(usize, Vec<NodeId>)> {
         let mobility_min = if aim.is_some() { Mobility::Resting } else { Mobility::Free };
         let partitions = self.movable.get(&giver)?.iter().copied();
-        let partitions = partitions.filter(|&it| self.led[it].mobility >= mobility_min);
+        let partitions = partitions.filter(|&it| {
+            let Led { mobility, pinned_at, .. } = self.led[it];
+            mobility >= mobility_min && (aim.is_some() || pinned_at.is_none())
+        });
         let may_copy = self.taken_bytes.values().sum::<u64>() < COPIED_BYTES_MAX;
         let outsiders = aim.filter(|_| may_copy).map(|aim| self.by_room(aim)).unwrap_or_default();
         let options = partitions.flat_map(|partition| {
@@ -267,6 +288,8 @@ impl<'a> Planner<'a> {
         let step = self.step(partition, to);
         let gap = self.utilization[&led.voters[0]] - self.utilization[&to];
         let gap_min = match (is_pressed, step >= STEP_MIN) {
+            // Between nodes that are both full, a difference is only noise.
+            _ if self.utilization[&to] > FULL_UTILIZATION => return None,
             (_, true) => gap_min,
             (true, false) => GAP_MIN,
             (false, false) => return None,
@@ -284,7 +307,9 @@ impl<'a> Planner<'a> {
             self.utilization[&node].powi(2) - (self.utilization[&node] + change).powi(2)
         });
         let is_copy = self.newcomers(partition, voters).next().is_some();
-        Some(squares.sum::<f32>() / if is_copy { COPY_HANDICAP } else { 1.0 })
+        let moved = if led.pinned_at == Some(led.voters[0]) { 1.0 - FORWARDING_SHARE } else { 1.0 };
+        // Squared, since it also costs the tenant a round trip for each statement.
+        Some(squares.sum::<f32>() * moved.powi(2) / if is_copy { COPY_HANDICAP } else { 1.0 })
             .filter(|&it| it > 0.0)
     }
 
@@ -305,7 +330,7 @@ impl<'a> Planner<'a> {
     /// The voters with which an outsider would lead a partition. Best is a set that others have, so
     /// that no node gains a peer. Otherwise it keeps those of its voters that are not too busy.
     fn relocated(&self, partition: usize, to: NodeId, outsiders: &[NodeId]) -> Option<Vec<NodeId>> {
-        let Led { voters, stored_bytes, .. } = &self.led[partition];
+        let Led { voters, stored_bytes, pinned_at, .. } = &self.led[partition];
         let is_easy = |node: &NodeId| self.utilization[node] <= self.with(partition, to) + GAP_MIN;
         let is_sound = |set: &Vec<NodeId>| {
             let has_room = |node| {
@@ -313,7 +338,9 @@ impl<'a> Planner<'a> {
                 outsiders.contains(&node)
                     && taken_bytes + stored_bytes < self.hosts[&node].room_bytes
             };
-            self.zones(set) >= self.zones(voters) && self.newcomers(partition, set).all(has_room)
+            pinned_at.is_none_or(|it| set.contains(&it) || !voters.contains(&it))
+                && self.zones(set) >= self.zones(voters)
+                && self.newcomers(partition, set).all(has_room)
         };
         let replaced = |set: &[NodeId], leaver, taker| {
             Some(Vec::from_iter(set.iter().map(|&it| if it == leaver { taker } else { it })))
@@ -344,8 +371,14 @@ impl<'a> Planner<'a> {
         let displaced = Vec::from_iter(displaced);
         let most = self.handovers.len() + displaced.len().div_ceil(RETURN_DIVISOR);
         for (partition, to) in displaced {
-            let voters = &self.led[partition].voters;
-            let room = (self.utilization[&voters[0]] + RETURN_TOLERANCE).max(GIVER_UTILIZATION_MIN);
+            let Led { voters, pinned_at, displaced_from, mobility, .. } = &self.led[partition];
+            let was_balanced = displaced_from.is_none() && *mobility == Mobility::Resting;
+            let light = match pinned_at {
+                Some(_) if was_balanced || self.hosts[&to].is_strained => continue,
+                Some(_) => REUNITED_UTILIZATION_MAX,
+                None => GIVER_UTILIZATION_MIN,
+            };
+            let room = (self.utilization[&voters[0]] + RETURN_TOLERANCE).max(light);
             if self.handovers.len() < most && self.with(partition, to) <= room {
                 self.make(partition, self.led_by(to, voters), Motive::Return);
             }
@@ -368,6 +401,11 @@ impl<'a> Planner<'a> {
     fn add(&mut self, partition: usize, voters: &[NodeId], times: f32) {
         for &node in voters.iter().filter(|node| self.hosts.contains_key(node)) {
             let share = self.share(&self.led[partition], voters, node);
+            self.utilization.entry(node).and_modify(|it| *it += share * times);
+        }
+        let forwards = |node: &NodeId| *node != voters[0] && self.hosts.contains_key(node);
+        if let Some(node) = self.led[partition].pinned_at.filter(forwards) {
+            let share = FORWARDING_SHARE * self.step(partition, node);
             self.utilization.entry(node).and_modify(|it| *it += share * times);
         }
     }

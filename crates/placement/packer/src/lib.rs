@@ -4,7 +4,7 @@
 //! A `profile` is what a partition has used over time, and its `demand` what that asks of a leader
 //! and of a follower. Each node has a capacity, in which the `disk` counts by what it has been seen
 //! to do. [`plan`] starts from the present placement and changes as little as it must (`search`).
-//! Whole machines' load (`processor`) and tenants' latency limit how few nodes it may aim for (`slack`,
+//! Whole machines' load (`processor`) and tenants' latency limit how few nodes it may aim for (`descent`,
 //! `peaks`). Between plans, busy `leaders` are moved for balance, and off nodes whose `health` is poor.
 //!
 //! Everything here is a pure function of measurements, and knows nothing of the cluster.
@@ -16,6 +16,7 @@ mod bin;
 mod board;
 mod bounds;
 mod demand;
+mod descent;
 mod disk;
 mod health;
 mod leaders;
@@ -24,7 +25,6 @@ mod peaks;
 mod processor;
 mod profile;
 mod search;
-mod slack;
 
 use std::collections::BTreeMap;
 
@@ -34,14 +34,17 @@ use rookery_runtime::NodeId;
 use board::WorkingPlacement;
 pub use bounds::Bounds;
 pub use demand::{Amounts, Capacity, Demand, Resource};
+pub use descent::{Busy, Descent, Finding, LIMIT_SECONDS, Round, Tail};
 pub use disk::{DiskLearner, DiskModel, SavedDiskModel, Written};
 pub use health::{Health, Slowness, Symptom, Vitals, round_trips};
-pub use leaders::{Condition, Handover, Host, Led, Mobility, Motive, Phase, handovers};
+pub use leaders::{
+    Condition, FORWARDING_SHARE, Handover, Host, Led, Mobility, Motive, PRESSED_UTILIZATION, Phase,
+    handovers,
+};
 pub use peaks::{Arrivals, Level, Peaks};
 pub use processor::{CpuUse, Line, Processor, Processors};
 pub use profile::{Load, PooledProfile, Profile, RECENT_SLOTS, SLOTS, Second};
 pub use search::FILL;
-pub use slack::{Busy, LIMIT_SECONDS, nodes_min};
 
 pub struct Fleet {
     pub nodes: Vec<Node>,

@@ -5,6 +5,9 @@
 //! load: the first thousand transactions a second wake a thread and send a packet each, and later ones
 //! share those. So the fleet's machines are fitted to one line, whose slope is the *marginal* cost of
 //! load. Each machine keeps its own distance from that line, which is how a slower one gets less.
+//!
+//! Load is *priced* at what it would cost on a machine that is full, by that line. So prices add up
+//! to a node's ceiling just when the node is full, however thinly the load is spread now.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -13,6 +16,7 @@ use rookery_runtime::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::Phase;
+use crate::demand::CORES_CEILING;
 
 /// A machine's use wavers by ten points from round to round, so it is taken over about a minute.
 const LASTING_ROUNDS: u32 = 25;
@@ -108,7 +112,7 @@ pub struct Line {
 pub struct Processors {
     machines: BTreeMap<NodeId, Processor>,
     latest: BTreeMap<NodeId, Processor>,
-    /// As last fitted.
+    /// As last fitted or learned.
     marginal_share: Option<f32>,
     rounds_since_surge: u32,
 }
@@ -148,13 +152,36 @@ impl Processors {
         self.machines.get(&node).copied().unwrap_or_default()
     }
 
+    /// Over its last few rounds only.
+    pub fn latest_of(&self, node: NodeId) -> Processor {
+        self.latest.get(&node).copied().unwrap_or_default()
+    }
+
+    /// The marginal cost of load, as a share of its mean cost.
+    pub fn marginal_share(&self) -> f32 {
+        self.marginal_share.unwrap_or(MARGINAL_SHARE_GUESS)
+    }
+
+    /// Notes what became of the machines' utilization when their load grew. The more it grew, the more that counts.
+    pub fn learn(&mut self, load_factor: f32, utilization_factor: f32) {
+        let (seen, old) = (utilization_factor.log(load_factor), self.marginal_share());
+        let share = old + (seen - old) * load_factor.log2().min(1.0);
+        self.marginal_share = Some(share.clamp(*MARGINAL_SHARE.start(), *MARGINAL_SHARE.end()));
+    }
+
+    /// What a second of this machine's work would take if the machine were full.
+    pub fn price(&self, cpu: &CpuUse) -> f32 {
+        let used = cpu.attributable();
+        let marginal = self.marginal_share();
+        (marginal * CORES_CEILING / (CORES_CEILING - (1.0 - marginal) * used)).min(1.0)
+    }
+
     /// A machine that `is_strained` counts by its latest rounds, if those were worse.
     pub fn line(&self, node: NodeId, is_strained: bool) -> Line {
         let Some(mean) = self.mean_loaded() else {
             return Line { base: self.of(node).utilization, slope: 1.0 };
         };
-        let marginal_share = self.marginal_share.unwrap_or(MARGINAL_SHARE_GUESS);
-        let slope = marginal_share * mean.attributable / mean.demand;
+        let slope = self.marginal_share() * mean.attributable / mean.demand;
         let base_of = |it: Processor| it.utilization - slope * it.demand;
         let latest = self.latest.get(&node).filter(|_| is_strained).map(|&it| base_of(it));
         let (own, usual) =

@@ -38,6 +38,10 @@ impl WorkingPlacement<'_> {
                 if limit == BRIM && self.bins[node].pressure().greatest().1 < DESPERATE {
                     continue;
                 }
+                // To try each partition in vain would take time from a fleet that has none to spare.
+                if self.open_nodes().all(|it| self.bins[it].fullness().of(resource) >= limit) {
+                    continue;
+                }
                 let reason = Reason::Relieve { node: self.fleet.nodes[node].id, resource, share };
                 self.shed_leaders(node, limit, reason);
                 self.shed_replicas(node, resource, limit, reason, false);

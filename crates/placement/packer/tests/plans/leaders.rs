@@ -52,12 +52,16 @@ impl Floor {
             stored_bytes: 2 << 20,
             mobility: Mobility::Free,
             displaced_from: None,
+            pinned_at: None,
         });
     }
 
     fn cores(&self, node: u64) -> f32 {
         let held = self.led.iter().filter(|it| it.voters.contains(&NodeId(node)));
-        held.map(|it| it.replica_cores).chain(self.led_by(node).map(|it| it.leader_cores)).sum()
+        let pinned = self.led.iter().filter(|it| it.pinned_at == Some(NodeId(node)));
+        let forwarded = pinned.filter(|it| it.voters[0].0 != node).map(|it| 0.4 * it.leader_cores);
+        let led = self.led_by(node).map(|it| it.leader_cores);
+        held.map(|it| it.replica_cores).chain(led).chain(forwarded).sum()
     }
 
     fn utilization(&self, node: u64) -> f32 {
@@ -237,4 +241,26 @@ fn a_tenant_that_fills_any_node_is_left_on_its_own_and_not_passed_round() {
     floor.add(0, 1, 10_000.0);
     assert!(floor.settle().len() < 3);
     assert!(floor.led_by(0).map(|it| it.leader_cores > 1.0).eq([true]));
+}
+
+#[test]
+fn leaders_leave_pinned_connections_only_for_a_peak_and_come_back_after_it() {
+    let mut floor = packed(0.06);
+    floor.led.iter_mut().for_each(|it| it.pinned_at = Some(it.voters[0]));
+    let scale = |floor: &mut Floor, factor: f32| {
+        for led in &mut floor.led {
+            (led.leader_cores, led.replica_cores) =
+                (led.leader_cores * factor, led.replica_cores * factor);
+        }
+    };
+    assert!(floor.settle().is_empty());
+    scale(&mut floor, 6.0);
+    assert!(floor.busiest() > 0.75);
+    for _ in 0..20 {
+        floor.round();
+        assert!(floor.busiest() < 0.67, "{}", floor.busiest());
+    }
+    scale(&mut floor, 1.0 / 6.0);
+    (0..40).for_each(|_| drop(floor.round()));
+    assert!(floor.led.iter().all(|it| it.pinned_at == Some(it.voters[0])));
 }

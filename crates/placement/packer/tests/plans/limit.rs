@@ -1,6 +1,6 @@
 //! How what machines and tenants are measured to have bounds the packing.
 
-use rookery_packer::{Arrivals, Busy, CpuUse, Level, Peaks, Processor, Second, nodes_min};
+use rookery_packer::{Arrivals, CpuUse, Level, Peaks, Second};
 
 use crate::spread_over_nine;
 use crate::stage::{Stage, cpu};
@@ -13,15 +13,7 @@ fn in_use_after(change: impl Fn(&mut Stage)) -> usize {
 }
 
 #[test]
-fn the_nearer_a_tenant_is_to_the_limit_the_fewer_nodes_may_be_emptied() {
-    let allowed = |tail_seconds| {
-        let processor = Processor { utilization: 0.25, attributable: 0.25, demand: 0.1 };
-        let mut nodes = [Busy { processor, tail_seconds: 0.005 }; 12];
-        nodes[7].tail_seconds = tail_seconds;
-        nodes_min(&nodes)
-    };
-    let expected = [Some(5), Some(7), Some(9), None, None];
-    assert_eq!([0.01, 0.03, 0.035, 0.045, 0.2].map(allowed), expected);
+fn no_node_is_emptied_that_would_leave_fewer_than_latency_allows() {
     assert_eq!([0, 7].map(|least| in_use_after(|it| it.fleet.nodes_min = least)), [3, 7]);
 }
 

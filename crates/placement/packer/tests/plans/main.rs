@@ -1,10 +1,12 @@
 //! What the packer does with small fleets, and how well it does with a large one.
 
+mod descent;
 mod health;
 mod larkspur;
 mod leaders;
 mod limit;
 mod stage;
+mod sums;
 
 use rookery_layout::TenantId;
 use rookery_packer::{Demand, Load, Profile, RECENT_SLOTS, Resource, Second};
@@ -14,7 +16,7 @@ use stage::{GB, Stage, capacity, cpu, log};
 
 /// Each has a ceiling of 3.2 cores, and of 20 MB of log a second.
 fn nodes(count: u64, zones: u64) -> Stage {
-    Stage::new(count, zones, capacity(4.0, 100.0, 100))
+    Stage::new(count, zones, capacity(3.2 / 0.95, 100.0, 100))
 }
 
 fn spread_over_nine(load: impl Fn(u64, usize) -> Load) -> Stage {

@@ -5,13 +5,16 @@
 //!
 //! A meter times only statements. The gateway, the network, consensus and the store work for all
 //! tenants at once, so the whole fleet's processor time is shared out in proportion to what was
-//! timed. One factor for all nodes keeps a partition's cost the same wherever it is moved.
+//! timed. It counts at the packer's price, which is what the same work would take on a full node. One
+//! factor for all nodes keeps a partition's cost the same wherever it is moved.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rookery_layout::{PartitionId, TenantId};
-use rookery_packer::{Capacity, Load, PooledProfile, Processors, Profile, Second};
+use rookery_packer::{
+    Capacity, FORWARDING_SHARE, Load, PooledProfile, Processors, Profile, Second,
+};
 use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::Usage;
 
@@ -62,6 +65,10 @@ pub struct Census {
     saved_at: Moment,
     spent_seconds: f64,
     timed_seconds: f64,
+    priced_seconds: f64,
+    overhead: Option<f64>,
+    /// Nodes are being emptied. That takes time which is not the tenants' own, and will end.
+    pub(super) is_emptying: bool,
 }
 
 #[derive(Default)]
@@ -145,14 +152,21 @@ impl Census {
     fn count(&mut self, now: Second, nodes: &[(NodeId, Readings)]) -> BTreeMap<NodeId, f32> {
         (self.spent_seconds, self.timed_seconds) =
             (self.spent_seconds * MEMORY, self.timed_seconds * MEMORY);
+        self.priced_seconds *= MEMORY;
         for (_, readings) in nodes {
+            let price = readings.cpu_use.map_or(1.0, |cpu| self.processors.price(&cpu));
+            self.priced_seconds += readings.cpu_time.as_secs_f64() * f64::from(price);
             self.spent_seconds += readings.cpu_time.as_secs_f64();
             for Reading { usage, .. } in &readings.partitions {
                 self.timed_seconds += usage.busy.as_secs_f64() + REPLICAS * replica_seconds(usage);
             }
         }
-        let overhead = self.spent_seconds / self.timed_seconds.max(f64::EPSILON);
-        let overhead = overhead.clamp(*OVERHEAD.start(), *OVERHEAD.end());
+        // Statements share nothing on a fuller node, so what was timed is never cheaper there.
+        let seconds = self.priced_seconds.max(self.timed_seconds.min(self.spent_seconds));
+        let most = self.overhead.filter(|_| self.is_emptying).unwrap_or(*OVERHEAD.end());
+        let overhead =
+            (seconds / self.timed_seconds.max(f64::EPSILON)).clamp(*OVERHEAD.start(), most);
+        self.overhead = Some(overhead);
         let mut asked = BTreeMap::<NodeId, f32>::new();
         for &(node, Readings { elapsed, cpu_time, ref capacity, ref partitions, .. }) in nodes {
             let busy: Duration = partitions.iter().map(|it| it.usage.busy).sum();
@@ -169,6 +183,9 @@ impl Census {
                 counted.leader = Some(node);
                 let load = counted.take(now, elapsed.as_secs_f64().max(1e-3), reading, overhead);
                 *asked.entry(node).or_default() += load.leader_cores;
+                if let Some(pin) = self.pins.node_of(reading.partition).filter(|&it| it != node) {
+                    *asked.entry(pin).or_default() += FORWARDING_SHARE * load.leader_cores;
+                }
                 for &voter in &reading.voters {
                     *asked.entry(voter).or_default() += load.replica_cores;
                 }

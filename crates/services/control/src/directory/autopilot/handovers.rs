@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_layout::PartitionId;
-use rookery_packer::{self as packer, Condition, Handover, Host, Led, Mobility, Motive, Phase};
+use rookery_packer::{
+    self as packer, Condition, Handover, Host, Led, Mobility, Motive, PRESSED_UTILIZATION, Phase,
+};
 use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
 
@@ -21,6 +23,8 @@ use crate::record::{PartitionRecord, TenantRecord};
 
 /// Between one balancing and the next, so that connections have followed and that has been measured.
 const BALANCING_PAUSE: Duration = Duration::from_secs(15);
+/// A node that is swamped does less than it is asked to, and so may need more relief than was planned.
+const URGENT_PAUSE: Duration = Duration::from_secs(7);
 const RETURN_PAUSE: Duration = Duration::from_secs(8);
 /// After a handover, until the census has surely seen the new leader.
 const SETTLING: Duration = Duration::from_secs(5);
@@ -98,7 +102,11 @@ impl DirectoryLeader {
         }
         self.note_handovers(&chosen, &owners, now);
         let balanced = chosen.iter().filter(|it| matches!(it.motive, Motive::Balance { .. }));
-        self.take_back(&Vec::from_iter(balanced.flat_map(|it| it.voters.clone()))).await?;
+        let takers = Vec::from_iter(balanced.flat_map(|it| it.voters.clone()));
+        if takers.iter().any(|node| self.packing().spare.contains(node)) {
+            self.packing().limits.descent.fail(now);
+        }
+        self.take_back(&takers).await?;
         let orders = chosen.iter().map(|Handover { partition, voters, .. }| {
             let (record, id) = &owners[*partition];
             self.order_packing(record, *id, voters.clone())
@@ -121,6 +129,7 @@ impl DirectoryLeader {
                 Some(Phase::NewLoad) => self.monitor().health.is_strained(id),
                 _ => self.monitor().health.has_long_been_strained(id),
             };
+            let is_strained = is_strained || self.monitor().tails.of(id).stays_over_limit;
             let (capacity, line) = {
                 let census = self.directory.census.lock();
                 (census.capacity(id)?, census.processors.line(id, is_strained))
@@ -180,16 +189,21 @@ impl DirectoryLeader {
                 () if is_busy || record.is_held(wall) && !yields() => Mobility::Fixed,
                 () if record.is_held(wall) => Mobility::Reluctant,
                 () if !is_in_use || profile.crossing >= CROSSING_MIN => Mobility::Reluctant,
-                () if pinned_at.is_some() => Mobility::Reluctant,
                 () if is_handed_within(REST) => Mobility::Resting,
                 () => Mobility::Free,
             };
             let (voters, load) = (seats(&census, partition), census.latest(id));
             let (leader_cores, replica_cores) = (load.leader_cores, load.replica_cores);
-            let displaced_from = pinned_at.or(displaced_from);
             let stored_bytes = profile.stored_bytes;
-            let led =
-                Led { voters, leader_cores, replica_cores, stored_bytes, mobility, displaced_from };
+            let led = Led {
+                voters,
+                leader_cores,
+                replica_cores,
+                stored_bytes,
+                mobility,
+                displaced_from,
+                pinned_at,
+            };
             Some((led, (record.clone(), id)))
         });
         in_use.unzip()
@@ -197,11 +211,18 @@ impl DirectoryLeader {
 
     fn note_handovers(&self, chosen: &[Handover], owners: &[Owner], now: Moment) {
         self.packing().calm.delay(now, REST);
-        let Handovers { partitions, balance_at, .. } = &mut self.monitor().handovers;
+        let super::Monitor { handovers, tails, health, .. } = &mut *self.monitor();
+        let Handovers { partitions, balance_at, .. } = handovers;
         for handover in chosen {
+            tails.forget(handover.from);
             let pause = match handover.motive {
                 Motive::Evacuate => Duration::ZERO,
                 Motive::Return => RETURN_PAUSE,
+                Motive::Balance { utilization, .. }
+                    if utilization > PRESSED_UTILIZATION && health.is_strained(handover.from) =>
+                {
+                    URGENT_PAUSE
+                }
                 Motive::Balance { .. } => BALANCING_PAUSE,
             };
             *balance_at = (*balance_at).max(now + pause);

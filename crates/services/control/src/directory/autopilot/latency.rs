@@ -18,7 +18,7 @@ use rookery_transaction::Latencies;
 
 const UNSEEN_ROUND_TRIPS: f32 = 2.0;
 /// Those of the transaction that a service time is of: BEGIN, two statements and COMMIT.
-const SERVICE_ROUND_TRIPS: f32 = 4.0;
+pub const SERVICE_ROUND_TRIPS: f32 = 4.0;
 const BLAME_PER_SERVICE_TIME: f32 = 2.0;
 /// Fewer commits than this say nothing of a node.
 const COMMITS_MIN: u64 = 10;
@@ -64,7 +64,7 @@ impl Served {
         }
     }
 
-    fn add(&mut self, other: &Served) {
+    pub fn add(&mut self, other: &Served) {
         self.commits += &other.commits;
         for (&partition, latencies) in &other.partitions {
             *self.partitions.entry(partition).or_default() += latencies;

@@ -1,7 +1,7 @@
 //! The task at the directory's leader that splits, merges and places tenants unasked.
 //!
 //! Each round it takes a `census` of what partitions have used, whether it is switched on or not.
-//! From the same readings come each tenant's `latency`, and the `vitals` by which a node is found slow.
+//! From the same readings come each tenant's `latency`, each node's `tails`, and the `vitals` by which a node is found slow.
 //! If it is on, it then decides, first on `handovers` of leaders and then on the `packing` of replicas,
 //! within the `limits` that latency sets, and writes what it did and why in its `decision_log`. It only records
 //! the same orders as an operator would, and the steward carries them out. So a bad decision costs
@@ -21,6 +21,7 @@ mod resizing;
 mod room;
 mod shedding;
 mod sizing;
+mod tails;
 mod vitals;
 
 use std::time::Duration;

@@ -27,6 +27,9 @@ const ANNOUNCEMENT_LASTS: Duration = Duration::from_secs(60);
 const QUIET_PAUSE: Duration = Duration::from_secs(20);
 /// The moves that may run at once, counted in those of small partitions that nobody is using.
 const MOVES_RUNNING_MAX: u64 = 128;
+/// Emptying a node can wait. So each round in which tenants suffer halves its share of those, down to
+/// this, and each other round adds as much (AIMD).
+const EMPTYING_MOVES_MIN: u64 = 16;
 const BUSY_MOVE_WEIGHT: u64 = 16;
 const CORES_PER_WEIGHT: f32 = 0.003;
 const BYTES_PER_WEIGHT: u64 = 4 << 20;
@@ -49,6 +52,8 @@ pub struct Packing {
     open: Option<BTreeSet<NodeId>>,
     /// When the last plan was made and in what circumstances, if it had nothing to do.
     settled: Option<(Moment, (u64, bool, bool))>,
+    /// How many moves may run for the sake of emptying nodes.
+    emptying_moves: u64,
     /// When each aim was last part of a plan.
     announced: BTreeMap<String, Moment>,
 }
@@ -289,12 +294,16 @@ impl DirectoryLeader {
             owners[index].partitions.iter().any(|it| it.id == id && it.moving.is_some())
         };
         let mut running: u64 = (0..owners.len()).filter(is_moving).map(weight).sum();
+        let is_emptying = plan.moves.iter().all(|it| matches!(it.reason, Reason::Empty(_)));
+        let running_max = if is_emptying { self.pace_emptying() } else { MOVES_RUNNING_MAX };
         let mut orders = Vec::new();
         for planned in &plan.moves {
             let Some(record) = owners.get(planned.partition) else { continue };
+            let is_alone = running == 0;
             // A move that copies nothing is over at once, and need not wait behind those that do.
             running += if planned.copies == 0 { 1 } else { weight(planned.partition) };
-            if running <= MOVES_RUNNING_MAX + if planned.copies == 0 { BUSY_MOVE_WEIGHT } else { 0 }
+            if is_alone
+                || running <= running_max + if planned.copies == 0 { BUSY_MOVE_WEIGHT } else { 0 }
             {
                 let id = fleet.partitions[planned.partition].id;
                 orders.push(self.order_packing(record, id, planned.voters.clone()));
@@ -310,6 +319,14 @@ impl DirectoryLeader {
         {
             self.launch_directory_move(last.voters.clone()).await;
         }
+    }
+
+    fn pace_emptying(&self) -> u64 {
+        let was_strained = self.monitor().was_any_strained();
+        let moves = &mut self.packing().emptying_moves;
+        let next = if was_strained { *moves / 2 } else { *moves + EMPTYING_MOVES_MIN };
+        *moves = next.clamp(EMPTYING_MOVES_MIN, MOVES_RUNNING_MAX);
+        *moves
     }
 
     /// Records a move, unless anything that the plan took for granted has changed.

@@ -83,7 +83,7 @@ impl DirectoryLeader {
             nodes.into_iter().filter_map(|node| Some((node.id, node.capacity?))).collect();
         let ceilings = capacities.iter().filter_map(|(node, capacity)| {
             let stored = self.packing().outlooks.get(node)?.1.in_use.of(Resource::Storage);
-            capacity.ceilings(stored)
+            capacity.partition_ceilings(stored)
         });
         let Some(ceilings) = ceilings.reduce(|one, other| one.zip(other, f32::max)) else {
             return Vec::new();

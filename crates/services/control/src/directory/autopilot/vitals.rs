@@ -7,6 +7,7 @@ use rookery_runtime::NodeId;
 
 use super::handovers::Handovers;
 use super::latency::{RecentLatency, Served};
+use super::tails::Tails;
 use crate::api::NodeLoad;
 use crate::directory::DirectoryLeader;
 use crate::machine::Readings;
@@ -21,6 +22,7 @@ const ROUND_TRIP_MEMORY: f32 = 0.7;
 pub struct Monitor {
     pub(super) health: Health,
     pub(super) latency: RecentLatency,
+    pub(super) tails: Tails,
     pub(super) handovers: Handovers,
     nodes: BTreeMap<NodeId, Latest>,
 }
@@ -33,6 +35,11 @@ struct Latest {
 }
 
 impl Monitor {
+    /// Whether any node kept tenants over the limit in the last round.
+    pub(super) fn was_any_strained(&self) -> bool {
+        self.nodes.values().any(|it| it.vitals.is_strained())
+    }
+
     pub(super) fn usual_round_trip(&self, node: NodeId) -> f32 {
         self.nodes.get(&node).map_or(0.0, |it| it.usual_round_trip)
     }
@@ -65,6 +72,7 @@ impl DirectoryLeader {
                 let served = served(readings);
                 latest.complete(readings, &served, asked.get(&node).copied().unwrap_or_default());
                 monitor.latency.add(now, node, &served);
+                monitor.tails.add(now, node, &served, usual_round_trip);
             }
             tracing::debug!(%node, vitals = ?latest.vitals, cpu = ?latest.cpu);
             nodes.insert(node, latest);

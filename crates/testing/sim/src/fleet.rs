@@ -277,11 +277,7 @@ impl Fleet {
         let network = self.wires.plug_in(index, info, process.clone());
         let files = std::mem::replace(&mut machine.origin, DiskOrigin::LastUsed);
         let origin = Stamp::read(&*log).judge(machine.kept).unwrap_or(files);
-        let loaded_replicas_max = self
-            .loaded_replicas_max
-            .get()
-            .copied()
-            .unwrap_or(std::env::var("KEEP").map_or(0, |_| 1000));
+        let loaded_replicas_max = self.loaded_replicas_max.get().copied().unwrap_or(0);
         let hardware = Hardware {
             env: process.clone(),
             network,

@@ -160,11 +160,10 @@ fn an_interactive_transaction_waits_for_one_confirmation_and_one_commit() {
         assert_eq!(stage.trips(&one_by_one(&in_block(&[READ, READ]))).await, [5, 7, 8]);
         assert_eq!(stage.trips(&one_by_one(&in_block(&[READ, WRITE]))).await, [6, 8, 9]);
         assert_eq!(stage.trips(&one_by_one(&in_block(&[WRITE, WRITE]))).await, [6, 8, 9]);
-        // After the first statement, a number from a sequence needs a confirmation of its own. The
-        // commit that reserves more numbers is one.
+        // After the first statement, a number from a sequence needs a confirmation of its own.
         let insert = "INSERT INTO counts (n) VALUES (0) RETURNING id";
-        assert_eq!(stage.trips(&one_by_one(&in_block(&[insert, WRITE]))).await, [6, 9, 9]);
-        assert_eq!(stage.trips(&one_by_one(&in_block(&[WRITE, insert]))).await, [7, 9, 10]);
+        assert_eq!(stage.trips(&one_by_one(&in_block(&[insert, WRITE]))).await, [6, 8, 9]);
+        assert_eq!(stage.trips(&one_by_one(&in_block(&[WRITE, insert]))).await, [7, 8, 10]);
     });
 }
 

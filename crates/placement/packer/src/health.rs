@@ -105,7 +105,12 @@ impl Vitals {
 
     /// Tenants are over the limit, and the node's own delays are a large part of why.
     pub fn is_strained(&self) -> bool {
-        self.over_limit >= 0.1 && self.service_time >= Some(LIMIT_SECONDS / 2.0)
+        self.over_limit >= 0.1 && self.is_to_blame()
+    }
+
+    /// Whether its own delays take half of the limit.
+    pub fn is_to_blame(&self) -> bool {
+        self.service_time >= Some(LIMIT_SECONDS / 2.0)
     }
 }
 

@@ -426,8 +426,8 @@ impl Cluster {
 
     /// Hands over the awake leaderships that one of `transferees` can take. It may be elected again.
     pub async fn hand_all_to(&self, transferees: &[NodeId]) {
-        let hand_over = async |(turn, leader): (u32, Arc<Leader>)| {
-            self.env.sleep(RETIRING_INTERVAL * turn).await;
+        let hand_over = async |(place, leader): (u32, Arc<Leader>)| {
+            self.env.sleep(RETIRING_INTERVAL * place).await;
             let mut voters = leader.voters();
             voters.retain(|voter| transferees.contains(voter));
             if !voters.is_empty() {

@@ -44,6 +44,8 @@ pub(crate) enum Ask {
 impl Coordinator {
     /// `home` must lead the tenant's home.
     pub async fn export(self: &Arc<Self>, home: &Arc<Leader>) -> kv::Result<Export> {
+        // Or whatever is restored from it would skip those values.
+        home.return_sequences().await;
         let cell =
             Branches::new(self.site(home), self.clone(), None, home.anchor(None).await?)?.enrol();
         let mut branches = cell.branches.lock().await;

@@ -30,6 +30,8 @@ const MOVES_RUNNING_MAX: u64 = 128;
 /// Emptying a node can wait. So each round in which tenants suffer halves its share of those, down to
 /// this, and each other round adds as much (AIMD).
 const EMPTYING_MOVES_MIN: u64 = 16;
+/// A round's moves are begun evenly over this time. All at once, they would hold up the nodes that take them.
+const EMPTYING_ORDERS_SPAN: Duration = Duration::from_millis(1800);
 const BUSY_MOVE_WEIGHT: u64 = 16;
 const CORES_PER_WEIGHT: f32 = 0.003;
 const BYTES_PER_WEIGHT: u64 = 4 << 20;
@@ -37,6 +39,9 @@ const ROUSED_MAX: usize = 16;
 pub(super) const CROSSING_MIN: f32 = 0.05;
 /// Moving the directory interrupts the autopilot, so it counts as this large.
 const DIRECTORY_BYTES: u64 = 64 << 20;
+
+/// A partition, its tenant as the plan saw it, and its new voters.
+type Order = (Arc<TenantRecord>, PartitionId, Vec<NodeId>);
 
 /// What the packing remembers from round to round.
 #[derive(Default)]
@@ -295,7 +300,7 @@ impl DirectoryLeader {
         };
         let mut running: u64 = (0..owners.len()).filter(is_moving).map(weight).sum();
         let is_emptying = plan.moves.iter().all(|it| matches!(it.reason, Reason::Empty(_)));
-        let running_max = if is_emptying { self.pace_emptying() } else { MOVES_RUNNING_MAX };
+        let running_max = if is_emptying { self.pace_emptying(plan) } else { MOVES_RUNNING_MAX };
         let mut orders = Vec::new();
         for planned in &plan.moves {
             let Some(record) = owners.get(planned.partition) else { continue };
@@ -306,13 +311,15 @@ impl DirectoryLeader {
                 || running <= running_max + if planned.copies == 0 { BUSY_MOVE_WEIGHT } else { 0 }
             {
                 let id = fleet.partitions[planned.partition].id;
-                orders.push(self.order_packing(record, id, planned.voters.clone()));
+                orders.push((record.clone(), id, planned.voters.clone()));
             }
         }
-        for error in join_all(orders).await.into_iter().filter_map(Result::err) {
-            tracing::debug!(%error, "a move will be planned again");
+        if is_emptying && !orders.is_empty() {
+            let interval = EMPTYING_ORDERS_SPAN / orders.len() as u32;
+            self.cluster().env().spawn(self.clone().give_orders(orders, interval));
+        } else {
+            self.clone().give_orders(orders, Duration::ZERO).await;
         }
-        self.nudge_steward();
         if let [last] = &plan.moves[..]
             && last.partition == owners.len()
             && running == 0
@@ -321,10 +328,23 @@ impl DirectoryLeader {
         }
     }
 
-    fn pace_emptying(&self) -> u64 {
-        let was_strained = self.monitor().was_any_strained();
+    async fn give_orders(self, orders: Vec<Order>, interval: Duration) {
+        let give = async |(turn, (record, id, voters)): (u32, Order)| {
+            if !interval.is_zero() {
+                self.cluster().env().sleep(interval * turn).await;
+            }
+            match self.order_packing(&record, id, voters).await {
+                Ok(()) => self.nudge_steward(),
+                Err(error) => tracing::debug!(%error, "a move will be planned again"),
+            }
+        };
+        join_all((0..).zip(orders).map(&give)).await;
+    }
+
+    fn pace_emptying(&self, plan: &Plan) -> u64 {
+        let slows = plan.moves.is_empty() || self.monitor().has_delayed_any_tenant();
         let moves = &mut self.packing().emptying_moves;
-        let next = if was_strained { *moves / 2 } else { *moves + EMPTYING_MOVES_MIN };
+        let next = if slows { *moves / 2 } else { *moves + EMPTYING_MOVES_MIN };
         *moves = next.clamp(EMPTYING_MOVES_MIN, MOVES_RUNNING_MAX);
         *moves
     }

@@ -35,9 +35,9 @@ struct Latest {
 }
 
 impl Monitor {
-    /// Whether any node kept tenants over the limit in the last round.
-    pub(super) fn was_any_strained(&self) -> bool {
-        self.nodes.values().any(|it| it.vitals.is_strained())
+    /// Whether any node kept a tenant over the limit in the last round.
+    pub(super) fn has_delayed_any_tenant(&self) -> bool {
+        self.nodes.values().any(|it| it.vitals.over_limit > 0.0 && it.vitals.is_to_blame())
     }
 
     pub(super) fn usual_round_trip(&self, node: NodeId) -> f32 {

@@ -30,6 +30,8 @@ const RELIEVED_UTILIZATION: f32 = 0.7;
 const RELIEF_SHARE_MIN: f32 = 0.15;
 /// One that is both does less than it is asked to, by an unknown amount, and so is to get down to this.
 const UNSWAMPED_UTILIZATION: f32 = 0.55;
+/// A new load that takes a node above this is expected to strain it.
+const SURGING_UTILIZATION: f32 = 0.75;
 /// A node that is busier takes nothing for balance.
 const FULL_UTILIZATION: f32 = 0.85;
 /// Of a leader's work, what stays at a node that has its connections.
@@ -164,6 +166,8 @@ struct Planner<'a> {
     copysets: BTreeSet<Vec<NodeId>>,
     /// Leaders are on their way back to these, by degrees.
     recovering: BTreeSet<NodeId>,
+    /// This plan takes a large leader off each. Their many small ones wait to see whether that was enough.
+    lightened: BTreeSet<NodeId>,
     /// What this plan copies to each node.
     taken_bytes: BTreeMap<NodeId, u64>,
     handovers: Vec<Handover>,
@@ -181,6 +185,7 @@ impl<'a> Planner<'a> {
             movable,
             copysets,
             recovering,
+            lightened: BTreeSet::new(),
             taken_bytes,
             handovers,
         };
@@ -220,7 +225,10 @@ impl<'a> Planner<'a> {
 
     fn balance(&mut self, phase: Phase) {
         let pressed = self.utilization.iter().filter_map(|(&node, &utilization)| {
-            let aim = match (self.hosts[&node].is_strained, utilization > PRESSED_UTILIZATION) {
+            // Latency would take several rounds to tell.
+            let is_surging = phase == Phase::NewLoad && utilization > SURGING_UTILIZATION;
+            let is_strained = is_surging || self.hosts[&node].is_strained;
+            let aim = match (is_strained, utilization > PRESSED_UTILIZATION) {
                 (false, false) => return None,
                 (true, true) => UNSWAMPED_UTILIZATION,
                 _ => RELIEVED_UTILIZATION.min(utilization * (1.0 - RELIEF_SHARE_MIN)),
@@ -291,9 +299,11 @@ impl<'a> Planner<'a> {
             // Between nodes that are both full, a difference is only noise.
             _ if self.utilization[&to] > FULL_UTILIZATION => return None,
             (_, true) => gap_min,
-            (true, false) => GAP_MIN,
-            (false, false) => return None,
+            (true, false) if !self.lightened.contains(&led.voters[0]) => GAP_MIN,
+            (_, false) => return None,
         };
+        // Forwarding adds to the fleet's work.
+        let gap_min = led.pinned_at.map_or(gap_min, |_| gap_min.max(LASTING_GAP_MIN));
         // A large leader that only traded its two nodes' places would be sent back by any noise.
         if gap < gap_min.max(1.3 * step)
             || !self.takes_leaders(to, is_pressed)
@@ -395,6 +405,8 @@ impl<'a> Planner<'a> {
         self.utilization.entry(voters[0]).and_modify(|it| *it += LEADER_UTILIZATION);
         self.movable.entry(led.voters[0]).or_default().retain(|&it| it != partition);
         self.copysets.insert(copyset(&voters));
+        self.lightened
+            .extend((self.step(partition, voters[0]) >= STEP_MIN).then_some(led.voters[0]));
         self.handovers.push(Handover { partition, from: led.voters[0], voters, motive });
     }
 

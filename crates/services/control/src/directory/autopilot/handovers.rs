@@ -211,16 +211,14 @@ impl DirectoryLeader {
 
     fn note_handovers(&self, chosen: &[Handover], owners: &[Owner], now: Moment) {
         self.packing().calm.delay(now, REST);
-        let super::Monitor { handovers, tails, health, .. } = &mut *self.monitor();
+        let super::Monitor { handovers, tails, .. } = &mut *self.monitor();
         let Handovers { partitions, balance_at, .. } = handovers;
         for handover in chosen {
             tails.forget(handover.from);
             let pause = match handover.motive {
                 Motive::Evacuate => Duration::ZERO,
                 Motive::Return => RETURN_PAUSE,
-                Motive::Balance { utilization, .. }
-                    if utilization > PRESSED_UTILIZATION && health.is_strained(handover.from) =>
-                {
+                Motive::Balance { utilization, .. } if utilization > PRESSED_UTILIZATION => {
                     URGENT_PAUSE
                 }
                 Motive::Balance { .. } => BALANCING_PAUSE,

@@ -26,7 +26,7 @@ pub use sql::scale;
 
 pub fn for_scenario(scenario: &Scenario) -> Box<dyn Stack> {
     match scenario.workload {
-        Workload::Kv | Workload::Split => Box::new(kv::KvStack::new(scenario)),
+        Workload::Kv | Workload::Split | Workload::Skewed => Box::new(kv::KvStack::new(scenario)),
         Workload::Sql | Workload::Garbled | Workload::Cells | Workload::Churn => {
             let stack = sql::SqlStack::new(scenario.tenants, scenario.cell_nodes);
             Box::new(stack.in_zones(scenario.zones).moving_in_small_batches())
@@ -163,6 +163,11 @@ pub trait Session: Send + Sync {
     fn enter_by(&mut self, machine: usize);
 
     fn begin(&mut self, read_only: bool);
+
+    /// That of its last commit, unless a gateway issues them.
+    fn token(&self) -> Option<rookery_transaction::CommitToken> {
+        None
+    }
 
     async fn step(&mut self, step: &Step, manner: Manner) -> Result<Answer, Failure>;
 

@@ -274,6 +274,9 @@ impl Context<'_> {
         if self.state.nesting.never_waits {
             return Ok(());
         }
+        if self.kv.needs_no_locks() {
+            return self.refresh().await;
+        }
         for &oid in entries {
             self.lock_entry(oid).await?;
         }

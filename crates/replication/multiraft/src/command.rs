@@ -30,7 +30,15 @@ pub enum Command<'a> {
     Checksum(u64),
     /// From format 6. The prepares and decisions of one transaction all have the same timestamp.
     CommitAt(Timestamp, Commit<'a>),
+    /// From format 6. Folds an index's overlay in, up to this key or to its end. It changes no content.
+    Fold {
+        index: IndexId,
+        end: Option<&'a serde_bytes::Bytes>,
+    },
 }
+
+/// What an encoded [`Command::Fold`] starts with.
+const FOLD_VARIANT: u32 = 4;
 
 impl<'a> Command<'a> {
     pub fn new_commit(timestamp: Option<Timestamp>, commit: Commit<'a>) -> Command<'a> {
@@ -63,13 +71,14 @@ impl<'a> Command<'a> {
         match self {
             Command::Commit(commit) | Command::CommitAt(_, commit) => &commit.writes,
             Command::Stage { writes, .. } => writes,
-            Command::Checksum(_) => &[],
+            Command::Checksum(_) | Command::Fold { .. } => &[],
         }
     }
 
-    /// Whether an encoded command publishes staged runs, which may take long however small it is.
+    /// Whether an encoded command publishes staged runs or folds, which may take long however small it is.
     pub(crate) fn publishes(bytes: &[u8]) -> bool {
         Command::head(bytes).is_some_and(|(runs, _)| !runs.is_empty())
+            || format::decode::<u32>(bytes).is_ok_and(|variant| variant == FOLD_VARIANT)
     }
 
     pub(crate) fn part(bytes: &[u8]) -> Part {
@@ -204,7 +213,7 @@ pub enum Change<'a> {
 /// no such cell, so the store's ordinary merge folds it into whatever was staged before it.
 const MARK: ColumnId = ColumnId(u16::MAX);
 const PUT_MARK: &[u8] = &[0xff, 0xff, 0x03, 0x01];
-const DELETE_MARK: &[u8] = &[0xff, 0xff, 0x03, 0x00];
+pub(crate) const DELETE_MARK: &[u8] = &[0xff, 0xff, 0x03, 0x00];
 
 impl<'a> Change<'a> {
     /// Reads a value from a staged run.
@@ -242,6 +251,14 @@ mod tests {
             Change::Put(value) | Change::Patch(value) => value.to_vec(),
             Change::Delete => panic!("a staged delete is a value"),
         }
+    }
+
+    #[test]
+    fn a_fold_is_known_by_its_start() {
+        assert!(Command::publishes(&format::encode(&Command::Fold {
+            index: IndexId(16),
+            end: None
+        })));
     }
 
     #[test]

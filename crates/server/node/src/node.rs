@@ -47,7 +47,7 @@ impl Node {
         let cluster =
             Cluster::start(env, network, log, store.clone(), origin, parts.loaded_replicas_max);
         let coordinator = Coordinator::start(&cluster);
-        let owners = Backend::start(
+        let backend = Backend::start(
             &cluster,
             coordinator.clone(),
             shares.clone(),
@@ -55,7 +55,7 @@ impl Node {
             parts.is_tracing,
         );
         let control = Control::start(cluster.clone(), coordinator.clone(), store, settings)?;
-        let gateway = Gateway::start(cluster.clone(), &control, shares.clone(), owners, tls);
+        let gateway = Gateway::start(cluster.clone(), &control, shares.clone(), backend, tls);
         Ok(Node { cluster, coordinator, control, gateway, shares })
     }
 

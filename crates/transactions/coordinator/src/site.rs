@@ -47,6 +47,7 @@ pub(crate) struct CoordinatorState {
     pub anchoring: AtomicBool,
     ids: Mutex<Range<u64>>,
     pub pursuit: Mutex<crate::relayout::RepartitionJob>,
+    pub is_folding: AtomicBool,
     pub ceilings: crate::fresh::Ceilings,
 }
 
@@ -60,6 +61,14 @@ struct RemoteBranch {
 }
 
 impl CoordinatorState {
+    /// A whole tenant's own transactions need no watching, however busy they keep its leader.
+    fn involves_others(&self) -> bool {
+        self.leader.is_entangled()
+            || self.leader.state().shadowing.is_some()
+            || self.pursuit.lock().order > 0
+            || !self.guests.lock().is_empty()
+    }
+
     pub fn admit_guest(
         &self,
         anchor: Caller,
@@ -168,6 +177,7 @@ impl Coordinator {
             anchoring,
             ids,
             pursuit,
+            is_folding: AtomicBool::new(false),
             ceilings,
         });
         if let Entry::Vacant(place) = sites.entry(key) {
@@ -208,6 +218,7 @@ impl Coordinator {
         loop {
             let now = self.env.now();
             self.settle_neglected(&site);
+            self.start_folding(&site);
             self.check_guests(&site, now);
             if now >= census_at && site.anchoring.swap(false, Ordering::Relaxed) {
                 census_at = now + CENSUS_INTERVAL;
@@ -220,8 +231,11 @@ impl Coordinator {
             {
                 // Nobody can come by a new reference while the table is locked.
                 let mut sites = self.sites.lock();
-                let unused = now - busy_at >= QUIET_MAX && Arc::strong_count(&site) <= 2;
-                if (site.leader.is_deposed() || unused) && site.leader.is_idle() {
+                let is_unshared = Arc::strong_count(&site) <= 2;
+                let unused = now - busy_at >= QUIET_MAX && is_unshared;
+                if (site.leader.is_deposed() || unused) && site.leader.is_idle()
+                    || is_unshared && !site.involves_others()
+                {
                     sites.retain(|_, listed| !Arc::ptr_eq(listed, &site));
                     return;
                 }

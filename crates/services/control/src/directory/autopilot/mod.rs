@@ -22,6 +22,7 @@ mod room;
 mod shedding;
 mod sizing;
 mod tails;
+mod trial;
 mod vitals;
 
 use std::time::Duration;

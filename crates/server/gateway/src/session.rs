@@ -1,6 +1,7 @@
 //! One client's conversation: reading its messages in turn, and simple queries.
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -35,6 +36,11 @@ const OUTPUT_BYTES_MAX: usize = 64 << 10;
 /// A transaction with more exchanges than this has no latency to spare for batches.
 const SHORT_EXCHANGES_MAX: u32 = 6;
 
+enum Event {
+    Frame(Frame),
+    Notifications(Vec<rookery_backend::channels::Delivery>),
+}
+
 pub struct Session {
     pub gateway: Arc<Gateway>,
     pub client: Client,
@@ -52,6 +58,7 @@ pub struct Session {
     pub settings: Layers,
     pub drawn: Drawn,
     pub temporary_schema: Option<String>,
+    pub listening: Option<Box<crate::listening::Listening>>,
     /// The connection is closed, and only tidying is left.
     pub has_parted: bool,
     /// What the last step left to be done in another transaction.
@@ -91,6 +98,7 @@ impl Session {
             settings: Layers::new(settings),
             drawn: Drawn::default(),
             temporary_schema: None,
+            listening: None,
             has_parted: false,
             withholds_rows: false,
             sequel: None,
@@ -124,7 +132,13 @@ impl Session {
             let Frame { tag, body } = match arrived {
                 Some(frame) => frame,
                 None => {
-                    let frame = self.next_frame(is_ready).await?;
+                    let frame = match self.next_event(is_ready).await? {
+                        Event::Frame(frame) => frame,
+                        Event::Notifications(all) => {
+                            Box::pin(self.pass_on(all)).await?;
+                            continue;
+                        }
+                    };
                     self.retirement.iter_mut().for_each(|it| it.note_message(&*self.gateway.env));
                     self.check_login().await?;
                     frame
@@ -210,7 +224,7 @@ impl Session {
     }
 
     /// Unless it `is_ready`, the client is waiting to hear that, perhaps after a commit.
-    async fn next_frame(&mut self, is_ready: bool) -> Result<Frame> {
+    async fn next_event(&mut self, is_ready: bool) -> Result<Event> {
         let summary = self.settings.summary();
         let (limit, state, idle) = match self.block.is_under_way() {
             true => (
@@ -219,6 +233,12 @@ impl Session {
                 "idle-in-transaction",
             ),
             false => (summary.idle_session_timeout, SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
+        };
+        let (limit, state, idle) = match self.transaction_time_left() {
+            Some(left) if self.block.is_under_way() && limit.is_none_or(|limit| left < limit) => {
+                (Some(left), SqlState::TRANSACTION_TIMEOUT, "transaction")
+            }
+            _ => (limit, state, idle),
         };
         let env = limit.map(|_| self.gateway.env.clone());
         let frame = poll_fn(|context| {
@@ -229,11 +249,23 @@ impl Session {
                 let message = "terminating connection because this node is shutting down";
                 return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message)).into();
             }
+            let mut listening =
+                self.listening.as_mut().filter(|_| is_ready && !self.block.is_under_way());
+            // They take turns, so that neither a busy client nor a busy channel shuts the other out.
+            if let Some(it) = listening.take_if(|it| std::mem::replace(&mut it.goes_first, true))
+                && let Poll::Ready(all) = it.poll(context)
+            {
+                it.goes_first = false;
+                return all.map(Event::Notifications).into();
+            }
             let frame = self.client.poll_frame(context);
             if frame.is_pending() {
+                if let Some(Poll::Ready(all)) = listening.map(|it| it.poll(context)) {
+                    return all.map(Event::Notifications).into();
+                }
                 self.retire_when_idle()?;
             }
-            frame
+            frame.map_ok(Event::Frame)
         });
         let Some((limit, env)) = limit.zip(env) else { return frame.await };
         let elapsed =
@@ -268,6 +300,12 @@ impl Session {
         {
             return Err(error);
         }
+        if error.state == SqlState::QUERY_CANCELED
+            && self.transaction_time_left() == Some(Duration::ZERO)
+        {
+            let message = "terminating connection due to transaction timeout";
+            return Err(Error::new(SqlState::TRANSACTION_TIMEOUT, message));
+        }
         if self.share.budget().is_evicted() {
             // The eviction's own error would say that nothing was applied (R4).
             let is_in_doubt = error.state == SqlState::STATEMENT_COMPLETION_UNKNOWN;
@@ -279,7 +317,7 @@ impl Session {
         self.gateway.note_error(&self.database, &error);
         self.recorder.record_abort(&mut error, "");
         self.unvouched_parse = None;
-        self.client.output.error("ERROR", &error);
+        self.client.output.error("ERROR", &error.unmasked());
         self.abort().await;
         Ok(())
     }
@@ -317,7 +355,14 @@ impl Session {
         self.set_time_limit(limit.map(|it| it + latest_start(limit)));
     }
 
+    fn transaction_time_left(&mut self) -> Option<Duration> {
+        let limit = self.settings.summary().transaction_timeout?;
+        let micros = self.gateway.env.wall_clock().0 - self.block.start?.0;
+        Some(limit.saturating_sub(Duration::from_micros(micros.max(0) as u64)))
+    }
+
     fn set_time_limit(&mut self, limit: Option<Duration>) {
+        let limit = limit.into_iter().chain(self.transaction_time_left()).min();
         self.statement_deadline = limit.map(|limit| self.gateway.env.now() + limit);
         self.share.budget().set_deadline(self.statement_deadline.map(|deadline| deadline.0));
     }

@@ -19,9 +19,10 @@
 //! B7. A step whose gateway may take it to need its `consent` does not commit without that.
 //!
 //! This crate knows nothing of connections, and between transactions keeps nothing of a session but
-//! its `advisory` locks.
+//! its `advisory` locks and the `channels` that it listens to.
 
 mod advisory;
+pub mod channels;
 mod consent;
 mod contention;
 mod cutting;
@@ -75,6 +76,7 @@ pub struct Backend {
     latencies: Arc<LatencyCounter>,
     delays: Arc<Delays>,
     waiters: advisory::Waiters,
+    hubs: channels::Hubs,
     owners: Arc<Owners>,
     network: SharedNetwork,
     /// This node's own gateway, whose link never breaks.
@@ -110,6 +112,7 @@ impl Backend {
             latencies: cluster.latencies().clone(),
             delays: cluster.delays().clone(),
             waiters,
+            hubs: channels::Hubs::new(cluster.clone()),
             owners: Arc::default(),
             own_gateway: Caller { node: network.me(), link: Default::default() },
             network,
@@ -185,6 +188,10 @@ impl LeaderService for Backend {
                 Action::DiscardLeftovers => {
                     let discard = Box::pin(self.discard_leftovers(&leader, &caller, account));
                     reply = format::encode(&discard.await);
+                }
+                Action::Channels(action) => {
+                    let answer = Box::pin(self.hubs.answer(&leader, caller.link, action));
+                    reply = format::encode(&answer.await);
                 }
                 Action::Wake => {
                     let mut loading = Box::pin(waking::load_catalog(&leader, account));

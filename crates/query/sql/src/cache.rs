@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::RwLock;
-use rookery_kv::{IndexId, SchemaVersion};
+use rookery_kv::{IndexId, SchemaVersion, Transaction};
 use rookery_runtime::format::Format;
 use rookery_syntax::plpgsql::Program;
 use rookery_value::Result;
@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 
 use crate::Prepared;
 use crate::catalog::{Catalog, Oid, Routine};
+use crate::error::KvResult;
 use crate::statistics::Statistics;
 use crate::write::TableWriter;
 
@@ -74,6 +75,21 @@ impl Plans {
 }
 
 impl Cache {
+    /// Has the catalog ready for the next statement.
+    pub async fn preload(&self, kv: &mut dyn Transaction) -> Result<()> {
+        if self.get(kv.schema_version().sql()?).is_none() {
+            self.load(kv).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn load(&self, kv: &mut dyn Transaction) -> Result<Arc<Generation>> {
+        let (version, rows) = kv.read_catalog().await.sql()?;
+        let generation = Generation::new(version, Catalog::decode(&rows)?);
+        self.offer(&generation);
+        Ok(generation)
+    }
+
     pub(crate) fn note_unfilled(&self, index: Oid) {
         self.unfilled.store(index.0, Relaxed);
     }

@@ -43,6 +43,7 @@ mod step;
 mod supervision;
 pub mod survey;
 mod trace;
+mod waking;
 pub mod wire;
 mod work;
 
@@ -65,6 +66,7 @@ use open_txns::OpenTransactions;
 pub use owners::Owners;
 use protocol::{Action, Reply, Request, Step, Verdict};
 use trace::Traces;
+pub use waking::wake;
 
 pub struct Backend {
     me: std::sync::Weak<Backend>,
@@ -193,6 +195,10 @@ impl LeaderService for Backend {
                 Action::Channels(action) => {
                     let answer = Box::pin(self.hubs.answer(&leader, caller.link, action));
                     reply = format::encode(&answer.await);
+                }
+                Action::Wake => {
+                    let mut loading = Box::pin(waking::load_catalog(&leader, account));
+                    _ = self.examine(account, loading.as_mut()).await;
                 }
                 Action::Resolve(ticket) => {
                     self.coordinator.attend(&leader);

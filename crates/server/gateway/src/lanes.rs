@@ -125,6 +125,28 @@ pub fn seems_to_write(work: &Work<'_>) -> bool {
     }
 }
 
+/// Hashes of a session's latest queries that wrote after all, as `SELECT place_order($1)` does.
+#[derive(Default)]
+pub struct WritingQueries(Vec<u64>);
+
+impl WritingQueries {
+    const MAX: usize = 32;
+
+    fn hash(work: &Work<'_>) -> Option<u64> {
+        let Work::Execute(query, _) = work else { return None };
+        Some(std::hash::BuildHasher::hash_one(&rustc_hash::FxBuildHasher, query.text))
+    }
+
+    pub fn has(&self, work: &Work<'_>) -> bool {
+        !self.0.is_empty() && Self::hash(work).is_some_and(|it| self.0.contains(&it))
+    }
+
+    pub fn note(&mut self, work: &Work<'_>) {
+        self.0.truncate(Self::MAX - 1);
+        self.0.splice(..0, Self::hash(work));
+    }
+}
+
 fn seems_a_query(text: &str) -> bool {
     let mut words = words(without_preamble(text));
     let first = words.next().unwrap_or_default();

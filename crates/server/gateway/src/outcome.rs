@@ -1,7 +1,8 @@
 //! Taking a step at the leader, and telling the truth about it (R4).
 //!
 //! O1. Every step that may commit writes carries a ticket. One that seems only to read has none, so
-//!     that its outcome is never in doubt. If it writes after all, the leader leaves it open.
+//!     that its outcome is never in doubt. If it writes after all, the leader leaves it open, and the session's
+//!     next run of that query has one.
 //! O2. If such a step's reply is lost, the ticket is resolved at whoever leads next. That yields
 //!     the lost reply, or bars the commit for good, and only then is the client told to retry.
 //!     No leader is needed for that if the commit needs this gateway's consent, and has yet to ask.
@@ -26,7 +27,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rookery_backend::protocol::{
-    Action, Backlog, Need, Reply, Request, Step, StepId, Then, TxnOutcome, Verdict, Work,
+    Action, Backlog, Need, Progress, Reply, Request, Step, StepId, Then, TxnOutcome, Verdict, Work,
 };
 use rookery_backend::replay_log::ReplayedStep;
 use rookery_backend::resend::{asks_to_send_once, seems_lasting};
@@ -40,7 +41,7 @@ use rookery_value::{AbortCause, Error, Result, SqlState};
 
 use crate::Gateway;
 use crate::client::Client;
-use crate::lanes::seems_to_write;
+use crate::lanes::{WritingQueries, seems_to_write};
 use crate::route_cache::Route;
 use crate::watch::Watch;
 
@@ -83,6 +84,7 @@ pub struct RemoteTransaction {
     state: State,
     /// Some step of the transaction has seemed to write.
     may_write: bool,
+    writing_queries: WritingQueries,
     /// A step was sent to the partition of a row that it named.
     was_routed: bool,
     /// All the steps of a transaction that is adrift, and otherwise none.
@@ -129,6 +131,7 @@ impl RemoteTransaction {
             asked: Mutex::default(),
             state,
             may_write: false,
+            writing_queries: WritingQueries::default(),
             was_routed: false,
             replay_log: Vec::new(),
             backlog,
@@ -209,7 +212,8 @@ impl RemoteTransaction {
         let is_sent_once = (transaction.is_none() || !self.replay_log.is_empty())
             && step.works().any(seems_lasting);
         // O1.
-        self.may_write = self.is_begun() && self.may_write || step.works().any(seems_to_write);
+        self.may_write = self.is_begun() && self.may_write
+            || step.works().any(|it| self.writing_queries.has(it) || seems_to_write(it));
         (step.transaction, step.layout, step.is_sent_once) = (transaction, layout, is_sent_once);
         step.loose = !self.holds_locks() && !is_sent_once;
         if transaction.is_none() {
@@ -442,6 +446,13 @@ impl RemoteTransaction {
 
     /// `node` is the one that answered.
     fn follow_reply(&mut self, step: &Step<'_>, reply: &Reply, node: Option<NodeId>) {
+        if let (Then::Commit(None), TxnOutcome::Open, Ok(Progress::Done { .. })) =
+            (step.then, reply.fate, &reply.result)
+            && step.transaction.is_none()
+            && step.following.is_empty()
+        {
+            self.writing_queries.note(&step.work);
+        }
         if let Some(holds) = reply.effects.holds_locks {
             self.locks_at = holds.then_some(self.anchor);
             self.locks_node = node.or(self.locks_node);

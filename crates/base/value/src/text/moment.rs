@@ -30,6 +30,8 @@ struct Fields<'a> {
     /// The numbers of the date, as written.
     numbers: [&'a str; 3],
     number_count: usize,
+    /// They were written as one, so DateStyle has no say in their order.
+    is_compact: bool,
     month_name: Option<u32>,
     date: Option<Date>,
     /// Hour, minute, second and microsecond.
@@ -196,6 +198,7 @@ impl<'a> Fields<'a> {
             length @ 6.. if !starts_date && self.number_count == 0 && self.month_name.is_none() => {
                 let (year, rest) = digits.split_at(length - 4);
                 let year_first = year.len() > 2;
+                self.is_compact = true;
                 let [a, b, c] = [year, &rest[..2], &rest[2..]];
                 let numbers = if year_first { [a, b, c] } else { [b, c, a] };
                 numbers.into_iter().try_for_each(|digits| self.push_number(digits))
@@ -375,7 +378,7 @@ impl<'a> Fields<'a> {
                 (None, Some(month), &[year, day]) if year.len() > 2 => (year, month, day),
                 (None, Some(month), &[day, year]) => (year, month, day),
                 (None, None, &[year, month, day]) if year.len() > 2 => (year, number(month)?, day),
-                (None, None, &[day, month, year]) if settings.is_day_first => {
+                (None, None, &[day, month, year]) if settings.is_day_first && !self.is_compact => {
                     (year, number(month)?, day)
                 }
                 (None, None, &[month, day, year]) => (year, number(month)?, day),

@@ -182,7 +182,7 @@ impl Effect {
         context: &mut Context<'_>,
     ) -> Result<Value> {
         match self.body {
-            Body::Action(body) if !arguments.iter().any(Value::is_null) => {
+            Body::Action(body) if !self.is_strict || !arguments.iter().any(Value::is_null) => {
                 body(arguments, context).await
             }
             _ => self.look_up(arguments, context),

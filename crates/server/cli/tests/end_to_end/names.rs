@@ -85,8 +85,10 @@ fn what_a_statement_looked_up_stays_true_until_its_transaction_ends() {
             assert_eq!(state(looker.batch_execute(look)), expected, "{look}");
             looker.batch_execute("ROLLBACK TO s").unwrap();
             // Whoever reads the whole catalog, or its tables, holds up only the commit of a change.
-            let is_late =
-                expected == "2BP01" || look.starts_with("SET") || look.contains("FROM pg_");
+            let is_late = expected == "2BP01"
+                || look.starts_with("SET")
+                || look.contains("FROM pg_")
+                || look.ends_with("regprocedure");
             let end = if is_late { "COMMIT" } else { "" };
             if state(changer.batch_execute(&format!("BEGIN; {change}; {end}"))) != "55P03" {
                 unnoticed.push((look, change));

@@ -23,6 +23,7 @@
 
 mod advisory;
 pub mod channels;
+mod chores;
 mod consent;
 mod contention;
 mod cutting;
@@ -42,6 +43,7 @@ mod step;
 mod supervision;
 pub mod survey;
 mod trace;
+mod waking;
 pub mod wire;
 mod work;
 
@@ -64,8 +66,10 @@ use open_txns::OpenTransactions;
 pub use owners::Owners;
 use protocol::{Action, Reply, Request, Step, Verdict};
 use trace::Traces;
+pub use waking::wake;
 
 pub struct Backend {
+    me: std::sync::Weak<Backend>,
     env: SharedEnv,
     coordinator: Arc<Coordinator>,
     shares: Arc<Shares>,
@@ -101,7 +105,8 @@ impl Backend {
         let (network, pace) = (cluster.network().clone(), cluster.pace().clone());
         network.serve(ServiceId::Trace, traces.clone());
         let (waiters, cutter) = (Default::default(), cutter.into());
-        let backend = Arc::new(Backend {
+        let backend = Arc::new_cyclic(|me| Backend {
+            me: me.clone(),
             env,
             coordinator,
             shares,
@@ -190,6 +195,10 @@ impl LeaderService for Backend {
                 Action::Channels(action) => {
                     let answer = Box::pin(self.hubs.answer(&leader, caller.link, action));
                     reply = format::encode(&answer.await);
+                }
+                Action::Wake => {
+                    let mut loading = Box::pin(waking::load_catalog(&leader, account));
+                    _ = self.examine(account, loading.as_mut()).await;
                 }
                 Action::Resolve(ticket) => {
                     self.coordinator.attend(&leader);

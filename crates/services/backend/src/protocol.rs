@@ -59,6 +59,8 @@ pub enum Action<S> {
     DiscardLeftovers,
     /// From format 6 on.
     Channels(crate::channels::ChannelAction),
+    /// See [`crate::wake`]. The reply is empty. It needs format 6.
+    Wake,
 }
 
 /// A transaction goes by the id of its first step.

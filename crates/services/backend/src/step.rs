@@ -87,6 +87,8 @@ impl Draft {
 pub(crate) struct Attachment {
     pub cache: sql::Cache,
     pub predictor: Arc<Predictor>,
+    /// One is running, or has failed and is not to be tried again for now.
+    pub has_chore: std::sync::atomic::AtomicBool,
 }
 
 pub(crate) struct Open {
@@ -110,7 +112,7 @@ pub(crate) struct Open {
     /// Not counting those that PostgreSQL would have committed at once.
     pub has_run_statement: bool,
     /// The gateway bounds their number.
-    pub portals: BTreeMap<PortalId, Box<Portal>>,
+    pub portals: BTreeMap<PortalId, Portal>,
     /// The statement that is midway, if one is.
     pub stream: Option<Stream>,
     pub prolonged: Prolonged,

@@ -196,7 +196,9 @@ impl Worker<'_, '_, '_> {
         declared: &[Option<Type>],
         then: Then,
     ) -> Result<Description> {
+        let schema = self.open.kv.kv().schema_version().map_err(kv_error)?;
         let mut prepared = self.prepare(text, declared).await?;
+        crate::waking::reserve_sequences(&self.open.leader, &prepared, schema);
         // A description is a read of the catalog, which must stay true if the transaction goes on.
         if matches!(then, Then::Stay) {
             prepared = self.sql().0.secure(&prepared).await?.unwrap_or(prepared);
@@ -220,6 +222,7 @@ impl Worker<'_, '_, '_> {
             Box::pin(self.finish_portals(Some(&prepared))).await?;
         }
         self.session.effects.is_relocatable = prepared.is_pure_read();
+        self.session.start_chore(&self.open.attachment);
         self.open.kv.name_statement(query.text);
         self.schedule(&prepared, &arguments, self.begins && lone).await?;
         self.session.prepared = match &query.arguments {

@@ -18,6 +18,8 @@ mod drains;
 #[cfg(test)]
 mod dropped;
 #[cfg(test)]
+mod inversion;
+#[cfg(test)]
 mod isolation;
 #[cfg(test)]
 mod logins;
@@ -66,6 +68,8 @@ mod trips;
 mod upgrade;
 #[cfg(test)]
 mod waits;
+#[cfg(test)]
+mod waking;
 #[cfg(test)]
 mod zones;
 
@@ -245,7 +249,7 @@ async fn voters_of(fleet: &Fleet, partition: PartitionId) -> Option<Vec<NodeId>>
 #[async_trait]
 impl Stack for SqlStack {
     fn assemble(&self, machine: usize, hardware: Hardware) -> Arc<Cluster> {
-        let Hardware { env, network, log, store, origin } = hardware;
+        let Hardware { env, network, log, store, origin, loaded_replicas_max } = hardware;
         let store = self
             .shared_mirrors
             .as_ref()
@@ -289,6 +293,7 @@ impl Stack for SqlStack {
             origin,
             settings,
             resources,
+            loaded_replicas_max,
             tls: None,
             cutter,
             is_tracing: true,

@@ -115,6 +115,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The allocator](allocator.md)
 - [Rows in front of RocksDB](row-cache.md)
 - [When to flush the store](when-to-flush.md)
+- [Cheaper rows, and cheaper confirmations](cheaper-rows.md)
+- [Pacing compactions, and what else set the tail](pacing-compactions.md)
+- [Guiding the build by a profile](guiding-the-build.md)
 - [Links between nodes: batching, and what TLS costs](links-between-nodes.md)
 - [Fewer round trips in a row](fewer-trips.md)
 - [Fewer packets](fewer-packets.md)

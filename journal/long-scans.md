@@ -18,7 +18,7 @@ Taking the width from any morsel's first and last key failed: on keys that end i
 
 **Among neighbours** there are no threads, as for bulk loads: time on them is charged to nobody. On a packed node that is the usual case, so the statement runs the same morsels itself.
 That took the count from 536 ms to 277, and a join whose first table can be grouped early from 890 to 494. The whole benchmark is then at 2.6 times PostgreSQL's time, with 14 of 70 operations
-over 5, nearly all of them scans. At 20,000 rows it is at 2.1, with none. The aim is 1.5, with none.
+over 5, nearly all of them scans. At 20,000 rows it is at 2.1, with none. A tenant that is alone, at two million rows, is at 2.1 too, with two: cascading deletes, and a count that a narrower index would serve. The aim is 1.5, with none.
 
 **A wrong answer** was found by the benchmark, and by no test. A scan that follows entries to rows went to the threads after 1,024 rows, and they decoded the entries as rows. The random
 tables are smaller than that, so a plan by chance now takes morsels from its second row.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 const ROWS_MAX: usize = 2048;
 const BYTES_MAX: usize = 256 << 10;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PackedRows {
     #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, format};
 use rookery_storage::{
-    self as storage, Entry, GroupId, Log, LogWrite, Order, Reach, Store, StoreBatch, StoreWrite,
+    self as storage, Entry, GroupId, Log, LogWrite, Order, Reach, SortedFile, Store, StoreBatch,
+    StoreWrite,
 };
 use serde_bytes::ByteBuf;
 
@@ -23,6 +24,13 @@ use crate::{Command, Members, State, Timestamp, View};
 pub(crate) const READ_BYTES_MAX: usize = 1 << 20;
 /// Commits share a link and a store with the chunks of a snapshot, and wait behind each.
 const CHUNK_BYTES_MAX: usize = 256 << 10;
+/// Each chunk takes a round trip, so a large snapshot has larger ones. They hardly touch the store.
+const LARGE_CHUNK_BYTES_MAX: usize = 1 << 20;
+const LARGE_SNAPSHOT_BYTES_MIN: u64 = 64 << 20;
+/// A snapshot goes into sorted files once this much of it has come, so a small one makes no file.
+const SORTED_FROM_BYTES: usize = 8 << 20;
+/// A file's sync holds the log's up, and its ingestion all writes to the store.
+const SORTED_FILE_BYTES: usize = 16 << 20;
 /// Entries of this size in all take about as long to apply as one round of the scheduler.
 const IN_PLACE_BYTES_MAX: usize = 8 << 10;
 
@@ -75,7 +83,7 @@ pub(crate) enum Outcome {
         chunk: Box<Chunk>,
         to: NodeId,
     },
-    Installed(PartitionId, Option<Box<State>>),
+    Installed(PartitionId, Option<Box<State>>, Intake),
 }
 
 pub(crate) struct Application {
@@ -102,6 +110,29 @@ pub(crate) struct Installation {
     pub blank: bool,
     pub chunk: Chunk,
     pub purpose: Purpose,
+    pub intake: Intake,
+}
+
+/// How much of a snapshot has been written, and the file that has the last of it.
+#[derive(Default)]
+pub(crate) struct Intake {
+    bytes: usize,
+    file: SortedFile,
+}
+
+impl Intake {
+    fn write(&mut self, store: &dyn Store, rows: StoreBatch) -> storage::Result<()> {
+        let before = self.bytes;
+        self.bytes += rows.size_bytes();
+        if before < SORTED_FROM_BYTES {
+            store.write(rows)?;
+            // No file may outlast a crash without the erasing that made room for it.
+            return if self.bytes < SORTED_FROM_BYTES { Ok(()) } else { store.flush() };
+        }
+        store.write_sorted(&mut self.file, rows)?;
+        let is_full = before / SORTED_FILE_BYTES < self.bytes / SORTED_FILE_BYTES;
+        if is_full { store.ingest(std::mem::take(&mut self.file)) } else { Ok(()) }
+    }
 }
 
 /// What a copy is for.
@@ -117,7 +148,7 @@ impl Job {
     pub fn copied_bytes(&self) -> Option<(PartitionId, usize, Purpose)> {
         match &self.0 {
             Work::ReadChunk { view, purpose, .. } => {
-                let bytes = CHUNK_BYTES_MAX.min(view.state.stored_bytes() as usize);
+                let bytes = chunk_bytes_max(view).min(view.state.stored_bytes() as usize);
                 Some((view.partition, bytes, *purpose))
             }
             Work::Install(it) => Some((it.partition, it.chunk.size_bytes(), it.purpose)),
@@ -291,7 +322,7 @@ fn salvage(
 fn read_chunk(view: &View, start: ByteBuf) -> storage::Result<Chunk> {
     let prefix = Prefix::rows(view.partition, view.state.generation);
     let (first, end) = (prefix.clone().then(&start), prefix.end());
-    let (mut rows, mut bytes) = (Vec::new(), 0);
+    let (mut rows, mut bytes, bytes_max) = (Vec::new(), 0, chunk_bytes_max(view));
     view.snapshot().scan(
         first.bytes()..&end,
         Order::Ascending,
@@ -299,10 +330,10 @@ fn read_chunk(view: &View, start: ByteBuf) -> storage::Result<Chunk> {
         &mut |key, value| {
             rows.push((ByteBuf::from(&key[prefix.bytes().len()..]), ByteBuf::from(value)));
             bytes += key.len() + value.len();
-            if bytes < CHUNK_BYTES_MAX { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            if bytes < bytes_max { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         },
     )?;
-    let state = (bytes < CHUNK_BYTES_MAX).then(|| State::clone(&view.state));
+    let state = (bytes < bytes_max).then(|| State::clone(&view.state));
     // It travels as a row with an empty key, which no other has.
     if state.is_some() && view.state.timestamp != Timestamp::ZERO {
         rows.push((ByteBuf::new(), format::encode(&view.state.timestamp).into()));
@@ -311,7 +342,7 @@ fn read_chunk(view: &View, start: ByteBuf) -> storage::Result<Chunk> {
 }
 
 fn install(installation: Installation, store: &dyn Store) -> storage::Result<Outcome> {
-    let Installation { partition, generation, blank, mut chunk, .. } = installation;
+    let Installation { partition, generation, blank, mut chunk, mut intake, .. } = installation;
     let timestamp = match chunk.rows.pop_if(|(key, _)| key.is_empty()) {
         Some((_, value)) => decode(&value, "the timestamp", partition)?,
         None => Timestamp::ZERO,
@@ -319,6 +350,7 @@ fn install(installation: Installation, store: &dyn Store) -> storage::Result<Out
     let prefix = Prefix::rows(partition, generation);
     let mut batch = StoreBatch::default();
     if chunk.start.is_empty() {
+        intake = Intake::default();
         if blank {
             State::delete(partition, &mut batch);
         }
@@ -328,12 +360,21 @@ fn install(installation: Installation, store: &dyn Store) -> storage::Result<Out
         batch.push(StoreWrite::Put { key: prefix.clone().then(key).bytes(), value });
     }
     let state = chunk.state.map(|state| Box::new(State { generation, timestamp, ..state }));
-    if let Some(state) = &state {
-        state.write(partition, &mut batch);
-        erase_if_used(&Prefix::rows(partition, generation.other()), store, &mut batch)?;
+    match &state {
+        Some(state) => {
+            store.ingest(std::mem::take(&mut intake.file))?;
+            state.write(partition, &mut batch);
+            erase_if_used(&Prefix::rows(partition, generation.other()), store, &mut batch)?;
+            store.write(batch)?;
+        }
+        None => intake.write(store, batch)?,
     }
-    store.write(batch)?;
-    Ok(Outcome::Installed(partition, state))
+    Ok(Outcome::Installed(partition, state, intake))
+}
+
+fn chunk_bytes_max(view: &View) -> usize {
+    let is_large = view.state.stored_bytes() >= LARGE_SNAPSHOT_BYTES_MIN;
+    if is_large { LARGE_CHUNK_BYTES_MAX } else { CHUNK_BYTES_MAX }
 }
 
 /// Range tombstones slow every read, and a node that is being filled would write thousands.

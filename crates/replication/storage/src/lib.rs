@@ -20,7 +20,9 @@ pub use gauge::{DiskActivity, DiskGauge, DiskProbe};
 pub use log::{Entry, GroupId, Log, LogWrite};
 pub use memory::{MemoryLog, MemoryStore};
 pub use spill::{SpillBlock, SpillSpace, TemporaryFile};
-pub use store::{Fill, Merge, Order, Reach, Room, Snapshot, Store, StoreBatch, StoreWrite, Visit};
+pub use store::{
+    Fill, Merge, Order, Reach, Room, Snapshot, SortedFile, Store, StoreBatch, StoreWrite, Visit,
+};
 
 pub type Result<T> = std::result::Result<T, Error>;
 

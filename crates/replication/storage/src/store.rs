@@ -29,6 +29,17 @@ pub trait Store: Send + Sync + 'static {
         Ok(false)
     }
 
+    /// A cheaper write, for puts in ascending order, after all that `file` has. Nobody may read their keys
+    /// until it is ingested. If it is dropped instead, they may or may not be there.
+    fn write_sorted(&self, _file: &mut SortedFile, batch: StoreBatch) -> Result<()> {
+        self.write(batch)
+    }
+
+    /// Its rows may outlast a crash that earlier batches do not.
+    fn ingest(&self, _file: SortedFile) -> Result<()> {
+        Ok(())
+    }
+
     /// The store as it is now. Taking one is cheap; keeping one pins old versions.
     fn snapshot(&self) -> Arc<dyn Snapshot>;
 
@@ -64,6 +75,10 @@ pub trait Store: Send + Sync + 'static {
     /// On the disk that it shares with the log, as of a moment ago. It does not block.
     fn room(&self) -> Option<Room>;
 }
+
+/// Rows on their way into the store: see [`Store::write_sorted`].
+#[derive(Default)]
+pub struct SortedFile(pub(crate) Option<Box<crate::durable::Draft>>);
 
 /// How much more a disk can take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -29,6 +29,7 @@ mod export;
 mod folding;
 mod fresh;
 mod glance;
+mod load;
 mod member;
 mod merge;
 mod op;

@@ -98,6 +98,7 @@ pub(crate) enum Op {
     Capture(snapshot::Round),
     /// Since format 6.
     StartScans(Vec<Scan>, Follow),
+    InsertTogether(IndexId, kv::PackedRows),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -243,7 +244,10 @@ impl Op {
         matches!(
             self,
             Insert { .. } | Update { .. } | Delete { .. } | Discard(_) | DiscardSequence(_)
-        ) || matches!(self, Id | ClaimIdempotencyKey(_) | Move(_) | SetLayout(_))
+        ) || matches!(
+            self,
+            Id | InsertTogether(..) | ClaimIdempotencyKey(_) | Move(_) | SetLayout(_)
+        )
     }
 
     /// Whether it is a step into or out of a snapshot, which no member may take without the rest.
@@ -328,6 +332,7 @@ impl Op {
             }
             Op::Scan(mut scan) => Ok(Answer::Rows(at.scan(&mut scan).await?, scan.range)),
             Op::StartScans(all, follow) => Box::pin(prefetch_scans::start(at, all, follow)).await,
+            Op::InsertTogether(it, rows) => at.insert_together(it, &rows).await.map(Answer::Flag),
             Op::Evaluate(mut scan, fragment) => {
                 // Without one, the node is still starting.
                 let evaluate = coordinator.evaluator.get().ok_or(kv::Error::LeaderLost)?;

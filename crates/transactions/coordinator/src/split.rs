@@ -607,6 +607,26 @@ impl Transaction for SplitTransaction {
         router.insert(&mut branches, index, key, row).await
     }
 
+    async fn insert_together(&mut self, index: IndexId, rows: &kv::PackedRows) -> kv::Result<bool> {
+        let is_known = self.coordinator.format() >= rookery_runtime::format::Format::SIX;
+        let Some(shares) = crate::load::deal(&self.router.layout, index, rows).filter(|_| is_known)
+        else {
+            return Ok(false);
+        };
+        // One by one, an earlier row's error comes before that of the row which does not fit.
+        if self.grow(index, rows.size().bytes).await.is_err() {
+            return Ok(false);
+        }
+        self.site.stock_ids(&self.coordinator, self.router.layout.home()).await?;
+        let (mut branches, router) = self.enter_to_write().await?;
+        let inserted = router.insert_together(&mut branches, index, shares).await?;
+        drop(branches);
+        if !inserted {
+            self.growth.free(index, rows.size().bytes);
+        }
+        Ok(inserted)
+    }
+
     async fn update(
         &mut self,
         index: IndexId,

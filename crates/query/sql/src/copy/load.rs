@@ -14,7 +14,7 @@ use crate::execute::Frame;
 use crate::expr::Expr;
 use crate::plan::TableRow;
 use crate::system::is_named;
-use crate::write::{Batch, Buffers, Bulk, INSERT, TableWriter, default_of};
+use crate::write::{Buffers, Bulk, INSERT, TableWriter, default_of};
 use crate::{Context, Tag, tree};
 
 /// What reading a line counts for, towards giving other tasks a turn.
@@ -45,9 +45,8 @@ pub struct CopyIn {
     frame: Frame,
     reader: Reader,
     buffers: Buffers,
-    /// The rows that are yet to be inserted, by line: in a whole tenant, and in a split one.
+    /// The rows that are yet to be inserted.
     bulk: Bulk,
-    batch: Batch<u64>,
     lines: u64,
     rows: u64,
 }
@@ -88,8 +87,8 @@ impl Load {
         frame: Frame,
     ) -> Result<Box<CopyIn>> {
         self.writer.begin(context, INSERT).await?;
-        let (load, (reader, buffers, bulk, batch)) = (self.clone(), Default::default());
-        Ok(Box::new(CopyIn { load, frame, reader, buffers, bulk, batch, lines: 0, rows: 0 }))
+        let (load, (reader, buffers, bulk)) = (self.clone(), Default::default());
+        Ok(Box::new(CopyIn { load, frame, reader, buffers, bulk, lines: 0, rows: 0 }))
     }
 
     fn in_line(&self, mut error: Error, line: u64) -> Error {
@@ -181,7 +180,7 @@ impl CopyIn {
             }
             let loaded = self.load_row(context).await;
             loaded.map_err(|error| self.load.in_line(error, self.lines))?;
-            if self.bulk.is_full() || self.batch.is_full() {
+            if self.bulk.is_full() {
                 Box::pin(self.insert_batch(context)).await?;
             }
             context.take_turns(LINE_STEPS).await;
@@ -191,12 +190,7 @@ impl CopyIn {
 
     async fn insert_batch(&mut self, context: &mut Context<'_>) -> Result<()> {
         let inserted = self.bulk.insert(context, &self.load.writer).await;
-        inserted.map_err(|(error, line)| self.load.in_line(error, line))?;
-        for (line, values) in self.batch.take(context, &self.load.writer).await? {
-            let inserted = self.load.writer.insert(context, &values, &mut self.buffers).await;
-            inserted.map_err(|error| self.load.in_line(error, line))?;
-        }
-        Ok(())
+        inserted.map_err(|(error, line)| self.load.in_line(error, line))
     }
 
     async fn load_row(&mut self, context: &mut Context<'_>) -> Result<()> {
@@ -220,14 +214,11 @@ impl CopyIn {
             return Ok(());
         }
         writer.complete(context, row)?;
-        match context.kv.spread().is_some() {
-            // A trigger or a function would notice rows that are held back.
-            _ if frame.snapshot.is_some() => {
-                Box::pin(writer.insert(context, frame.row(&load.target), &mut self.buffers))
-                    .await?;
-            }
-            true => self.batch.push(line, frame.row(&load.target)),
-            false => self.bulk.push(context, &load.writer, line, frame.row(&load.target))?,
+        // A trigger or a function would notice rows that are held back.
+        if frame.snapshot.is_some() {
+            Box::pin(writer.insert(context, frame.row(&load.target), &mut self.buffers)).await?;
+        } else {
+            self.bulk.push(context, &load.writer, line, frame.row(&load.target))?;
         }
         self.rows += 1;
         Ok(())

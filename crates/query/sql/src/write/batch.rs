@@ -6,20 +6,20 @@ use rookery_value::{Error, Result, SqlState, Value};
 use super::{IndexWriter, TableWriter, Uniqueness};
 use crate::Context;
 
-const ROWS_MAX: usize = 256;
+pub(super) const ROWS_MAX: usize = 256;
 const BYTES_MAX: usize = 1 << 20;
 
-/// Rows that were completed, each with whatever its writer must remember of it.
+/// Rows that were completed.
 #[derive(Default)]
-pub struct Batch<T> {
-    rows: Vec<(T, Vec<Value>)>,
+pub struct Batch {
+    rows: Vec<Vec<Value>>,
     bytes: usize,
 }
 
-impl<T> Batch<T> {
-    pub fn push(&mut self, label: T, values: &[Value]) {
+impl Batch {
+    pub fn push(&mut self, values: &[Value]) {
         self.bytes += values.iter().map(Value::memory_bytes).sum::<usize>();
-        self.rows.push((label, values.to_vec()));
+        self.rows.push(values.to_vec());
     }
 
     pub fn is_full(&self) -> bool {
@@ -31,12 +31,11 @@ impl<T> Batch<T> {
         &mut self,
         context: &mut Context<'_>,
         writer: &TableWriter,
-    ) -> Result<Vec<(T, Vec<Value>)>> {
+    ) -> Result<Vec<Vec<Value>>> {
         let (rows, mut reads) = (std::mem::take(&mut self.rows), Vec::new());
         self.bytes = 0;
-        for (_, values) in &rows {
-            reads.extend(writer.indexes().filter_map(|index| index.claim_for(context, values)));
-            reads.extend(writer.parents.iter().filter_map(|link| link.check_for(context, values)));
+        for values in &rows {
+            writer.list_checks(context, values, &mut reads);
         }
         context.prefetch_reads(reads).await?;
         Ok(rows)
@@ -47,6 +46,19 @@ impl<T> Batch<T> {
 pub fn is_conflict(error: &Error) -> bool {
     [SqlState::SERIALIZATION_FAILURE, SqlState::DEADLOCK_DETECTED, SqlState::LOCK_NOT_AVAILABLE]
         .contains(&error.state)
+}
+
+impl TableWriter {
+    /// Adds the reads that inserting a row will make.
+    pub(super) fn list_checks(
+        &self,
+        context: &mut Context<'_>,
+        values: &[Value],
+        reads: &mut Vec<Read>,
+    ) {
+        reads.extend(self.indexes().filter_map(|index| index.claim_for(context, values)));
+        reads.extend(self.parents.iter().filter_map(|link| link.check_for(context, values)));
+    }
 }
 
 impl IndexWriter {

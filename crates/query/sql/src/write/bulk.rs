@@ -1,4 +1,4 @@
-//! New rows of a whole tenant, inserted a couple of thousand at a time.
+//! New rows, inserted a couple of thousand at a time.
 //!
 //! If none of their keys is taken, they are locked, looked for and written together. Otherwise they
 //! go in one by one, and so meet the same errors in the same order as if they had never waited here.
@@ -6,7 +6,7 @@
 use rookery_kv::{ColumnSet, PackedRows};
 use rookery_value::{Error, Result, Value};
 
-use super::{Buffers, TableWriter};
+use super::{Buffers, TableWriter, batch};
 use crate::Context;
 use crate::catalog::row;
 use crate::error::KvResult;
@@ -70,8 +70,17 @@ impl Bulk {
                 .chain(writer.parents.iter().map(|link| link.child_columns))
                 .fold(ColumnSet::NONE, |all, group| all | group);
             let mut values = vec![Value::Null; table.columns.len()];
-            for ((row_key, stored), &line) in self.rows.iter().zip(&self.lines) {
+            for (at, ((row_key, stored), &line)) in self.rows.iter().zip(&self.lines).enumerate() {
                 let insert = async {
+                    if at.is_multiple_of(batch::ROWS_MAX) && context.kv.spread().is_some() {
+                        let mut reads = Vec::new();
+                        for (_, stored) in self.rows.iter().skip(at).take(batch::ROWS_MAX) {
+                            row::decode(table, stored, inputs, &mut values)?;
+                            writer.list_checks(context, &values, &mut reads);
+                        }
+                        reads.retain(|it| !together || it.expects_row || it.index != table.rows);
+                        context.prefetch_reads(reads).await?;
+                    }
                     row::decode(table, stored, inputs, &mut values)?;
                     if !together {
                         writer.insert_row(context, row_key, stored.to_vec(), &values).await?;

@@ -170,14 +170,14 @@ impl Insert {
         loop {
             let computed = self.compute_next(context, frame, &mut source).await;
             if let Ok(true) = computed {
-                batch.push((), frame.row(&self.target));
+                batch.push(frame.row(&self.target));
                 if !batch.is_full() {
                     continue;
                 }
             }
             // Also after an error, since an earlier row's comes first.
             if !computed.as_ref().is_err_and(is_conflict) {
-                for ((), mut values) in batch.take(context, &self.writer).await? {
+                for mut values in batch.take(context, &self.writer).await? {
                     self.writer.insert(context, &values, &mut buffers).await?;
                     frame.row_mut(&self.target).swap_with_slice(&mut values);
                     tally.record(context, frame).await?;
@@ -185,6 +185,9 @@ impl Insert {
             }
             if !computed? {
                 return Ok(());
+            }
+            if self.returning.is_empty() {
+                return Box::pin(self.run_in_bulk(context, frame, source, tally)).await;
             }
         }
     }

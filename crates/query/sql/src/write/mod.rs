@@ -31,7 +31,6 @@ use rookery_syntax::ast::{self, NodeEnum};
 use rookery_value::{Error, Result, Value};
 
 pub use assignment::{default_of, target_positions};
-pub use batch::Batch;
 pub use bulk::Bulk;
 pub use changed::ChangedRows;
 pub use deferred_check::{DeferredChecks, Due};

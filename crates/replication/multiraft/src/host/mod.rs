@@ -641,9 +641,9 @@ impl Host {
                 let message = Message::Replica(partition, ReplicaMessage::Chunk(chunk));
                 self.out.send_sized(to, message, bytes);
             }
-            Outcome::Installed(partition, state) => {
+            Outcome::Installed(partition, state, intake) => {
                 self.untruncated.insert(partition);
-                self.with(partition, |replica, out| replica.installed(state, out));
+                self.with(partition, |replica, out| replica.installed(state, intake, out));
             }
         }
     }

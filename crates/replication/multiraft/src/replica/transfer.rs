@@ -4,6 +4,7 @@
 //! next only when it has written the last, so memory is bounded and a slow disk sets the pace. The
 //! chunks go to the generation not in use, and until the last one the follower is what it was.
 //! From then until the store has flushed, it is *switching*, and deaf to Raft.
+//! All but the start of a large snapshot is written to sorted files, which the store ingests.
 //!
 //! A node's snapshots take turns, so a follower may wait long between chunks. It says so meanwhile, and
 //! the leader keeps its offer, and the log that follows it.
@@ -19,7 +20,7 @@ use rookery_runtime::{Moment, NodeId};
 use serde_bytes::ByteBuf;
 
 use super::Replica;
-use crate::job::{Installation, Purpose, Work};
+use crate::job::{Installation, Intake, Purpose, Work};
 use crate::message::{Chunk, ReplicaMessage};
 use crate::outside::ReplicaContext;
 use crate::{Position, State, View};
@@ -43,6 +44,7 @@ pub(super) struct Incoming {
     offer: eraftpb::Message,
     start: ByteBuf,
     step: Step,
+    intake: Intake,
     progressed_at: Moment,
     /// When the leader was last told that the snapshot is being taken.
     told_at: Moment,
@@ -160,7 +162,14 @@ impl Replica {
             }
             let (start, step, progressed_at, told_at) =
                 (ByteBuf::new(), Step::Queued, out.now, out.now);
-            self.incoming = Some(Box::new(Incoming { offer, start, step, progressed_at, told_at }));
+            self.incoming = Some(Box::new(Incoming {
+                offer,
+                start,
+                step,
+                progressed_at,
+                told_at,
+                intake: Intake::default(),
+            }));
         }
     }
 
@@ -223,6 +232,7 @@ impl Replica {
                     blank: self.record().is_blank(),
                     chunk: *chunk,
                     purpose,
+                    intake: std::mem::take(&mut incoming.intake),
                 })));
                 step
             }
@@ -231,7 +241,12 @@ impl Replica {
         self.incoming = Some(incoming);
     }
 
-    pub fn installed(&mut self, state: Option<Box<State>>, out: &mut ReplicaContext) {
+    pub fn installed(
+        &mut self,
+        state: Option<Box<State>>,
+        intake: Intake,
+        out: &mut ReplicaContext,
+    ) {
         assert!(self.store_busy, "REPLICA-5: two jobs have written a replica's rows");
         self.store_busy = false;
         let Some(incoming) = self.incoming.as_deref_mut() else { return };
@@ -239,7 +254,7 @@ impl Replica {
             self.state = Arc::from(state);
             out.flush_wanted = true;
         } else {
-            incoming.step = Step::Queued;
+            (incoming.step, incoming.intake) = (Step::Queued, intake);
             out.fetch_queue.push_back(self.partition);
         }
     }

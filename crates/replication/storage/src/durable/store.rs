@@ -10,6 +10,8 @@
 //! S4. A store that is known to be damaged is never compacted, in this run or a later one. RocksDB takes
 //!     no more writes once a compaction has met a bad block, and the rest may be somebody's last copy.
 
+pub(crate) mod ingestion;
+
 use std::ffi::CStr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -77,6 +79,7 @@ pub struct DurableStore {
     room: Mutex<Option<Room>>,
     temporary_files: Arc<TemporaryFiles>,
     damage_file: PathBuf,
+    ingestion: ingestion::Ingestion,
     pub(super) to_shred: Backlog,
 }
 
@@ -140,6 +143,7 @@ impl DurableStore {
             |found| String::from_utf8_lossy(&found).into_owned().into(),
         );
         tuning.set_disable_auto_compactions(known_damage.get().is_some()); // S4
+        let ingestion = ingestion::Ingestion::open(directory, disk.clone())?;
         tuning.set_info_logger(InfoLogger::new_callback_logger(
             LogLevel::Info,
             move |level, line| {
@@ -174,6 +178,7 @@ impl DurableStore {
             room: Mutex::default(),
             temporary_files: TemporaryFiles::new(directory),
             damage_file,
+            ingestion,
             to_shred: Backlog::open(directory),
         })
     }
@@ -266,15 +271,20 @@ fn row_cache_bytes(options: &StorageOptions) -> u64 {
     cache_bytes(options) / CACHE_BYTES_PER_ROW_BYTE
 }
 
+fn table_format() -> BlockBasedOptions {
+    let mut table = BlockBasedOptions::default();
+    table.set_bloom_filter(10.0, false);
+    table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
+    table
+}
+
 fn tuning(options: &StorageOptions) -> Result<Options> {
     let share = |percent| options.memory_bytes / 100 * percent;
-    let mut table = BlockBasedOptions::default();
+    let mut table = table_format();
     let block_bytes = cache_bytes(options) - row_cache_bytes(options);
     table.set_block_cache(&Cache::new_hyper_clock_cache(block_bytes as usize, 0));
     table.set_cache_index_and_filter_blocks(true);
     table.set_pin_l0_filter_and_index_blocks_in_cache(true);
-    table.set_bloom_filter(10.0, false);
-    table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
 
     // The second drops a deleted file's blocks from the cache, which would otherwise fill with them.
     // The third keeps a new file from taking, unseen, all the room that it might come to need.
@@ -449,6 +459,14 @@ impl Store for DurableStore {
         flushed.inspect_err(|error| _ = self.shared.damage.try_send(error.clone()))?;
         self.progress.store_flushed.fetch_max(stamp, Ordering::AcqRel);
         Ok(())
+    }
+
+    fn write_sorted(&self, file: &mut crate::SortedFile, batch: StoreBatch) -> Result<()> {
+        if self.append(file, &batch)? { Ok(()) } else { self.write(batch) }
+    }
+
+    fn ingest(&self, file: crate::SortedFile) -> Result<()> {
+        self.take_in(file)
     }
 
     fn written_bytes(&self) -> u64 {

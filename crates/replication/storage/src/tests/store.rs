@@ -261,3 +261,32 @@ fn a_large_range_that_is_deleted_gives_its_room_back() {
     assert!(looks.any(|()| stored_bytes() < 1 << 20), "{} bytes stay", stored_bytes());
     assert!(store.snapshot().get(b"kept", Reach::Disk).unwrap().is_some());
 }
+
+#[test]
+fn a_sorted_file_is_there_once_ingested_and_otherwise_leaves_nothing() {
+    let (directory, options) = (tempfile::tempdir().unwrap(), crate::tests::options());
+    let fill = |store: &dyn Store, keys: std::ops::Range<u8>| {
+        let mut file = crate::SortedFile::default();
+        for key in keys {
+            let mut batch = StoreBatch::default();
+            batch.push(StoreWrite::Put { key: &[1, key], value: &[key] });
+            store.write_sorted(&mut file, batch).unwrap();
+        }
+        file
+    };
+    let count = |view: &dyn crate::Snapshot| {
+        (0..99).filter(|&key| view.get(&[1, key], Reach::Disk).unwrap() == Some(vec![key])).count()
+    };
+    {
+        let store = crate::Storage::create(directory.path(), options).unwrap().store;
+        let before = store.snapshot();
+        assert_eq!(count(&*before), 0);
+        store.ingest(fill(&*store, 0..50)).unwrap();
+        std::mem::forget(fill(&*store, 50..99));
+        assert_eq!((count(&*before), count(&*store.snapshot())), (0, 50));
+    }
+    let store = crate::Storage::open(directory.path(), options).unwrap().store;
+    assert_eq!(count(&*store.snapshot()), 50);
+    let mut files = directory.path().join("store").read_dir().unwrap().flatten();
+    assert!(!files.any(|it| it.file_name().to_string_lossy().starts_with("ingesting")));
+}

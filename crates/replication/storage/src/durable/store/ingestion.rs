@@ -1,0 +1,94 @@
+//! Sorted files, which RocksDB ingests whole. Their rows pass no memtable, and most need no compaction.
+//!
+//! S5. A file is durable once it is ingested, ahead of batches that were written earlier. So its writer
+//!     flushes first whatever must come before it.
+//! S6. The caches hear of each key when it is added to a file, and nobody reads it until that is ingested.
+
+use std::fs;
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, LazyLock};
+
+use rocksdb::{DBCompressionType, IngestExternalFileOptions, Options, SstFileWriter};
+use tempfile::TempPath;
+
+use super::{DurableStore, table_format};
+use crate::disk::Disk;
+use crate::{Result, SortedFile, StoreBatch, StoreWrite};
+
+const DRAFT_PREFIX: &str = "ingesting-";
+/// Each has a buffer, a filter and an index in memory.
+const OPEN_FILES_MAX: usize = 8;
+
+static OPTIONS: LazyLock<Options> = LazyLock::new(|| {
+    let mut options = Options::default();
+    options.set_block_based_table_factory(&table_format());
+    options.set_compression_type(DBCompressionType::Lz4);
+    options
+});
+
+pub(super) struct Ingestion {
+    disk: Arc<Disk>,
+    /// Each open file has a clone.
+    open: Arc<()>,
+}
+
+pub(crate) struct Draft {
+    writer: SstFileWriter<'static>,
+    path: TempPath,
+    _open: Arc<()>,
+}
+
+impl Ingestion {
+    /// Removes the files that an earlier run left unfinished.
+    pub fn open(directory: &Path, disk: Arc<Disk>) -> io::Result<Ingestion> {
+        for entry in directory.read_dir().into_iter().flatten().flatten() {
+            if entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        Ok(Ingestion { disk, open: Arc::default() })
+    }
+}
+
+impl DurableStore {
+    /// Returns false if too many files are open for another.
+    pub(super) fn append(&self, file: &mut SortedFile, batch: &StoreBatch) -> Result<bool> {
+        let draft = match &mut file.0 {
+            Some(draft) => draft,
+            None if batch.is_empty()
+                || Arc::strong_count(&self.ingestion.open) > OPEN_FILES_MAX =>
+            {
+                return Ok(false);
+            }
+            none => {
+                let named = tempfile::Builder::new()
+                    .prefix(DRAFT_PREFIX)
+                    .tempfile_in(self.shared.db.path());
+                let (path, writer) = (named?.into_temp_path(), SstFileWriter::create(&OPTIONS));
+                writer.open(&path)?;
+                none.insert(Box::new(Draft { writer, path, _open: self.ingestion.open.clone() }))
+            }
+        };
+        for write in batch.iter() {
+            let StoreWrite::Put { key, value } = write else {
+                panic!("a sorted file has only puts")
+            };
+            draft.writer.put(key, value)?;
+        }
+        let _writer = self.writer.lock();
+        batch.iter().for_each(|write| _ = self.shared.rows.note(write)); // S6
+        self.shared.rows.finish_write();
+        Ok(true)
+    }
+
+    pub(super) fn take_in(&self, file: SortedFile) -> Result<()> {
+        let Some(mut draft) = file.0 else { return Ok(()) };
+        self.ingestion.disk.flush(draft.writer.file_size(), || draft.writer.finish())?;
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        // RocksDB holds all writes up meanwhile, and one that must not wait sees this lock.
+        let _writer = self.writer.lock();
+        Ok(self.shared.db.ingest_external_file_opts(&options, vec![&draft.path])?)
+    }
+}

@@ -8,7 +8,7 @@
 //! OVERLAY-2. A write goes to the index as ever, and still reads nothing (APPLY-4). A put or a delete also
 //!            deletes the key's entry, and a patch is also laid over the entry.
 //! OVERLAY-3. Folding gives the index what a reader would find. So it changes no content, needs no lock,
-//!            and may be done twice. Each replica keeps its own cursor, and erases the overlay at its end.
+//!            and may be done twice. Each replica keeps its own cursor, and erases the overlay behind it.
 //! OVERLAY-4. An index has one overlay at most, and adopts no run meanwhile. A move begins only when
 //!            all is folded, so a family that returns meets none of its former rows.
 //!
@@ -22,11 +22,14 @@ use std::borrow::Cow;
 use std::ops::ControlFlow;
 
 use rookery_kv::{Direction, IndexId, KeyRange, cells};
-use rookery_storage::{self as storage, Reach, StoreBatch};
+use rookery_storage::{self as storage, Reach, StoreBatch, StoreWrite};
 
 use crate::apply::{Applier, push};
 use crate::state::Prefix;
 use crate::{Change, RunId, Shadowing, Space, State, View};
+
+/// What has been folded is on the disk twice until it is erased, but each range tombstone slows reads.
+const ERASED_AT_ONCE_BYTES: u64 = if cfg!(test) { 32 } else { 128 << 20 };
 
 impl State {
     /// The run that has the index's overlay. It is listed as if the index's shadow had adopted it.
@@ -70,9 +73,15 @@ impl View {
     /// An index's overlay, and the keys of it that are yet to be folded. It blocks.
     pub fn unfolded(&self, index: IndexId) -> storage::Result<Option<(Space, KeyRange)>> {
         let Some(run) = self.state.overlay(index) else { return Ok(None) };
-        let cursor = self.get(cursors(run), &index.0.to_be_bytes(), Reach::Disk)?;
-        let rest = KeyRange { start: cursor.unwrap_or_default(), end: None };
+        let rest = KeyRange { start: self.fold_cursor(run, index)?.1, end: None };
         Ok(Some((Space::Staged(run, index), rest)))
+    }
+
+    /// How many bytes have been folded, and the next key. They are stored one after the other.
+    fn fold_cursor(&self, run: RunId, index: IndexId) -> storage::Result<(u64, Vec<u8>)> {
+        let cursor = self.get(cursors(run), &index.0.to_be_bytes(), Reach::Disk)?;
+        let parts = cursor.as_deref().and_then(<[u8]>::split_first_chunk);
+        Ok(parts.map(|(bytes, next)| (u64::from_le_bytes(*bytes), next.into())).unwrap_or_default())
     }
 }
 
@@ -106,7 +115,10 @@ impl Applier<'_> {
             return Ok(());
         }
         let (rows, mut folded) = (self.state.prefix(self.partition, index), Ok(()));
+        let bytes_before = view.fold_cursor(run, index)?.0;
+        let mut bytes = bytes_before;
         view.visit(overlay, &range, Direction::Forward, Reach::DiskInPassing, |key, entry| {
+            bytes += (key.len() + entry.len()) as u64;
             let beneath = match Shadowing::is_mark(entry) {
                 true => Ok(None),
                 false => view.get_beneath(Space::Committed(index), key, Reach::Disk),
@@ -117,11 +129,17 @@ impl Applier<'_> {
             });
             if folded.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
-        match end {
-            Some(end) => self.set_cursor(run, index, Change::Put(end)),
-            None => _ = self.erase_overlay(index),
+        folded?;
+        let Some(end) = end else {
+            self.erase_overlay(index);
+            return Ok(());
+        };
+        if bytes_before / ERASED_AT_ONCE_BYTES < bytes / ERASED_AT_ONCE_BYTES {
+            let overlay = self.rows().run(run).index(index);
+            self.batch.push_under(overlay.bytes(), StoreWrite::DeleteRange { start: &[], end });
         }
-        folded
+        self.set_cursor(run, index, Change::Put(&[&bytes.to_le_bytes(), end].concat()));
+        Ok(())
     }
 
     /// Says whether there was one.

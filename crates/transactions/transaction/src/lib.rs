@@ -32,6 +32,7 @@ mod atomics;
 mod buffer;
 mod capture;
 mod checksum;
+mod claimants;
 mod clock;
 mod conditional;
 mod counters;

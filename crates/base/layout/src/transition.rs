@@ -141,11 +141,14 @@ impl Transition {
         if let [only] = self.to.partitions[..] {
             return Destination::Partition(only);
         }
-        let may_stay = [&self.from, &self.to].iter().all(|it| *it.placement(index) == Placement::WhereMade)
-            && self.to.partitions.contains(&source);
+        let may_stay =
+            [&self.from, &self.to].iter().all(|it| *it.placement(index) == Placement::WhereMade)
+                && self.to.partitions.contains(&source);
         match self.to.destination(index, key, row) {
             // Only a partition that is new takes its share of such rows.
-            Destination::Partition(hashed) if may_stay && self.from.partitions.contains(&hashed) => {
+            Destination::Partition(hashed)
+                if may_stay && self.from.partitions.contains(&hashed) =>
+            {
                 Destination::Partition(source)
             }
             Destination::Beside(parent, parent_key)

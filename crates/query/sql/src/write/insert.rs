@@ -186,9 +186,6 @@ impl Insert {
             if !computed? {
                 return Ok(());
             }
-            if self.returning.is_empty() {
-                return Box::pin(self.run_in_bulk(context, frame, source, tally)).await;
-            }
         }
     }
 

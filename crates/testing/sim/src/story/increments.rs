@@ -201,26 +201,3 @@ fn a_move_that_an_earlier_build_began_starts_again() {
         assert_eq!(home.layout().order, 1);
     });
 }
-
-/// One partition meets the taken key, after the others have inserted their shares.
-#[test]
-fn a_load_at_all_partitions_at_once_names_the_key_that_is_taken() {
-    const TABLE: &str = "CREATE TABLE loaded (id int PRIMARY KEY, twin int UNIQUE);
-        INSERT INTO loaded VALUES (900, 0)";
-    once((Workload::Sql, 0), async |fleet| {
-        split(&fleet, Cut::by_row(vec![0, 1, 2])).await;
-        let mut session = connect(&fleet, 3, TABLE).await;
-        let load =
-            |last| format!("INSERT INTO loaded SELECT id, id FROM generate_series(1, {last}) id");
-        let caught = format!(
-            "DO $$ DECLARE detail text; BEGIN {}; EXCEPTION WHEN unique_violation THEN
-            GET STACKED DIAGNOSTICS detail = PG_EXCEPTION_DETAIL; ASSERT detail LIKE '%(900)%'; END $$",
-            load(1000)
-        );
-        assert_eq!(session.state_after(&load(1000)).await, "23505");
-        session.run_script(&caught).await.unwrap();
-        session.run_script(&load(899)).await.unwrap();
-        assert_eq!(session.count("loaded WHERE twin >= 0").await, Some(900));
-        session.run_script("DROP TABLE loaded").await.unwrap();
-    });
-}

@@ -85,7 +85,7 @@ fn read(text: &str, ty: Type, settings: &Settings) -> Result<Value, Fault> {
             ZonedTime { time, seconds_west }.pack().into()
         });
     }
-    let date = fields.date()?;
+    let date = fields.date(settings)?;
     if ty == Type::Date {
         return Ok(if date.is_finite() {
             Date::checked(date.0.into()).or(Err(Fault::Range))?
@@ -326,7 +326,7 @@ impl<'a> Fields<'a> {
     /// The offset of a time of day. Without a date it is today's, but a place must come with a date.
     fn seconds_west(&self, time: Time, settings: &Settings) -> Result<i64, Fault> {
         let date = match &self.zone {
-            _ if self.number_count > 0 || self.date.is_some() => self.date()?,
+            _ if self.number_count > 0 || self.date.is_some() => self.date(settings)?,
             Some(zone) if zone.needs_date() => return Err(Fault::Syntax),
             _ => settings.zone.to_local(settings.now).map_err(Fault::Other)?.split().0,
         };
@@ -368,13 +368,16 @@ impl<'a> Fields<'a> {
         Time::from_clock(hour, minute, second, micro).map(Some).ok_or(Fault::Field)
     }
 
-    fn date(&self) -> Result<Date, Fault> {
+    fn date(&self, settings: &Settings) -> Result<Date, Fault> {
         let (year, month, day) =
             match (self.date, self.month_name, &self.numbers[..self.number_count]) {
                 (Some(date), None, []) => return Ok(date),
                 (None, Some(month), &[year, day]) if year.len() > 2 => (year, month, day),
                 (None, Some(month), &[day, year]) => (year, month, day),
                 (None, None, &[year, month, day]) if year.len() > 2 => (year, number(month)?, day),
+                (None, None, &[day, month, year]) if settings.is_day_first => {
+                    (year, number(month)?, day)
+                }
                 (None, None, &[month, day, year]) => (year, number(month)?, day),
                 (None, None, &[year, day]) if year.len() > 2 && day.len() == 3 => {
                     let january = Date::from_civil(self.year(year)?, 1, 1).ok_or(Fault::Range)?;

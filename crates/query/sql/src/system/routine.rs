@@ -187,7 +187,7 @@ fn own_row(routine: &Routine, sheet: &mut Sheet) {
         variadic.map_or(0, DeclaredType::oid),
         &routine.noun()[..1],
         routine.is_security_definer,
-        routine.is_leakproof,
+        false,
         routine.is_strict,
         routine.returns_set,
         ["i", "s", "v"][routine.volatility as usize],
@@ -339,7 +339,6 @@ fn definition(context: &Context<'_>, routine: &Routine) -> String {
         (routine.parallel == 'r', " PARALLEL RESTRICTED"),
         (routine.is_strict, " STRICT"),
         (routine.is_security_definer, " SECURITY DEFINER"),
-        (routine.is_leakproof, " LEAKPROOF"),
         (cost != DEFAULT_COST, &format!(" COST {cost}")),
         (routine.returns_set && rows != DEFAULT_ROWS, &format!(" ROWS {rows}")),
     ];
@@ -378,6 +377,14 @@ impl<'a> Names<'a, '_> {
 
     fn lasting_schemas(&self) -> impl Iterator<Item = &String> {
         self.search_path.iter().filter(|name| *name != "pg_temp" && !is_temporary(name))
+    }
+
+    /// What goes before the name of one of its operators or classes, if the search path does not find them.
+    pub(super) fn extension_prefix(self, name: &str) -> Option<String> {
+        let own = self.catalog.extension_named(name, self.lookups)?;
+        let schema =
+            self.schema_name(own.schema).filter(|_| self.extension_at(name, &[]).is_none())?;
+        Some(format!("{}.", quote_identifier(schema)))
     }
 
     /// The oid of an extension, if it is switched on in the schema that `qualifier` names, or on the search path.

@@ -344,3 +344,21 @@ fn cursors_and_savepoints_claim_and_give_the_rows_that_postgresql_does() {
         client.batch_execute("ROLLBACK; SELECT pg_advisory_unlock_all()").unwrap();
     }
 }
+
+/// One partition meets the key that is taken, when the others have inserted their shares.
+#[test]
+fn a_copy_into_all_partitions_at_once_names_the_line_whose_key_is_taken() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    cluster.run("db split shop --partitions 3 --by hash --wait");
+    sql(&url, "CREATE TABLE t (id int PRIMARY KEY, twin int UNIQUE, boss int REFERENCES t)");
+    let (client, statement) = (&mut connect(&url).unwrap(), "COPY t FROM STDIN CSV");
+    let lines = String::from_iter((1..=3000).map(|id| format!("{id},{id},{}\n", 3001 - id)));
+    for bad in ["2500,0,1\n", "7,0,1\n", "0,7,1\n"] {
+        let error = copy_in(client, statement, (lines.clone() + bad).as_bytes()).unwrap_err();
+        let error = error.as_db_error().unwrap();
+        assert_eq!((error.code().code(), error.where_()), ("23505", Some("COPY t, line 3001")));
+    }
+    assert_eq!(copy_in(client, statement, lines.as_bytes()).unwrap(), 3000);
+    assert_eq!(sql(&url, "SELECT count(*) FROM t WHERE twin = id"), "3000");
+}

@@ -53,3 +53,27 @@ Jump hashing needs no table, but agrees with the modulus nowhere, so every store
 ## The comparison
 Only keys with an entry change at the handover, so only those are hashed, with any row that stays where nobody would look for it. Each batch of catch-up after it is compared again (COMPARE-3).
 A write whose note is lost after its key was compared is still unseen: a second record of all writes would be made by the same code as the first.
+
+## Figures
+Quick builds against the rebuilding mover's release build, one run each, on twelve cores of a busy machine, with five nodes at a round trip of 1 ms on tmpfs. Bytes are all that the nodes wrote to files and
+sockets: until the move was done, and until compactions had ended too. The tenant was idle, with 300 MB in a chain of two foreign keys and three secondary indexes.
+
+| | rebuilding | differences |
+| --- | --- | --- |
+| 1 to 4 | 7.8 s; 1,491 and 1,496 MB | 7.5 s; 1,511 and 1,990 MB |
+| 4 to 5 | 9.8 s; 1,902 and 2,759 MB | 3.3 s; 318 and 876 MB |
+| one floating family of 10,000 | 11.8 s; 1,255 and 2,526 MB | 1.0 s; 104 and 212 MB |
+
+So four to five writes a fifth of what one to four does, but 44% with the compactions that follow. A keyed family of a thousand writes 1 MB, against 560 for its whole tenant.
+A floating one still reads its partition's floating indexes, since only SQL knows which entries a row has.
+
+Under load (`rookery-bench split`, 683 MB, 500 transfers a second) one to four took 55 s, 21 of them folding, and four to five took 16 s. The p99 went from 43 to 64 ms, and from 26 to 59.
+The longest pause was 67 ms, and no transfer met an error. **The aims of 100 MB/s and 50 ms were missed.** A first split is no faster than it was: its rows still pass the log and a memtable at each replica.
+
+Three changes beside it, of which the last two were timed alternately, three times each, on 206 MB:
+
+- *The pace* grows while no more than one transaction in 200 takes over 30 ms. The runs above had little such room, so only its unit test shows a gain.
+- *A large snapshot* comes in chunks of 1 MiB and is ingested as sorted files. A replica moved in 3.2 to 3.4 s against 5.9 to 6.5, and wrote 276 to 296 MB against 403 to 488. The two were not timed apart.
+  A move's rows are not ingested: each entry must reach the store with its state (APPLY-1), and is too small for a file.
+- *COPY into a keyed table* inserts at all partitions at once: 6.3 to 7.7 s against 11.4 to 13.6, where a whole tenant takes 3. The same for `INSERT` was taken out again. It let through a statement that
+  `any_replicas_full_disk_refuses_growth_first_and_deletes_never` expects to be refused, probably since each partition judges a shared disk by its own share. That was not traced.

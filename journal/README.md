@@ -41,6 +41,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Store keys, and where a family's rows are](keys-and-families.md)
 - [Cutting: what is tried, and how the winner is chosen](cutting.md)
 - [Rows with surrogate ids: fresh keys, and children under their parents](surrogate-ids.md)
+- [Asking one partition about a floating key](key-maps.md)
+- [Cutting ordinary schemas, and checking the split](cutting-ordinary-schemas.md)
 - [What a split costs a transaction](cheap-split-transactions.md)
 - [A move copies differences, and lays them over the indexes](moving-differences.md)
 - [A new layout is built beside the old one, and then handed over to](rebuilding-beside.md)

@@ -284,3 +284,5 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A write that was sent again got 40003, though it had never begun to commit](resent-write-met-a-second-dead-node.md)
 - [A descending index defeated the cut](descending-index-defeated-the-cut.md)
 - [A table that every transaction wrote was copied everywhere](trace-dropped-a-write-after-many-reads.md)
+- [A job queue stalled a split database](job-queue-stalled-a-split-database.md)
+- [A statement waited for update locks anew at each partition](update-locks-were-awaited-anew.md)

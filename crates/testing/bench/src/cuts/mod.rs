@@ -49,7 +49,7 @@ pub struct Options {
     /// The rate that the tenant declares.
     #[arg(long, default_value_t = 20_000)]
     tps: u32,
-    /// How many groups of rows there are [default: 16 warehouses, 200 circles or firms, and else 500]
+    /// How many groups of rows there are [default: 16 warehouses, 200 circles, and else 500]
     #[arg(long, value_parser = clap::value_parser!(u32).range(2..))]
     groups: Option<u32>,
     #[command(flatten)]

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 
 use super::app::{App, Connection, skewed};
 
-const ACCOUNTS_PER_FIRM: usize = 20;
+const ACCOUNTS_PER_FIRM: usize = 8;
 const POSTING_SHARE: f64 = 0.7;
 /// Of postings, those that pay another firm.
 const FOREIGN_SHARE: f64 = 0.03;
@@ -85,7 +85,11 @@ impl App for Postings {
     }
 
     fn request(&self, dice: &mut SmallRng) -> Request {
-        let [own, other] = [(); 2].map(|()| &self.firms[skewed(dice, self.firms.len())]);
+        // Only half are skewed, or the locks of the busiest firm would bound any layout alike.
+        let [own, other] = [(); 2].map(|()| match dice.random() {
+            true => &self.firms[skewed(dice, self.firms.len())],
+            false => self.firms.choose(dice).expect("there are firms"),
+        });
         let count = dice.random_range(2..=3);
         let mut accounts = Vec::from_iter(own.choose_multiple(dice, count).copied());
         if !dice.random_bool(POSTING_SHARE) {

@@ -72,7 +72,7 @@ impl Workload {
                 Workload::Market(Running::load(at, Market::new(groups(500), seed)).await?)
             }
             Kind::Postings => {
-                Workload::Postings(Running::load(at, Postings::new(groups(200), seed)).await?)
+                Workload::Postings(Running::load(at, Postings::new(groups(500), seed)).await?)
             }
             Kind::Documents => {
                 Workload::Documents(Running::load(at, Documents::new(groups(500), seed)).await?)

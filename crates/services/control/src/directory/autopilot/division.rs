@@ -17,6 +17,9 @@ use crate::record::{PartitionRecord, TenantRecord};
 
 /// A partition that will take less of a node than this is placed by the count of replicas.
 const STRAIN_MIN: f32 = 0.03;
+/// Added for each new follower. A tenant is split so that it can grow, and by its present load alone
+/// the two idlest nodes would follow every partition.
+const FOLLOWER_GROWTH: f32 = 0.1;
 
 pub struct Division {
     estate: PooledProfile,
@@ -80,10 +83,12 @@ impl DirectoryLeader {
             let id = node.id();
             let seats = division.newborn.iter().filter(|it| it.replicas.contains(&id));
             let in_use = packing.outlooks.get(&id).map(|it| it.1.in_use).unwrap_or_default();
+            let followers = seats.clone().filter(|it| it.replicas[0] != id).count();
             let all = seats.fold(in_use, |sum, it| {
                 sum.zip(demand.peak(it.replicas[0] == id), |sum, more| sum + more)
             });
-            node.strain = (strain(id, all).unwrap_or(1.0) * 1000.0) as usize;
+            node.strain = ((strain(id, all).unwrap_or(1.0) + FOLLOWER_GROWTH * followers as f32)
+                * 1000.0) as usize;
         }
     }
 

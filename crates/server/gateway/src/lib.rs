@@ -15,12 +15,14 @@
 
 mod block;
 mod blockers;
+mod by_name;
 mod client;
 mod command;
 mod extended;
 mod held;
 mod lanes;
 mod limits;
+mod listening;
 mod login;
 mod message;
 mod outcome;

@@ -57,6 +57,10 @@ pub enum Action<S> {
     Cut(rookery_partitioner::Goal),
     /// From the control plane: see [`crate::discard_leftovers`].
     DiscardLeftovers,
+    /// From format 6 on.
+    Channels(crate::channels::ChannelAction),
+    /// See [`crate::wake`]. The reply is empty. It needs format 6.
+    Wake,
 }
 
 /// A transaction goes by the id of its first step.

@@ -110,7 +110,7 @@ pub(crate) struct Open {
     /// Not counting those that PostgreSQL would have committed at once.
     pub has_run_statement: bool,
     /// The gateway bounds their number.
-    pub portals: BTreeMap<PortalId, Box<Portal>>,
+    pub portals: BTreeMap<PortalId, Portal>,
     /// The statement that is midway, if one is.
     pub stream: Option<Stream>,
     pub prolonged: Prolonged,
@@ -302,13 +302,27 @@ impl Backend {
             if writes && let Err(error) = self.pass_gate(id, &mut open).await {
                 return Err(Box::pin(self.abort(Some(open), error)).await);
             }
+            let mut announcement = None;
+            if !open.state.notifications.is_empty() {
+                let (account, all) = (advisory_locks.account, open.state.notifications.take());
+                let place = Box::pin(self.hubs.announce(leader, account, step, all)).await;
+                announcement = Some(place.ok_or_else(|| kv_error(kv::Error::LeaderLost))?);
+            }
             draft.is_committing = true;
             let commit = pin!(self.commit(open, receipt));
             let commit = budget.charge_polls(commit);
-            return match writes {
+            let outcome = match writes {
                 true => commit.await,
-                false => self.unless_stopped(id, &budget, STOP_GRACE, commit).await?,
+                false => self
+                    .unless_stopped(id, &budget, STOP_GRACE, commit)
+                    .await
+                    .unwrap_or_else(|error| Err(error.into())),
             };
+            if let Some(announcement) = announcement {
+                announcement
+                    .settle(outcome.as_ref().map_or_else(|it| it.fate, |()| TxnOutcome::Committed));
+            }
+            return outcome;
         }
         let reply = &mut draft.reply;
         {

@@ -108,6 +108,7 @@ pub struct Binder<'a> {
     declines_to_wait: bool,
     effects: bool,
     moves_sequences: bool,
+    default_sequences: Vec<Oid>,
     /// Counts the volatile things bound, so that a caller can tell whether a part has any.
     volatiles: usize,
     /// Its rows are kept, so what reads them is not volatile, but the calls are made as they are read.
@@ -161,6 +162,8 @@ pub struct Bound {
     pub is_volatile: bool,
     /// Whether it calls `nextval` or `setval`.
     pub moves_sequences: bool,
+    /// Those that the defaults of serial and identity columns draw from.
+    pub default_sequences: Vec<Oid>,
     /// Whether it reads or writes the rows of any.
     pub uses_tables: bool,
     pub doubts: crate::plan::Doubts,
@@ -182,6 +185,12 @@ impl Bound {
 pub struct Sources(Option<Relation>);
 
 impl<'a> Binder<'a> {
+    pub fn note_default_sequence(&mut self, sequence: Oid) {
+        if !self.default_sequences.contains(&sequence) {
+            self.default_sequences.push(sequence);
+        }
+    }
+
     /// `parameters` has the types that the client declared, and may stop short.
     pub fn new(names: Names<'a, 'a>, parameters: &[Option<Type>]) -> Binder<'a> {
         let Names { catalog, search_path, lookups, database, format } = names;
@@ -218,6 +227,7 @@ impl<'a> Binder<'a> {
             declines_to_wait: false,
             effects: false,
             moves_sequences: false,
+            default_sequences: Vec::new(),
             volatiles: 0,
             has_volatile_with: false,
             depth: 0,
@@ -366,7 +376,10 @@ impl<'a> Binder<'a> {
         self.shape.footprint = self.footprint();
         self.shape.has_plain_subqueries =
             !(self.shape.targets.is_empty() || self.writes || self.effects);
-        self.parameters.clone().into_iter().flatten().for_each(|ty| self.rely_on_type(ty));
+        for ty in self.parameters.clone().into_iter().flatten() {
+            self.admit_type(ty)?;
+            self.rely_on_type(ty);
+        }
         let typed = |(position, ty): (usize, &Option<Type>)| {
             ty.ok_or_else(|| {
                 let message =
@@ -390,6 +403,7 @@ impl<'a> Binder<'a> {
             effects: self.effects,
             is_volatile: self.volatiles > 0,
             moves_sequences: self.moves_sequences,
+            default_sequences: self.default_sequences,
             doubts: self.planner.doubts.into_inner(),
             feedback: self.planner.feedback,
             searched: self.planner.searched,

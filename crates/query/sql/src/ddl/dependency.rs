@@ -10,9 +10,11 @@ use super::editor::Editor;
 use super::formula::mentions;
 use crate::bind::Binder;
 use crate::catalog::{
-    Catalog, ColumnDefault, Entry, Formula, IndexPart, Oid, PartSource, Relation, Table, View,
+    Catalog, ColumnDefault, Entry, Formula, IndexPart, Method, Oid, PartSource, Relation, Table,
+    View,
 };
 use crate::system::Names;
+use crate::system::has_default_class;
 use crate::system::spelling::{objects_in, objects_in_view};
 
 /// Something that can be dropped. The parts of a table come with the table's oid.
@@ -50,6 +52,20 @@ impl Object {
             Relation::Sequence(sequence) => Object::Sequence(sequence.oid),
             Relation::View(view) => Object::View(view.oid),
             Relation::Composite(composite) => Object::Composite(composite.oid),
+        }
+    }
+
+    /// The one that it is a part of.
+    pub fn table(self) -> Option<Oid> {
+        use Object::*;
+        match self {
+            Column(it, _)
+            | Default(it, _)
+            | Index(it, _)
+            | Check(it, _)
+            | ForeignKey(it, _)
+            | Trigger(it, _) => Some(it),
+            _ => None,
         }
     }
 
@@ -214,7 +230,10 @@ fn naming(catalog: &Catalog, objects: &[Oid], except: Option<Oid>) -> Vec<Object
 
 /// Those of a type, a function or an extension.
 fn users_of(catalog: &Catalog, oid: Oid) -> Vec<Object> {
-    let is_it = |other: Type| other.definition() == Some(oid.0);
+    let extension = catalog.extension(oid).map(|it| &*it.name);
+    let is_it = |other: Type| {
+        other.definition() == Some(oid.0) || extension.is_some() && other.extension() == extension
+    };
     let uses = |formula: &Formula| mentions(&formula.sql, oid);
     let mut users = Vec::from_iter(catalog.entries().filter_map(|entry| match entry {
         Entry::Routine(own) if own.uses().any(|used| used == oid) => Some(Object::Routine(own.oid)),
@@ -239,9 +258,19 @@ fn users_of(catalog: &Catalog, oid: Oid) -> Vec<Object> {
         }
         let checks = table.checks.iter().filter(|check| uses(&check.condition));
         users.extend(checks.map(|check| Object::Check(table.oid, check.oid)));
-        let computes = |part: &IndexPart| matches!(&part.source, PartSource::Expression(formula) if uses(formula));
+        let computes = |part: &IndexPart| {
+            matches!(&part.source, PartSource::Expression(formula) if uses(formula))
+                || (extension, part.class.as_deref()) == (Some("pg_trgm"), Some("gin_trgm_ops"))
+        };
+        let is_scalar = |part: &IndexPart| {
+            matches!(part.source, PartSource::Column(id)
+                if part.class.is_none() && !has_default_class(Method::Gin, table.column(id).ty))
+        };
         let indexes = table.indexes.iter().filter(|index| {
-            index.predicate.as_ref().is_some_and(uses) || index.parts.iter().any(computes)
+            index.predicate.as_ref().is_some_and(uses)
+                || index.parts.iter().any(computes)
+                || (extension, index.method) == (Some("btree_gin"), Method::Gin)
+                    && index.parts.iter().any(is_scalar)
         });
         users.extend(indexes.map(|index| Object::Index(table.oid, index.oid)));
     }

@@ -225,6 +225,9 @@ fn columns(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
 
 /// In characters and in bytes.
 pub fn lengths(ty: Type, typmod: Typmod) -> [Value; 2] {
+    if matches!(ty, Type::Bit | Type::Varbit) && !typmod.is_none() {
+        return values![typmod.0, Value::Null];
+    }
     if !matches!(ty, Type::Text | Type::Varchar | Type::Bpchar) {
         return Default::default();
     }
@@ -412,7 +415,7 @@ fn table_privileges(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) 
 
 pub fn data_type(ty: Type) -> String {
     match ty {
-        Type::Enum(_) | Type::Row(_) => "USER-DEFINED".into(),
+        Type::Enum(_) | Type::Row(_) | Type::Citext | Type::Hstore => "USER-DEFINED".into(),
         _ if ty.element().is_some() => "ARRAY".into(),
         _ => ty.to_string(),
     }

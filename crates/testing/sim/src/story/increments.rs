@@ -106,14 +106,17 @@ fn children_end_up_with_parents_that_come_and_go_during_a_move() {
     for seed in schedules() {
         once((Workload::Sql, seed), async move |fleet| {
             let mut session = connect(&fleet, 3, &fill(100..112, "item % 4", 6)).await;
-            let (home, mut turn) = (leader(&fleet, 0).await, seed);
+            let (home, mut turn) = (leader(&fleet, 0).await.partition(), seed);
+            // The autopilot may give the home another leader between two moves.
+            let is_moving =
+                || fleet.leader_of(home).is_some_and(|it| it.1.state().shadowing.is_some());
             let hashed = Cut { rows: Place::Hashed, ..Cut::by_row(vec![0, 1, 2]) };
             for cut in
                 [by_family([0, 1, 2, 0]), by_family([0, 2, 1, 1]), hashed, by_family([2, 0, 1, 0])]
             {
                 let moving = split(&fleet, cut).shared();
                 let meddling = async {
-                    await_that(&fleet, || home.state().shadowing.is_some()).await;
+                    await_that(&fleet, is_moving).await;
                     session.run_script(UNLINK).await.unwrap();
                     while moving.peek().is_none() {
                         turn += 1;

@@ -33,3 +33,13 @@ A trend is the second least of five steps: a mean would take one jump for a rise
 ## Connections
 Retiring a session until it happens to land right was dropped on paper: the name leads to the emptiest node, which is the one that it left. So the name servers are told where the next should go.
 At first the busiest node shed the newcomers as surplus before they had shown where they belong.
+
+## What it all gains
+The goals were 6, 4, 3 and 2 times on eight nodes. [The gains](../docs/benchmarks.md#does-one-tenant-scale-out) are 4.7, 1.7, 1.6 and 1.3, so **all four are missed.**
+Before these changes, one run each gave `documents` 1,210 tps split and 1,500 whole, and `orm` 3,900 and 1,000. So `orm` split is no faster than it was, though it makes half the requests:
+its ratio follows the whole tenant's rate, which ran from 1,000 to 3,300 on this machine. The old and new builds were not timed in turn.
+
+Requests between partitions no longer explain the cost. A commit of `orm` takes 1.7 ms of processor split and 0.6 whole, with 0.7 requests. Seven statements in eight are forwarded by their gateway,
+and a third of a profile of `postings` was the kernel. That is the next thing to count.
+
+With three tenants on the eight nodes, two nodes came to follow nearly every partition, and TPC-C gained only 2.8. Each new follower now counts for a tenth of a node. That case was not run again.

@@ -23,6 +23,7 @@
 
 mod advisory;
 pub mod channels;
+mod chores;
 mod consent;
 mod contention;
 mod cutting;
@@ -68,6 +69,7 @@ use trace::Traces;
 pub use waking::wake;
 
 pub struct Backend {
+    me: std::sync::Weak<Backend>,
     env: SharedEnv,
     coordinator: Arc<Coordinator>,
     shares: Arc<Shares>,
@@ -103,7 +105,8 @@ impl Backend {
         let (network, pace) = (cluster.network().clone(), cluster.pace().clone());
         network.serve(ServiceId::Trace, traces.clone());
         let (waiters, cutter) = (Default::default(), cutter.into());
-        let backend = Arc::new(Backend {
+        let backend = Arc::new_cyclic(|me| Backend {
+            me: me.clone(),
             env,
             coordinator,
             shares,

@@ -32,6 +32,7 @@ mod folding;
 mod fresh;
 mod glance;
 mod key_map;
+mod load;
 mod member;
 mod merge;
 mod op;

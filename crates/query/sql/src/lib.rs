@@ -37,7 +37,7 @@ pub use advisory::AdvisoryLock;
 pub use cache::Cache;
 pub use context::{Context, Savepoint, TransactionState, may_show_catalog};
 pub use copy::{CopyIn, CopyOut};
-pub use ddl::{DdlContinuation, Leftover, leftover_schemas, remove_temporary};
+pub use ddl::{DdlContinuation, Leftover, leftover_schemas, remove_temporary, sequence_rules};
 pub use error::{kv_error, memory_error};
 pub use execute::{SpillQueue, evaluate_fragment};
 pub use outcome::{Outcome, Portal, Tag};

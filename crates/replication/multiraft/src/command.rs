@@ -40,6 +40,12 @@ impl<'a> Command<'a> {
         }
     }
 
+    /// `None` for an entry of Raft's own.
+    pub fn of(entry: &'a Entry) -> Result<Option<Command<'a>>, format::FormatError> {
+        let has_one = entry.entry_type == EntryType::EntryNormal && !entry.data.is_empty();
+        has_one.then(|| format::decode(&entry.data)).transpose()
+    }
+
     pub fn commit(&self) -> Option<&Commit<'a>> {
         match self {
             Command::Commit(commit) | Command::CommitAt(_, commit) => Some(commit),

@@ -50,7 +50,7 @@ mod zones;
 
 pub use command::{Change, Command, Commit, Part, RunId, Tally, Write};
 pub use goal::{Goal, Progress};
-pub use host::{Candidate, Claim, Disposal, Effect, Event, Host, Lag, Status, TICK};
+pub use host::{Candidate, Claim, Disposal, Effect, Event, HeldLog, Host, Lag, Status, TICK};
 pub use job::{Done, Job, Purpose};
 pub use members::{MemberChange, Members, Swap};
 pub use message::Envelope;

@@ -19,7 +19,7 @@ pub struct Position {
 impl Position {
     /// Where a new partition's log starts. A blank replica is at zero, before it, so it cannot be
     /// filled from the log alone and gets a snapshot, which tells it the members.
-    pub(crate) const BIRTH: Position = Position { term: 1, index: 1 };
+    pub const BIRTH: Position = Position { term: 1, index: 1 };
     /// SALVAGE-3. Transaction ids are drawn from terms, which have 25 bits. An index has plenty.
     pub(crate) const SALVAGE_LEAP: Position = Position { term: 1 << 14, index: 1 << 40 };
 

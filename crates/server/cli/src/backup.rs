@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
 use rookery_control::api::{
     Backup, BackupSchedule, CreatedDatabase, Database, FleetBackups, OrderBackup, Propagated,
-    RestoreDatabase,
+    RestoreDatabaseAt, RewindDatabase,
 };
 use ureq::http::{Method, StatusCode};
 
-use crate::client::Client;
+use crate::client::{self, Client};
 use crate::db::{dropped, parse_size};
 use crate::output::{Output, or_dash, size, spinner, table};
 
@@ -33,6 +33,9 @@ pub struct Restore {
     /// DATABASE for its latest backup, DATABASE/BACKUP, or the whole address of either
     #[arg(long, value_name = "BACKUP")]
     from: String,
+    /// As it was at this time, such as 2031-04-01T07:30:00Z, or `latest` for all that is archived
+    #[arg(long, value_name = "TIME")]
+    at: Option<String>,
     /// How large it may grow [default: as the old one]
     #[arg(long, value_parser = parse_size)]
     size: Option<u64>,
@@ -43,6 +46,17 @@ pub struct Restore {
     #[arg(long)]
     customer: Option<String>,
     /// Print its URL at once; `rookery db show` says when it is served
+    #[arg(long)]
+    no_wait: bool,
+}
+
+#[derive(Args)]
+pub struct Rewind {
+    name: String,
+    /// A time such as 2031-04-01T07:30:00Z, or `latest` for all that is archived
+    #[arg(long, value_name = "TIME")]
+    to: String,
+    /// Return at once; `rookery db list` shows NAME.rewinding until it is done
     #[arg(long)]
     no_wait: bool,
 }
@@ -88,9 +102,9 @@ impl Take {
     }
 }
 
-fn await_chore(client: &Client, name: &str) -> Result<Database> {
+pub fn await_chore(client: &Client, name: &str) -> Result<Database, client::Error> {
     let is_over = |it: &Database| it.failure.is_some() || !it.backing_up && !it.restoring;
-    Ok(client.poll(&["databases", name, "state"], |now| Some(now).filter(is_over))?)
+    client.poll(&["databases", name, "state"], |now| Some(now).filter(is_over))
 }
 
 pub fn list(client: &Client, place: &str) -> Result<Output> {
@@ -113,8 +127,8 @@ pub fn list(client: &Client, place: &str) -> Result<Output> {
 
 impl Restore {
     pub fn run(self, client: &Client) -> Result<Output> {
-        let Restore { name, from, size: size_bytes, tps, customer, no_wait } = self;
-        let order = RestoreDatabase { name, from, size_bytes, tps, customer };
+        let Restore { name, from, at, size: size_bytes, tps, customer, no_wait } = self;
+        let order = RestoreDatabaseAt { name, from, at, size_bytes, tps, customer };
         await_restore(client, client.call(Method::POST, &["restores"], &order)?, no_wait)
     }
 }
@@ -134,6 +148,30 @@ pub fn await_restore(
         }
     }
     Ok(Output::new(&created, &created.url))
+}
+
+impl Rewind {
+    pub fn run(self, client: &Client) -> Result<Output> {
+        let Rewind { name, to, no_wait } = self;
+        let order = RewindDatabase { to };
+        let restore: Database =
+            client.call(Method::POST, &["databases", &name, "rewind"], &order)?;
+        if no_wait {
+            return Ok(Output::new(&restore, format!("rewinding {name}")));
+        }
+        let _spinner = spinner(format!("rewinding {name}"));
+        match await_chore(client, &restore.name) {
+            Ok(Database { failure, .. }) => {
+                dropped::purge(client, &restore.name, Some(restore.id))?;
+                bail!("{name} was not rewound, and is as it was: {}", failure.unwrap_or_default());
+            }
+            Err(error) if error.has_status(StatusCode::NOT_FOUND) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let now: Database = client.poll(&["databases", &name, "state"], Some)?;
+        ensure!(now.id == restore.id, "the rewind of {name} was called off");
+        Ok(Output::new(&now, format!("{name} is rewound to {}, at the same URL", order.to)))
+    }
 }
 
 impl Schedule {

@@ -25,6 +25,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("libraries.js", SCRIPT, include_str!("../vendor/libraries.js")),
     ("aborts.js", SCRIPT, include_str!("../web/aborts.js")),
     ("api.js", SCRIPT, include_str!("../web/api.js")),
+    ("backups.js", SCRIPT, include_str!("../web/backups.js")),
     ("charts.js", SCRIPT, include_str!("../web/charts.js")),
     ("database.js", SCRIPT, include_str!("../web/database.js")),
     ("databases.js", SCRIPT, include_str!("../web/databases.js")),

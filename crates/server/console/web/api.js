@@ -21,7 +21,7 @@ export const databasePath = (name, rest = "") => `databases/${encodeURIComponent
 export async function call(method, path, { body, headers, token = session.get()?.token } = {}) {
   // A change names the id of its database, so that it reaches no later one, wherever it is held up.
   const [database] = (method !== "GET" && path.match(/^databases\/[^/]+/)) || [];
-  if (database) {
+  if (database && !headers?.["If-Match"]) {
     const { id } = await call("GET", `${database}/state`, { token });
     headers = { "If-Match": `"${id}"`, ...headers };
   }

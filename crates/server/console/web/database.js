@@ -6,6 +6,7 @@
 
 import { Aborts } from "./aborts.js";
 import { databasePath, useLive } from "./api.js";
+import { Backups } from "./backups.js";
 import { Graph, Timeline, hue } from "./charts.js";
 import {
   DropDialog,
@@ -75,6 +76,7 @@ export function DatabasePage({ name, isOperator }) {
     <${Traffic} activity=${activity} />
     <${Sessions} ...${sessions} />
     <${Aborts} name=${name} />
+    <${Backups} database=${database} />
     ${isOperator ? inside : html`<${Usage} name=${name} />`}
     ${Dialog && html`<${Dialog} database=${database} onClose=${() => setDialog(null)} />`}`;
 }

@@ -1,6 +1,7 @@
 // The list of databases. The server does the searching, so the page is as quick with any number.
 
 import { useLive } from "./api.js";
+import { Dropped } from "./backups.js";
 import { count, duration, number, size } from "./format.js";
 import { html, useRef } from "./libraries.js";
 import { DatabaseLink, Doings, Failure, Gauge, Quiet, Table } from "./parts.js";
@@ -21,7 +22,8 @@ export function DatabasesPage({ search }) {
     <h1>Databases <small>${found && summary(found)}</small></h1>
     <${Failure} error=${error ?? gap(found?.cells_not_heard)} />
     ${found?.count === 0 && html`<section class="card"><${Quiet}>${absence}<//></section>`}
-    ${found?.count > 0 && html`<${List} glances=${found.databases} />`}`;
+    ${found?.count > 0 && html`<${List} glances=${found.databases} />`}
+    <${Dropped} search=${search} />`;
 }
 
 function gap(cells) {

@@ -6,7 +6,7 @@ import { html, useEffect, useMemo, useRef, useState } from "./libraries.js";
 import { Copyable, Failure, pageOf } from "./parts.js";
 
 /** Stays open, with the reason, if `act` fails. `act` is given the fields by name. */
-function Form({ title, verb, tone = "primary", act, onCancel, children }) {
+export function Form({ title, verb, tone = "primary", act, onCancel, children }) {
   const [{ isBusy, error }, setState] = useState({});
   async function submit(event) {
     event.preventDefault();
@@ -31,13 +31,13 @@ function Form({ title, verb, tone = "primary", act, onCancel, children }) {
     </form>`;
 }
 
-function Modal({ onClose, children }) {
+export function Modal({ onClose, children }) {
   const dialog = useRef();
   useEffect(() => dialog.current.showModal(), []);
   return html`<dialog ref=${dialog} onClose=${onClose}>${children}</dialog>`;
 }
 
-const Field = ({ label, hint, ...input }) => html`
+export const Field = ({ label, hint, ...input }) => html`
   <label>${label}<input required autocomplete="off" ...${input} /></label>
   ${hint && html`<p class="hint">${hint}</p>`}`;
 
@@ -51,9 +51,13 @@ const CustomerField = () => html`
   <${Field} name="customer" label="Customer" required=${false}
     hint="Whose tokens will reach it. Without one, only operators' do" />`;
 
-const NewUrl = ({ url }) => html`
+export const NewUrl = ({ url }) => html`
   <p>Copy it now. The password in it is not kept, and cannot be shown again.</p>
   <${Copyable} label="URL" text=${url} />`;
+
+/** If the answer is lost, pressing the button again returns the same database and its password. */
+export const useRequestKey = () =>
+  useMemo(() => crypto.getRandomValues(new Uint32Array(8)).join("-"), []);
 
 export function SignIn() {
   async function act(fields) {
@@ -77,8 +81,7 @@ export function SignIn() {
 
 export function CreateDialog({ onClose }) {
   const [created, setCreated] = useState(null);
-  // If the answer is lost, pressing the button again returns the same database and its password.
-  const key = useMemo(() => crypto.getRandomValues(new Uint32Array(8)).join("-"), []);
+  const key = useRequestKey();
   async function create({ name, size, tps, customer }) {
     const body = {
       name,
@@ -152,7 +155,7 @@ export function DropDialog({ database: { name }, onClose }) {
       <${Form} title="Drop ${name}" verb="Drop" tone="primary dangerous"
         act=${drop} onCancel=${onClose}>
         <p>Its sessions end now, and its rows are erased in a day.
-          Until then <code>rookery db undrop ${name}</code> brings it back.</p>
+          Until then it can be brought back from the list of databases.</p>
         <${Field} name="name" label="Type its name to confirm" autofocus />
       <//>
     <//>`;

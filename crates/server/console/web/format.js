@@ -13,6 +13,7 @@ export const percent = orDash((share) => `${number(Math.round(share * 1000) / 10
 export const duration = orDash((it) => (it < 1 ? `${number(it * 1000)} ms` : `${number(it)} s`));
 export const count = (amount, noun) => `${number(amount)} ${noun}${amount === 1 ? "" : "s"}`;
 export const time = (unixSeconds) => new Date(unixSeconds * 1000).toLocaleTimeString("en-GB");
+export const dateAndTime = orDash((seconds) => new Date(seconds * 1000).toLocaleString("sv"));
 export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 
 export const size = orDash((bytes) => {

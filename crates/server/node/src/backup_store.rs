@@ -76,6 +76,25 @@ impl BackupStore for ObjectVault {
         }
     }
 
+    async fn get_start(&self, file: &Address, bytes: u64) -> Result<Option<Bytes>> {
+        let get = async {
+            let (store, path) = self.open(file)?;
+            store.get_range(&path, 0..bytes).await
+        };
+        match get.await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            bytes => bytes.map(Some).map_err(failure("read", file)),
+        }
+    }
+
+    async fn copy(&self, from: &Address, to: &Address) -> Result<()> {
+        let copy = async {
+            let ((store, from), (_, to)) = (self.open(from)?, self.open(to)?);
+            store.copy(&from, &to).await
+        };
+        copy.await.map_err(failure("write", to))
+    }
+
     async fn list(&self, folder: &Address) -> Result<Listing> {
         let list = async {
             let (store, path) = self.open(folder)?;

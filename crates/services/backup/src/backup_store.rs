@@ -22,6 +22,12 @@ pub trait BackupStore: Send + Sync + 'static {
     /// It fails for one of more than [`FILE_BYTES_MAX`].
     async fn get(&self, file: &Address) -> Result<Option<Bytes>>;
 
+    /// Its first bytes, or as many as it has.
+    async fn get_start(&self, file: &Address, bytes: u64) -> Result<Option<Bytes>>;
+
+    /// Like [`BackupStore::put`], of a file in the same place. Its bytes do not pass through this node.
+    async fn copy(&self, from: &Address, to: &Address) -> Result<()>;
+
     async fn list(&self, folder: &Address) -> Result<Listing>;
 
     /// That there is none is no error.
@@ -64,6 +70,11 @@ impl Address {
 
     pub fn join(&self, name: &str) -> Address {
         Address(format!("{self}/{name}"))
+    }
+
+    /// Within its folder.
+    pub fn name(&self) -> &str {
+        self.0.rsplit('/').next().unwrap_or_default()
     }
 
     /// The folder that it is in.

@@ -32,6 +32,10 @@ impl Hold {
         Hold(order << ATTEMPT_BITS | chance >> (u64::BITS - ATTEMPT_BITS))
     }
 
+    pub fn is_of_same_order(self, other: Hold) -> bool {
+        (self.0 ^ other.0) >> ATTEMPT_BITS == 0
+    }
+
     fn parse(name: &str) -> Option<Hold> {
         u64::from_str_radix(name.strip_prefix(PREFIX)?, 16).ok().map(Hold)
     }
@@ -79,7 +83,7 @@ impl Backups {
         let release_others = || async {
             let listing = self.backup_store.list(&source.address).await?;
             let others = holds(&listing).filter_map(|name| Hold::parse(name));
-            for other in others.filter(|it| *it != hold && (it.0 ^ hold.0) >> ATTEMPT_BITS == 0) {
+            for other in others.filter(|it| *it != hold && it.is_of_same_order(hold)) {
                 self.release(source, other).await;
             }
             Ok(())
@@ -98,15 +102,19 @@ impl Backups {
         }
     }
 
-    /// Removes a backup unless it is held. The manifest goes first, so that what a crash leaves is no
+    /// Removes a backup unless it is held, and says whether it did. The manifest goes first, so that what a crash leaves is no
     /// backup rather than a damaged one.
-    pub(crate) async fn discard(&self, backup: &Address) -> Result<()> {
+    pub(crate) async fn discard(&self, backup: &Address) -> Result<bool> {
         if self.is_held(backup).await? {
-            return Ok(());
+            return Ok(false);
         }
         self.backup_store.remove(&backup.join(manifest::NAME)).await?;
         let was_held_meanwhile = self.is_held(backup).await?;
-        if was_held_meanwhile { Ok(()) } else { self.backup_store.remove_folder(backup).await }
+        if was_held_meanwhile {
+            Ok(false)
+        } else {
+            self.backup_store.remove_folder(backup).await.map(|()| true)
+        }
     }
 
     async fn is_held(&self, backup: &Address) -> Result<bool> {

@@ -3,7 +3,7 @@
 //! A backup is a folder of `chunk`s of rows and one `manifest`, which describes them and needs
 //! nothing else. The home's leader writes it from one consistent export (`take`). A tenant's backups
 //! are a `series`. To restore one, each partition of a new tenant loads what the same partition of the
-//! old one had, and then they are given its layout (`restore`).
+//! old one had, and then they are given its layout (`restore`). The `archive` has the commits since.
 //!
 //! K1. The manifest is written last, once every chunk is durable. A folder without one is no backup.
 //! K2. Nothing is loaded before its checksum has been compared with the manifest's, nor is a manifest
@@ -19,14 +19,16 @@
 //!     that way reads the folder again, rather than take an older one, or none, for the latest.
 //!
 //! This crate knows nothing of the directory, nor of when a backup is due. Left out: a backup holds
-//! all rows, however few have changed, and one that is interrupted starts over.
+//! all rows, however few have changed.
 
+mod archive;
 mod backup_store;
 mod branch;
 mod chunk;
 mod hold;
 mod manifest;
 mod restore;
+mod resume;
 mod retention;
 mod series;
 mod service;
@@ -43,6 +45,7 @@ use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, UnixMicros};
 use serde::{Deserialize, Serialize};
 
+pub use archive::{ArchivePolicy, Moment, Replay};
 pub use backup_store::{Address, BackupStore, FILE_BYTES_MAX, Listing};
 pub use branch::{Branches, Site, Writer};
 pub use hold::Hold;
@@ -88,4 +91,5 @@ pub struct Backups {
     site: Site,
     clock: Clock,
     turns: service::Turns,
+    archiver: archive::Archiver,
 }

@@ -14,6 +14,7 @@ use rookery_runtime::UnixMicros;
 use rookery_runtime::format::{self, Format, FormatError};
 use serde::{Deserialize, Serialize};
 
+use crate::archive::{Cut, LogStart};
 use crate::chunk::Chunk;
 use crate::{Address, BackupStore, Error, FILE_BYTES_MAX, Listing, Result};
 
@@ -37,6 +38,13 @@ pub struct Manifest {
     /// No unique id in the rows has a later term than this one.
     pub(crate) last_id: u64,
     pub(crate) chunks: Vec<Chunk>,
+    /// Where the archive continues it, if the log was being archived. From format 6 on, this and the next
+    /// follow the rest in the file.
+    #[serde(skip)]
+    pub(crate) log_start: Option<LogStart>,
+    /// Its chunks are of several snapshots, and are of one moment once its own log is laid over them (`resume`).
+    #[serde(skip)]
+    pub(crate) own_cut: Option<Cut>,
 }
 
 pub(crate) fn checksum(bytes: &[u8]) -> Checksum {
@@ -54,7 +62,11 @@ impl Manifest {
     }
 
     pub(crate) fn seal(&self) -> Bytes {
-        let mut bytes = [MAGIC, &format::encode_in(self.format, self)].concat();
+        let body = match self.format >= Format::SIX {
+            true => format::encode_in(self.format, &(self, &self.log_start, &self.own_cut)),
+            false => format::encode_in(self.format, self),
+        };
+        let mut bytes = [MAGIC, &body].concat();
         bytes.extend(checksum(&bytes));
         bytes.into()
     }
@@ -98,7 +110,7 @@ impl Manifest {
             .filter(|(body, sum)| body.starts_with(MAGIC) && checksum(body) == **sum)
             .ok_or_else(|| damaged(folder, "its manifest has the wrong checksum"))?;
         let body = &body[MAGIC.len()..];
-        match Format::of(body).and_then(|format| Ok(Manifest { format, ..format::decode(body)? })) {
+        match Manifest::decode(body) {
             Ok(manifest) if manifest.layout.half_moved_from.is_some() => Err(Error::Refused(
                 format!("cannot use the backup {folder}: {}", Layout::HALF_MOVED),
             )),
@@ -108,6 +120,15 @@ impl Manifest {
             }
             Err(error) => Err(Error::Refused(format!("cannot read the backup {folder}: {error}"))),
         }
+    }
+
+    fn decode(body: &[u8]) -> std::result::Result<Manifest, FormatError> {
+        let format = Format::of(body)?;
+        let (rest, log_start, own_cut) = match format >= Format::SIX {
+            true => format::decode(body)?,
+            false => (format::decode(body)?, None, None),
+        };
+        Ok(Manifest { format, log_start, own_cut, ..rest })
     }
 
     pub(crate) fn is_sound(&self) -> bool {
@@ -135,6 +156,8 @@ mod tests {
             parts: vec![(PartitionId(1), 7)],
             last_id: 1,
             chunks: Vec::new(),
+            log_start: None,
+            own_cut: None,
         };
         manifest.seal().into()
     }

@@ -20,10 +20,10 @@ use crate::hold::holds;
 use crate::manifest::{self, Checksum, Manifest, damaged};
 use crate::series::MARKER;
 use crate::service::{Question, Task};
-use crate::{Address, Backups, Error, Placed, Result};
+use crate::{Address, Backups, Error, Placed, Replay, Result};
 
 /// Other tenants' commits wait behind this much in the log, give or take a page.
-const COMMIT_BYTES: usize = 256 << 10;
+pub(crate) const COMMIT_BYTES: usize = 256 << 10;
 /// A disk that is short of room has about half a minute to drop what is dead in its log and its store.
 const ROOM_POLL: Duration = Duration::from_millis(250);
 const ROOM_POLLS_MAX: usize = 120;
@@ -38,6 +38,12 @@ pub struct Source {
 /// The next try will see whether the file has gone, or its whole place was away.
 fn vanished(folder: &Address, name: &str) -> Error {
     Error::BackupStore(format!("{} was there a moment ago", folder.join(name)))
+}
+
+/// Takes out of a catalog what is temporary, and what dangles in a backup of format 1. Returns the indexes
+/// that go with that.
+pub(crate) fn remove_temporary(catalog: &mut Vec<Pair>) -> Result<BTreeSet<IndexId>> {
+    rookery_sql::remove_temporary(catalog).map_err(|it| Error::Refused(it.message.to_string()))
 }
 
 impl Backups {
@@ -59,19 +65,33 @@ impl Backups {
         }
     }
 
-    /// Returns once `partitions`, which are new and as many as the manifest's parts, hold the backup.
+    /// Returns once `partitions`, which are new and as many as the tenant had, hold the backup and any `replay`.
     /// From then on it needs the backup no more, even if it is called again.
-    pub async fn restore(&self, source: &Source, partitions: &[Placed]) -> Result<()> {
+    pub async fn restore(
+        &self,
+        source: &Source,
+        replay: Option<&Replay>,
+        partitions: &[Placed],
+    ) -> Result<()> {
         let is_done = self.assign::<bool>(&partitions[0], &Task::IsRestored).await?;
         if !is_done {
-            self.fill(source, partitions).await?;
+            self.fill(source, replay, partitions).await?;
             self.assign::<()>(&partitions[0], &Task::NoteRestored).await?;
         }
         Ok(())
     }
 
-    async fn fill(&self, source: &Source, partitions: &[Placed]) -> Result<()> {
-        let Manifest { layout, parts, .. } = self.reopen(source).await?;
+    async fn fill(
+        &self,
+        source: &Source,
+        replay: Option<&Replay>,
+        partitions: &[Placed],
+    ) -> Result<()> {
+        let manifest = self.reopen(source).await?;
+        if let Some(replay) = replay.cloned().or(manifest.own_replay(&source.address)) {
+            return self.fill_by_replay(source, manifest, &replay, partitions).await;
+        }
+        let Manifest { layout, parts, .. } = manifest;
         let tasks = (0..parts.len()).map(|part| Task::Load(source.clone(), part));
         self.load_all(layout, tasks.collect(), partitions).await
     }
@@ -100,7 +120,7 @@ impl Backups {
     }
 
     /// Only a listing that shows something is believed about what it lacks.
-    async fn reopen(&self, Source { address, checksum }: &Source) -> Result<Manifest> {
+    pub(crate) async fn reopen(&self, Source { address, checksum }: &Source) -> Result<Manifest> {
         let mut listing = self.backup_store.list(address).await?;
         if listing.is_empty() {
             self.check_place(address).await?;
@@ -119,7 +139,7 @@ impl Backups {
     }
 
     /// Fails if nothing at all is where a backup was, as when a file system is not mounted.
-    async fn check_place(&self, backup: &Address) -> Result<()> {
+    pub(crate) async fn check_place(&self, backup: &Address) -> Result<()> {
         let around = backup.parent().unwrap_or(backup.clone());
         if self.backup_store.list(&around).await?.is_empty()
             && !self.is_under_marker(backup).await?
@@ -146,7 +166,8 @@ impl Backups {
     ) -> Result<()> {
         let manifest = self.reopen(source).await?;
         let (loaded, mut first) = (leader.pages_loaded().await?, 0);
-        let (catalog, unused) = self.catalog(source, &manifest).await?;
+        let mut catalog = self.catalog(source, &manifest).await?;
+        let unused = remove_temporary(&mut catalog)?;
         for (number, chunk) in manifest.chunks.into_iter().enumerate() {
             let pages = if chunk.part.is_none_or(|it| it == part) { chunk.pages } else { 0 };
             let done = loaded.saturating_sub(first);
@@ -172,23 +193,15 @@ impl Backups {
         Ok(())
     }
 
-    /// The catalog's rows, which are the first page if there are any, without what dangles in a backup
-    /// of format 1. And the indexes that went with that.
-    async fn catalog(
-        &self,
-        source: &Source,
-        manifest: &Manifest,
-    ) -> Result<(Vec<Pair>, BTreeSet<IndexId>)> {
+    /// The catalog's rows, which are the first page if there are any.
+    pub(crate) async fn catalog(&self, source: &Source, manifest: &Manifest) -> Result<Vec<Pair>> {
         let Some(chunk) = manifest.chunks.first() else { return Ok(Default::default()) };
         let pages = self.fetch(&source.address, 0, chunk.clone()).await?.0.into_iter();
         let catalog = pages.map(Page::into_rows).find(|page| page.0 == IndexId::CATALOG);
-        let mut rows = catalog.map(|page| page.1).unwrap_or_default();
-        let unused = rookery_sql::remove_temporary(&mut rows)
-            .map_err(|error| Error::Refused(error.message.to_string()))?;
-        Ok((rows, unused))
+        Ok(catalog.map(|page| page.1).unwrap_or_default())
     }
 
-    async fn fetch(
+    pub(crate) async fn fetch(
         &self,
         folder: &Address,
         number: usize,
@@ -207,7 +220,7 @@ impl Backups {
         Ok((pages, early_turn.or(late_turn)))
     }
 
-    async fn await_room(&self, leader: &Leader, bytes: usize) -> Result<()> {
+    pub(crate) async fn await_room(&self, leader: &Leader, bytes: usize) -> Result<()> {
         for _ in 0..ROOM_POLLS_MAX {
             if leader.admit_restored(bytes as u64) {
                 return Ok(());

@@ -4,6 +4,7 @@
 //! also stays while it is young. Both its time and the present are the cell's, which one wrong clock
 //! does not move, and one that seems to be from the future is young.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use rookery_runtime::UnixMicros;
 
 use crate::series::{ADOPTED_SUFFIX, Name, is_covered, latest_first};
 use crate::tombstone::Tombstone;
-use crate::{Backups, Entry, Result, Series};
+use crate::{Address, Backups, Entry, Manifest, Result, Series};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Retention {
@@ -70,8 +71,11 @@ impl Backups {
         // Each that goes has a flag: whether all before it go too, so that its tombstone may cover them.
         let (mut kept, mut removals) = (0, Vec::<(String, bool)>::new());
         let names = latest_first(listing.folders, Some(&series.writer));
+        // For each archive, the oldest backup that it continues and that stays.
+        let mut bases = BTreeMap::<Address, Option<Manifest>>::new();
         for name in names.into_iter().filter(|name| series.may_remove(name)) {
             let parsed = Name::parse(&name).expect("it is of the series");
+            let base = bases.entry(parsed.archive(&series.root)).or_default();
             // One under a tombstone may look sound, but someone else is about to remove it.
             if !is_covered(&parsed, &tombstones)
                 && let Some(entry) = self.entry(&folder, name.clone()).await?
@@ -79,12 +83,18 @@ impl Backups {
             {
                 kept += u32::from(entry.manifest.is_ok() && !entry.is_renamed);
                 removals.iter_mut().for_each(|(_, is_wide)| *is_wide = false);
+                *base = entry
+                    .manifest
+                    .ok()
+                    .filter(|it| it.log_start.is_some() && !entry.is_renamed)
+                    .or(base.take());
                 continue;
             } else if kept == 0 || self.was_renamed(&folder, &name).await? {
                 continue;
             }
             removals.push((name, kept >= retention.count));
         }
+        let mut have_all_gone = !removals.is_empty();
         for (name, is_wide) in removals {
             let parsed = Name::parse(&name).expect("it is of the series");
             if !is_covered(&parsed, &tombstones) {
@@ -93,7 +103,11 @@ impl Backups {
                 self.backup_store.put(&folder.join(&tombstone.to_string()), Bytes::new()).await?; // K5
                 tombstones.push(tombstone);
             }
-            self.discard(&folder.join(&name)).await?;
+            have_all_gone &= self.discard(&folder.join(&name)).await?;
+        }
+        // A restore that holds a backup may need its archive too (K6).
+        for (archive, base) in if have_all_gone { bases } else { BTreeMap::new() } {
+            self.prune_archive(&archive, series.tenant, base.as_ref()).await?;
         }
         for tombstone in &tombstones {
             if tombstones.iter().any(|wider| wider != tombstone && wider.covers(tombstone)) {

@@ -83,7 +83,7 @@ pub(crate) struct Name<'a> {
     pub lineage: &'a str,
     cluster: u32,
     branch: Option<u32>,
-    tenant: TenantId,
+    pub tenant: TenantId,
     pub id: u64,
 }
 
@@ -100,6 +100,11 @@ impl Name<'_> {
         let (tenant, id) = (TenantId(tenant.parse().ok()?), u64::from_str_radix(id, 16).ok()?);
         let time = DateTime::strptime(TIME_FORMAT, time).ok()?;
         Some(Name { time, lineage, cluster, branch, tenant, id })
+    }
+
+    /// The one that continues it (ARCHIVE-5).
+    pub(crate) fn archive(&self, root: &Address) -> Address {
+        crate::archive::folder_of(root, self.cluster, self.branch)
     }
 
     pub(crate) fn unix_time(&self) -> UnixMicros {
@@ -170,6 +175,13 @@ impl Series {
     pub fn has(&self, name: &str) -> bool {
         Name::parse(name)
             .is_some_and(|it| it.tenant == self.tenant && it.rank(Some(&self.writer)).is_some())
+    }
+
+    /// The folders of those of `names` that were begun on its branch after the backup with this id.
+    pub(crate) fn later_than(&self, id: u64, names: &[String]) -> Vec<Address> {
+        let is_later = |it: Name| it.lineage == self.lineage() && it.id > id;
+        let later = names.iter().filter(|name| Name::parse(name).is_some_and(is_later));
+        later.map(|name| self.folder().join(name)).collect()
     }
 
     /// BRANCH-1.
@@ -344,6 +356,21 @@ impl Backups {
                 return Ok(entries);
             }
         }
+    }
+
+    /// The backups, the latest first, of the tenant and branch that [`Backups::find`] finds at an address.
+    pub async fn list_like_latest(
+        &self,
+        at: &Address,
+        writer: Option<&Writer>,
+    ) -> Result<Vec<Entry>> {
+        let latest = self.find(at, writer, None).await?.0.address;
+        let lineage = Name::parse(latest.name()).map(|it| it.lineage);
+        let is_meant = |name: &str| match latest == *at {
+            true => name == latest.name(),
+            false => Name::parse(name).map(|it| it.lineage) == lineage,
+        };
+        self.list(&latest.parent().unwrap_or(at.clone()), writer, is_meant).await
     }
 
     /// K8. Whether a folder that was passed over may have held the latest backup when this look began.

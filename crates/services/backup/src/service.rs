@@ -16,8 +16,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot};
 
+use crate::archive::{self, Archiver};
 use crate::{
-    Address, BackupStore, Backups, Clock, Error, Order, Placed, Result, Site, Source, set_aside,
+    Address, ArchivePolicy, BackupStore, Backups, Clock, Error, Order, Placed, Replay, Result,
+    Site, Source, set_aside,
 };
 
 /// Each holds a few chunks in memory. They all share the node's pace, so more would be no faster.
@@ -38,6 +40,10 @@ pub(crate) enum Task {
     IsRestored,
     /// The files of the home and of this partition. From format 5 on.
     LoadSetAside(Box<[set_aside::Part; 2]>),
+    /// Like `Load`. From format 6 on, like the next.
+    Replay(Source, Replay, usize),
+    /// It is brief, and waits for no turn.
+    Archive(archive::Request),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,6 +79,7 @@ impl Backups {
         backup_store: Arc<dyn BackupStore>,
         site: Site,
         clock: Clock,
+        policy: Box<dyn ArchivePolicy>,
     ) -> Arc<Backups> {
         let (busy, oversized) = Default::default();
         let turns = Turns { busy, slots: Semaphore::new(TASKS_MAX), oversized };
@@ -83,10 +90,13 @@ impl Backups {
             site,
             clock,
             turns,
+            archiver: Archiver::new(policy),
         });
         let services = Arc::new(Services(backups.clone()));
         cluster.serve(ServiceId::Backup, services.clone());
         cluster.network().serve(ServiceId::BackupStore, services);
+        cluster.env().spawn(backups.clone().keep_archiving());
+        cluster.env().spawn(backups.clone().keep_sorting());
         backups
     }
 
@@ -120,6 +130,9 @@ impl Backups {
     }
 
     async fn perform(&self, leader: &Arc<Leader>, caller: &Caller, task: Task) -> Vec<u8> {
+        if let Task::Archive(request) = task {
+            return self.answer_for_archive(leader, request).await;
+        }
         while !self.turns.busy.lock().insert(leader.partition()) {
             self.cluster.env().sleep(TURN_POLL).await;
         }
@@ -129,6 +142,10 @@ impl Backups {
                 _ if caller.link.is_broken() => Vec::new(),
                 Task::Take(order) => format::encode(&self.take(leader, &order).await),
                 Task::Load(source, part) => format::encode(&self.load(leader, &source, part).await),
+                Task::Replay(source, replay, part) => {
+                    format::encode(&self.replay(leader, &source, &replay, part).await)
+                }
+                Task::Archive(_) => unreachable!("it has been answered"),
                 Task::LoadSetAside(parts) => {
                     format::encode(&self.load_set_aside(leader, &parts).await)
                 }
@@ -165,6 +182,10 @@ impl LeaderService for Services {
 
 #[async_trait]
 impl Service for Services {
+    fn receive(&self, _: NodeId, message: Bytes) {
+        self.0.archiver.hear(&message);
+    }
+
     async fn answer(&self, _: Caller, request: Bytes) -> Bytes {
         match format::decode(&request) {
             Ok(Question::Revision(partition)) => {

@@ -70,8 +70,7 @@ impl Backups {
         while let Some(rows) = self.next_rows(home, IndexId::CATALOG, &mut start).await? {
             catalog.extend(rows);
         }
-        let mut passed_over = rookery_sql::remove_temporary(&mut catalog)
-            .map_err(|error| Error::Refused(error.message.to_string()))?;
+        let mut passed_over = crate::restore::remove_temporary(&mut catalog)?;
         passed_over.insert(IndexId::CATALOG);
         let is_copied = |index: &IndexId| layout.is_copied(index.without_overflow());
         let at_home = IndexId::TENANTS_OWN.into_iter().chain(indexes);

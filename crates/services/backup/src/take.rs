@@ -5,7 +5,6 @@
 //! the logs of a majority, so if all replicas have applied their whole logs and have that revision,
 //! there has been none since. If any is away or behind, the tenant is woken and its leaders are asked.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +20,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::chunk::{CHUNK_BYTES, Chunk, Page};
 use crate::manifest::{self, Manifest};
+use crate::restore::remove_temporary;
+use crate::resume::{Bookmark, PROGRESS, PROGRESS_INTERVAL};
 use crate::series::{NAME_SUFFIX, OWNER};
 use crate::service::{Question, Task};
 use crate::{Address, Backups, Error, Placed, Result, Series};
@@ -83,6 +84,8 @@ impl Backups {
     async fn candidate(&self, order: &Order) -> Result<(u64, Option<Manifest>)> {
         self.read_marker(&order.series.root).await?;
         let (id, latest) = self.latest(&order.series).await?;
+        let needs_log_start = self.is_archiving() && matches!(order.need, Need::Within(_));
+        let latest = latest.filter(|it| it.log_start.is_some() || !needs_log_start);
         Ok((id, latest.filter(|it| order.need != Need::Fresh && it.quota == order.quota)))
     }
 
@@ -101,11 +104,13 @@ impl Backups {
 
     /// At the home's leader.
     pub(crate) async fn take(&self, home: &Arc<Leader>, order: &Order) -> Result<Outcome> {
+        self.archiver.policy.refresh().await;
         let (latest_id, latest) = self.candidate(order).await?;
         let taken_at = self.now().await;
         if let Some(not_due) = order.need.not_due(latest.as_ref(), taken_at) {
             return Ok(not_due);
         }
+        let log_positions = self.log_positions(home).await?;
         let (export, mut inventories) = (self.coordinator.export(home).await?, Vec::new());
         for &partition in &export.layout.scheme.partitions {
             inventories.push((partition, export.inventory(partition).await?));
@@ -114,6 +119,10 @@ impl Backups {
         if latest.is_some_and(|latest| latest.parts == parts) {
             return Ok(Outcome::Unchanged);
         }
+        let log_start = match log_positions {
+            Some(after) => Some(self.log_start(after, &export.layout.scheme.partitions).await?),
+            None => None,
+        };
         let id = id_after(latest_id, export.id, home.term());
         let others = self.names(&order.series.folder(), None).await?;
         let name = order.series.name(taken_at, id, &others);
@@ -122,15 +131,7 @@ impl Backups {
         if let Some(customer) = &order.customer {
             self.backup_store.put(&folder.join(OWNER), customer.clone().into()).await?;
         }
-        let chunks = match self.copy(&export, &inventories, &folder).await {
-            Ok(chunks) => chunks,
-            Err(error) => {
-                // If this fails too, the next backup that succeeds clears it away.
-                _ = self.discard(&folder).await;
-                return Err(error);
-            }
-        };
-        let manifest = Manifest {
+        let mut manifest = Manifest {
             format: self.cluster.format(),
             database: order.series.database.clone(),
             quota: order.quota,
@@ -139,25 +140,41 @@ impl Backups {
             layout: (*export.layout).clone(),
             parts,
             last_id: id,
-            chunks,
+            chunks: Vec::new(),
+            log_start,
+            own_cut: None,
         };
+        let unfinished = order.series.later_than(latest_id, &others);
+        if let Err(error) =
+            self.copy(&export, &inventories, &unfinished, &folder, &mut manifest).await
+        {
+            // The next attempt goes on from one that was interrupted. The next that succeeds clears either away.
+            if !matches!(error, Error::Interrupted(_)) || manifest.log_start.is_none() {
+                _ = self.discard(&folder).await;
+            }
+            return Err(error);
+        }
         // It would be listed, push a sound backup out, and be refused when it was needed.
         if !manifest.is_sound() {
             _ = self.discard(&folder).await;
             return Err(manifest::damaged(&folder, "its layout makes no sense"));
         }
-        self.put_patiently(&folder.join(manifest::NAME), manifest.seal()).await?; // K1
+        let (file, sealed) = (folder.join(manifest::NAME), manifest.seal());
+        self.patiently(|| self.backup_store.put(&file, sealed.clone())).await?; // K1
         let (tenant, bytes) = (order.series.tenant, manifest.stored_bytes());
         tracing::info!(%tenant, bytes, "a backup is durable");
         Ok(Outcome::Taken)
     }
 
     /// For a place that has just taken a file, and so is set up as it should be.
-    async fn put_patiently(&self, file: &Address, bytes: Bytes) -> Result<()> {
+    pub(crate) async fn patiently<F: Future<Output = Result<()>>>(
+        &self,
+        write: impl Fn() -> F,
+    ) -> Result<()> {
         let env = self.cluster.env();
         let (deadline, mut pause) = (env.now() + OUTAGE_MAX, RETRY_PAUSES.start);
         loop {
-            match self.backup_store.put(file, bytes.clone()).await {
+            match write().await {
                 Err(error) if env.now() < deadline => tracing::info!(%error, "a backup waits"),
                 outcome => return outcome,
             }
@@ -170,22 +187,35 @@ impl Backups {
         &self,
         export: &Export,
         inventories: &[(PartitionId, Inventory)],
+        unfinished: &[Address],
         folder: &Address,
-    ) -> Result<Vec<Chunk>> {
-        let (mut reader, mut chunks) = (Reader::new(export, inventories).await?, Vec::new());
+        manifest: &mut Manifest,
+    ) -> Result<()> {
+        let (env, mut reader) = (self.cluster.env(), Reader::new(export, inventories).await?);
+        if let Some(bookmark) = self.resume(unfinished, folder, manifest).await {
+            reader.skip_to(bookmark);
+        }
+        let mut noted_at = env.now();
         let mut next = reader.next_chunk().await?;
         while let Some((part, pages)) = next {
-            let file = folder.join(&Chunk::name(chunks.len()));
+            let (file, bookmark) =
+                (folder.join(&Chunk::name(manifest.chunks.len())), reader.bookmark());
             let store = async {
                 let (chunk, bytes) =
                     self.cluster.env().offload(move || Chunk::pack(part, pages)).await;
-                self.put_patiently(&file, bytes).await.map(|()| chunk)
+                self.patiently(|| self.backup_store.put(&file, bytes.clone())).await.map(|()| chunk)
             };
             let chunk;
             (chunk, next) = try_join(store, reader.next_chunk()).await?;
-            chunks.push(chunk);
+            manifest.chunks.push(chunk);
+            if let Some(bookmark) = bookmark.filter(|_| manifest.log_start.is_some())
+                && env.now() - noted_at >= PROGRESS_INTERVAL
+            {
+                _ = self.backup_store.put(&folder.join(PROGRESS), bookmark.seal(manifest)).await;
+                noted_at = env.now();
+            }
         }
-        Ok(chunks)
+        Ok(())
     }
 }
 
@@ -228,8 +258,8 @@ impl<'a> Reader<'a> {
         while !rest.is_empty() {
             catalog.extend(export.read(home, IndexId::CATALOG, &mut rest).await?);
         }
-        let mut passed_over: BTreeSet<_> = rookery_sql::remove_temporary(&mut catalog)
-            .map_err(|error| Error::Refused(error.message.to_string()))?;
+        // The catalog itself stays whole, since later commits may refer to any of it.
+        let mut passed_over = remove_temporary(&mut catalog.clone())?;
         passed_over.insert(IndexId::CATALOG);
         let mut stretches = Vec::new();
         for (part, (partition, inventory)) in inventories.iter().enumerate() {
@@ -251,6 +281,21 @@ impl<'a> Reader<'a> {
         }
         stretches.sort_by_key(|it| std::cmp::Reverse((it.part, it.index)));
         Ok(Reader { export, catalog: Some(catalog), stretches })
+    }
+
+    fn bookmark(&self) -> Option<Bookmark> {
+        let &Stretch { part, index, ref rest, .. } = self.stretches.last()?;
+        Some(Bookmark { part, index, rest: rest.clone() })
+    }
+
+    fn skip_to(&mut self, Bookmark { part, index, rest }: Bookmark) {
+        self.catalog = None;
+        self.stretches.retain(|it| (it.part, it.index) >= (part, index));
+        if let Some(next) =
+            self.stretches.last_mut().filter(|it| (it.part, it.index) == (part, index))
+        {
+            next.rest = rest;
+        }
     }
 
     async fn next_chunk(&mut self) -> Result<Option<(Option<usize>, Vec<Page>)>> {

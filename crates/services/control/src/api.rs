@@ -151,6 +151,51 @@ pub struct RestoreDatabase {
     pub customer: Option<String>,
 }
 
+/// The same, or one that holds what the old database did at a moment.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct RestoreDatabaseAt {
+    pub name: String,
+    /// `DATABASE`, `DATABASE/BACKUP`, or the whole address of either.
+    pub from: String,
+    /// A time such as `2031-04-01T07:30:00Z`, or `latest` for all that is archived. Without it, a backup alone is restored.
+    pub at: Option<String>,
+    pub size_bytes: Option<u64>,
+    pub tps: Option<u32>,
+    /// Who is to own it. A customer's token makes it that customer's.
+    pub customer: Option<String>,
+}
+
+/// Asks for the databases, tokens and quotas of a cluster that was lost, a few databases with each call.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct RestoreFleet {
+    /// The place that it was backed up to, or the address of its archive there.
+    pub from: String,
+    /// The last database in the previous answer.
+    pub after: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct FleetRestore {
+    /// How many databases the cluster had.
+    pub count: usize,
+    /// The next few, in order of name. There are none once all have been ordered.
+    pub databases: Vec<OrderedRestore>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct OrderedRestore {
+    pub name: String,
+    /// Why it cannot be restored.
+    pub failure: Option<String>,
+}
+
+/// Asks for a database to be as it was, at the same URL.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct RewindDatabase {
+    /// A time such as `2031-04-01T07:30:00Z`, or `latest` for all that is archived.
+    pub to: String,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Backup {
     pub name: String,

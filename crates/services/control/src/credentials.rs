@@ -10,7 +10,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use ring::pbkdf2;
 use rookery_auth::{Secret, hash, hex, sign};
-use rookery_layout::TenantNonce;
+use rookery_layout::{TenantId, TenantNonce};
 use rookery_runtime::{Env, format};
 use rookery_transaction::PasswordId;
 use serde::{Deserialize, Serialize};
@@ -71,12 +71,38 @@ pub(crate) struct Verifier {
     server_key: [u8; 32],
 }
 
+/// What a tenant has from one whose place it has taken.
+#[derive(Clone, Copy)]
+pub(crate) enum Inheritance {
+    /// The id that its user and its host are named after. It may be another cluster's.
+    Login = 1,
+    /// The backups and the archive, from before a rewind.
+    History,
+}
+
 impl Verifier {
+    /// One that no password fits, and that notes an inheritance. A tenant's record has no field for that,
+    /// and whoever checks a login has only the record. From format 6 on.
+    pub fn noting(&self, kind: Inheritance, from: TenantId) -> Verifier {
+        let mut server_key = [0; 32];
+        server_key[..8].copy_from_slice(&from.0.to_be_bytes());
+        Verifier { salt: self.salt, stored_key: [kind as u8; 32], server_key }
+    }
+
+    pub fn inherited(&self, kind: Inheritance) -> Option<TenantId> {
+        let id = self.server_key.first_chunk().filter(|_| self.stored_key == [kind as u8; 32])?;
+        Some(TenantId(u64::from_be_bytes(*id)))
+    }
+
+    pub fn is_note(&self) -> bool {
+        self.inherited(Inheritance::Login).or(self.inherited(Inheritance::History)).is_some()
+    }
+
     pub fn salt(&self) -> &[u8] {
         &self.salt
     }
 
-    /// The salt serves as one: no two tenants have the same, and each keeps its own for life.
+    /// The salt serves as one: each tenant keeps its own for life, and shares it only with what it is rewound to.
     pub fn nonce(&self) -> TenantNonce {
         TenantNonce(*self.salt.first_chunk().expect("a salt is longer than a nonce"))
     }

@@ -15,6 +15,7 @@
 
 mod agent;
 pub mod api;
+mod archiving;
 mod bootstrap;
 mod calls;
 mod cells;
@@ -144,6 +145,7 @@ impl Control {
             settings.backup_store,
             settings.site,
             Box::new(cell_time),
+            Box::new(archiving::Archiving::new(agent.clone())),
         );
         let directory = Directory::service(agent.clone(), coordinator.clone(), backups.clone());
         cluster.serve(ServiceId::Directory, directory);

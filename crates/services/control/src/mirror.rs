@@ -83,7 +83,7 @@ pub struct State {
     pub fleet_settings: FleetSettings,
     pub branches: Branches,
     pub succession: Succession,
-    quotas: BTreeMap<Option<Arc<str>>, Totals>,
+    pub quotas: BTreeMap<Option<Arc<str>>, Totals>,
     /// Of all cells.
     pub suspended: BTreeSet<TenantId>,
     /// Likewise, and only those that are not the default.
@@ -233,6 +233,9 @@ impl Mirror {
             .into_iter()
             .for_each(|change| state.apply(change, &owner));
         cluster.refuse_sessions(state.own_dropped().collect());
+        if state.fleet_settings.archives_logs() {
+            cluster.hold_logs(true);
+        }
         let (waiters, queue) = mpsc::channel(WAITERS_MAX);
         let env = cluster.env().clone();
         let mirror = Arc::new(Mirror {
@@ -511,11 +514,15 @@ impl Mirror {
         }
         let suspends = changes.iter().any(|change| matches!(change, Change::Suspension(_)));
         let mut state = self.state.write();
+        let archived_logs = state.fleet_settings.archives_logs();
         if base == Base::Discarded {
             *state = State::default();
         }
         changes.into_iter().for_each(|change| state.apply(change, &self.owner));
         state.cursor = cursor;
+        if state.fleet_settings.archives_logs() != archived_logs {
+            self.cluster.hold_logs(!archived_logs);
+        }
         self.cluster.refuse_sessions(state.own_dropped().collect());
         self.generation.fetch_add(1, Ordering::Release);
         if suspends {

@@ -66,7 +66,7 @@ impl Label {
     /// The salt is the one random thing that a tenant keeps for life, whatever becomes of its
     /// passwords, its cell and the cluster's secret.
     pub fn of(record: &TenantRecord) -> Label {
-        let identity = format!("label {} {}", record.id, record.name);
+        let identity = format!("label {} {}", record.login_id(), record.name);
         Label::cut_from(sign(record.verifier.salt(), identity.as_bytes()))
     }
 

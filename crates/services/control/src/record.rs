@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_auth::{TokenHash, TokenId};
-use rookery_backup::{Address, Branches, Hold, Retention, SetAsidePart, Source};
+use rookery_backup::{Address, Branches, Hold, Placed, Replay, Retention, SetAsidePart, Source};
 use rookery_cluster::Members;
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
 use rookery_partitioner::Explanation;
@@ -14,7 +14,7 @@ use rookery_transaction::Tally;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{RetirePolicy, Totals};
-use crate::credentials::Verifier;
+use crate::credentials::{Inheritance, Verifier};
 use crate::directory::{Destination, NameOwnership};
 
 /// How long the autopilot leaves a tenant as an operator has put it, unless it is switched on again.
@@ -40,7 +40,7 @@ pub struct TenantRecord {
     pub customer: Option<Arc<str>>,
     /// Of its latest password.
     pub verifier: Verifier,
-    /// Of the passwords that have been replaced and not yet retired, oldest first.
+    /// [`TenantRecord::former_passwords`], and [`TenantRecord::inherited`].
     pub former_verifiers: Vec<Verifier>,
     /// The home comes first.
     pub partitions: Vec<PartitionRecord>,
@@ -89,6 +89,17 @@ pub enum BackupJob {
     RestoreSetAside(Vec<SetAsidePart>),
     /// Why its older backups could not be removed. From format 6 on.
     FailedPruning(String),
+    /// From format 6 on.
+    RestoreAt {
+        source: Source,
+        partitions: usize,
+        hold: Hold,
+        replay: Option<Replay>,
+        /// The tenant whose name and logins it is to take, which is then dropped.
+        replaces: Option<TenantId>,
+    },
+    /// It has gone on from older disks, and lets nobody in (WITNESS-2). From format 6 on.
+    LacksArchivedCommits,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,7 +119,22 @@ impl TenantRecord {
     /// A new one for every tenant, so a name that was dropped and created again is told apart
     /// from its former self before any password is checked.
     pub fn user(&self) -> String {
-        self.id.to_string()
+        self.login_id().to_string()
+    }
+
+    /// The id in its URL. That is its own, unless it has taken another tenant's place.
+    pub fn login_id(&self) -> TenantId {
+        self.inherited(Inheritance::Login).next().unwrap_or(self.id)
+    }
+
+    /// The ids that it has noted so, the earliest first.
+    pub(crate) fn inherited(&self, kind: Inheritance) -> impl Iterator<Item = TenantId> {
+        self.former_verifiers.iter().filter_map(move |it| it.inherited(kind))
+    }
+
+    /// Of the passwords that have been replaced and not yet retired, oldest first.
+    pub(crate) fn former_passwords(&self) -> impl Iterator<Item = &Verifier> {
+        self.former_verifiers.iter().filter(|it| !it.is_note())
     }
 
     /// Whether it is only kept so that it can be brought back.
@@ -211,21 +237,39 @@ impl TenantRecord {
         self.backup_job.as_deref().is_some_and(|it| {
             !matches!(
                 it,
-                BackupJob::Backup { .. } | BackupJob::FailedBackup(_) | BackupJob::FailedPruning(_)
+                BackupJob::Backup { .. }
+                    | BackupJob::FailedBackup(_)
+                    | BackupJob::FailedPruning(_)
+                    | BackupJob::LacksArchivedCommits
             )
         })
     }
 
     /// The one that its restore has on a backup.
     pub fn hold(&self) -> Option<Hold> {
+        self.held().map(|it| it.1)
+    }
+
+    /// The same, with that backup.
+    pub fn held(&self) -> Option<(&Source, Hold)> {
         match self.backup_job.as_deref()? {
-            BackupJob::Restore { hold, .. } => Some(*hold),
+            BackupJob::Restore { source, hold, .. } | BackupJob::RestoreAt { source, hold, .. } => {
+                Some((source, *hold))
+            }
             _ => None,
         }
     }
 
     pub fn has_chore_to_do(&self) -> bool {
         self.backup_job.is_some() && self.failure().is_none() && self.pruning_failure().is_none()
+    }
+
+    pub fn lacks_archived_commits(&self) -> bool {
+        self.backup_job.as_deref() == Some(&BackupJob::LacksArchivedCommits)
+    }
+
+    pub fn can_be_backed_up(&self) -> bool {
+        !self.is_restoring() && !self.lacks_archived_commits()
     }
 
     pub fn pruning_failure(&self) -> Option<&str> {
@@ -238,8 +282,13 @@ impl TenantRecord {
     pub fn failure(&self) -> Option<&str> {
         match self.backup_job.as_deref()? {
             BackupJob::FailedBackup(reason) | BackupJob::FailedRestore(reason) => Some(reason),
+            BackupJob::LacksArchivedCommits => Some(
+                "it has gone on from older disks, lacks commits that its archive has, and is stopped; \
+                 `rookery db rewind NAME --to latest` brings those back, and `--to present` goes on without them",
+            ),
             BackupJob::Backup { .. }
             | BackupJob::FailedPruning(_)
+            | BackupJob::RestoreAt { .. }
             | BackupJob::UnheldRestore { .. }
             | BackupJob::Restore { .. }
             | BackupJob::RestoreSetAside(_) => None,
@@ -257,6 +306,10 @@ impl TenantRecord {
 }
 
 impl PartitionRecord {
+    pub fn placed(&self) -> Placed {
+        (self.id, self.holders().collect())
+    }
+
     pub fn put_first(&mut self, leader: NodeId) {
         self.replicas.sort_by_key(|&node| node != leader);
     }
@@ -375,6 +428,13 @@ pub struct FleetSettings {
     /// The one that is in force.
     pub format: Format,
     pub backups: Option<BackupPolicy>,
+}
+
+impl FleetSettings {
+    /// Without a schedule nothing would bound the archive, or the time that a restore takes.
+    pub fn archives_logs(&self) -> bool {
+        self.format >= Format::SIX && self.backups.as_ref().is_some_and(|it| it.period.is_some())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

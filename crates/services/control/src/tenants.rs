@@ -284,7 +284,7 @@ impl Tenants {
     /// `nodes` are those that the tenant may be on, and that may be far. One that is half restored or dropped is not there.
     fn describe(&self, record: &TenantRecord, nodes: &[NodeInfo]) -> Option<Tenant> {
         nodes.iter().for_each(|node| self.agent.cluster.network().introduce(node));
-        let verifiers = record.former_verifiers.iter().chain([&record.verifier]);
+        let verifiers = record.former_passwords().chain([&record.verifier]);
         (!record.is_dropped()).then_some(())?;
         (!record.is_restoring()).then(|| Tenant {
             name: record.name.to_string(),
@@ -294,7 +294,8 @@ impl Tenants {
             user: record.user(),
             verifiers: verifiers.map(ToString::to_string).collect(),
             retire_policy: self.agent.mirror.retire_policy(record.id),
-            is_suspended: self.agent.mirror.read().suspended.contains(&record.id),
+            is_suspended: self.agent.mirror.read().suspended.contains(&record.id)
+                || record.lacks_archived_commits(),
         })
     }
 }

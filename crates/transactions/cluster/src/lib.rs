@@ -10,6 +10,7 @@
 mod consistency;
 mod dispatch;
 mod driver;
+mod held_logs;
 mod pace;
 mod reshape;
 mod room;
@@ -36,7 +37,7 @@ pub use dispatch::LeaderService;
 pub use pace::CopyThrottle;
 pub use reshape::{ReshapeError, Shape};
 pub use rookery_multiraft::{
-    Candidate, Claim, DiskOrigin, Disposal, Goal, Lag, Members, Position, Quarantine,
+    Candidate, Claim, DiskOrigin, Disposal, Goal, HeldLog, Lag, Members, Position, Quarantine,
     RecordSummary, Refusal, Stamp, Status, Zones, is_partition,
 };
 pub use router::RouteError;

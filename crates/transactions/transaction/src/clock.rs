@@ -65,6 +65,22 @@ impl Leader {
         next
     }
 
+    /// Returns once every commit that is anchored here, and has at most this timestamp, has been applied
+    /// everywhere. No later one will have such a timestamp, under any leader.
+    pub async fn close(self: &std::sync::Arc<Self>, timestamp: Timestamp) -> kv::Result<()> {
+        self.begin(None)?.advance_clock(timestamp).await?;
+        let mut inside = self.lock()?.barriers.committing();
+        let give_up = self.env.now() + crate::prepared::STUCK_AFTER;
+        let have_left = |shared: &mut Shared| {
+            inside.retain(|&it| shared.barriers.is_inside(it));
+            match inside.is_empty() {
+                true => Some(Ok(())),
+                false => (self.env.now() >= give_up).then_some(Err(kv::Error::LeaderLost)),
+            }
+        };
+        self.until(have_left).await?
+    }
+
     /// The command for a commit that needs no other partition. It gets its timestamp as it is proposed.
     pub(crate) fn local_commit<'a>(&self, commit: Commit<'a>) -> Command<'a> {
         Command::new_commit(self.has_timestamps().then_some(Timestamp::ZERO), commit)

@@ -39,6 +39,10 @@ fn piece_key(key: &[u8], column: ColumnId, number: usize) -> Vec<u8> {
     [key, &column.0.to_be_bytes(), &(number as u32).to_be_bytes()].concat()
 }
 
+pub(crate) fn row_key_of_piece(piece_key: &[u8]) -> &[u8] {
+    &piece_key[..piece_key.len() - size_of::<ColumnId>() - size_of::<u32>()]
+}
+
 /// Whether any row of `index` may have a pointer.
 fn has_overflow(state: &State, layers: &[Layer], index: IndexId) -> bool {
     let overflow = index.overflow();

@@ -83,7 +83,7 @@ impl Intent {
     }
 }
 
-fn layout_written(commit: &Commit<'_>) -> kv::Result<Option<Arc<Layout>>> {
+pub(crate) fn layout_written(commit: &Commit<'_>) -> kv::Result<Option<Arc<Layout>>> {
     match commit.writes.iter().find(|write| write.index == LAYOUT) {
         Some(Write { change: Change::Put(row), .. }) => decode(row).map(Some),
         _ => Ok(None),

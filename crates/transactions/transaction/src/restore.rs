@@ -22,7 +22,7 @@ use crate::read::{BATCH_ROWS_MAX, Reader};
 use crate::{Leader, LocalTransaction};
 
 pub(crate) const RESTORED: IndexId = IndexId(8);
-const PAGES: &[u8] = b"pages";
+pub(crate) const PAGES: &[u8] = b"pages";
 pub(crate) const TERMS: &[u8] = b"terms";
 const DONE: &[u8] = b"done";
 

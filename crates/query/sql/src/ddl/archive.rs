@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use rookery_kv::{IndexId, Pair, Transaction};
+use rookery_kv::{IndexId, Pair, SequenceId, SequenceRule, Transaction};
 use rookery_value::Result;
 
 use super::dependency::{Object, users_of_missing};
@@ -47,6 +47,15 @@ pub fn remove_temporary(rows: &mut Vec<Pair>) -> Result<BTreeSet<IndexId>> {
     let stores =
         |catalog: &Catalog| BTreeSet::from_iter(catalog.tables().flat_map(|it| it.stores()));
     Ok(&stores(&whole) - &stores(&catalog))
+}
+
+/// The counter and the rule of each sequence in the catalog with these rows.
+pub fn sequence_rules(rows: &[Pair]) -> Result<Vec<(SequenceId, SequenceRule)>> {
+    let rule = |entry: &Entry| match entry {
+        Entry::Sequence(sequence) => Some((sequence.counter, sequence.rule)),
+        _ => None,
+    };
+    Ok(Catalog::decode(rows)?.entries().filter_map(rule).collect())
 }
 
 /// A schema that [`spare_key`] left to be dropped.

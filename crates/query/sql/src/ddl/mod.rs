@@ -38,7 +38,7 @@ use rookery_value::{Error, Result, Type, Value};
 
 use crate::bind::Binder;
 use crate::{Context, Tag, tree};
-pub use archive::{Leftover, leftover_schemas, remove_temporary};
+pub use archive::{Leftover, leftover_schemas, remove_temporary, sequence_rules};
 pub use backfill::DdlContinuation;
 pub use dependency::needs_key;
 use editor::Editor;

@@ -1,6 +1,7 @@
 //! All the replicas of one node, and the events and effects that connect them to the world.
 
 mod aside;
+mod held_log;
 mod inbox;
 #[cfg(test)]
 mod model;
@@ -32,6 +33,7 @@ use crate::replica::{DOZE, Replica};
 use crate::{Done, Envelope, Goal, Job, Members, Position, StartupScan, State, View};
 use aside::Aside;
 pub use aside::Disposal;
+pub use held_log::HeldLog;
 use inbox::Question;
 pub use salvage::{Candidate, Claim};
 use slots::{Bootstrap, Input, Slot};
@@ -134,6 +136,10 @@ pub enum Event {
     },
     /// The node has all that it should, so its disk is current, whatever it began as.
     CaughtUp,
+    /// Whether tenants' logs are to be kept until they have been archived.
+    HoldLogs(bool),
+    /// How far each of these has been.
+    Archived(Vec<(PartitionId, u64)>),
     /// The node is about to stop, and seeks no more leaderships.
     Retire,
 }
@@ -267,6 +273,7 @@ pub struct Host {
     /// Replicas whose rows wait for the log write with this number.
     erasing: VecDeque<(u64, PartitionId)>,
     flushing_store: bool,
+    holds_logs: bool,
     checkpoints: Checkpoints,
     due: Deadlines,
 }
@@ -318,6 +325,7 @@ impl Host {
             fetching: Vec::new(),
             erasing: VecDeque::new(),
             flushing_store: false,
+            holds_logs: false,
             checkpoints: Checkpoints::default(),
             due: Deadlines::default(),
         };
@@ -377,6 +385,8 @@ impl Host {
             Event::Replaced { node } => self.bar(node, Quarantine::Replaced),
             Event::Salvage { partitions } => self.salvage(partitions),
             Event::CaughtUp => self.note_caught_up(),
+            Event::HoldLogs(holds) => self.holds_logs = holds,
+            Event::Archived(indexes) => self.note_archived(indexes),
             Event::Retire => self.retiring = true,
         }
     }
@@ -611,9 +621,12 @@ impl Host {
             Outcome::StoreFlushed { spare_bytes } => {
                 self.flushing_store = false;
                 self.checkpoints.spare_bytes = Some(spare_bytes);
+                let held_bytes_max = self.held_bytes_max(spare_bytes);
                 for partition in std::mem::take(&mut self.untruncated) {
                     let mut truncated = true;
-                    self.with(partition, |it, out| truncated = it.flush_finished(spare_bytes, out));
+                    self.with(partition, |it, out| {
+                        truncated = it.flush_finished(spare_bytes, held_bytes_max, out)
+                    });
                     self.untruncated.extend((!truncated).then_some(partition));
                 }
             }

@@ -72,6 +72,8 @@ pub(crate) struct Replica {
     flushing: u64,
     /// About how much of the log is this replica's.
     log_bytes: u64,
+    /// The archive has the log up to here.
+    pub archived: u64,
     /// The term that this node's gateway may swear is still the latest.
     witness: Option<u64>,
     election: election::Election,
@@ -151,6 +153,7 @@ impl Replica {
             reading_entries: false,
             flushing: 0,
             log_bytes: 0,
+            archived: 0,
             witness: None,
             election: election::Election::default(),
             leadership: None,
@@ -475,12 +478,34 @@ impl Replica {
         self.state.stored_bytes()
     }
 
+    pub fn log_bytes(&self) -> u64 {
+        self.log_bytes
+    }
+
+    pub fn held_log(&self) -> Option<crate::HeldLog> {
+        let (partition, start, state) =
+            (self.partition, self.record().truncated, self.state.clone());
+        let is_whole = self.tombstone.is_none() && !self.record().is_blank();
+        is_whole.then(|| crate::HeldLog {
+            partition,
+            start,
+            end: self.record().last_index,
+            state,
+            leads: self.is_serving(),
+        })
+    }
+
     pub fn flush_started(&mut self) {
         self.flushing = self.state.applied.index;
     }
 
     /// Truncates the log, and returns whether nothing is left to truncate.
-    pub fn flush_finished(&mut self, spare_bytes: u64, out: &mut ReplicaContext) -> bool {
+    pub fn flush_finished(
+        &mut self,
+        spare_bytes: u64,
+        held_bytes_max: u64,
+        out: &mut ReplicaContext,
+    ) -> bool {
         if self.tombstone.is_some() {
             return true;
         }
@@ -490,6 +515,8 @@ impl Replica {
         }
         let (start, end) = (self.record().truncated.index, self.record().last_index);
         let needed = self.retained_from(spare_bytes, out).unwrap_or(u64::MAX);
+        let is_held = self.log_bytes < held_bytes_max && !self.partition.is_directory();
+        let needed = if is_held { needed.min(self.archived) } else { needed };
         let index = needed.min(self.flushing).min(self.record().digested);
         if index > start {
             assert!(

@@ -112,6 +112,8 @@ pub enum Command {
     },
     /// Make a new database from a backup, and print its URL once it is served
     Restore(backup::Restore),
+    /// Take a database back to a moment, at the same URL. What it has now is kept as a dropped one is
+    Rewind(backup::Rewind),
     /// Spread a database's rows over partitions, or merge them, while it is in use
     Split {
         name: String,
@@ -202,6 +204,7 @@ impl Command {
             Command::Backup(order) => order.run(client),
             Command::Backups { name } => backup::list(client, &name),
             Command::Restore(order) => order.run(client),
+            Command::Rewind(order) => order.run(client),
             Command::Split { name, partitions: None, .. } => moves::cancel_split(client, &name),
             Command::Split { name, partitions: Some(partitions), by, layout, wait, .. } => {
                 let by = match (layout, by) {

@@ -2,6 +2,7 @@
 
 mod audit;
 mod packing;
+mod restore;
 mod set_aside;
 mod verify;
 
@@ -45,6 +46,12 @@ pub enum Command {
     Autopilot { switch: Option<Switch> },
     /// Show or change where and how often databases are backed up
     Backups(crate::backup::Schedule),
+    /// Bring back the databases of a cluster that was lost, with their URLs, customers, tokens and quotas
+    Restore {
+        /// The place that it was backed up to
+        #[arg(long, value_name = "PLACE")]
+        from: String,
+    },
     /// Show the format in which data is stored and sent, and the newest that each node reads
     Format,
     /// Once every node runs a new build, let them use its format. No older build works afterwards
@@ -99,6 +106,7 @@ impl Command {
                 Ok(describe_format(&client.call(Method::POST, &["fleet", "upgrade"], &())?))
             }
             Command::Backups(order) => order.run(client),
+            Command::Restore { from } => restore::run(client, from),
             Command::Verify { database } => verify::run(client, database),
             Command::Plan => Ok(packing::describe_plan(&client.get(&["fleet", "plan"])?)),
             Command::Profile { name } => {

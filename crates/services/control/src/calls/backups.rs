@@ -6,15 +6,17 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use futures::future::try_join_all;
 use jiff::Timestamp;
-use rookery_backup::{Address, Backups, Entry, Hold, Manifest, Series, Source};
+use rookery_backup::{Address, Backups, Entry, Hold, Manifest, Replay, Series, Source};
+use rookery_layout::TenantId;
 use rookery_runtime::format::{self, Format};
 
 use super::CHANGE_PATIENCE;
 use super::databases::{SIZE_BYTES_MIN, check_name, summary};
+use super::moments::parse_moment;
 use crate::agent::Agent;
 use crate::api::{
     Backup, BackupSchedule, CreateDatabase, CreatedDatabase, Database, FleetBackups, OrderBackup,
-    Propagated, RestoreDatabase,
+    Propagated, RestoreDatabase, RestoreDatabaseAt,
 };
 use crate::directory::{Archive, ArchiveRequest, Request, Restore};
 use crate::orders::Call;
@@ -32,15 +34,33 @@ const ENQUIRIES_MAX: usize = 24 * 720;
 
 /// The hold of an order to restore. If it is dropped unsettled, because the order had no answer or its
 /// caller has left, it is released as soon as every directory says that it has no such restore.
-struct Held {
+pub(super) struct Held {
     agent: Arc<Agent>,
     backups: Arc<Backups>,
     call: Option<Call>,
     /// Of the new database.
     name: String,
-    source: Source,
-    hold: Hold,
+    pub source: Source,
+    pub hold: Hold,
     is_settled: bool,
+}
+
+impl Held {
+    pub fn restore(
+        &self,
+        manifest: &Manifest,
+        replay: Option<Replay>,
+        replaces: Option<TenantId>,
+    ) -> Restore {
+        let partitions = replay.as_ref().map_or(manifest.parts.len(), |it| it.partitions);
+        let (source, hold) = (self.source.clone(), self.hold);
+        let backup_job = Box::new(match (&replay, replaces) {
+            (None, None) => BackupJob::Restore { source, partitions, hold },
+            _ => BackupJob::RestoreAt { source, partitions, hold, replay, replaces },
+        });
+        let (granted_tps, stored_bytes) = (manifest.quota.tps, manifest.stored_bytes());
+        Restore { backup_job, granted_tps, stored_bytes, partitions }
+    }
 }
 
 impl Drop for Held {
@@ -181,16 +201,34 @@ impl Control {
         request_key: Option<&[u8]>,
     ) -> Result<CreatedDatabase> {
         let RestoreDatabase { name, from, size_bytes, tps, customer } = order;
+        let order = RestoreDatabaseAt { name, from, at: None, size_bytes, tps, customer };
+        self.restore_database_at(scope, order, request_key).await
+    }
+
+    /// The same, to a moment if the order has one.
+    pub async fn restore_database_at(
+        &self,
+        scope: &Scope,
+        order: RestoreDatabaseAt,
+        request_key: Option<&[u8]>,
+    ) -> Result<CreatedDatabase> {
+        let RestoreDatabaseAt { name, from, at, size_bytes, tps, customer } = order;
+        let moment = at.as_deref().map(parse_moment).transpose()?;
         let customer = scope.owner(customer)?;
         check_name("database", &name)?;
         self.learn_branch().await?;
-        let series = self.series_meant(scope, &from, &name).await?;
-        let (place, chance) = (self.locate(&from).await?, self.cluster.env().random_u64());
-        let key = request_key.map_or_else(|| chance.to_be_bytes().into(), <[u8]>::to_vec);
-        let hold = Hold::of_attempt(&format::encode(&(&name, &customer, key)), chance);
-        let (held, manifest) = self.hold_backup(&place, series.as_ref(), &name, hold).await?;
+        let (series, record) = self.series_meant(scope, &from, &name).await?.unzip();
+        let (place, hold) =
+            (self.locate(&from).await?, self.draw_hold(&name, &customer, request_key));
+        let (backup, replay) = match moment {
+            Some(moment) => Box::pin(self.plan_restore(&place, record.as_ref(), moment)).await?,
+            None => (place.clone(), None),
+        };
+        let (held, manifest) = self.hold_backup(&backup, series.as_ref(), &name, hold).await?;
         let source = held.source.clone();
         let former_bytes = manifest.quota.size_bytes.max(manifest.used_bytes);
+        // It may have been resized since that backup.
+        let former_bytes = former_bytes.max(moment.and(record).map_or(0, |it| it.quota.size_bytes));
         let order = CreateDatabase {
             name,
             customer,
@@ -200,14 +238,26 @@ impl Control {
         let is_by_name_alone = series.is_none() && source.address != place;
         let checked = self.check_restore(&order, &source, &manifest, is_by_name_alone).await;
         let checked = checked.and(check_size(size_bytes, &manifest));
-        let partitions = manifest.parts.len();
-        let backup_job = Box::new(BackupJob::Restore { source, partitions, hold });
-        let (granted_tps, stored_bytes) = (manifest.quota.tps, manifest.stored_bytes());
-        let restore = Restore { backup_job, granted_tps, stored_bytes, partitions };
+        let restore = held.restore(&manifest, replay, None);
         let created = match checked {
             Ok(()) => self.create(scope, order, request_key, Some(restore)).await,
             Err(refusal) => Err(refusal),
         };
+        self.conclude_order(held, created).await
+    }
+
+    pub(super) fn draw_hold(
+        &self,
+        name: &str,
+        customer: &Option<String>,
+        request_key: Option<&[u8]>,
+    ) -> Hold {
+        let chance = self.cluster.env().random_u64();
+        let key = request_key.map_or_else(|| chance.to_be_bytes().into(), <[u8]>::to_vec);
+        Hold::of_attempt(&format::encode(&(name, customer, key)), chance)
+    }
+
+    pub(super) async fn conclude_order<T>(&self, held: Held, created: Result<T>) -> Result<T> {
         if !matches!(created, Err(Error::Unavailable(_))) {
             self.settle_hold(held, created.is_ok()).await;
         }
@@ -216,7 +266,7 @@ impl Control {
 
     /// BRANCH-3. A cluster that has just come up on old disks must not take the branch that those were on
     /// for its own, and another cell may just have begun one.
-    async fn learn_branch(&self) -> Result<()> {
+    pub(super) async fn learn_branch(&self) -> Result<()> {
         if self.archive().await?.is_some() {
             let check = Request::Archive(ArchiveRequest::CheckSites);
             self.agent.ask_directory::<()>(self.agent.root(), &check, CHANGE_PATIENCE).await?;
@@ -236,7 +286,7 @@ impl Control {
     }
 
     /// The latest may be removed just as it is found, and is then no longer the latest.
-    async fn hold_backup(
+    pub(super) async fn hold_backup(
         &self,
         place: &Address,
         series: Option<&Series>,
@@ -284,25 +334,31 @@ impl Control {
 
     /// A name means the database that has it now, unless that is the one being made. A customer can
     /// mean nothing else, since the rest of a name's backups may be those of its earlier owners.
-    async fn series_meant(&self, scope: &Scope, from: &str, new: &str) -> Result<Option<Series>> {
+    async fn series_meant(
+        &self,
+        scope: &Scope,
+        from: &str,
+        new: &str,
+    ) -> Result<Option<(Series, TenantRecord)>> {
         let (database, backup) = from.split_once('/').map_or((from, None), |it| (it.0, Some(it.1)));
         if *scope == Scope::Operator && (backup.is_some() || from == new) {
             return Ok(None);
         }
         let archive = self.archive().await?.ok_or_else(Error::no_vault)?;
         let seen = self.tenants.search(database, None, CHANGE_PATIENCE).await?;
-        let series = match seen.filter(|seen| scope.reaches(&seen.record)) {
-            Some(seen) => archive.series(&seen.record),
+        seen.iter().flat_map(|it| &it.nodes).for_each(|it| self.cluster.network().introduce(it));
+        let (series, record) = match seen.filter(|seen| scope.reaches(&seen.record)) {
+            Some(seen) => (archive.series(&seen.record), seen.record.clone()),
             None if *scope == Scope::Operator => return Ok(None),
             None => return Err(Error::no_database(database)),
         };
         if backup.is_some_and(|backup| backup.contains('/') || !series.has(backup)) {
             return Err(Error::not_for_customers());
         }
-        Ok(Some(series))
+        Ok(Some((series, record)))
     }
 
-    async fn archive(&self) -> Result<Option<Archive>> {
+    pub(super) async fn archive(&self) -> Result<Option<Archive>> {
         self.mirror.catch_up(CHANGE_PATIENCE).await?;
         Ok(Archive::of(&self.mirror.read()))
     }

@@ -14,7 +14,7 @@ use crate::cells::CellRequest;
 use crate::directory::{DropRequest, DroppedTenant, NameOwnership, Request, RootRequest};
 use crate::node_sync::PATIENCE;
 use crate::orders::MEANT;
-use crate::record::{BackupJob, TenantRecord};
+use crate::record::TenantRecord;
 use crate::{Control, Error, Result, Scope};
 
 impl Control {
@@ -61,8 +61,8 @@ impl Control {
 
     async fn tidy_after_purge(&self, record: &TenantRecord) {
         self.tell_all(agent::Request::Sweep).await;
-        if let Some(BackupJob::Restore { source, hold, .. }) = record.backup_job.as_deref() {
-            self.backups.release_order(source, *hold).await;
+        if let Some((source, hold)) = record.held() {
+            self.backups.release_order(source, hold).await;
         }
         self.agent.clear_settings(record.id).await;
     }

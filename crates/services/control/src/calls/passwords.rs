@@ -43,7 +43,7 @@ impl Control {
     /// All but the latest. Sessions that were opened with them end at their next message.
     pub async fn retire_passwords(&self, scope: &Scope, name: &str) -> Result<Database> {
         let record = self.current_in(scope, name).await?;
-        let verifiers = record.former_verifiers.clone();
+        let verifiers = Vec::from_iter(record.former_passwords().cloned());
         if record.migration.is_some() {
             return Err(Error::busy(name));
         }

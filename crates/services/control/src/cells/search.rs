@@ -36,6 +36,13 @@ pub struct Sighting {
     pub is_suspended: bool,
 }
 
+impl Sighting {
+    /// A login names a tenant by the id in its URL.
+    fn answers_to(&self, id: TenantId) -> bool {
+        id == self.record.id || id == self.record.login_id()
+    }
+}
+
 struct Search<'a> {
     agent: &'a Agent,
     name: &'a str,
@@ -51,13 +58,15 @@ impl Agent {
         self.await_missed_news().await;
         self.refuse_if_expelled()?;
         // A client is told that a tenant which is being restored does not exist, and it may be done.
-        let is_expected = |it: &Sighting| Some(it.record.id) == id && !it.record.is_restoring();
+        let is_expected =
+            |it: &Sighting| id.is_some_and(|id| it.answers_to(id)) && !it.record.is_restoring();
         if let Some(sighting) = self.sight(name).filter(is_expected) {
             return Ok(Some(sighting));
         }
         let caught_up = self.mirror.catch_up(CATCH_UP_PATIENCE).await;
         let dropped = id.filter(|_| caught_up.is_ok()).map(|id| dropped_name(name, id));
-        let sighting = dropped.and_then(|name| self.sight(&name)).or_else(|| self.sight(name));
+        let (named, dropped) = (self.sight(name), dropped.and_then(|name| self.sight(&name)));
+        let sighting = named.clone().filter(is_expected).or(dropped).or(named);
         let will_do = id.is_none() && sighting.is_some();
         let is_expected = sighting.as_ref().is_some_and(is_expected);
         if will_do || is_expected { Ok(sighting) } else { caught_up.map(|()| sighting) }
@@ -110,7 +119,7 @@ impl Search<'_> {
     }
 
     fn fits(&self, sighting: &Sighting) -> bool {
-        self.id.is_none_or(|id| id == sighting.record.id)
+        self.id.is_none_or(|id| sighting.answers_to(id))
     }
 
     async fn guess(&mut self, last_seen: Option<&Sighting>) -> Option<Sighting> {

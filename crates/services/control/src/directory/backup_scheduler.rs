@@ -25,9 +25,10 @@ use tokio::sync::Semaphore;
 
 use super::reconciler::Task;
 use super::rows::{Rows, SHARED};
-use super::{DirectoryLeader, reply};
+use super::{DirectoryLeader, NewTenant, reply};
 use crate::api::Database;
 use crate::calls::summary;
+use crate::credentials::Verifier;
 use crate::mirror::{Mirror, State};
 use crate::record::{BackupJob, BackupPolicy, Change, TenantRecord};
 use crate::{Error, Result};
@@ -54,6 +55,12 @@ pub enum ArchiveRequest {
     CheckSites,
     /// `Vec<Database>`: those whose older backups cannot be removed, with that as their failure. From format 6 on.
     Unpruned,
+    /// `()`, once a backup is ordered, or needless. A late copy only costs a backup. From format 6 on.
+    MendGap { name: String, id: TenantId },
+    /// `()`, once it is recorded that the tenant lacks commits which its archive has. From format 6 on.
+    Stop { name: String, id: TenantId },
+    /// `TenantRecord`. It creates one with the logins that it had in another cluster. From format 6 on.
+    Recreate { tenant: Box<NewTenant>, former_verifiers: Vec<Verifier> },
 }
 
 pub struct Calendar {
@@ -82,6 +89,16 @@ impl Archive {
         Some(Archive { policy, writer })
     }
 
+    /// Where logs are archived.
+    pub fn folder(&self) -> backup::Address {
+        self.writer.archive(&self.policy.root)
+    }
+
+    pub fn order(&self, record: &TenantRecord, need: Need) -> Order {
+        let (series, customer) = (self.series(record), record.customer.as_deref().map(Into::into));
+        Order { series, customer, quota: record.quota, need, keep: self.policy.keep }
+    }
+
     pub fn series(&self, record: &TenantRecord) -> Series {
         let (root, database) = (self.policy.root.clone(), record.name.to_string());
         Series { root, database, writer: self.writer.clone(), tenant: record.id }
@@ -97,7 +114,7 @@ pub fn unpruned(mirror: &Mirror) -> Vec<Database> {
 }
 
 fn placed(record: &TenantRecord) -> Vec<Placed> {
-    record.serving().map(|it| (it.id, it.holders().collect())).collect()
+    record.serving().map(|it| it.placed()).collect()
 }
 
 impl DirectoryLeader {
@@ -112,6 +129,11 @@ impl DirectoryLeader {
             }
             ArchiveRequest::NeedsHold { name, hold } => reply(self.needs_hold(&name, hold).await),
             ArchiveRequest::CheckSites => reply(self.check_sites().await),
+            ArchiveRequest::MendGap { name, id } => reply(self.mend_gap(&name, id).await),
+            ArchiveRequest::Stop { name, id } => reply(self.stop(&name, id).await),
+            ArchiveRequest::Recreate { tenant, former_verifiers } => {
+                reply(Box::pin(self.create(*tenant, former_verifiers)).await)
+            }
             ArchiveRequest::Unpruned => reply(Ok(unpruned(&self.agent().mirror))),
         }
     }
@@ -120,6 +142,8 @@ impl DirectoryLeader {
         let (mut rows, mut record) = self.lock_tenant(name, |it| it.id == id).await?;
         if record.is_restoring() {
             return rows.conclude(Err(Error::restoring(name))).await;
+        } else if let Some(reason) = record.failure().filter(|_| !record.can_be_backed_up()) {
+            return rows.conclude(Err(Error::Refused(reason.into()))).await;
         }
         let is_fresh = is_fresh
             || matches!(
@@ -130,6 +154,34 @@ impl DirectoryLeader {
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
         self.nudge_steward();
         Ok(record)
+    }
+
+    async fn stop(&self, name: &str, id: TenantId) -> Result<()> {
+        let (rows, mut record) =
+            self.lock_tenant(name, |it| it.id == id && !it.is_restoring()).await?;
+        record.backup_job = Some(Box::new(BackupJob::LacksArchivedCommits));
+        rows.publish(&self.directory.feed, Change::Tenant(record)).await
+    }
+
+    async fn mend_gap(&self, name: &str, id: TenantId) -> Result<()> {
+        match self.agent().mirror.tenant(name).filter(|it| it.id == id && it.can_be_backed_up()) {
+            Some(_) => self.order_backup(name, id, true).await.map(drop),
+            None => Ok(()),
+        }
+    }
+
+    /// For a tenant that is being dropped, once its nodes will have heard.
+    pub(super) fn conclude_archive(&self, record: &TenantRecord) {
+        let (backups, home) = (self.directory.backups.clone(), record.home().placed());
+        if self.agent().mirror.read().fleet_settings.archives_logs() {
+            let pause = self.cluster().env().sleep(TICK);
+            self.cluster().env().spawn(async move {
+                pause.await;
+                if let Err(error) = backups.conclude_archive(&home).await {
+                    tracing::info!(%error, "a dropped database's archive ends at its last commit");
+                }
+            });
+        }
     }
 
     /// It waits for the lock of an order that is being committed.
@@ -154,8 +206,16 @@ impl DirectoryLeader {
                 | BackupJob::UnheldRestore { source, partitions },
             ) => {
                 let backups = &self.directory.backups;
-                let fill =
-                    |placed: Vec<Placed>| async move { backups.restore(source, &placed).await };
+                let fill = |placed: Vec<Placed>| async move {
+                    backups.restore(source, None, &placed).await
+                };
+                self.restore(&seen, *partitions, fill).await
+            }
+            Some(BackupJob::RestoreAt { source, partitions, replay, .. }) => {
+                let backups = &self.directory.backups;
+                let fill = |placed: Vec<Placed>| async move {
+                    backups.restore(source, replay.as_ref(), &placed).await
+                };
                 self.restore(&seen, *partitions, fill).await
             }
             Some(BackupJob::RestoreSetAside(parts)) => {
@@ -179,10 +239,7 @@ impl DirectoryLeader {
         let archive = Archive::of(&self.agent().mirror.read());
         let archive =
             archive.ok_or_else(|| backup::Error::Refused(Error::no_vault().to_string()))?;
-        let (series, customer) =
-            (archive.series(record), record.customer.as_deref().map(Into::into));
-        let order =
-            Order { series, customer, quota: record.quota, need, keep: archive.policy.keep };
+        let order = archive.order(record, need);
         let backups = &self.directory.backups;
         let outcome = backups.back_up(&order, &placed(record)).await?;
         // A bucket may well forbid removing, and the backup is no worse for that.
@@ -226,13 +283,16 @@ impl DirectoryLeader {
             Err(backup::Error::Refused(reason)) => Some(BackupJob::FailedRestore(reason)),
             Err(error) => return Err(error.into()),
         };
-        if let Some(BackupJob::Restore { source, hold, .. }) = seen.backup_job.as_deref() {
-            self.directory.backups.release_order(source, *hold).await; // V3
+        if let Some((source, hold)) = seen.held() {
+            self.directory.backups.release_order(source, hold).await; // V3
         }
         if failure.is_some() {
             return self.conclude_chore(seen, failure).await;
         }
         let Some((rows, mut record)) = self.still(seen).await? else { return Ok(()) };
+        if let Some(&BackupJob::RestoreAt { replaces: Some(id), .. }) = seen.backup_job.as_deref() {
+            return self.replace(rows, record, id).await;
+        }
         record.backup_job = None; // V2
         tracing::info!(tenant = %record.id, "a tenant has been restored");
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
@@ -279,6 +339,7 @@ impl DirectoryLeader {
     pub(super) async fn keep_calendar(&self) {
         let (env, calendar, mut sweep_at) =
             (self.cluster().env(), &self.directory.calendar, Moment::default());
+        let mut generation = 0;
         loop {
             env.sleep(TICK).await;
             let policy = self.agent().mirror.read().fleet_settings.backups.clone();
@@ -291,12 +352,18 @@ impl DirectoryLeader {
             if calendar.due.lock().0 != policy {
                 (*calendar.due.lock(), sweep_at) = ((policy, BTreeMap::new()), env.now());
             }
-            let Some(period) = period.filter(|_| env.now() >= sweep_at) else { continue };
-            sweep_at = env.now() + (period / 10).min(SWEEP_PAUSE_MAX);
-            for name in self.tenants_due() {
+            let Some(period) = period else { continue };
+            // A new tenant does not wait for the sweep, since its archive is of no use until it has a backup.
+            let (is_sweep, present) = (env.now() >= sweep_at, self.agent().mirror.generation());
+            if is_sweep {
+                sweep_at = env.now() + (period / 10).min(SWEEP_PAUSE_MAX);
+            } else if std::mem::replace(&mut generation, present) == present {
+                continue;
+            }
+            for name in self.tenants_due(is_sweep) {
                 let slot = calendar.slots.clone().acquire_owned().await;
                 let record = self.agent().mirror.tenant(&name);
-                let Some(record) = record.filter(|it| !it.is_restoring()) else { continue };
+                let Some(record) = record.filter(|it| it.can_be_backed_up()) else { continue };
                 let (office, task) = (self.clone(), Task::BackupJob(record.id));
                 let work = async move {
                     let _slot = slot;
@@ -308,11 +375,12 @@ impl DirectoryLeader {
     }
 
     /// It also forgets those that have been dropped.
-    fn tenants_due(&self) -> Vec<Arc<str>> {
+    fn tenants_due(&self, retries: bool) -> Vec<Arc<str>> {
         let (mut tenants, now) = (self.agent().mirror.served(), self.cluster().env().now());
         let due = &mut self.directory.calendar.due.lock().1;
         due.retain(|_, at| *at > now);
         tenants.retain(|record| !due.contains_key(&record.id) && !record.has_chore_to_do());
+        tenants.retain(|record| retries || record.failure().is_none());
         tenants.iter().map(|record| record.name.clone()).collect()
     }
 

@@ -28,7 +28,7 @@ use super::{DirectoryLeader, Request, reply};
 use crate::api::{Database, Totals};
 use crate::calls::{QuotaCheck, summary};
 use crate::node_sync::PATIENCE;
-use crate::record::{TenantRecord, dropped_name};
+use crate::record::{BackupJob, TenantRecord, dropped_name};
 use crate::{Error, Result, Scope};
 
 /// From a dropped tenant to its [`Retention`].
@@ -163,12 +163,28 @@ impl DirectoryLeader {
             self.close_ledger(&mut rows, &record).await?;
             return self.erase(rows, record).await; // DROP-4
         }
+        let former = record.name.clone();
+        self.mark_dropped(&mut rows, &mut record, held_bytes).await?;
+        let release = self.release(&mut rows, name).await?;
+        self.publish_renamed(rows, former, record).await?;
+        release.await;
+        Ok(())
+    }
+
+    /// All of a drop but publishing the record, and giving its name up.
+    pub(super) async fn mark_dropped(
+        &self,
+        rows: &mut Rows,
+        record: &mut TenantRecord,
+        held_bytes: Option<u64>,
+    ) -> Result<()> {
+        let id = record.id;
         if record.splitting {
             rows.set_cancellation(id, Some("the database was dropped")).await?;
         }
-        let former = std::mem::replace(&mut record.name, dropped_name(name, id).into());
-        record.backup_job = None;
-        self.book(&mut rows, &record).await?;
+        record.name = dropped_name(&record.name, id).into();
+        record.backup_job.take_if(|it| **it != BackupJob::LacksArchivedCommits);
+        self.book(rows, record).await?;
         let measured = |id| Some(self.directory.census.lock().profile(id)?.stored_bytes);
         let dropped_at = self.agent().cell_time().await;
         let retention = Retention {
@@ -180,9 +196,7 @@ impl DirectoryLeader {
                 .unwrap_or_else(|| record.serving().filter_map(|it| measured(it.id)).sum()),
         };
         rows.set_retention(id, &retention).await?;
-        let release = self.release(&mut rows, name).await?;
-        self.publish_renamed(rows, former, record).await?;
-        release.await;
+        self.conclude_archive(record);
         Ok(())
     }
 

@@ -94,7 +94,12 @@ impl DirectoryLeader {
     }
 
     pub(super) async fn record_purge(&self, rows: &mut Rows, record: &TenantRecord) -> Result<()> {
-        if self.agent().records_fates() {
+        // A tenant shares its nonce with what it is rewound to.
+        let shares = |it: &TenantRecord| {
+            it.id != record.id && it.verifier.nonce() == record.verifier.nonce()
+        };
+        let is_last = !self.agent().mirror.read().tenants.values().any(|it| shares(it));
+        if self.agent().records_fates() && is_last {
             rows.set(PURGED, &record.verifier.nonce().0, Some(&())).await?;
         }
         for partition in &record.partitions {

@@ -5,6 +5,7 @@
 //! for a caller of the API is an order, and cannot come late (`orders.rs`).
 
 mod access;
+mod archived;
 mod authority;
 mod autopilot;
 mod backup_scheduler;
@@ -23,6 +24,7 @@ mod reconciler;
 mod recovery;
 mod reservation;
 mod retirement;
+mod rewind;
 mod room;
 mod root;
 mod root_sync;
@@ -47,6 +49,7 @@ use rookery_transaction::Leader;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use archived::{ArchivedDirectory, ArchivedTenant};
 pub use backup_scheduler::{Archive, ArchiveRequest, unpruned};
 pub use dropped::{DropRequest, DroppedTenant};
 pub use fates::{Fate, Stranger, Verdicts};
@@ -54,6 +57,7 @@ pub use feed::{NEWS_WAIT, Page};
 pub use migration::Destination;
 pub use precedence::Terms;
 pub use provision::{NewTenant, Restore};
+pub use rewind::rewinding_name;
 pub use root::{NameOwnership, RootRequest};
 pub use watching::Question;
 
@@ -207,7 +211,11 @@ impl Request {
             | Request::RevokeToken(_)
             | Request::Leave { .. }
             | Request::Amend(_)
-            | Request::Archive(ArchiveRequest::BackUp { .. } | ArchiveRequest::AdoptBackups(_))
+            | Request::Archive(
+                ArchiveRequest::BackUp { .. }
+                | ArchiveRequest::Recreate { .. }
+                | ArchiveRequest::AdoptBackups(_),
+            )
             | Request::SetQuota(_)
             | Request::Suspend { .. }
             | Request::SetRetirePolicy { .. }
@@ -247,7 +255,9 @@ impl Request {
                 ArchiveRequest::BeginBranch(_)
                 | ArchiveRequest::NeedsHold { .. }
                 | ArchiveRequest::CheckSites
-                | ArchiveRequest::Unpruned,
+                | ArchiveRequest::Unpruned
+                | ArchiveRequest::Stop { .. }
+                | ArchiveRequest::MendGap { .. },
             )
             | Request::Suspension(_)
             | Request::Order { .. } => false,
@@ -427,7 +437,9 @@ impl LeaderService for Service {
             (Some(order), Ok(request)) => {
                 let creates = matches!(
                     request,
-                    Request::Create(_) | Request::Drops(DropRequest::Undrop { .. })
+                    Request::Create(_)
+                        | Request::Drops(DropRequest::Undrop { .. })
+                        | Request::Archive(ArchiveRequest::Recreate { .. })
                 );
                 Service::dispatch(office.under(*order, creates), request).await
             }
@@ -445,7 +457,7 @@ impl Service {
             Order { .. } => unreachable!("an order is issued once"),
             Changes { after } => reply(office.changes(after).await),
             AwaitNews { after } => reply(office.await_news(after).await),
-            Create(tenant) => reply(office.create(tenant).await),
+            Create(tenant) => reply(office.create(tenant, Vec::new()).await),
             Resize { name, id, resize, check } => {
                 reply(office.resize(&name, id, resize, check).await)
             }

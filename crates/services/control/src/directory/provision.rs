@@ -57,7 +57,11 @@ pub struct Restore {
 }
 
 impl DirectoryLeader {
-    pub(super) async fn create(&self, tenant: NewTenant) -> Result<TenantRecord> {
+    pub(super) async fn create(
+        &self,
+        tenant: NewTenant,
+        former_verifiers: Vec<Verifier>,
+    ) -> Result<TenantRecord> {
         let NewTenant { name, customer, quota, verifier, restore, check } = tenant;
         let granted_tps = restore.as_ref().map_or(0, |it| it.granted_tps);
         let arrival =
@@ -94,7 +98,7 @@ impl DirectoryLeader {
             quota,
             customer: customer.map(Into::into),
             verifier,
-            former_verifiers: Vec::new(),
+            former_verifiers,
             partitions: vec![home],
             splitting: false,
             schemes_ordered: 0,

@@ -116,7 +116,7 @@ impl DirectoryLeader {
                 if let Err(error) = office.recall_spare_nodes().await {
                     tracing::debug!(%error, "could not read which nodes are spare");
                 }
-                tokio::join!(biased; office.keep_watch(), office.make_rounds(), office.fly(), office.liaise(), office.remind_silent_cells(), office.keep_calendar(), office.purge_when_due());
+                tokio::join!(biased; office.keep_watch(), office.make_rounds(), office.fly(), office.liaise(), office.remind_silent_cells(), office.keep_calendar(), office.keep_archived(), office.purge_when_due());
             });
         }
     }

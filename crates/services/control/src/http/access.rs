@@ -37,6 +37,7 @@ const FOR_CUSTOMERS: &[(&str, &str)] = &[
     ("GET", "/v1/databases/{name}/backups"),
     ("POST", "/v1/databases/{name}/backups"),
     ("POST", "/v1/restores"),
+    ("POST", "/v1/databases/{name}/rewind"),
     ("GET", "/v1/quota"),
     ("GET", "/v1/quota/{customer}"),
     ("GET", "/v1/tokens"),
@@ -44,7 +45,7 @@ const FOR_CUSTOMERS: &[(&str, &str)] = &[
     ("DELETE", "/v1/tokens/{id}"),
 ];
 /// All that the audit log keeps of a body. The rest may be a tenant's keys, or somebody's secret.
-const AUDITED_FIELDS: [&str; 14] = [
+const AUDITED_FIELDS: [&str; 15] = [
     "name",
     "customer",
     "operator",
@@ -57,6 +58,7 @@ const AUDITED_FIELDS: [&str; 14] = [
     "cell",
     "on",
     "from",
+    "at",
     "every_seconds",
     "keep",
 ];

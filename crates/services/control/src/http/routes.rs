@@ -64,7 +64,9 @@ fn backups() -> Routes {
         .api_route("/v1/databases/{name}/backups", post_with(back_up, does("Order a backup, which is durable once `backing_up` ends without a `failure`")))
         .api_route("/v1/databases/{name}/state", get_with(state_of, does("Show whether a database is being backed up or restored, without waking it")))
         .api_route("/v1/backups/{place}", get_with(backups_at, does("List all backups under a name or an address")))
-        .api_route("/v1/restores", post_with(restore, does("Make a new database from a backup, once for each Idempotency-Key")))
+        .api_route("/v1/restores", post_with(restore, does("Make a new database from a backup, or as another was at a moment, once for each Idempotency-Key")))
+        .api_route("/v1/databases/{name}/rewind", post_with(rewind, does("Take a database back to a moment, which is done once it has the `id` in the answer")))
+        .api_route("/v1/fleet/restore", post_with(restore_fleet, does("Restore the next few databases of a cluster that was lost, and with the first its tokens and quotas")))
         .api_route("/v1/fleet/backups", get_with(backup_schedule, does("Show where and when backups are taken, and which fail")))
         .api_route("/v1/fleet/backups", patch_with(schedule_backups, does("Change where and when backups are taken")))
 }
@@ -292,10 +294,28 @@ async fn restore(
     State(control): Shared,
     Extension(scope): Within,
     headers: HeaderMap,
-    Body(order): Body<RestoreDatabase>,
+    Body(order): Body<RestoreDatabaseAt>,
 ) -> Answer<CreatedDatabase> {
     let request_key = headers.get(REQUEST_KEY_HEADER).map(|key| key.as_bytes());
-    control.restore_database(&scope, order, request_key).await.map(Json)
+    control.restore_database_at(&scope, order, request_key).await.map(Json)
+}
+
+async fn rewind(
+    State(control): Shared,
+    Extension(scope): Within,
+    Path(name): Name,
+    headers: HeaderMap,
+    Body(order): Body<RewindDatabase>,
+) -> Answer<Database> {
+    let request_key = headers.get(REQUEST_KEY_HEADER).map(|key| key.as_bytes());
+    control.rewind_database(&scope, &name, order, request_key).await.map(Json)
+}
+
+async fn restore_fleet(
+    State(control): Shared,
+    Body(order): Body<RestoreFleet>,
+) -> Answer<FleetRestore> {
+    control.restore_fleet(order).await.map(Json)
 }
 
 async fn backup_schedule(State(control): Shared) -> Answer<FleetBackups> {

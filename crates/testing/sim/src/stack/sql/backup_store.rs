@@ -104,6 +104,16 @@ impl BackupStore for SimulatedVault {
         self.read(|files| files.get(&file.to_string()).cloned()).await
     }
 
+    async fn get_start(&self, file: &Address, bytes: u64) -> Result<Option<Bytes>> {
+        Ok(self.get(file).await?.map(|it| it.slice(..it.len().min(bytes as usize))))
+    }
+
+    async fn copy(&self, from: &Address, to: &Address) -> Result<()> {
+        let bytes =
+            self.get(from).await?.ok_or(Error::BackupStore(format!("{from} is missing")))?;
+        self.put(to, bytes).await
+    }
+
     async fn list(&self, folder: &Address) -> Result<Listing> {
         self.enter(folder).await;
         self.1.listed.lock().insert(folder.to_string());
@@ -134,7 +144,11 @@ impl BackupStore for SimulatedVault {
 
     /// File by file, as in a bucket.
     async fn remove_folder(&self, folder: &Address) -> Result<()> {
-        for name in self.list(folder).await?.files.keys() {
+        let Listing { folders, files } = self.list(folder).await?;
+        for name in folders {
+            self.remove_folder(&folder.join(&name)).await?;
+        }
+        for name in files.keys() {
             self.remove(&folder.join(name)).await?;
         }
         Ok(())

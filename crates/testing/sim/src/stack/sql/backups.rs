@@ -4,6 +4,8 @@
 //! account, all the money, and every transfer that was acknowledged before the backup was asked for.
 //! `make test` tries a sample, and `make crash-points` every step and many seeds.
 
+mod moments;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;

@@ -1,0 +1,47 @@
+//! `rookery fleet restore`.
+
+use anyhow::{Result, bail};
+use rookery_control::api::{FleetRestore, OrderedRestore, RestoreFleet};
+use ureq::http::Method;
+
+use crate::backup::await_chore;
+use crate::client::Client;
+use crate::db::dropped;
+use crate::output::{Output, progress_bar, table};
+
+pub fn run(client: &Client, from: String) -> Result<Output> {
+    let bar = progress_bar(format!("restoring from {from}"));
+    let (mut order, mut all) = (RestoreFleet { from, after: None }, Vec::<OrderedRestore>::new());
+    loop {
+        let FleetRestore { count, databases } =
+            client.call(Method::POST, &["fleet", "restore"], &order)?;
+        let Some(last) = databases.last() else { break };
+        order.after = Some(last.name.clone());
+        bar.set_length(2 * count as u64);
+        bar.inc(databases.len() as u64);
+        all.extend(databases);
+    }
+    for restore in all.iter_mut().filter(|it| it.failure.is_none()) {
+        let database = await_chore(client, &restore.name)?;
+        if database.restoring {
+            dropped::purge(client, &restore.name, Some(database.id))?;
+            restore.failure = database.failure;
+        }
+        bar.inc(1);
+    }
+    bar.finish_and_clear();
+    let failures =
+        Vec::from_iter(all.iter().filter_map(|it| Some([it.name.clone(), it.failure.clone()?])));
+    if !failures.is_empty() {
+        let count = failures.len();
+        eprintln!("{}", table(["NOT RESTORED", "REASON"], failures));
+        bail!(
+            "{count} of {} databases were not restored; the same command tries those again",
+            all.len()
+        );
+    }
+    Ok(Output::new(
+        &all,
+        format!("{} database(s) are back, with the users and passwords that they had", all.len()),
+    ))
+}

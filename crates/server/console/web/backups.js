@@ -1,0 +1,129 @@
+// Going back: a database's backups, restoring and rewinding it, and bringing a dropped one back.
+
+import { call, databasePath, useLive } from "./api.js";
+import { Field, Form, Modal, NewUrl, useRequestKey } from "./dialogs.js";
+import { dateAndTime, size } from "./format.js";
+import { html, useState } from "./libraries.js";
+import { Badge, Card, Failure, Quiet, Table, pageOf } from "./parts.js";
+
+const DROPPED_MILLISECONDS = 10_000;
+
+export function Backups({ database }) {
+  const { name, id, backing_up, failure } = database;
+  const [{ Dialog, backup }, setState] = useState({});
+  // Each listing is some requests to the backup store.
+  const { value: backups, error } = useLive(databasePath(name, "/backups"), {
+    every: Infinity,
+    stamp: `${id} ${backing_up}`,
+  });
+  const { value: rewinds } = useLive(`search?name=${name}.rewinding`, { stamp: Dialog });
+  const rewind = rewinds?.databases.find((it) => it.database.name === `${name}.rewinding`);
+  const row = (it) => html`
+    <tr key=${it.name}>
+      <td>${dateAndTime(it.unix_seconds)}</td>
+      <td>${size(it.used_bytes)}</td>
+      <td>${size(it.stored_bytes)}</td>
+      <td title=${it.flaw}>${
+        it.flaw
+          ? html`<${Badge} tone="bad">damaged<//>`
+          : html`<button onClick=${() => setState({ Dialog: RestoreDialog, backup: it })}>
+              Restore</button>`
+      }</td>
+    </tr>`;
+  const buttons = html`
+    <div>
+      ${rewind && html`<a href=${pageOf(rewind.database.name)}>
+        ${rewind.database.failure ? "A rewind has failed" : "A rewind is under way"}</a>`}
+      ${" "}<button onClick=${() => setState({ Dialog: RestoreDialog })}>Restore a moment</button>
+      ${" "}<button onClick=${() => setState({ Dialog: RewindDialog })}>Rewind</button>
+    </div>`;
+  return html`
+    <${Card} title="Backups" note="With a schedule, any moment since the oldest can be restored"
+      aside=${buttons}>
+      <${Failure} error=${error ?? (failure && new Error(failure))} />
+      ${backups?.length === 0 && html`<${Quiet}>There are none yet.<//>`}
+      ${
+        backups?.length > 0 &&
+        html`<${Table} headings=${["Taken", "Rows", "Stored", ""]}>${backups.map(row)}<//>`
+      }
+    <//>
+    ${Dialog && html`<${Dialog} ...${{ database, backup }} onClose=${() => setState({})} />`}`;
+}
+
+const MomentField = () => html`
+  <${Field} name="moment" label="Moment" type="datetime-local" step="1"
+    hint="In your time zone, ${Intl.DateTimeFormat().resolvedOptions().timeZone}" />`;
+
+function RestoreDialog({ database: { name, customer }, backup, onClose }) {
+  const [[created, setCreated], key] = [useState(null), useRequestKey()];
+  async function restore(fields) {
+    const source = backup
+      ? { from: `${name}/${backup.name}` }
+      : { from: name, at: new Date(fields.moment).toISOString() };
+    const body = { name: fields.name, customer, ...source };
+    setCreated(await call("POST", "restores", { body, headers: { "Idempotency-Key": key } }));
+  }
+  async function open() {
+    location.hash = pageOf(created.name);
+    onClose();
+  }
+  const asking = html`
+    <${Form} title="Restore ${name}" verb="Restore" act=${restore} onCancel=${onClose}>
+      <p>This makes a new database, and leaves ${name} as it is.</p>
+      <${Field} name="name" label="Name" autofocus />
+      ${!backup && html`<${MomentField} />`}
+    <//>`;
+  const telling =
+    created &&
+    html`
+    <${Form} key="told" title="The URL of ${created.name}" verb="Open it" act=${open}>
+      <${NewUrl} url=${created.url} />
+    <//>`;
+  return html`<${Modal} onClose=${onClose}>${telling || asking}<//>`;
+}
+
+function RewindDialog({ database: { name }, onClose }) {
+  const headers = { "Idempotency-Key": useRequestKey() };
+  async function rewind(fields) {
+    if (fields.name !== name) throw new Error("that is not its name");
+    const body = { to: new Date(fields.moment).toISOString() };
+    await call("POST", databasePath(name, "/rewind"), { body, headers });
+    onClose();
+  }
+  return html`
+    <${Modal} onClose=${onClose}>
+      <${Form} title="Rewind ${name}" verb="Rewind" tone="primary dangerous"
+        act=${rewind} onCancel=${onClose}>
+        <p>All that was committed since the moment is undone, and its sessions end. Its URL stays.
+          Another rewind can undo this one.</p>
+        <${MomentField} />
+        <${Field} name="name" label="Type its name to confirm" />
+      <//>
+    <//>`;
+}
+
+export function Dropped({ search }) {
+  const { value: all = [] } = useLive("dropped", { every: DROPPED_MILLISECONDS });
+  const [error, setError] = useState(null);
+  const dropped = all.filter(({ name }) => name.includes(search));
+  async function undrop({ name, id }) {
+    await call("POST", databasePath(name, "/undrop"), { headers: { "If-Match": `"${id}"` } });
+    location.hash = pageOf(name);
+  }
+  const row = (it) => html`
+    <tr key=${it.id}>
+      <td>${it.name}</td>
+      <td>${size(it.held_bytes)}</td>
+      <td>${dateAndTime(it.dropped_unix_seconds)}</td>
+      <td>${it.surplus ? "the next create or resize" : dateAndTime(it.expires_unix_seconds)}</td>
+      <td><button onClick=${() => undrop(it).catch(setError)}>Bring back</button></td>
+    </tr>`;
+  return (
+    dropped.length > 0 &&
+    html`
+    <${Card} title="Dropped" note="Each comes back with its URL, its passwords and all its rows">
+      <${Failure} error=${error} />
+      <${Table} headings=${["Name", "Rows", "Dropped", "Kept until", ""]}>${dropped.map(row)}<//>
+    <//>`
+  );
+}

@@ -1,0 +1,137 @@
+//! One file of the archive: stretches of some partitions' logs, behind a head that describes them.
+//!
+//! ```text
+//! Head | each section's records, compressed with LZ4
+//! ```
+//!
+//! Its name gives the head's length and checksum, so the head can be read by itself. The head has each
+//! section's checksum.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use rookery_cluster::Position;
+use rookery_layout::{Layout, PartitionId, TenantId};
+use rookery_runtime::UnixMicros;
+use rookery_runtime::format::{self, Format};
+use rookery_transaction::{LogRecord, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::resolved::Cut;
+use crate::manifest::{Checksum, checksum};
+
+const SUFFIX: &str = ".log";
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct ArchiveHead {
+    pub sections: Vec<Section>,
+    pub resolved: Vec<(TenantId, Cut)>,
+}
+
+/// What a run of one partition's entries did to its tenant's rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Section {
+    pub tenant: TenantId,
+    pub partition: PartitionId,
+    /// The index of the entry before its first.
+    pub after: u64,
+    pub last: Position,
+    /// The greatest of its commits'.
+    pub timestamp: Timestamp,
+    /// They had all been applied by then, in the cell's time.
+    pub applied_by: UnixMicros,
+    pub handovers: Vec<LoggedLayout>,
+    pub bytes: u64,
+    pub checksum: Checksum,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct LoggedLayout {
+    pub index: u64,
+    pub timestamp: Timestamp,
+    pub layout: Layout,
+}
+
+/// A file that is being put together.
+#[derive(Default)]
+pub(super) struct Draft {
+    pub head: ArchiveHead,
+    bodies: Vec<u8>,
+}
+
+/// What a file's name says. What its `numbers` mean depends on its folder.
+pub(super) struct Name<const N: usize> {
+    pub numbers: [u64; N],
+    checksum: u64,
+    pub head_bytes: u64,
+}
+
+fn short_checksum(bytes: &[u8]) -> u64 {
+    u64::from_be_bytes(*checksum(bytes).first_chunk().expect("it has 32 bytes"))
+}
+
+impl<const N: usize> Name<N> {
+    pub fn parse(name: &str) -> Option<Name<N>> {
+        let fields = name.strip_suffix(SUFFIX)?.split('-');
+        let fields: Option<Vec<_>> = fields.map(|it| u64::from_str_radix(it, 16).ok()).collect();
+        let [ref numbers @ .., checksum, head_bytes] = fields?[..] else { return None };
+        Some(Name { numbers: numbers.try_into().ok()?, checksum, head_bytes })
+    }
+
+    /// From the start of the file. `None` if that is damaged.
+    pub fn head(&self, file: &[u8]) -> Option<ArchiveHead> {
+        let head = file.get(..self.head_bytes as usize)?;
+        format::decode(Some(head).filter(|it| short_checksum(it) == self.checksum)?).ok()
+    }
+
+    /// Each with where its body lies in the file.
+    pub fn locate(&self, sections: Vec<Section>) -> Vec<(Section, Range<usize>)> {
+        let mut end = self.head_bytes as usize;
+        let next = |section: Section| {
+            let start = end;
+            end += section.bytes as usize;
+            (section, start..end)
+        };
+        sections.into_iter().map(next).collect()
+    }
+}
+
+/// As much of it as a file has that may have been cut short.
+pub(super) fn body_in(file: &[u8], range: Range<usize>) -> &[u8] {
+    file.get(range).unwrap_or_default()
+}
+
+pub(super) fn pack(records: &[LogRecord]) -> Vec<u8> {
+    lz4_flex::compress_prepend_size(&format::encode(records))
+}
+
+impl Section {
+    /// `None` if the body is not the one that was packed.
+    pub fn unpack(&self, body: &[u8]) -> Option<Vec<LogRecord>> {
+        let body = Some(body).filter(|it| checksum(it) == self.checksum)?;
+        format::decode(&lz4_flex::decompress_size_prepended(body).ok()?).ok()
+    }
+}
+
+impl Draft {
+    pub fn push(&mut self, section: Section, body: &[u8]) {
+        self.head.sections.push(Section { bytes: body.len() as u64, ..section });
+        self.bodies.extend_from_slice(body);
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.bodies.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.head.sections.is_empty() && self.head.resolved.is_empty()
+    }
+
+    /// Its name, which begins with `numbers`, and its bytes.
+    pub fn seal(&self, numbers: &[u64]) -> (String, Bytes) {
+        let head = format::encode_in(Format::SIX, &self.head);
+        let fields = numbers.iter().copied().chain([short_checksum(&head), head.len() as u64]);
+        let name = Vec::from_iter(fields.map(|it| format!("{it:x}"))).join("-") + SUFFIX;
+        (name, [&head[..], &self.bodies].concat().into())
+    }
+}

@@ -1,0 +1,83 @@
+//! The archive of the log, from which a tenant is restored to any moment after one of its backups.
+//!
+//! Every node uploads what its replicas have applied, in one `file` for all tenants (`upload`). Later it
+//! sorts those files by tenant (`sorting`). A restore reads a tenant's `index`, chooses a backup and
+//! a cut (`plan`), and lays the commits up to there over that backup (`replay`).
+//!
+//! ```text
+//! ROOT/archive.5f3a9c1e/incoming/TIME-NODE-HASH-HEAD.log          a few seconds of one node
+//! ROOT/archive.5f3a9c1e/t12/PARTITION-AFTER-LAST-HASH-HEAD.log    a few minutes of one partition
+//! ROOT/archive.5f3a9c1e/directory/CELL-VERSION                    which tenants and customers there are
+//! ```
+//!
+//! ARCHIVE-1. It holds what commits did to a tenant's rows, and nothing of how a move carried them.
+//! ARCHIVE-2. A replica keeps its log until that is archived, within a bound. Any replica may archive what
+//!            it has applied, so none has to wake, and the same entries may be there several times.
+//! ARCHIVE-3. A file's name holds its checksum, so none is ever overwritten with anything else.
+//! ARCHIVE-4. A cut is used only with proof that the archive has every commit up to it. For a split
+//!            tenant that is a `resolved` timestamp. The time of day only chooses among cuts (R1).
+//! ARCHIVE-5. Each branch of a cluster has an archive of its own, which continues only that branch's backups.
+
+mod directory;
+mod file;
+mod index;
+mod plan;
+mod reader;
+mod replay;
+mod resolved;
+mod sorting;
+mod upload;
+mod witness;
+
+use async_trait::async_trait;
+use rookery_layout::{PartitionId, TenantId};
+
+pub use plan::{Moment, Replay};
+pub(crate) use resolved::{Cut, LogStart, Request};
+pub(crate) use upload::Archiver;
+
+use crate::{Address, Placed, Writer};
+
+/// So many requests of one task are at the backup store at once.
+pub(crate) const REQUESTS_AT_ONCE: usize = 16;
+/// No database has a dot in its name.
+const PREFIX: &str = "archive.";
+const INCOMING: &str = "incoming";
+
+/// What the archive needs of the control plane.
+#[async_trait]
+pub trait ArchivePolicy: Send + Sync + 'static {
+    /// Whether logs are to be archived, as far as this node has heard.
+    fn is_on(&self) -> bool;
+
+    /// Returns once this node has heard the latest, or cannot.
+    async fn refresh(&self);
+
+    /// `None` until this node knows which branch is its cluster's.
+    async fn folder(&self) -> Option<Address>;
+
+    /// For a partition that this node holds: its tenant's home, and whether the tenant has others.
+    fn home_of(&self, partition: PartitionId) -> Option<(Placed, bool)>;
+
+    /// Has the partition's tenant backed up, since its archive has a gap. Says whether that is recorded.
+    async fn order_backup(&self, partition: PartitionId) -> bool;
+
+    /// Has the partition's tenant stopped, since it lacks commits that the archive has (WITNESS-2).
+    async fn stop_tenant(&self, partition: PartitionId);
+}
+
+impl Writer {
+    /// Where it archives its logs (ARCHIVE-5).
+    pub fn archive(&self, root: &Address) -> Address {
+        folder_of(root, self.cluster, self.branches.last())
+    }
+}
+
+pub(crate) fn folder_of(root: &Address, cluster: u32, branch: Option<u32>) -> Address {
+    let branch = branch.map(|id| format!(".{id:08x}"));
+    root.join(&format!("{PREFIX}{cluster:08x}{}", branch.unwrap_or_default()))
+}
+
+fn tenant_folder(archive: &Address, tenant: TenantId) -> Address {
+    archive.join(&tenant.to_string())
+}

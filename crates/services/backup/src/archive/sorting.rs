@@ -1,0 +1,192 @@
+//! Sorting the files that nodes have uploaded by tenant, and removing what no backup needs.
+//!
+//! A file leaves `incoming` only once all of it is in tenants' folders. So whoever reads `incoming` first
+//! and a tenant's folder next misses nothing, and two nodes that sort one file only write it twice.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rookery_layout::{PartitionId, TenantId};
+use rookery_runtime::UnixMicros;
+
+use super::file::{Draft, Name, body_in};
+use super::{INCOMING, REQUESTS_AT_ONCE, tenant_folder};
+use crate::{Address, Backups, Manifest, Placed, Replay, Result};
+
+/// A busy tenant gets a file this often, and one that commits once a day gets one a day.
+const INTERVAL: Duration = Duration::from_secs(120);
+/// So much is sorted at once, and does not wait for the interval.
+const BATCH_BYTES: usize = 32 << 20;
+/// Another node's file that is this old has been left behind.
+const ABANDONED_AFTER: Duration = Duration::from_secs(600);
+
+/// What is to go into the folder of each tenant, for each of its partitions.
+type Drafts = BTreeMap<(TenantId, PartitionId), Draft>;
+
+/// Of a tenant's resolved timestamps it keeps the latest, which serves for all before it.
+fn sort_into(drafts: &mut Drafts, name: &Name<2>, file: &[u8]) -> Option<()> {
+    let head = name.head(file)?;
+    for (section, range) in name.locate(head.sections) {
+        let draft = drafts.entry((section.tenant, section.partition)).or_default();
+        draft.push(section, body_in(file, range));
+    }
+    for (tenant, cut) in head.resolved {
+        let kept = &mut drafts.entry((tenant, PartitionId(tenant.0))).or_default().head.resolved;
+        if kept.iter().all(|it| it.1.timestamp < cut.timestamp) {
+            *kept = vec![(tenant, cut)];
+        }
+    }
+    Some(())
+}
+
+/// The partition, and the indexes between which all lies that the file says of it.
+fn numbers_of(partition: PartitionId, draft: &Draft) -> [u64; 3] {
+    let cuts =
+        draft.head.resolved.iter().flat_map(|it| &it.1.through).filter(|it| it.0 == partition);
+    let sections = draft.head.sections.iter().flat_map(|it| [it.after, it.last.index]);
+    let indexes = sections.chain(cuts.map(|it| it.1));
+    [partition.0, indexes.clone().min().unwrap_or(0), indexes.max().unwrap_or(0)]
+}
+
+impl Backups {
+    /// Runs for as long as the node does.
+    pub(crate) async fn keep_sorting(self: Arc<Self>) {
+        let (env, archiver) = (self.cluster.env(), &self.archiver);
+        loop {
+            archiver.uploaded.notified().await;
+            let is_full = async {
+                while *archiver.unsorted_bytes.lock() < BATCH_BYTES {
+                    archiver.uploaded.notified().await;
+                }
+            };
+            _ = env.timeout(INTERVAL, is_full).await;
+            *archiver.unsorted_bytes.lock() = 0;
+            if let Some(folder) = archiver.policy.folder().await
+                && let Err(error) = self.sort(&folder, self.now().await - ABANDONED_AFTER).await
+            {
+                tracing::warn!(%error, "the archive will be sorted later");
+                archiver.uploaded.notify_one();
+            }
+        }
+    }
+
+    /// Sorts this node's files, and all that were written by a time.
+    pub async fn sort(&self, archive: &Address, abandoned_by: UnixMicros) -> Result<()> {
+        let (incoming, me) = (archive.join(INCOMING), self.cluster.network().me());
+        let (mut drafts, mut sorted, mut bytes) = (Drafts::new(), Vec::new(), 0);
+        for text in self.backup_store.list(&incoming).await?.files.into_keys() {
+            let is_ours =
+                |it: &Name<2>| it.numbers[0] <= abandoned_by.0 as u64 || it.numbers[1] == me.0;
+            let (Some(name), address) = (Name::parse(&text).filter(is_ours), incoming.join(&text))
+            else {
+                continue;
+            };
+            let Some(file) = self.backup_store.get(&address).await? else { continue };
+            if sort_into(&mut drafts, &name, &file).is_none() {
+                tracing::warn!(%address, "a file of the archive is damaged, and is put aside");
+                self.backup_store.put(&archive.join("damaged").join(&text), file.clone()).await?;
+            }
+            sorted.push(address);
+            bytes += file.len();
+            if bytes >= BATCH_BYTES {
+                self.file(archive, std::mem::take(&mut drafts), std::mem::take(&mut sorted))
+                    .await?;
+                bytes = 0;
+            }
+        }
+        self.file(archive, drafts, sorted).await
+    }
+
+    async fn file(&self, archive: &Address, drafts: Drafts, sorted: Vec<Address>) -> Result<()> {
+        let put = |((tenant, partition), draft): (_, Draft)| async move {
+            let (name, bytes) = draft.seal(&numbers_of(partition, &draft));
+            self.backup_store.put(&tenant_folder(archive, tenant).join(&name), bytes).await
+        };
+        stream::iter(drafts).map(put).buffered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
+        self.remove_all(sorted).await
+    }
+
+    async fn remove_all(&self, files: Vec<Address>) -> Result<()> {
+        let remove = |file: Address| async move { self.backup_store.remove(&file).await };
+        stream::iter(files).map(remove).buffered(REQUESTS_AT_ONCE).try_collect().await
+    }
+
+    /// Gives another archive all that `replay` needs.
+    pub(crate) async fn copy_log(
+        &self,
+        backup: &Manifest,
+        replay: &Replay,
+        to: &Address,
+    ) -> Result<()> {
+        let outline = self.outline(backup.clone(), replay).await?;
+        let (mut drafts, mut file) = (Drafts::new(), None);
+        for (partition, entries) in Vec::from_iter(outline.epochs.iter().flat_map(|it| &it.entries))
+        {
+            for (section, body) in outline.index.sections(*partition) {
+                if section.last.index <= entries.start || section.after >= entries.end {
+                    continue;
+                }
+                let draft = drafts.entry((section.tenant, *partition)).or_default();
+                draft.push(section.clone(), &self.body_of(body, &mut file).await?);
+                if draft.size_bytes() >= BATCH_BYTES {
+                    self.file(to, std::mem::take(&mut drafts), Vec::new()).await?;
+                }
+            }
+        }
+        self.file(to, drafts, Vec::new()).await
+    }
+
+    /// Records that the archive has all of a tenant up to the present. It is for one that has been dropped,
+    /// whose leaders will not be there to say so.
+    pub async fn conclude_archive(&self, home: &Placed) -> Result<()> {
+        let folder = if self.is_archiving() { self.archiver.policy.folder().await } else { None };
+        let Some(folder) = folder else { return Ok(()) };
+        let (tenant, mut draft) = (TenantId(home.0.0), Draft::default());
+        draft.head.resolved.push((tenant, self.archive_present(home).await?));
+        self.file(&folder, [((tenant, home.0), draft)].into(), Vec::new()).await
+    }
+
+    /// Removes what comes before the `oldest` of a tenant's backups that the archive continues.
+    pub(crate) async fn prune_archive(
+        &self,
+        archive: &Address,
+        tenant: TenantId,
+        oldest: Option<&Manifest>,
+    ) -> Result<()> {
+        let folder = tenant_folder(archive, tenant);
+        let Some(oldest @ Manifest { log_start: Some(start), .. }) = oldest else {
+            return self.backup_store.remove_folder(&folder).await;
+        };
+        let mut by_partition = BTreeMap::<u64, Vec<(u64, String)>>::new();
+        for text in self.backup_store.list(&folder).await?.files.into_keys() {
+            let Some(Name { numbers: [partition, _, last], .. }) = Name::parse(&text) else {
+                continue;
+            };
+            by_partition.entry(partition).or_default().push((last, text));
+        }
+        let mut unneeded = Vec::new();
+        for (partition, mut files) in by_partition {
+            files.sort();
+            let after = start.after.iter().find(|it| it.0.0 == partition);
+            for (last, text) in files {
+                let is_older = match after {
+                    Some(&(_, after)) => last < after,
+                    // It was merged away before the backup, or was made since.
+                    None => self.read_head::<3>(&folder, &text).await?.is_some_and(|head| {
+                        let time = oldest.taken_at;
+                        head.sections
+                            .iter()
+                            .all(|it| it.timestamp <= start.timestamp && it.applied_by < time)
+                    }),
+                };
+                if !is_older {
+                    break;
+                }
+                unneeded.push(folder.join(&text));
+            }
+        }
+        self.remove_all(unneeded).await
+    }
+}

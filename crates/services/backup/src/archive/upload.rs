@@ -1,0 +1,366 @@
+//! The task on each node that reads its replicas' logs, and writes them to the archive.
+//!
+//! It runs beside the commit path, which never waits for it. A leader's node uploads at every round, and
+//! tells the other replicas how far it has come. A replica that hears nothing for a few rounds uploads by
+//! itself (ARCHIVE-2). All of this is in memory: after a restart, a replica begins where its log does.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use rookery_cluster::{HeldLog, Position};
+use rookery_layout::{PartitionId, TenantId};
+use rookery_runtime::format::{self, Format};
+use rookery_runtime::{Moment, NodeId, ServiceId, UnixMicros};
+use rookery_storage::{Entry, Log};
+use rookery_transaction::{LogRecord, Timestamp};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use super::file::{Draft, LoggedLayout, Section, pack};
+use super::resolved::Cut;
+use super::witness::{Testimony, Unsorted};
+use super::{ArchivePolicy, INCOMING, REQUESTS_AT_ONCE};
+use crate::manifest::checksum;
+use crate::{Address, Backups, Placed, Result};
+
+/// A lost cluster lacks up to one round of a whole tenant's commits, and three of a split one's.
+const ROUND: Duration = Duration::from_secs(2);
+/// A follower leaves its entries to the leader's node for this long.
+const FOLLOWER_PATIENCE: Duration = Duration::from_millis(3500);
+/// About so often it forgets the replicas that have left.
+const ROUNDS_PER_SWEEP: u64 = 100;
+const RESOLVE_PATIENCE: Duration = Duration::from_millis(500);
+/// Of entries, give or take one.
+pub(super) const SECTION_BYTES_MAX: usize = 8 << 20;
+/// Give or take a section.
+const FILE_BYTES_MAX: usize = 16 << 20;
+
+pub(crate) struct Archiver {
+    pub policy: Box<dyn ArchivePolicy>,
+    /// For the replicas here that have applied anything since the node started.
+    pub(super) tracks: Mutex<BTreeMap<PartitionId, Track>>,
+    /// Somebody waits for the next round.
+    pub(super) hurry: Notify,
+    /// What has been uploaded since the last sorting began.
+    pub(super) unsorted_bytes: Mutex<usize>,
+    pub(super) uploaded: Notify,
+    pub(super) unsorted_at_start: Unsorted,
+    behind_since: Mutex<Option<Moment>>,
+}
+
+#[derive(Default)]
+pub(super) struct Track {
+    /// The archive has the entries after the start of this, up to and including its end.
+    pub archived: Range<u64>,
+    /// A recent entry at which no run was staged.
+    pub unstaged_at: Option<u64>,
+    /// At a home: the tenant's latest resolved timestamp.
+    pub resolved: Arc<tokio::sync::Mutex<Option<Cut>>>,
+    pub testimony: Testimony,
+    /// The latest stretch that another node has archived, if it does not join `archived` yet.
+    heard: Range<u64>,
+    /// An entry that is not archived, and since when it has been applied.
+    waiting: Option<(u64, Moment)>,
+    /// A commit that this node has archived, and that no resolved timestamp of its own covers.
+    unresolved: Option<Timestamp>,
+    has_gap: bool,
+}
+
+/// Which entries of each partition a node knows to be archived.
+#[derive(Serialize, Deserialize)]
+struct ArchiveNotice(Vec<(PartitionId, Range<u64>)>);
+
+/// Entries that are to be uploaded in this round.
+struct Due {
+    log: HeldLog,
+    tenant: TenantId,
+    after: u64,
+}
+
+impl Archiver {
+    pub fn new(policy: Box<dyn ArchivePolicy>) -> Archiver {
+        let (tracks, hurry, unsorted_bytes, uploaded, behind_since) = Default::default();
+        Archiver {
+            policy,
+            tracks,
+            hurry,
+            unsorted_bytes,
+            uploaded,
+            unsorted_at_start: Unsorted::default(),
+            behind_since,
+        }
+    }
+
+    pub fn hear(&self, message: &[u8]) {
+        let Ok(ArchiveNotice(stretches)) = format::decode(message) else { return };
+        let mut tracks = self.tracks.lock();
+        for (partition, stretch) in stretches {
+            tracks.entry(partition).or_default().heard = stretch;
+        }
+    }
+}
+
+impl Track {
+    /// Takes in how the log stands, and says whether this node is to upload it now.
+    fn is_due(&mut self, log: &HeldLog, now: Moment) -> bool {
+        let (start, applied) = (log.start.index, log.state.applied.index);
+        let is_first_look = self.archived.end == 0;
+        self.join_heard();
+        if self.archived.end < start {
+            // A follower may just have been sent a snapshot, of entries that the leader archives.
+            let before = Position { index: self.archived.end, ..log.start };
+            self.has_gap |=
+                !is_first_look && (log.leads || before.salvages() < log.start.salvages());
+            self.archived = start..start;
+            self.join_heard();
+        }
+        if !log.state.is_staging() {
+            self.unstaged_at = Some(applied);
+        } else if log.start == Position::BIRTH {
+            self.unstaged_at.get_or_insert(start);
+        }
+        self.waiting.take_if(|&mut (index, _)| index <= self.archived.end);
+        self.archived.end < applied
+            && (now - self.waiting.get_or_insert((applied, now)).1 >= FOLLOWER_PATIENCE
+                || log.leads)
+    }
+
+    fn join_heard(&mut self) {
+        let Track { archived, heard, .. } = self;
+        if heard.contains(&archived.end) {
+            *archived = archived.start.min(heard.start)..heard.end;
+        }
+    }
+}
+
+pub(super) fn disk_error(error: rookery_storage::Error) -> rookery_kv::Error {
+    rookery_kv::Error::Disk(error.to_string())
+}
+
+impl Due {
+    /// Adds its next entries to `draft`, and says whether there were any. It blocks.
+    fn read(&mut self, log: &dyn Log, applied_by: UnixMicros, draft: &mut Draft) -> Result<bool> {
+        let entries = self.log.read(log, self.after, SECTION_BYTES_MAX);
+        let entries = entries.map_err(disk_error)?;
+        let Some(&Entry { term, index, .. }) = entries.last() else { return Ok(false) };
+        let (mut records, mut handovers, mut timestamp) = (Vec::new(), Vec::new(), Timestamp::ZERO);
+        for entry in &entries {
+            let Some((record, layout)) = LogRecord::of(entry)? else { continue };
+            let (index, own) = (record.index, record.timestamp());
+            handovers.extend(layout.map(|layout| LoggedLayout { index, timestamp: own, layout }));
+            timestamp = timestamp.max(own);
+            records.push(record);
+        }
+        let body = pack(&records);
+        let section = Section {
+            tenant: self.tenant,
+            partition: self.log.partition,
+            after: std::mem::replace(&mut self.after, index),
+            last: Position { term, index },
+            timestamp,
+            applied_by,
+            handovers,
+            bytes: body.len() as u64,
+            checksum: checksum(&body),
+        };
+        draft.push(section, &body);
+        Ok(true)
+    }
+}
+
+/// Takes the next file's worth off `due`. It blocks.
+fn draft_from(due: &mut Vec<Due>, log: &dyn Log, applied_by: UnixMicros) -> Result<Draft> {
+    let mut draft = Draft::default();
+    while let Some(next) = due.last_mut().filter(|_| draft.size_bytes() < FILE_BYTES_MAX) {
+        if !next.read(log, applied_by, &mut draft)? {
+            due.pop();
+        }
+    }
+    Ok(draft)
+}
+
+impl Backups {
+    /// How long this node has had entries to upload, and has not got them all to the archive.
+    pub fn archive_lag(&self) -> Duration {
+        self.archiver.behind_since.lock().map_or(Duration::ZERO, |it| self.cluster.env().now() - it)
+    }
+
+    pub(crate) fn is_archiving(&self) -> bool {
+        self.archiver.policy.is_on() && self.cluster.format() >= Format::SIX
+    }
+
+    /// Runs for as long as the node does.
+    pub(crate) async fn keep_archiving(self: Arc<Self>) {
+        let (env, archiver, mut folder) = (self.cluster.env(), &self.archiver, None);
+        let mut began = env.now();
+        loop {
+            _ = env.timeout(began + ROUND - env.now(), archiver.hurry.notified()).await;
+            began = env.now();
+            if !self.is_archiving() {
+                (*archiver.tracks.lock(), *archiver.behind_since.lock()) = Default::default();
+                continue;
+            }
+            archiver.behind_since.lock().get_or_insert(began);
+            let Some(present) = archiver.policy.folder().await else { continue };
+            match folder.replace(present.clone()) {
+                None => self.cluster.wake_replicas_with_logs().await,
+                Some(former) if former != present => archiver.tracks.lock().clear(),
+                Some(_) => {}
+            }
+            match self.archive_round(&present).await {
+                Ok(()) => *archiver.behind_since.lock() = None,
+                Err(error) => tracing::info!(%error, "the log will be archived later"),
+            }
+        }
+    }
+
+    async fn archive_round(&self, folder: &Address) -> Result<()> {
+        // First, so that this node's part of what they cover goes with them.
+        let mut resolved = self.resolve_archived().await;
+        let logs = self.witnessed_logs(folder).await?;
+        let voters = logs.iter().map(|it| (it.partition, it.state.members.all().collect()));
+        let (members, mut due) = (BTreeMap::from_iter(voters), self.choose_due(logs));
+        if !due.is_empty() || !resolved.is_empty() {
+            let applied_by = self.now().await;
+            while !due.is_empty() || !resolved.is_empty() {
+                let log = self.cluster.log();
+                let read = move || draft_from(&mut due, &*log, applied_by).map(|it| (it, due));
+                let mut draft;
+                (draft, due) = self.cluster.env().offload(read).await?;
+                draft.head.resolved = std::mem::take(&mut resolved);
+                if !draft.is_empty() {
+                    self.upload(folder, &draft, applied_by).await?;
+                    self.note_uploaded(&draft, &members);
+                }
+            }
+        }
+        self.mend_gaps().await;
+        Ok(())
+    }
+
+    /// WITNESS-1 and WITNESS-2.
+    async fn witnessed_logs(&self, folder: &Address) -> Result<Vec<HeldLog>> {
+        let (logs, Archiver { tracks, policy, .. }) =
+            (self.cluster.held_logs().await, &self.archiver);
+        if tracks.lock().len() > logs.len()
+            && self.cluster.env().random_u64().is_multiple_of(ROUNDS_PER_SWEEP)
+        {
+            tracks.lock().retain(|&partition, _| policy.home_of(partition).is_some());
+        }
+        let check = |log: HeldLog| async move {
+            let agrees = self.agrees_with_archive(folder, &log).await?;
+            if agrees == Some(false) {
+                policy.stop_tenant(log.partition).await;
+            }
+            Result::Ok((agrees == Some(true)).then_some(log))
+        };
+        let checked: Vec<_> =
+            stream::iter(logs).map(check).buffered(REQUESTS_AT_ONCE).try_collect().await?;
+        Ok(checked.into_iter().flatten().collect())
+    }
+
+    /// The smallest comes last, so that a bulk load keeps no other tenant's commits waiting.
+    fn choose_due(&self, logs: Vec<HeldLog>) -> Vec<Due> {
+        let (now, policy) = (self.cluster.env().now(), &self.archiver.policy);
+        let (mut tracks, mut due, mut released) = (self.archiver.tracks.lock(), vec![], vec![]);
+        for log in logs {
+            let Some(((home, _), _)) = policy.home_of(log.partition) else { continue };
+            let track = tracks.entry(log.partition).or_default();
+            let is_due = track.is_due(&log, now);
+            released.push((log.partition, track.archived.end));
+            if is_due {
+                due.push(Due { log, tenant: TenantId(home.0), after: track.archived.end });
+            }
+        }
+        self.cluster.note_archived(released);
+        due.sort_by_key(|it| std::cmp::Reverse(it.log.state.applied.index - it.after));
+        due
+    }
+
+    /// A directory that has lost its mount must not fill this node's own disk, or pass for an empty archive.
+    pub(super) async fn check_mount(&self, archive: &Address) -> Result<()> {
+        match (archive.parent(), archive.parts()) {
+            (Some(root), (None, _)) => self.read_marker(&root).await.map(drop),
+            _ => Ok(()),
+        }
+    }
+
+    async fn upload(&self, folder: &Address, draft: &Draft, at: UnixMicros) -> Result<()> {
+        let (name, bytes) = draft.seal(&[at.0 as u64, self.cluster.network().me().0]);
+        self.check_mount(folder).await?;
+        let size_bytes = bytes.len();
+        self.backup_store.put(&folder.join(INCOMING).join(&name), bytes).await?;
+        *self.archiver.unsorted_bytes.lock() += size_bytes;
+        self.archiver.uploaded.notify_one();
+        Ok(())
+    }
+
+    fn note_uploaded(&self, draft: &Draft, members: &BTreeMap<PartitionId, Vec<NodeId>>) {
+        let (mut tracks, policy) = (self.archiver.tracks.lock(), &self.archiver.policy);
+        for (_, cut) in &draft.head.resolved {
+            for (partition, _) in &cut.through {
+                let Some(track) = tracks.get_mut(partition) else { continue };
+                track.unresolved.take_if(|it| *it <= cut.timestamp);
+            }
+        }
+        let mut notices = BTreeMap::<NodeId, Vec<_>>::new();
+        for Section { partition, last, timestamp, handovers, .. } in &draft.head.sections {
+            let track = tracks.entry(*partition).or_default();
+            track.archived.end = last.index;
+            if handovers.last().is_some_and(|it| !it.layout.may_have_rows_in(*partition)) {
+                track.unresolved = None;
+            } else if *timestamp > Timestamp::ZERO
+                && policy.home_of(*partition).is_some_and(|it| it.1)
+            {
+                track.unresolved = track.unresolved.max(Some(*timestamp));
+            }
+            for &node in &members[partition] {
+                notices.entry(node).or_default().push((*partition, track.archived.clone()));
+            }
+        }
+        drop(tracks);
+        let network = self.cluster.network();
+        for (node, stretches) in notices.into_iter().filter(|it| it.0 != network.me()) {
+            let notice = format::encode(&ArchiveNotice(stretches));
+            network.send(node, ServiceId::BackupStore, notice.into());
+        }
+    }
+
+    /// Resolved timestamps for what this node archived in earlier rounds. By now a home mostly has one that
+    /// will do, so a tenant's nodes share them.
+    async fn resolve_archived(&self) -> Vec<(TenantId, Cut)> {
+        let mut wanted = BTreeMap::<Placed, Timestamp>::new();
+        for (&partition, track) in &*self.archiver.tracks.lock() {
+            if let Some(timestamp) = track.unresolved
+                && let Some((home, _)) = self.archiver.policy.home_of(partition)
+            {
+                let latest = wanted.entry(home).or_default();
+                *latest = timestamp.max(*latest);
+            }
+        }
+        let resolve = |(home, timestamp): (Placed, Timestamp)| async move {
+            let cut = self.cluster.env().timeout(RESOLVE_PATIENCE, self.resolve(&home, timestamp));
+            Some((TenantId(home.0.0), cut.await.ok()?.ok()?))
+        };
+        join_all(wanted.into_iter().map(resolve)).await.into_iter().flatten().collect()
+    }
+
+    /// Later moments can be restored only from a backup that was taken after the gap.
+    async fn mend_gaps(&self) {
+        let tracks = &self.archiver.tracks;
+        let gaps =
+            BTreeSet::from_iter(tracks.lock().iter().filter(|it| it.1.has_gap).map(|it| *it.0));
+        for partition in gaps {
+            if !self.archiver.policy.order_backup(partition).await {
+                break;
+            }
+            tracing::warn!(%partition, "the archive has a gap, so its database is backed up anew");
+            tracks.lock().entry(partition).or_default().has_gap = false;
+        }
+    }
+}

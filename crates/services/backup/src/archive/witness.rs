@@ -1,0 +1,169 @@
+//! The archive as a witness of what was committed, which no snapshot of a volume puts back.
+//!
+//! A majority of a partition's replicas may come back on older disks, and then nothing in the cluster need
+//! show it. So once in each run of a node, a replica that is used is held against the last commits that the
+//! archive has of its partition. No commit waits for that.
+//!
+//! WITNESS-1. Until it has passed, a replica adds nothing to the archive, and no backup or resolved timestamp
+//!            names an index of its log.
+//! WITNESS-2. If it fails, that stays so, and its tenant is stopped. Both histories are then still there.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rookery_cluster::HeldLog;
+use rookery_layout::{PartitionId, TenantId};
+use rookery_storage::Log;
+use rookery_transaction::{LogRecord, Timestamp};
+
+use super::file::{Name, Section};
+use super::upload::{SECTION_BYTES_MAX, disk_error};
+use super::{INCOMING, REQUESTS_AT_ONCE, tenant_folder};
+use crate::{Address, Backups, Result};
+
+#[derive(Clone, Default)]
+pub(super) enum Testimony {
+    #[default]
+    Unheard,
+    /// The replica has yet to apply as much as this.
+    Awaited(Box<Section>),
+    Passed,
+    Failed,
+}
+
+/// Each partition's last section with commits, among the files that were unsorted when this node first looked.
+pub(super) type Unsorted = tokio::sync::Mutex<Option<(Address, BTreeMap<PartitionId, Section>)>>;
+
+fn has_commits(section: &Section) -> bool {
+    section.timestamp > Timestamp::ZERO
+}
+
+/// Whether a replica that has applied as many entries has the same, if it can tell yet. Terms alone do not
+/// show that, since an old disk goes through the same ones again. It blocks.
+fn has_logged(held: &HeldLog, log: &dyn Log, section: &Section) -> Result<Option<bool>> {
+    let (mut after, mut term, mut timestamp) =
+        (section.after.max(held.start.index), 0, Timestamp::ZERO);
+    while after < section.last.index {
+        let entries = held.read(log, after, SECTION_BYTES_MAX).map_err(disk_error)?;
+        if entries.is_empty() {
+            return Ok(None);
+        }
+        for entry in entries.iter().take_while(|it| it.index <= section.last.index) {
+            timestamp =
+                timestamp.max(LogRecord::of(entry)?.map_or(timestamp, |it| it.0.timestamp()));
+            (after, term) = (entry.index, entry.term);
+        }
+    }
+    let is_partly_truncated = held.start.index > section.after && timestamp == Timestamp::ZERO;
+    Ok(Some(term == section.last.term && (timestamp == section.timestamp || is_partly_truncated)))
+}
+
+impl Backups {
+    /// Whether the replica has all that the archive has. `None` if that cannot be told yet.
+    pub(super) async fn agrees_with_archive(
+        &self,
+        archive: &Address,
+        log: &HeldLog,
+    ) -> Result<Option<bool>> {
+        let (tracks, partition) = (&self.archiver.tracks, log.partition);
+        let Some(((home, _), _)) = self.archiver.policy.home_of(partition) else { return Ok(None) };
+        let known = tracks.lock().get(&partition).map(|it| it.testimony.clone());
+        let last = match known.unwrap_or_default() {
+            Testimony::Passed => return Ok(Some(true)),
+            Testimony::Failed => return Ok(Some(false)),
+            Testimony::Awaited(section) => Some(*section),
+            Testimony::Unheard => self.last_archived(archive, TenantId(home.0), log).await?,
+        };
+        let last = last.filter(|it| it.last.index > log.start.index);
+        let agrees = match &last {
+            Some(section) => self.compare(log, section).await?,
+            None => Some(true),
+        };
+        let mut tracks = tracks.lock();
+        let testimony = &mut tracks.entry(partition).or_default().testimony;
+        *testimony = match (agrees, last) {
+            _ if matches!(testimony, Testimony::Failed) => return Ok(Some(false)),
+            (Some(false), _) => Testimony::Failed,
+            (None, Some(section)) => Testimony::Awaited(Box::new(section)),
+            _ => Testimony::Passed,
+        };
+        Ok(agrees)
+    }
+
+    async fn compare(&self, log: &HeldLog, section: &Section) -> Result<Option<bool>> {
+        let (applied, last) = (log.state.applied, section.last);
+        if applied.index >= last.index {
+            let (held, disk, section) = (log.clone(), self.cluster.log(), section.clone());
+            return self.cluster.env().offload(move || has_logged(&held, &*disk, &section)).await;
+        }
+        // A term begins after all that was committed before it. Within one, a follower may be ahead of its leader.
+        let lacks_it = match self.cluster.leader(log.partition) {
+            _ if applied.term > last.term => true,
+            Some(leader) if leader.term() < last.term => leader.confirm().await.is_ok(),
+            Some(leader) if leader.term() == last.term => {
+                let logs = self.cluster.held_logs().await;
+                logs.iter().any(|it| it.partition == log.partition && it.end < last.index)
+                    && !leader.is_deposed()
+            }
+            _ => false,
+        };
+        Ok(lacks_it.then_some(false))
+    }
+
+    async fn last_archived(
+        &self,
+        archive: &Address,
+        tenant: TenantId,
+        log: &HeldLog,
+    ) -> Result<Option<Section>> {
+        self.check_mount(archive).await?;
+        let mut last = self.last_unsorted(archive, log.partition).await?;
+        let (folder, mut files) = (tenant_folder(archive, tenant), Vec::new());
+        for name in self.backup_store.list(&folder).await?.files.into_keys() {
+            if let Some(Name { numbers: [partition, _, end], .. }) = Name::parse(&name)
+                && partition == log.partition.0
+            {
+                files.push((end, name));
+            }
+        }
+        files.sort();
+        let reach = |last: &Option<Section>| {
+            last.as_ref().map_or(0, |it| it.last.index).max(log.start.index)
+        };
+        while let Some((_, name)) = files.pop_if(|it| it.0 > reach(&last)) {
+            let sections = self.read_head::<3>(&folder, &name).await?.unwrap_or_default().sections;
+            last =
+                sections.into_iter().filter(has_commits).chain(last).max_by_key(|it| it.last.index);
+        }
+        Ok(last)
+    }
+
+    async fn last_unsorted(
+        &self,
+        archive: &Address,
+        partition: PartitionId,
+    ) -> Result<Option<Section>> {
+        let mut unsorted = self.archiver.unsorted_at_start.lock().await;
+        if unsorted.as_ref().is_none_or(|it| it.0 != *archive) {
+            let (incoming, mut lasts) = (&archive.join(INCOMING), BTreeMap::<_, Section>::new());
+            let names = self.backup_store.list(incoming).await?.files.into_keys();
+            let read = |name: String| async move { self.read_head::<2>(incoming, &name).await };
+            let mut heads = stream::iter(names).map(read).buffered(REQUESTS_AT_ONCE);
+            while let Some(head) = heads.try_next().await? {
+                for section in head.unwrap_or_default().sections.into_iter().filter(has_commits) {
+                    if lasts
+                        .get(&section.partition)
+                        .is_none_or(|it| it.last.index < section.last.index)
+                    {
+                        lasts.insert(
+                            section.partition,
+                            Section { handovers: Vec::new(), ..section },
+                        );
+                    }
+                }
+            }
+            *unsorted = Some((archive.clone(), lasts));
+        }
+        Ok(unsorted.as_ref().and_then(|it| it.1.get(&partition).cloned()))
+    }
+}

@@ -1,0 +1,134 @@
+//! Going back to a moment: what a restore needs for that, and the call to rewind a database.
+
+use jiff::Timestamp;
+use rookery_backup::{Address, Moment, Need, Replay, Series};
+use rookery_runtime::UnixMicros;
+use rookery_runtime::format::Format;
+
+use super::summary;
+use crate::api::{Database, RetirePolicy, RewindDatabase};
+use crate::credentials::Inheritance;
+use crate::directory::{NewTenant, Request, Restore, rewinding_name};
+use crate::record::TenantRecord;
+use crate::{Control, Error, Result, Scope};
+
+pub(super) fn parse_moment(text: &str) -> Result<Moment> {
+    if text == "latest" {
+        return Ok(Moment::Latest);
+    }
+    let fault = match (text.parse::<Timestamp>(), text.parse::<jiff::civil::DateTime>()) {
+        (Ok(time), _) => return Ok(Moment::At(UnixMicros(time.as_microsecond()))),
+        (_, Ok(time)) => format!(
+            "{text:?} has no time zone; for UTC write {time}Z, or add an offset such as +02:00"
+        ),
+        _ => {
+            "a moment looks like 2031-04-01T07:30:00Z or 2031-04-01T09:30:00+02:00, or is `latest`"
+                .into()
+        }
+    };
+    Err(Error::Invalid(fault))
+}
+
+impl Control {
+    /// The backup to restore, and what to lay over it. `record` is of the database that `place` belongs to,
+    /// if this cluster has that.
+    pub(super) async fn plan_restore(
+        &self,
+        place: &Address,
+        record: Option<&TenantRecord>,
+        moment: Moment,
+    ) -> Result<(Address, Option<Replay>)> {
+        if self.format_in_force().await? < Format::SIX {
+            return Err(Error::Refused(
+                "logs are archived only from `rookery fleet upgrade` on".into(),
+            ));
+        }
+        let now = self.agent.cell_time().await.max(self.cluster.env().wall_clock());
+        if matches!(moment, Moment::At(time) if time > now) {
+            let now = Timestamp::from_second(now.0 / 1_000_000).unwrap_or(Timestamp::MAX);
+            return Err(Error::Invalid(format!("that moment is yet to come; it is {now} now")));
+        }
+        let archive = self.archive().await?;
+        let writer = archive.as_ref().map(|it| &it.writer);
+        let own = archive.as_ref().zip(record);
+        let backups = match own.map(|(archive, record)| (archive.series(record), record)) {
+            Some((series, record)) if series.folder() == *place => {
+                let earlier =
+                    record.inherited(Inheritance::History).filter(|_| moment != Moment::Latest);
+                let all = Vec::from_iter(
+                    earlier.chain([record.id]).map(|tenant| Series { tenant, ..series.clone() }),
+                );
+                self.backups.list(place, writer, |name| all.iter().any(|it| it.has(name))).await?
+            }
+            _ => self.backups.list_like_latest(place, writer).await?,
+        };
+        let live = own
+            .filter(|it| !it.1.lacks_archived_commits())
+            .map(|(archive, record)| (record.home().placed(), archive.folder()));
+        Ok(self.backups.plan(&backups, moment, live).await?)
+    }
+
+    /// Returns the restore that will take the database's place, once that is recorded. The rewind is done
+    /// when the database has that one's id.
+    pub async fn rewind_database(
+        &self,
+        scope: &Scope,
+        name: &str,
+        order: RewindDatabase,
+        request_key: Option<&[u8]>,
+    ) -> Result<Database> {
+        let moment = (order.to != "present").then(|| parse_moment(&order.to)).transpose()?;
+        self.learn_branch().await?;
+        let record = self.current_in(scope, name).await?;
+        if record.is_restoring() {
+            return Err(Error::restoring(name));
+        } else if self.mirror.read().suspended.contains(&record.id) {
+            return Err(Error::Refused(format!(
+                "database {name:?} is suspended; it must be resumed first"
+            )));
+        }
+        let archive = self.archive().await?.ok_or_else(Error::no_vault)?;
+        let series = archive.series(&record);
+        let (backup, replay) = match moment {
+            Some(moment) => {
+                Box::pin(self.plan_restore(&series.folder(), Some(&record), moment)).await?
+            }
+            // Its log cannot continue its archive, so its rows go on as another tenant's.
+            None if record.lacks_archived_commits() => {
+                let partitions = Vec::from_iter(record.serving().map(|it| it.placed()));
+                self.backups.back_up(&archive.order(&record, Need::Current), &partitions).await?;
+                (series.folder(), None)
+            }
+            None => {
+                return Err(Error::Invalid(
+                    "`present` is only for a database that its archive has stopped".into(),
+                ));
+            }
+        };
+        let (own_name, customer) =
+            (rewinding_name(name), record.customer.as_deref().map(String::from));
+        let hold = self.draw_hold(&own_name, &customer, request_key);
+        let (held, manifest) = self.hold_backup(&backup, Some(&series), &own_name, hold).await?;
+        let restore = held.restore(&manifest, replay, Some(record.id));
+        let create = Request::Create(NewTenant {
+            name: own_name.clone(),
+            customer,
+            quota: record.quota,
+            verifier: record.verifier.clone(),
+            restore: Some(Restore { granted_tps: record.quota.tps, ..restore }),
+            check: None,
+        });
+        let created: TenantRecord = self.conclude_order(held, self.order(&create).await).await?;
+        if !created.hold().is_some_and(|it| it.is_of_same_order(hold)) {
+            return Err(Error::Refused(format!(
+                "database {name:?} is being rewound already; `rookery db drop {own_name}` calls that off"
+            )));
+        }
+        let policy = self.mirror.retire_policy(record.id);
+        if policy != RetirePolicy::Auto {
+            self.change_fleet_wide::<()>(&Request::SetRetirePolicy { tenant: created.id, policy })
+                .await?;
+        }
+        Ok(summary(&created))
+    }
+}

@@ -1,0 +1,98 @@
+//! Keeping in the archive what a new cluster needs of this directory: who has which database, and may log in.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_auth::hash;
+use rookery_layout::{Quota, TenantId};
+use rookery_runtime::UnixMicros;
+use rookery_runtime::format::{self, Format};
+use serde::{Deserialize, Serialize};
+
+use super::DirectoryLeader;
+use crate::api::{RetirePolicy, Totals};
+use crate::credentials::{Inheritance, Verifier};
+use crate::mirror::Mirror;
+use crate::record::{TenantRecord, TokenRecord};
+
+const SAVE_PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+pub struct ArchivedDirectory {
+    /// The cell's own, but for those that are dropped or being restored.
+    pub tenants: Vec<ArchivedTenant>,
+    /// These two are the whole fleet's.
+    pub tokens: Vec<TokenRecord>,
+    pub quotas: Vec<(Option<Arc<str>>, Totals)>,
+    pub saved_at: UnixMicros,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ArchivedTenant {
+    pub name: String,
+    pub id: TenantId,
+    pub customer: Option<String>,
+    pub quota: Quota,
+    pub verifier: Verifier,
+    /// As the tenant that takes its place is to have them.
+    pub former_verifiers: Vec<Verifier>,
+    pub is_suspended: bool,
+    pub retire_policy: RetirePolicy,
+}
+
+impl ArchivedDirectory {
+    fn of(mirror: &Mirror) -> ArchivedDirectory {
+        let describe = |it: Arc<TenantRecord>| {
+            let login = it.verifier.noting(Inheritance::Login, it.login_id());
+            ArchivedTenant {
+                name: it.name.to_string(),
+                id: it.id,
+                customer: it.customer.as_deref().map(String::from),
+                quota: it.quota,
+                verifier: it.verifier.clone(),
+                former_verifiers: [login]
+                    .into_iter()
+                    .chain(it.former_passwords().cloned())
+                    .collect(),
+                retire_policy: mirror.retire_policy(it.id),
+                is_suspended: mirror.read().suspended.contains(&it.id),
+            }
+        };
+        let tenants =
+            mirror.served().into_iter().filter(|it| !it.is_restoring()).map(describe).collect();
+        let state = mirror.read();
+        let (tokens, quotas) =
+            (state.tokens.values().cloned().collect(), Vec::from_iter(state.quotas.clone()));
+        ArchivedDirectory { tenants, tokens, quotas, saved_at: UnixMicros::default() }
+    }
+}
+
+impl DirectoryLeader {
+    /// Runs until the term ends.
+    pub(super) async fn keep_archived(&self) {
+        let (mirror, mut seen, mut saved) = (&self.agent().mirror, None, None);
+        loop {
+            self.cluster().env().sleep(SAVE_PAUSE).await;
+            let (generation, version) = (mirror.generation(), mirror.cursor());
+            if seen == Some(generation) || !mirror.read().fleet_settings.archives_logs() {
+                continue;
+            }
+            let (mut directory, folder) = (
+                ArchivedDirectory::of(mirror),
+                super::Archive::of(&mirror.read()).map(|it| it.folder()),
+            );
+            let digest = Some((hash(&format::encode(&directory)), folder));
+            if digest != saved {
+                directory.saved_at = self.agent().cell_time().await;
+                let bytes = format::encode_in(Format::SIX, &directory);
+                if let Err(error) =
+                    self.directory.backups.save_directory(self.cell(), version.0, bytes).await
+                {
+                    tracing::info!(%error, "the directory will be archived later");
+                    continue;
+                }
+            }
+            (seen, saved) = (Some(generation), digest);
+        }
+    }
+}

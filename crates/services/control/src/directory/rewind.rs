@@ -1,0 +1,80 @@
+//! Putting a tenant that has been restored in the place of the one that it was restored from.
+//!
+//! REWIND-1. Until then it is an ordinary restore, under a name of its own, and the database serves as it is.
+//!           Dropping that name calls the rewind off.
+//! REWIND-2. One commit drops the former state, and gives the new one its name, logins, customer and quota
+//!           as they are at that moment.
+//! REWIND-3. A rewind ends no suspension.
+
+use rookery_layout::TenantId;
+
+use super::DirectoryLeader;
+use super::rows::Rows;
+use crate::credentials::{Inheritance, Verifier};
+use crate::record::{BackupJob, Change, Subject, TenantRecord};
+use crate::{Error, Result};
+
+/// No name that a customer can give has a dot.
+const SUFFIX: &str = ".rewinding";
+/// The moments of a state that is more rewinds back are restored by the address of one of its backups.
+const HISTORIES_MAX: usize = 16;
+
+/// REWIND-1.
+pub fn rewinding_name(name: &str) -> String {
+    format!("{name}{SUFFIX}")
+}
+
+/// What the successor of `former` has as its `former_verifiers`.
+fn inheritance(former: &TenantRecord) -> Vec<Verifier> {
+    let histories = Vec::from_iter(former.inherited(Inheritance::History).chain([former.id]));
+    let kept = &histories[histories.len().saturating_sub(HISTORIES_MAX)..];
+    let notes = kept.iter().map(|&id| former.verifier.noting(Inheritance::History, id));
+    let login = former.verifier.noting(Inheritance::Login, former.login_id());
+    notes.chain([login]).chain(former.former_passwords().cloned()).collect()
+}
+
+impl DirectoryLeader {
+    /// REWIND-2. `rows` has `restored` locked.
+    pub(super) async fn replace(
+        &self,
+        mut rows: Rows,
+        mut restored: TenantRecord,
+        id: TenantId,
+    ) -> Result<()> {
+        let (feed, own_name) = (&self.directory.feed, restored.name.clone());
+        let name = own_name.strip_suffix(SUFFIX).expect("REWIND-1");
+        let is_suspended = self.agent().mirror.read().suspended.contains(&id);
+        let Some(mut former) = rows.tenant(name).await?.filter(|it| it.id == id && !is_suspended)
+        else {
+            let reason =
+                format!("{name:?} was dropped, suspended or moved to another cell meanwhile");
+            restored.backup_job = Some(Box::new(BackupJob::FailedRestore(reason)));
+            return rows.publish(feed, Change::Tenant(restored)).await;
+        };
+        if former.migration.is_some() {
+            return Err(Error::busy(name));
+        }
+        let rewound = TenantRecord {
+            name: former.name.clone(),
+            quota: former.quota,
+            customer: former.customer.clone(),
+            verifier: former.verifier.clone(),
+            former_verifiers: inheritance(&former),
+            // Its own moments can be restored only from its first backup on.
+            backup_job: Some(Box::new(BackupJob::Backup { order: rows.draw()?, is_fresh: false })),
+            ..restored
+        };
+        self.mark_dropped(&mut rows, &mut former, None).await?;
+        self.book(&mut rows, &rewound).await?;
+        let release = self.release(&mut rows, &own_name).await?;
+        let at = self.cluster().env().wall_clock();
+        // In this order no mirror ever gives a partition to two tenants.
+        let removal = Change::Removed { subject: Subject::Tenant(own_name), at };
+        let _until_committed =
+            [rows.append(feed, removal).await?, rows.append(feed, Change::Tenant(rewound)).await?];
+        rows.publish(feed, Change::Tenant(former)).await?;
+        tracing::info!(tenant = %id, "a tenant has been rewound");
+        self.cluster().env().spawn(release);
+        Ok(())
+    }
+}

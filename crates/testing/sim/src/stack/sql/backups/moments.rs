@@ -1,0 +1,545 @@
+//! The archive of the log: restoring to a moment, rewinding, the witness, and a cluster that is lost.
+
+use std::collections::BTreeSet;
+
+use jiff::Timestamp;
+use parking_lot::Mutex;
+use rookery_control::api::{RestoreDatabaseAt, RestoreFleet, RewindDatabase};
+use rookery_layout::{Declaration, DeclaredPlacement};
+
+use super::*;
+
+const DAY_SECONDS: u64 = 24 * 3600;
+const SECOND_MICROS: i64 = 1_000_000;
+/// Its rows float, so that no key says where they are.
+const SHOP: &str = "CREATE TABLE buyer (id int PRIMARY KEY, region int, note text);
+    CREATE TABLE purchase (id serial PRIMARY KEY, buyer int REFERENCES buyer, price int);
+    CREATE INDEX ON purchase (buyer);
+    CREATE TABLE product (id int PRIMARY KEY, stock int);
+    INSERT INTO buyer SELECT n, n FROM generate_series(1, 30) n;
+    INSERT INTO purchase (buyer, price) SELECT 1 + n % 30, n FROM generate_series(1, 90) n;
+    INSERT INTO product SELECT n, 0 FROM generate_series(1, 5) n";
+const TRADE: &str = "UPDATE buyer SET region = region * 7 % 31 WHERE id % 2 = 0;
+    UPDATE purchase SET buyer = 1 + (buyer + price) % 30 WHERE id % 3 = 0;
+    UPDATE purchase SET price = price + 1 WHERE id % 4 = 0;
+    DELETE FROM purchase WHERE id = (SELECT min(id) FROM purchase);
+    INSERT INTO purchase (buyer, price) VALUES (4, 4), (5, 5);
+    UPDATE product SET stock = stock + id";
+const DIGEST: &str = "SELECT
+    (SELECT md5(string_agg(concat(id, ':', region, md5(note)), ',' ORDER BY id)) FROM buyer),
+    (SELECT md5(string_agg(concat(id, ':', buyer, ':', price), ',' ORDER BY id)) FROM purchase),
+    (SELECT sum((SELECT sum(price) FROM purchase WHERE buyer = b.id) * id) FROM buyer b),
+    (SELECT sum(stock) FROM product), (SELECT concat(count(*), ':', sum(length(note))) FROM account),
+    (SELECT count(*) FROM entry),
+    (SELECT string_agg(tablename, ',' ORDER BY tablename) FROM pg_tables WHERE schemaname = 'public')";
+
+fn written(micros: i64) -> String {
+    Timestamp::from_microsecond(micros).unwrap().to_string()
+}
+
+/// More than a transaction keeps in memory.
+fn bulk_load(first: usize) -> String {
+    let last = first + 4999;
+    format!(
+        "INSERT INTO account SELECT n, 0, repeat('y', 2000) FROM generate_series({first}, {last}) n"
+    )
+}
+
+impl Bank {
+    fn time(&self) -> i64 {
+        self.fleet.outside.wall_clock().0
+    }
+
+    async fn wait(&self, seconds: u64) {
+        self.fleet.outside.sleep(Duration::from_secs(seconds)).await;
+    }
+
+    /// One that is a second away from any commit.
+    async fn quiet_moment(&self) -> String {
+        self.wait(2).await;
+        written(self.time() - SECOND_MICROS)
+    }
+
+    async fn archive(&self) {
+        self.schedule(DAY_SECONDS).await;
+        self.fleet.insist("back up", || async { self.listed().await.pop() }).await;
+    }
+
+    async fn run(&self, script: &str) {
+        self.session(0).run_script(script).await.unwrap();
+    }
+
+    async fn read(&self, tenant: usize, query: &str) -> Vec<Vec<String>> {
+        let read = || async {
+            let mut session = self.session(tenant);
+            session.run_script("").await.ok()?;
+            session.query(query, false).await.ok()
+        };
+        let rows = self.fleet.insist("read", read).await.into_iter();
+        rows.map(|row| row.into_iter().map(Option::unwrap_or_default).collect()).collect()
+    }
+
+    async fn entries(&self, tenant: usize) -> usize {
+        self.read(tenant, "SELECT count(*) FROM entry").await[0][0].parse().unwrap()
+    }
+
+    async fn used_bytes(&self, tenant: usize) -> u64 {
+        let show =
+            |it: Arc<Control>| async move { it.show_database(&Operator, &name(tenant)).await };
+        self.call("show", show).await.used_bytes
+    }
+
+    /// Returns the new tenant once it is served, or why there is none.
+    async fn restore_at(&self, at: &str) -> Result<usize, String> {
+        let tenant = self.stack.listing.tenants.lock().len();
+        let restore = |it: Arc<Control>| {
+            let (name, from, at) = (name(tenant), name(0), Some(at.to_owned()));
+            let order =
+                RestoreDatabaseAt { name, from, at, size_bytes: None, tps: None, customer: None };
+            async move {
+                match it.restore_database_at(&Operator, order, Some(b"key")).await {
+                    Err(passing @ rookery_control::Error::Unavailable(_)) => Err(passing),
+                    answer => Ok(answer.map_err(|it| it.to_string())),
+                }
+            }
+        };
+        let created = self.call("order a restore", restore).await?;
+        let state = |it: Arc<Control>| async move { it.state_of(&Operator, &name(tenant)).await };
+        let ended = || async {
+            Some(self.call("show", state).await).filter(|it| !it.restoring || it.failure.is_some())
+        };
+        if let Some(failure) = self.fleet.insist("restore", ended).await.failure {
+            self.call(
+                "purge",
+                |it| async move { it.purge_database(&Operator, &name(tenant)).await },
+            )
+            .await;
+            return Err(failure);
+        }
+        self.await_restore(tenant, created).await;
+        Ok(tenant)
+    }
+
+    async fn rewind(&self, to: &str) {
+        let rewind = |it: Arc<Control>| {
+            let order = RewindDatabase { to: to.to_owned() };
+            async move { it.rewind_database(&Operator, &name(0), order, None).await }
+        };
+        let id = &self.stack.control(&self.fleet, rewind).await.unwrap().unwrap().id;
+        self.fleet
+            .insist("rewind", || async { (self.show(0).await.id == *id).then_some(()) })
+            .await;
+        self.wait(5).await;
+    }
+
+    async fn cut_by_region(&self, partitions: usize) {
+        let tables = [
+            ("buyer", DeclaredPlacement::By { columns: vec!["region".into()], map: None }),
+            ("purchase", DeclaredPlacement::WithParent("buyer".into())),
+            ("product", DeclaredPlacement::Copied),
+        ];
+        let tables = tables.map(|(table, placement)| (table.to_owned(), placement));
+        let split = |it: Arc<Control>| {
+            let by =
+                Cut::Layout(Declaration { tables: tables.clone().into(), ..Default::default() });
+            async move { it.split_database(&name(0), SplitDatabase { partitions, by }).await }
+        };
+        self.call("split", split).await;
+        self.settle(0).await;
+    }
+
+    /// `commits` gets the times at which each began and ended.
+    async fn serve_noting(
+        &self,
+        teller: usize,
+        is_open: &AtomicBool,
+        commits: &Mutex<Vec<(i64, i64)>>,
+    ) {
+        let dice = self.fleet.dice();
+        while is_open.load(Relaxed) {
+            let (began, other) = (self.time(), TELLERS + 1 + dice.below(ACCOUNTS - TELLERS));
+            let transfer = format!(
+                    "UPDATE account SET balance = balance - 1 WHERE id = {teller};
+                     UPDATE account SET balance = balance + 1 WHERE id = {other};
+                     INSERT INTO entry (teller, began, seen)
+                         SELECT {teller}, {began}, balance FROM account WHERE id = 1 + {teller} % {TELLERS}"
+                );
+            let is_done = self.session(0).run_script(&transfer).await.is_ok();
+            commits.lock().extend(is_done.then(|| (began, self.time())));
+            self.fleet.outside.sleep(PROBE_PAUSE * (1 + dice.below(30) as u32)).await;
+        }
+    }
+
+    /// The sorted ones, the earliest of each partition first.
+    fn archived_files(&self) -> Vec<String> {
+        let mut files = self.files();
+        files.retain(|it| it.ends_with(".log") && !it.contains("/incoming/"));
+        files.sort_by_key(|it| u64::from_str_radix(it.rsplit('-').nth(2).unwrap(), 16).unwrap());
+        files
+    }
+}
+
+#[test]
+fn each_moment_is_restored_exactly_across_bulk_loads_changes_of_schema_and_moves() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(1).await;
+        bank.run(SHOP).await;
+        bank.cut_by_region(3).await;
+        // The backup has neither these rows, nor this table.
+        let (mut loader, mut visitor, mut moments) = (bank.session(0), bank.session(0), Vec::new());
+        visitor.run_script("CREATE TEMP TABLE scratch (n int)").await.unwrap();
+        bank.archive().await;
+        loader.run_script(&format!("BEGIN; {}", bulk_load(1000))).await.unwrap();
+        bank.wait(30).await;
+        bank.back_up_anew().await;
+        loader.run_script("COMMIT").await.unwrap();
+        visitor.run_script("CREATE TEMP TABLE more (n int)").await.unwrap();
+        let undone = format!("BEGIN; {}; ROLLBACK", bulk_load(10_000));
+        for (script, partitions) in [
+            (&*undone, None),
+            (
+                "TRUNCATE account; UPDATE buyer SET note = repeat(md5(id::text), 12000) WHERE id < 4",
+                None,
+            ),
+            ("CREATE TABLE later AS SELECT 1 AS n", Some(4)),
+            ("UPDATE buyer SET note = repeat('z', 300000) WHERE id = 2; DROP TABLE later", Some(1)),
+            ("UPDATE buyer SET note = 'short' WHERE id = 1", Some(2)),
+        ] {
+            bank.run(script).await;
+            if let Some(partitions) = partitions {
+                bank.cut_by_region(partitions).await;
+            }
+            for _ in 0..3 {
+                bank.run(TRADE).await;
+            }
+            moments.push((
+                bank.read(0, DIGEST).await,
+                bank.used_bytes(0).await,
+                bank.quiet_moment().await,
+            ));
+            bank.wait(40).await;
+        }
+        for (digest, used_bytes, moment) in moments {
+            let copy = bank.restore_at(&moment).await.unwrap();
+            assert_eq!(
+                (bank.read(copy, DIGEST).await, bank.used_bytes(copy).await),
+                (digest, used_bytes)
+            );
+            assert!(
+                bank.read(copy, "SELECT 1 FROM pg_class WHERE relpersistence = 't'")
+                    .await
+                    .is_empty()
+            );
+            bank.session(copy).run_script(TRADE).await.unwrap();
+        }
+    };
+    play(0, story, |_, _| {});
+}
+
+/// Each commit notes how far another teller had come, which it only reads, mostly at another partition.
+#[test]
+fn crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order() {
+    let story = async |bank: Arc<Bank>, jumps: bool| {
+        let (dice, commits) = (bank.fleet.dice(), Mutex::new(Vec::new()));
+        bank.open(1 + dice.below(3)).await;
+        bank.run("UPDATE account SET note = ''; ALTER TABLE entry ADD seen int, ADD began bigint")
+            .await;
+        let skew = |most: usize| {
+            bank.fleet
+                .machines()
+                .for_each(|it| bank.fleet.set_clock_error(it, dice.below(most) as i64))
+        };
+        skew(100_000);
+        bank.archive().await;
+        let (start, is_open) = (bank.time() + SECOND_MICROS, AtomicBool::new(true));
+        let serve = |teller| bank.serve_noting(teller, &is_open, &commits);
+        let upset = async {
+            for round in 0..3 {
+                bank.split(1 + dice.below(4)).await;
+                bank.wait(dice.below(3) as u64).await;
+                let leader = vec![bank.home_leader().map_or(0, |it| it.0)];
+                bank.crash(if round == 1 { bank.fleet.machines().collect() } else { leader });
+                skew(if jumps { 20_000_000 } else { 100_000 });
+                bank.wait(5).await;
+                bank.settle(0).await;
+            }
+            is_open.store(false, Relaxed);
+        };
+        join(upset, join_all((1..=TELLERS).map(serve))).await;
+        let span = (bank.time() - start) as usize;
+        bank.crashes_left.store(3, Relaxed);
+        for _ in 0..if is_thorough() { 20 } else { 5 } {
+            let moment = start + dice.below(span) as i64;
+            let copy = bank.restore_at(&written(moment)).await.unwrap();
+            bank.audit(copy, 0, 0).await;
+            let ahead = format!(
+                "SELECT e.id FROM entry e JOIN account a ON a.id = 1 + teller % {TELLERS} WHERE seen < balance"
+            );
+            assert_eq!(bank.read(copy, &ahead).await, [[""; 0]; 0]);
+            let rows = bank.read(copy, "SELECT began FROM entry").await;
+            let kept = BTreeSet::from_iter(rows.iter().map(|it| it[0].parse::<i64>().unwrap()));
+            let is_right = |&(began, ended): &(i64, i64)| match kept.contains(&began) {
+                true => began < moment + SECOND_MICROS,
+                false => ended > moment - SECOND_MICROS,
+            };
+            assert!(jumps || commits.lock().iter().all(is_right), "at {moment}");
+        }
+    };
+    for seed in 0..if is_thorough() { 100 } else { 4 } {
+        println!("seed {seed}");
+        play(
+            seed,
+            |bank| story(bank, seed % 2 == 1),
+            |bank, machine| {
+                if bank.crashes_left.load(Relaxed) > 0 && bank.fleet.dice().one_in(6000) {
+                    bank.crashes_left.fetch_sub(1, Relaxed);
+                    bank.crash(vec![machine]);
+                }
+            },
+        );
+    }
+}
+
+#[test]
+fn a_moment_that_cannot_be_had_is_refused_with_one_that_can() {
+    let story = async |bank: Arc<Bank>| {
+        let refusal = async |at: String| bank.restore_at(&at).await.unwrap_err();
+        bank.open(1).await;
+        let too_early = bank.quiet_moment().await;
+        bank.transfer().await;
+        bank.back_up_anew().await;
+        assert!(refusal(bank.quiet_moment().await).await.contains("needs a schedule"));
+        bank.archive().await;
+        let mut moments = Vec::new();
+        for _ in 0..3 {
+            bank.wait(130).await;
+            bank.transfer().await;
+            moments.push(bank.quiet_moment().await);
+        }
+        bank.wait(130).await;
+        assert!(refusal(too_early).await.contains("the earliest moment that can be restored is"));
+        assert!(refusal("2031-04-01 07:30".into()).await.contains("write 2031-04-01T07:30:00Z"));
+        assert!(refusal("yesterday".into()).await.contains("a moment looks like"));
+        assert!(refusal(written(bank.time() + DAY_MICROS)).await.contains("yet to come"));
+
+        let (second, files) = (
+            bank.archived_files().into_iter().nth_back(1).unwrap(),
+            &bank.stack.listing.files.by_address,
+        );
+        let sound = files.lock()[&second].clone();
+        for position in [3, sound.len() - 3] {
+            let mut bytes = sound.to_vec();
+            bytes[position] ^= 1;
+            files.lock().insert(second.clone(), bytes.into());
+            for at in [moments[2].clone(), "latest".into()] {
+                assert!(refusal(at).await.contains(&format!("{second} has the wrong checksum")));
+            }
+        }
+        files.lock().remove(&second);
+        bank.transfer().await;
+        bank.back_up_anew().await;
+        let gap = refusal(moments[2].clone()).await;
+        let (before, after) = gap
+            .split_once("a gap there; choose a moment up to ")
+            .unwrap()
+            .1
+            .split_once(", or from ")
+            .unwrap();
+        assert_eq!(bank.entries(bank.restore_at(before).await.unwrap()).await, 1);
+        assert_eq!(
+            bank.entries(bank.restore_at(after.trim_end_matches(" on")).await.unwrap()).await,
+            4
+        );
+    };
+    play(0, story, |_, _| {});
+}
+
+#[test]
+fn commits_go_on_while_the_archive_is_away_and_followers_archive_them_without_waking() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(1).await;
+        bank.call("land", |it| async move { it.autopilot(Some(false)).await }).await;
+        bank.archive().await;
+        bank.stack.listing.files.failure_odds.store(1, Relaxed);
+        for _ in 0..5 {
+            bank.wait(100).await;
+            bank.transfer().await;
+        }
+        bank.wait(30).await;
+        bank.fleet.crash(bank.home_leader().unwrap().0);
+        bank.stack.listing.files.failure_odds.store(0, Relaxed);
+        bank.wait(8).await;
+        assert!(bank.home_leader().is_none());
+        lose(&bank)
+    };
+    let remains = play(0, story, |_, _| {});
+    assert_eq!(play(1, |bank| recover(bank, remains), |_, _| {}), 5);
+}
+
+/// What is left of a cluster: its files, and the URL that its customer has.
+type Remains = (Vec<(String, bytes::Bytes)>, tokio_postgres::Config);
+
+fn lose(bank: &Bank) -> Remains {
+    (
+        Vec::from_iter(bank.stack.listing.files.by_address.lock().clone()),
+        bank.stack.listing.credentials(0),
+    )
+}
+
+/// Returns how many transfers the bank has in a new cluster.
+async fn recover(bank: Arc<Bank>, (files, credentials): Remains) -> usize {
+    run::start(&bank.fleet).await;
+    bank.fleet.stack.found(&bank.fleet).await;
+    bank.call("purge", |it| async move { it.purge_database(&Operator, &name(0)).await }).await;
+    bank.stack.listing.files.by_address.lock().extend(files);
+    bank.stack.listing.tenants.lock()[0].credentials = credentials;
+    for _ in 0..2 {
+        let order = RestoreFleet { from: "/vault".into(), after: None };
+        let restore = |it: Arc<Control>| async move { it.restore_fleet(order).await };
+        let ordered = bank.stack.control(&bank.fleet, restore).await.unwrap().unwrap();
+        assert_eq!((ordered.count, &ordered.databases[0].failure), (1, &None));
+    }
+    bank.fleet.insist("restore", || async { (!bank.show(0).await.restoring).then_some(()) }).await;
+    bank.audit(0, 0, 0).await;
+    bank.entries(0).await
+}
+
+#[test]
+fn a_cluster_that_is_lost_comes_back_with_its_urls_and_all_but_its_last_seconds() {
+    let story = async |bank: Arc<Bank>, partitions| {
+        bank.open(2).await;
+        bank.archive().await;
+        let disaster = async {
+            bank.split(partitions).await;
+            bank.settle(0).await;
+            bank.wait(3).await;
+            let transfers = bank.transfers.load(Relaxed);
+            bank.wait(8).await;
+            bank.is_at_risk.store(false, Relaxed);
+            (transfers, lose(&bank))
+        };
+        join(disaster, bank.serve(1)).await.0
+    };
+    for partitions in [1, 3] {
+        let (transfers, remains) = play(0, |bank| story(bank, partitions), |_, _| {});
+        assert!(play(1, |bank| recover(bank, remains), |_, _| {}) >= transfers.max(1));
+    }
+}
+
+#[test]
+fn a_rewind_keeps_the_url_and_the_former_state_and_another_undoes_it() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(2).await;
+        bank.archive().await;
+        let mut moments = Vec::new();
+        for _ in 0..3 {
+            bank.transfer().await;
+            moments.push(bank.quiet_moment().await);
+        }
+        bank.wait(100).await;
+        moments[2] = bank.quiet_moment().await;
+        let renewed = bank
+            .call("renew", |it| async move { it.add_password(&Operator, &name(0)).await })
+            .await;
+        bank.rewind(&moments[0]).await;
+        assert_eq!(bank.entries(0).await, 1);
+        bank.run("INSERT INTO entry (teller) SELECT generate_series(1, 10)").await;
+        let since = bank.quiet_moment().await;
+        bank.call("retire", |it| async move { it.retire_passwords(&Operator, &name(0)).await })
+            .await;
+        bank.stack.listing.tenants.lock()[0].credentials = renewed.url.parse().unwrap();
+        for (moment, entries) in [(&moments[2], 3), (&since, 11), (&moments[1], 2)] {
+            bank.rewind(moment).await;
+            assert_eq!(bank.entries(0).await, entries);
+        }
+        let dropped = bank.call("list", |it| async move { it.list_dropped(&Operator, None).await });
+        assert_eq!(dropped.await.len(), 4);
+    };
+    play(0, story, |_, _| {});
+}
+
+/// Nothing on the disks shows that they are old. In one case the new history is soon the longer.
+#[test]
+fn a_database_that_goes_on_from_old_disks_is_stopped_by_its_archive() {
+    let story = async |bank: Arc<Bank>, pause: u64, to: &'static str| {
+        bank.open(1).await;
+        bank.archive().await;
+        bank.transfer().await;
+        bank.wait(200).await;
+        let disks = Vec::from_iter(bank.fleet.machines().map(|it| bank.fleet.back_up(it)));
+        bank.transfer().await;
+        bank.wait(pause).await;
+        bank.stack.listing.files.failure_odds.store((to == "present").into(), Relaxed);
+        bank.fleet.machines().for_each(|it| bank.fleet.restore(it, &disks[it]));
+        bank.fleet.machines().for_each(|it| bank.fleet.start(it));
+        bank.wait(5).await;
+        bank.fleet.machines().for_each(|it| bank.fleet.accept(bank.fleet.id(it)));
+        _ = bank.used_bytes(0).await;
+        for _ in 0..if to == "present" { 6 } else { 0 } {
+            bank.transfer().await;
+        }
+        bank.stack.listing.files.failure_odds.store(0, Relaxed);
+        bank.wait(5).await;
+        assert!(bank.show(0).await.failure.unwrap().contains("lacks commits that its archive has"));
+        let login =
+            bank.stack.listing.log_in(&bank.fleet, &bank.stack.listing.credentials(0), 0).await;
+        assert!(login.is_err());
+        bank.rewind(to).await;
+        bank.entries(0).await
+    };
+    for (pause, to, entries) in [(5, "latest", 2), (200, "latest", 2), (5, "present", 7)] {
+        assert_eq!(play(0, |bank| story(bank, pause, to), |_, _| {}), entries);
+    }
+}
+
+#[test]
+fn a_backup_goes_on_after_a_failover_and_its_folder_is_all_that_a_restore_needs() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(4).await;
+        bank.archive().await;
+        let files = &bank.stack.listing.files.by_address;
+        let interrupt = async {
+            bank.set_speed(Speed { writes_ms: &[2000], ..Speed::default() });
+            let first = join(bank.await_chunks(4), bank.order_backup(true)).await.0;
+            let chunk = files.lock()[&format!("{first}/000001.rows")].clone();
+            bank.crash(vec![bank.home_leader().unwrap().0]);
+            bank.set_speed(Speed::default());
+            let transfers = bank.transfers.load(Relaxed);
+            assert_eq!(bank.await_backup().await, None);
+            bank.is_at_risk.store(false, Relaxed);
+            (chunk, transfers)
+        };
+        let (chunk, transfers) = join(interrupt, bank.serve(1)).await.0;
+        let backup = bank.listed().await.swap_remove(0).address;
+        assert!(files.lock()[&format!("{backup}/000001.rows")] == chunk, "it started over");
+        files.lock().retain(|name, _| name.starts_with(&backup) || name.ends_with(".txt"));
+        bank.rename(&backup, "/elsewhere/kept");
+        bank.audit(1, bank.restore(1, "/elsewhere/kept").await, transfers).await;
+    };
+    play(0, story, |_, _| {});
+}
+
+#[test]
+fn the_archive_reaches_back_to_the_oldest_backup_and_no_further() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(3).await;
+        bank.archive().await;
+        bank.transfer().await;
+        bank.split(1).await;
+        bank.wait(300).await;
+        let (first_files, mut moments) = (bank.archived_files(), Vec::new());
+        for _ in 0..4 {
+            bank.age_backups().await;
+            bank.back_up_anew().await;
+            bank.transfer().await;
+            moments.push(written(bank.time() + bank.days_passed.load(Relaxed) * DAY_MICROS));
+            bank.wait(130).await;
+        }
+        assert!(first_files.len() >= 3 && bank.files().iter().all(|it| !first_files.contains(it)));
+        assert!(
+            bank.restore_at(&moments[1]).await.unwrap_err().contains("before its oldest backup")
+        );
+        assert_eq!(bank.entries(bank.restore_at(&moments[2]).await.unwrap()).await, 4);
+    };
+    play(0, story, |_, _| {});
+}

@@ -71,6 +71,13 @@ groups:
           summary: "Node {{ $labels.node }} stays past its ceiling for {{ $labels.resource }}."
           action: See that the autopilot is on, and read its reasons with `rookery fleet autopilot`.
 
+      - alert: RookeryArchiveBehind
+        expr: rookery_archive_lag_seconds > 300
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has not archived its commits for five minutes."
+          action: Its log says why. See that it can write to the place that `rookery fleet backups` shows.
+
       - alert: RookeryBackupsNotPruned
         expr: max by (job) (rookery_fleet_backups_unpruned) > 0
         for: 1h

@@ -96,6 +96,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The console watches the directory, and never the tenants](console.md)
 - [Backups: a tenant's own rows, from one snapshot, with the vault as the only record](backups.md)
 - [A backup stays while it is young](least-age-of-backups.md)
+- [Archiving what commits did, and not how rows moved](archiving-the-log.md)
+- [An import runs in the command](importing.md)
 
 ## Speed
 - [As few threads as keep up](few-threads.md)

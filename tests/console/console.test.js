@@ -160,12 +160,49 @@ test("a database is created, its copied URL works, and it is resized and dropped
 
   await press("Drop");
   await dialog.getByLabel("Type its name").fill("shop");
-  await press("Drop for good");
+  await press("Drop", dialog);
   await sees("That is not its name");
   await dialog.getByLabel("Type its name").fill("visitor");
-  await press("Drop for good");
+  await press("Drop", dialog);
   await page.getByRole("heading", { name: "Databases" }).waitFor();
   assert.ok(rookery("db list").every((it) => it.name !== "visitor"));
+});
+
+test("a dropped database is brought back, rewound and restored", async () => {
+  const card = region("Backups");
+  await press("Bring back", region("Dropped"));
+  await card.waitFor();
+  const { url } = rookery("db password visitor");
+  const ask = (at, query) => run("psql", "-XAt", at, "-c", query);
+  ask(url, "CREATE TABLE kept AS SELECT 7");
+  rookery(`fleet backups --to ${CLUSTER_DIR}/backups`);
+  rookery("db backup visitor");
+  await sleep(2000);
+  const moment = new Date().toLocaleString("sv").replace(" ", "T").replace(/:00$/, "");
+  await sleep(1000);
+  ask(url, "DROP TABLE kept");
+
+  const { id } = rookery("db show visitor");
+  await page.reload();
+  await press("Rewind", card);
+  await dialog.getByLabel("Moment").fill(moment);
+  await dialog.getByLabel("Type its name").fill("visitor");
+  await photograph("rewind");
+  await press("Rewind", dialog);
+  await dialog.waitFor({ state: "detached" });
+  while (rookery("db list").some((it) => it.id === id)) await sleep(200);
+  assert.equal(ask(url, "TABLE kept"), "7");
+
+  rookery("db backup visitor");
+  await page.reload();
+  await press("Restore", card);
+  await dialog.getByLabel("Name").fill("visitor-again");
+  await press("Restore", dialog);
+  const copy = await dialog.getByLabel("URL").inputValue();
+  while (rookery("db list").some((it) => it.restoring)) await sleep(200);
+  assert.equal(ask(copy, "TABLE kept"), "7");
+  await press("Open it", dialog);
+  rookery("fleet backups --every never");
 });
 
 test("a node that is killed is shown as such, and the console goes on", async () => {

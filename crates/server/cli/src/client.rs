@@ -127,6 +127,21 @@ impl Client {
         self.repeat(self.pin(self.request(method, path, body), path)?)
     }
 
+    /// The same, for a call that a later command may repeat with this key.
+    pub fn call_with_key<T: DeserializeOwned>(
+        &self,
+        key: &str,
+        method: Method,
+        path: &[&str],
+        body: &impl Serialize,
+    ) -> Result<T, Error> {
+        let mut request = self.request(method, path, body);
+        request
+            .headers_mut()
+            .insert(REQUEST_KEY_HEADER, escape(key).parse().expect("it is escaped"));
+        self.repeat(request)
+    }
+
     /// The same, for a call that a node of this cell must answer.
     pub fn post_in_cell<T: DeserializeOwned>(
         &self,

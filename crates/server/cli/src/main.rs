@@ -7,6 +7,7 @@ mod client;
 mod db;
 mod examples;
 mod fleet;
+mod import;
 mod local;
 mod log;
 mod node;

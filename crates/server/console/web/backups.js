@@ -32,8 +32,11 @@ export function Backups({ database }) {
     </tr>`;
   const buttons = html`
     <div>
-      ${rewind && html`<a href=${pageOf(rewind.database.name)}>
-        ${rewind.database.failure ? "A rewind has failed" : "A rewind is under way"}</a>`}
+      ${
+        rewind &&
+        html`<a href=${pageOf(rewind.database.name)}>
+        ${rewind.database.failure ? "A rewind has failed" : "A rewind is under way"}</a>`
+      }
       ${" "}<button onClick=${() => setState({ Dialog: RestoreDialog })}>Restore a moment</button>
       ${" "}<button onClick=${() => setState({ Dialog: RewindDialog })}>Rewind</button>
     </div>`;

@@ -114,6 +114,8 @@ pub enum Command {
     Restore(backup::Restore),
     /// Take a database back to a moment, at the same URL. What it has now is kept as a dropped one is
     Rewind(backup::Rewind),
+    /// Copy a PostgreSQL database into a new one, and follow it until --finish switches over
+    Import(crate::import::Import),
     /// Spread a database's rows over partitions, or merge them, while it is in use
     Split {
         name: String,
@@ -204,6 +206,7 @@ impl Command {
             Command::Backup(order) => order.run(client),
             Command::Backups { name } => backup::list(client, &name),
             Command::Restore(order) => order.run(client),
+            Command::Import(order) => order.run(client),
             Command::Rewind(order) => order.run(client),
             Command::Split { name, partitions: None, .. } => moves::cancel_split(client, &name),
             Command::Split { name, partitions: Some(partitions), by, layout, wait, .. } => {

@@ -418,3 +418,48 @@ fn backups_add_up_while_money_and_rows_move_and_nodes_are_killed() {
         }
     });
 }
+
+#[test]
+fn a_database_goes_back_to_a_moment_at_its_url_and_outlives_its_cluster() {
+    let (cluster, place) =
+        (Cluster::start_with("--nodes 6 --cell-nodes 3 --node-memory 1GB"), Place::new());
+    let token = cluster.run("token create --customer ann");
+    let hers = |words: &str| format!("{words} --token {token}");
+    let url = cluster.run(&hers("db create shop --size 1GB --tps 9"));
+    cluster.run(&format!("fleet backups --to {}", place.address));
+    cluster.run("db backup shop");
+    sql(
+        &url,
+        "CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t SELECT FROM generate_series(1, 99)",
+    );
+    cluster.run("db split shop --partitions 3 --wait");
+    cluster.run(&format!(
+        "db move shop --cell {} --wait",
+        1 - cluster.show("shop")["cell"].as_u64().unwrap()
+    ));
+    sql(&url, "INSERT INTO t DEFAULT VALUES");
+    thread::sleep(std::time::Duration::from_secs(1));
+    let moment = jiff::Timestamp::now();
+    sql(&url, "DROP TABLE t");
+
+    cluster.refuses(&hers("db rewind shop --to 2031-04-01T07:30"), "has no time zone");
+    let copy = cluster.run(&hers(&format!("db restore copy --from shop --at {moment}")));
+    assert_eq!(sql(&copy, "SELECT count(*) FROM t"), "100");
+    cluster.run("db drop copy --purge");
+    cluster.run(&hers(&format!("db rewind shop --to {moment}")));
+    for node in 0..6 {
+        let count = || try_sql(&cluster.url_at(&url, node), "SELECT count(*) FROM t").ok();
+        assert_eq!(eventually("the earlier rows", count), "100");
+    }
+    cluster.run("db backup shop");
+    sql(&url, "INSERT INTO t DEFAULT VALUES");
+
+    let new = Cluster::start();
+    let restored = || {
+        _ = new.command("db drop shop --purge").output();
+        _ = new.command(&format!("fleet restore --from {}", place.address)).output();
+        try_sql(&new.url_at(&url, 0), "SELECT count(*) FROM t").ok().filter(|it| it == "101")
+    };
+    eventually("the last commit to be archived", restored);
+    assert_eq!(text(&new.json(&hers("db show shop"))["customer"]), "ann");
+}

@@ -20,6 +20,7 @@ mod faults;
 mod formats;
 mod founding;
 mod harness;
+mod imports;
 mod lost_disks;
 mod machines;
 mod monitoring;

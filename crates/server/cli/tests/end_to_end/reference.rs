@@ -23,6 +23,10 @@ pub struct Postgres {
 impl Postgres {
     /// With the C locale and UTC, as a Rookery database has.
     pub fn start() -> Postgres {
+        Postgres::start_with(&[])
+    }
+
+    pub fn start_with(settings: &[&str]) -> Postgres {
         let (dir, ports) = (TempDir::new().unwrap(), Ports::claim());
         if geteuid().is_root() {
             chown(dir.path(), Some(NOBODY), Some(NOBODY)).unwrap();
@@ -32,7 +36,7 @@ impl Postgres {
         let mut server = on_data("postgres", dir.path());
         server.arg(format!("--port={}", ports.first)).stderr(Stdio::null());
         server.args(["--listen_addresses=127.0.0.1", "--unix_socket_directories="]);
-        server.args(["--fsync=off", "--timezone=UTC", "--max_connections=300"]);
+        server.args(["--fsync=off", "--timezone=UTC", "--max_connections=300"]).args(settings);
         let postgres = Postgres { server: server.spawn().unwrap(), ports, _dir: dir };
         let url = postgres.url("postgres", "postgres");
         eventually("PostgreSQL", || connect(&url).ok());

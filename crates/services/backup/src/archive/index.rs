@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rookery_layout::{LayoutVersion, PartitionId, TenantId};
 
 use super::file::{ArchiveHead, LoggedLayout, Name, Section, body_in};
-use super::resolved::Cut;
+use super::resolved::{Cut, LogStart};
 use super::{INCOMING, REQUESTS_AT_ONCE, tenant_folder};
 use crate::{Address, Backups, Result};
 
@@ -58,6 +58,15 @@ impl Index {
     /// The entry with which a partition took up this version of the layout.
     pub fn handover(&self, partition: PartitionId, to: LayoutVersion) -> Option<&LoggedLayout> {
         self.logs.get(&partition)?.handovers.get(&to)
+    }
+
+    /// Whether it has commits that cannot be reached from a backup, for want of entries before them.
+    pub fn has_gap(&self, start: &LogStart) -> bool {
+        self.logs.iter().any(|(partition, log)| {
+            let after = start.after.iter().find(|it| it.0 == *partition);
+            let after = after.map_or(log.spans[0].start, |it| it.1);
+            log.spans.iter().any(|span| span.start > after)
+        })
     }
 
     pub fn sections(&self, partition: PartitionId) -> &[(Section, Body)] {

@@ -162,7 +162,7 @@ impl Backups {
             (Err(_), Some(Err(silence))) if index.damaged.is_none() && later.is_empty() => {
                 Err(silence)
             }
-            (Err(reach), _) => Err(out_of_reach(&index, reach, later.last())),
+            (Err(reach), _) => Err(out_of_reach(&index, base, reach, later.last())),
         }
     }
 }
@@ -208,17 +208,22 @@ fn replay_to(
         }
     }
     match cuts.into_iter().rev().find_map(replay) {
-        last if moment == Moment::Latest && index.damaged.is_none() => Ok(last),
+        last if moment == Moment::Latest
+            && index.damaged.is_none()
+            && !index.has_gap(base.start) =>
+        {
+            Ok(last)
+        }
         last => Err(UnixMicros(last.map_or(base.start.timestamp, |it| it.cut.timestamp).0 as i64)),
     }
 }
 
-fn out_of_reach(index: &Index, reach: UnixMicros, next: Option<&Base>) -> Error {
+fn out_of_reach(index: &Index, base: &Base, reach: UnixMicros, next: Option<&Base>) -> Error {
     let reach = jiff::Timestamp::from_microsecond(reach.0).unwrap_or(jiff::Timestamp::MAX);
-    let cause = match (&index.damaged, next) {
+    let cause = match (&index.damaged, next.is_some() || index.has_gap(base.start)) {
         (Some(file), _) => format!("the archive is damaged: {file} has the wrong checksum"),
-        (None, Some(_)) => "the archive has a gap there".into(),
-        (None, None) => "the archive does not reach that far".into(),
+        (None, true) => "the archive has a gap there".into(),
+        (None, false) => "the archive does not reach that far".into(),
     };
     let or_later = next.map(|it| format!(", or from {} on", written(it.start.earliest(), true)));
     Error::Refused(format!(

@@ -25,7 +25,7 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(600);
 /// What is to go into the folder of each tenant, for each of its partitions.
 type Drafts = BTreeMap<(TenantId, PartitionId), Draft>;
 
-/// Of a tenant's resolved timestamps it keeps the latest, which serves for all before it.
+/// It keeps every resolved timestamp, since a cluster may be lost before all that the latest covers is archived.
 fn sort_into(drafts: &mut Drafts, name: &Name<2>, file: &[u8]) -> Option<()> {
     let head = name.head(file)?;
     for (section, range) in name.locate(head.sections) {
@@ -34,9 +34,7 @@ fn sort_into(drafts: &mut Drafts, name: &Name<2>, file: &[u8]) -> Option<()> {
     }
     for (tenant, cut) in head.resolved {
         let kept = &mut drafts.entry((tenant, PartitionId(tenant.0))).or_default().head.resolved;
-        if kept.iter().all(|it| it.1.timestamp < cut.timestamp) {
-            *kept = vec![(tenant, cut)];
-        }
+        kept.push((tenant, cut));
     }
     Some(())
 }

@@ -505,13 +505,18 @@ fn a_tenant_that_sleeps_is_neither_copied_again_nor_woken_to_find_that_out() {
         bank.open(2).await;
         bank.call("land", |it| async move { it.autopilot(Some(false)).await }).await;
         bank.schedule(20).await;
-        let files = || bank.stack.listing.files.by_address.lock().clone();
+        let files = || {
+            let mut files = bank.stack.listing.files.by_address.lock().clone();
+            files.retain(|name, _| !name.starts_with("/vault/archive."));
+            files
+        };
+        let uploads = || bank.files().into_iter().filter(|it| it.contains("/incoming/"));
         let is_asleep =
             || bank.fleet.stack.partitions(0).iter().all(|&it| bank.fleet.leader_of(it).is_none());
         bank.fleet.outside.sleep(Duration::from_secs(100)).await;
-        let before = files();
+        let (before, uploaded) = (files(), Vec::from_iter(uploads()));
         for _ in 0..100 {
-            assert!(is_asleep() && before.len() > 1);
+            assert!(is_asleep() && before.len() > 1 && uploads().all(|it| uploaded.contains(&it)));
             bank.fleet.outside.sleep(Duration::from_secs(1)).await;
         }
         assert!(files() == before);

@@ -336,6 +336,7 @@ fn a_moment_that_cannot_be_had_is_refused_with_one_that_can() {
             }
         }
         files.lock().remove(&second);
+        assert!(refusal("latest".into()).await.contains("the archive has a gap"));
         bank.transfer().await;
         bank.back_up_anew().await;
         let gap = refusal(moments[2].clone()).await;
@@ -345,10 +346,10 @@ fn a_moment_that_cannot_be_had_is_refused_with_one_that_can() {
             .1
             .split_once(", or from ")
             .unwrap();
-        assert_eq!(bank.entries(bank.restore_at(before).await.unwrap()).await, 1);
+        assert_eq!(bank.entries(bank.restore_at(before).await.unwrap()).await, 2);
         assert_eq!(
             bank.entries(bank.restore_at(after.trim_end_matches(" on")).await.unwrap()).await,
-            4
+            5
         );
     };
     play(0, story, |_, _| {});

@@ -1,0 +1,159 @@
+//! The source's schema, as `pg_dump` writes it, and when each part of it is created.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use postgres::Client;
+use rookery_auth::{hash, hex};
+
+use super::connection::{Server, is_transient};
+use super::progress::SCHEMA;
+use crate::output::spinner;
+
+/// What `pg_dump` writes before each object.
+const HEADING: &str = "\n--\n-- Name: ";
+
+pub struct Schema(Vec<Object>);
+
+struct Object {
+    /// Such as `table public.account`.
+    title: String,
+    sql: String,
+    phase: Phase,
+    /// Checks a foreign key against the rows, which `sql` leaves out.
+    validation: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    BeforeRows,
+    AfterRows,
+    /// IMPORT-3.
+    Last,
+}
+
+impl Object {
+    fn parse(text: &str) -> Option<Object> {
+        let (heading, sql) = text.split_once("\n--\n")?;
+        let (name, rest) = heading.rsplit_once("; Type: ")?;
+        let (kind, schema) = rest.rsplit_once("; Owner: ")?.0.split_once("; Schema: ")?;
+        let place = if schema == "-" { String::new() } else { format!("{schema}.") };
+        // These are for the next object, and say how PostgreSQL is to store it.
+        let sql = sql.split("\n\nSET default_table").next()?;
+        // An import sets these itself, and they mean nothing to Rookery.
+        let is_identity =
+            |it: &str| it.starts_with("ALTER TABLE ONLY ") && it.contains(" REPLICA IDENTITY ");
+        let sql = String::from_iter(sql.split_inclusive('\n').filter(|it| !is_identity(it)));
+        let sql = sql.trim();
+        let phase = match kind {
+            // A table's rows are stored under its primary key.
+            "CONSTRAINT" if sql.contains(" PRIMARY KEY (") => Phase::BeforeRows,
+            "CONSTRAINT" | "INDEX" => Phase::AfterRows,
+            "FK CONSTRAINT" | "CHECK CONSTRAINT" | "TRIGGER" | "COMMENT" => Phase::Last,
+            _ => Phase::BeforeRows,
+        };
+        let mut object = Object {
+            title: format!("{} {place}{name}", kind.to_lowercase()),
+            sql: sql.into(),
+            phase,
+            validation: None,
+        };
+        if kind == "FK CONSTRAINT" && !sql.ends_with(" NOT VALID;") {
+            object.sql = format!("{} NOT VALID;", sql.strip_suffix(';')?);
+            object.validation = Some(sql.split_once(" FOREIGN KEY (")?.0.replacen(
+                "\n    ADD CONSTRAINT ",
+                " VALIDATE CONSTRAINT ",
+                1,
+            ));
+        }
+        Some(object)
+    }
+}
+
+impl Schema {
+    pub fn dump(source: &Server) -> Result<Schema> {
+        let mut command = Command::new("pg_dump");
+        command.args([
+            "--schema-only",
+            "--no-owner",
+            "--no-privileges",
+            "--no-publications",
+            "--no-subscriptions",
+        ]);
+        command.args([
+            "--no-tablespaces",
+            "--no-security-labels",
+            "--no-password",
+            "--encoding=UTF8",
+        ]);
+        command.envs(source.config.get_password().map(|it| ("PGPASSWORD", OsStr::from_bytes(it))));
+        let dumped = command.arg("--dbname").arg(&source.url_without_password).output();
+        let dumped = dumped.context("cannot run pg_dump; install PostgreSQL's client programs")?;
+        ensure!(dumped.status.success(), "{}", String::from_utf8_lossy(&dumped.stderr));
+        let text = String::from_utf8(dumped.stdout)?;
+        let text = text
+            .rsplit_once("\n--\n-- PostgreSQL database dump complete")
+            .map_or(&*text, |it| it.0);
+        let objects: Option<Vec<_>> = text.split(HEADING).skip(1).map(Object::parse).collect();
+        let mut objects = objects.context("cannot follow what pg_dump wrote")?;
+        objects.sort_by_key(|it| it.phase);
+        Ok(Schema(objects))
+    }
+
+    pub fn fingerprint(&self) -> String {
+        hex(&hash(String::from_iter(self.0.iter().map(|it| &*it.sql)).as_bytes()))
+    }
+
+    /// Tries all of it, and keeps none.
+    pub fn faults(&self, target: &mut Client) -> Result<Vec<String>> {
+        let (_spinner, mut faults) = (spinner("trying the schema".into()), Vec::new());
+        let mut trial = target.transaction()?;
+        for object in &self.0 {
+            let mut step = trial.transaction()?;
+            match step.batch_execute(&object.sql).map_err(anyhow::Error::from) {
+                Ok(()) => step.commit()?,
+                Err(error) if is_transient(&error) => return Err(error),
+                Err(error) => {
+                    let said = error.downcast_ref().and_then(postgres::Error::as_db_error);
+                    faults.push(format!(
+                        "{}: {}",
+                        object.title,
+                        said.map_or("", |it| it.message())
+                    ));
+                }
+            }
+        }
+        Ok(trial.rollback().map(|()| faults)?)
+    }
+
+    pub fn create(&self, phase: Phase, target: &mut Client) -> Result<()> {
+        for object in self.0.iter().filter(|it| it.phase == phase) {
+            target.batch_execute(&object.sql).with_context(|| object.title.clone())?;
+        }
+        Ok(())
+    }
+
+    /// Those that are not there yet, each in a transaction of its own.
+    pub fn create_indexes(&self, target: &mut Client) -> Result<()> {
+        let done: i32 =
+            target.query_one(&format!("SELECT indexes FROM {SCHEMA}.progress"), &[])?.get(0);
+        for object in self.0.iter().filter(|it| it.phase == Phase::AfterRows).skip(done as usize) {
+            let _spinner = spinner(format!("building {}", object.title));
+            let script =
+                format!("{};\nUPDATE {SCHEMA}.progress SET indexes = indexes + 1", object.sql);
+            target.batch_execute(&script).with_context(|| object.title.clone())?;
+        }
+        Ok(())
+    }
+
+    pub fn validate_foreign_keys(&self, target: &mut Client) -> Result<()> {
+        let _spinner = spinner("checking foreign keys".into());
+        Ok(self
+            .0
+            .iter()
+            .flat_map(|it| &it.validation)
+            .try_for_each(|it| target.batch_execute(it))?)
+    }
+}

@@ -455,10 +455,13 @@ fn a_database_goes_back_to_a_moment_at_its_url_and_outlives_its_cluster() {
     sql(&url, "INSERT INTO t DEFAULT VALUES");
 
     let new = Cluster::start();
+    let address = |it: &Cluster| text(&it.json("local status")["address"]);
     let restored = || {
         _ = new.command("db drop shop --purge").output();
         _ = new.command(&format!("fleet restore --from {}", place.address)).output();
-        try_sql(&new.url_at(&url, 0), "SELECT count(*) FROM t").ok().filter(|it| it == "101")
+        try_sql(&url.replace(&address(&cluster), &address(&new)), "SELECT count(*) FROM t")
+            .ok()
+            .filter(|it| it == "101")
     };
     eventually("the last commit to be archived", restored);
     assert_eq!(text(&new.json(&hers("db show shop"))["customer"]), "ann");

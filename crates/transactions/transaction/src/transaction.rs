@@ -28,6 +28,7 @@ use tokio::sync::oneshot;
 
 use crate::ahead::ReadAhead;
 use crate::buffer::{Buffer, Pending};
+use crate::clock::trace_timestamp;
 use crate::conditional::Conditional;
 use crate::early_release::{CommitDependencies, LENDER_BYTES_MAX};
 use crate::handover::PresentLeaders;
@@ -247,6 +248,8 @@ impl LocalTransaction {
         assert!(self.enlisted && matches!(self.mode, Mode::Reading), "GIVE-WAY-2, GIVE-WAY-4");
         let other_statement = shared.locks.opposing_statement(self.owner).or(self.held_up_by);
         let reads = shared.locks.surrender(self.owner);
+        // The view has more than its place in the log says.
+        self.unlocked_read = None;
         self.mode = Mode::GaveWay(RetainedSnapshot { view, reads, other_statement });
         shared.viewers.insert(self.owner);
         self.leader.announce(&mut shared);
@@ -408,6 +411,7 @@ impl LocalTransaction {
             self.end(tally);
             return Ok(());
         }
+        let token = receipt.as_ref().map(|it| it.ticket);
         let mut lane = self.record_outcome(receipt).await?;
         self.check_disks()?;
         self.pass_gate().await?;
@@ -444,6 +448,7 @@ impl LocalTransaction {
             let holds = [self.hold.take(), lane.as_mut().and_then(|lane| lane.hold.take())];
             let sequel = OnApply::Committed(holds, anchor_guard);
             let applied = self.leader.propose_locked(&mut shared, entry, sequel);
+            trace_timestamp(&shared, token);
             if lends {
                 let entry = shared.last_proposed();
                 shared.lenders.push_back((self.owner, entry));

@@ -19,6 +19,8 @@ use crate::chunk::Chunk;
 use crate::{Address, BackupStore, Error, FILE_BYTES_MAX, Listing, Result};
 
 pub(crate) const NAME: &str = "manifest";
+/// Beside a manifest that has no [`LogStart`]: the same with one, from when the tenant was later found unchanged.
+pub(crate) const CONTINUED: &str = "manifest.continued";
 const MAGIC: &[u8] = b"rookery backup\n";
 
 pub(crate) type Checksum = [u8; 32];
@@ -102,7 +104,24 @@ impl Manifest {
                 None => return Err(damaged(folder, format!("{name} is missing"))),
             }
         }
-        Ok(Some((manifest, sum)))
+        match files.contains_key(CONTINUED) {
+            true => Ok(Some((manifest.continued(backup_store, folder).await?, sum))),
+            false => Ok(Some((manifest, sum))),
+        }
+    }
+
+    /// With the [`LogStart`] that it has been given since, if it had none.
+    pub(crate) async fn continued(
+        mut self,
+        backup_store: &dyn BackupStore,
+        folder: &Address,
+    ) -> Result<Manifest> {
+        if self.log_start.is_none()
+            && let Some(bytes) = backup_store.get(&folder.join(CONTINUED)).await?
+        {
+            self.log_start = Manifest::unseal(&bytes, folder).ok().and_then(|it| it.0.log_start);
+        }
+        Ok(self)
     }
 
     pub(crate) fn unseal(bytes: &[u8], folder: &Address) -> Result<(Manifest, Checksum)> {

@@ -299,6 +299,7 @@ impl Backups {
         let noted = self.backup_store.get(&address.join(&format!("{name}{NAME_SUFFIX}"))).await?;
         match Manifest::unseal(&bytes, &address) {
             Ok((manifest, _)) if noted.is_some() => {
+                let manifest = manifest.continued(&*self.backup_store, &address).await?;
                 Ok(Some(Entry { name, address, manifest: Ok(manifest), is_renamed: false }))
             }
             _ => self.entry(folder, name).await,

@@ -15,6 +15,7 @@ use rookery_coordinator::{Export, Inventory};
 use rookery_kv::{IndexId, KeyRange, Pair};
 use rookery_layout::{Layout, PartitionId, Quota};
 use rookery_runtime::UnixMicros;
+use rookery_runtime::format::Format;
 use rookery_transaction::Leader;
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +23,7 @@ use crate::chunk::{CHUNK_BYTES, Chunk, Page};
 use crate::manifest::{self, Manifest};
 use crate::restore::remove_temporary;
 use crate::resume::{Bookmark, PROGRESS, PROGRESS_INTERVAL};
-use crate::series::{NAME_SUFFIX, OWNER};
+use crate::series::{NAME_SUFFIX, Name, OWNER};
 use crate::service::{Question, Task};
 use crate::{Address, Backups, Error, Placed, Result, Series};
 
@@ -73,6 +74,7 @@ impl Backups {
     /// Returns once a backup that meets the need is durable. `partitions` begin with the home.
     pub async fn back_up(&self, order: &Order, partitions: &[Placed]) -> Result<Outcome> {
         let (_, latest) = self.candidate(order).await?;
+        let latest = latest.filter(|it| !self.lacks_log_start(order, it));
         Ok(match order.need.not_due(latest.as_ref(), self.now().await) {
             Some(not_due) => not_due,
             None if self.rests_as_in(latest, partitions).await => Outcome::Unchanged,
@@ -84,9 +86,28 @@ impl Backups {
     async fn candidate(&self, order: &Order) -> Result<(u64, Option<Manifest>)> {
         self.read_marker(&order.series.root).await?;
         let (id, latest) = self.latest(&order.series).await?;
-        let needs_log_start = self.is_archiving() && matches!(order.need, Need::Within(_));
-        let latest = latest.filter(|it| it.log_start.is_some() || !needs_log_start);
+        // An earlier format's catalog lacks what is temporary, to which later commits may refer.
+        let latest =
+            latest.filter(|it| it.format >= Format::SIX || !self.lacks_log_start(order, it));
         Ok((id, latest.filter(|it| order.need != Need::Fresh && it.quota == order.quota)))
+    }
+
+    /// The schedule sees to it that the archive continues every tenant's latest backup.
+    fn lacks_log_start(&self, order: &Order, latest: &Manifest) -> bool {
+        self.is_archiving() && matches!(order.need, Need::Within(_)) && latest.log_start.is_none()
+    }
+
+    /// Has the archive continue the backup with this id, which still holds what the tenant does.
+    async fn continue_from(&self, series: &Series, id: u64, manifest: Manifest) -> Result<()> {
+        let (folder, sealed) = (series.folder(), manifest.seal());
+        for name in self.names(&folder, None).await? {
+            if Name::parse(&name).is_some_and(|it| it.id == id && it.lineage == series.lineage()) {
+                self.backup_store
+                    .put(&folder.join(&name).join(manifest::CONTINUED), sealed.clone())
+                    .await?;
+            }
+        }
+        Ok(())
     }
 
     async fn rests_as_in(&self, latest: Option<Manifest>, partitions: &[Placed]) -> bool {
@@ -107,7 +128,8 @@ impl Backups {
         self.archiver.policy.refresh().await;
         let (latest_id, latest) = self.candidate(order).await?;
         let taken_at = self.now().await;
-        if let Some(not_due) = order.need.not_due(latest.as_ref(), taken_at) {
+        let whole = latest.as_ref().filter(|it| !self.lacks_log_start(order, it));
+        if let Some(not_due) = order.need.not_due(whole, taken_at) {
             return Ok(not_due);
         }
         let log_positions = self.log_positions(home).await?;
@@ -116,13 +138,17 @@ impl Backups {
             inventories.push((partition, export.inventory(partition).await?));
         }
         let parts = Vec::from_iter(inventories.iter().map(|(id, it)| (*id, it.revision)));
-        if latest.is_some_and(|latest| latest.parts == parts) {
-            return Ok(Outcome::Unchanged);
-        }
         let log_start = match log_positions {
             Some(after) => Some(self.log_start(after, &export.layout.scheme.partitions).await?),
             None => None,
         };
+        if let Some(latest) = latest.filter(|latest| latest.parts == parts) {
+            if latest.log_start.is_none() && log_start.is_some() {
+                self.continue_from(&order.series, latest_id, Manifest { log_start, ..latest })
+                    .await?;
+            }
+            return Ok(Outcome::Unchanged);
+        }
         let id = id_after(latest_id, export.id, home.term());
         let others = self.names(&order.series.folder(), None).await?;
         let name = order.series.name(taken_at, id, &others);

@@ -1,21 +1,58 @@
 //! What the archiver needs of a node's logs. `multiraft/src/host/held_log.rs` has the rules.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use rookery_layout::PartitionId;
 use rookery_multiraft::{Event, HeldLog};
 use rookery_storage::Log;
+use rookery_transaction::Leader;
+use tokio::sync::Notify;
 
-use crate::Cluster;
+use crate::{Cluster, POLL_INTERVAL};
+
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct Archiving {
+    is_on: AtomicBool,
+    awaited: Notify,
+}
 
 impl Cluster {
     /// Says whether tenants' logs are to be kept until they have been archived.
     pub fn hold_logs(&self, holds: bool) {
+        self.archiving.is_on.store(holds, Relaxed);
         self.tell(Event::HoldLogs(holds));
     }
 
     pub fn note_archived(&self, indexes: Vec<(PartitionId, u64)>) {
         self.tell(Event::Archived(indexes));
+    }
+
+    /// Has the archiver begin its next round now.
+    pub fn hurry_archiver(&self) {
+        self.archiving.awaited.notify_one();
+    }
+
+    /// For the archiver.
+    pub async fn archive_awaited(&self) {
+        self.archiving.awaited.notified().await;
+    }
+
+    /// For a leader whose replica is about to be removed. If all the others have just been filled from
+    /// snapshots, no other log has the entries before those.
+    pub(crate) async fn await_archived(&self, leader: &Leader) {
+        let (partition, index) = (leader.partition(), leader.state().applied.index);
+        let deadline = self.env.now() + ARCHIVE_PATIENCE;
+        while self.archiving.is_on.load(Relaxed)
+            && self.env.now() < deadline
+            && self.ask(move |host| host.holds_for_archive(partition, index)).await
+        {
+            self.hurry_archiver();
+            self.env.sleep(POLL_INTERVAL).await;
+        }
     }
 
     pub async fn held_logs(&self) -> Vec<HeldLog> {

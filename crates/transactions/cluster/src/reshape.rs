@@ -195,6 +195,9 @@ impl Cluster {
                 if goal.contains(&me) && lead.is_none_or(|lead| lead == me) {
                     return Reply::Reached;
                 }
+                if !goal.contains(&me) {
+                    self.await_archived(leader).await;
+                }
                 let transferees = lead.map_or_else(|| goal.clone(), |lead| vec![lead]);
                 return self.leave(leader, transferees, insistence).await;
             }

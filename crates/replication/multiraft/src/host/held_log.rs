@@ -73,6 +73,12 @@ impl Host {
         partitions
     }
 
+    /// Whether a replica has this entry in its log, and has not heard that it is archived.
+    pub fn holds_for_archive(&self, partition: PartitionId, index: u64) -> bool {
+        let Some(Slot::Loaded(replica)) = self.slots.get(&partition) else { return false };
+        index > replica.archived.max(replica.record().truncated.index) && !partition.is_directory()
+    }
+
     /// It wakes no replica.
     pub(super) fn note_archived(&mut self, indexes: Vec<(PartitionId, u64)>) {
         for (partition, index) in indexes {

@@ -35,6 +35,13 @@ pub enum Phase {
 }
 
 impl Object {
+    /// For a materialized view, whose rows are not replicated.
+    fn filling(&self) -> Option<Object> {
+        let name = self.sql.strip_prefix("CREATE MATERIALIZED VIEW ")?.lines().next()?;
+        let sql = format!("REFRESH MATERIALIZED VIEW {}", name.strip_suffix(" AS").unwrap_or(name));
+        Some(Object { title: self.title.clone(), sql, phase: Phase::Last, validation: None })
+    }
+
     fn parse(text: &str) -> Option<Object> {
         let (heading, sql) = text.split_once("\n--\n")?;
         let (name, rest) = heading.rsplit_once("; Type: ")?;
@@ -98,6 +105,7 @@ impl Schema {
             .map_or(&*text, |it| it.0);
         let objects: Option<Vec<_>> = text.split(HEADING).skip(1).map(Object::parse).collect();
         let mut objects = objects.context("cannot follow what pg_dump wrote")?;
+        objects.extend(Vec::from_iter(objects.iter().filter_map(Object::filling)));
         objects.sort_by_key(|it| it.phase);
         Ok(Schema(objects))
     }

@@ -15,7 +15,10 @@ const BUSY: &str = "
     CREATE TABLE parent (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, n int, twice int GENERATED ALWAYS AS (2 * n) STORED, large text);
     CREATE TABLE child (id serial PRIMARY KEY, parent int REFERENCES parent ON DELETE CASCADE ON UPDATE CASCADE);
     CREATE TABLE \"No key\" (n int, flag bool, doc json);
-    CREATE TABLE emptied (n int)";
+    CREATE TABLE emptied (n int);
+    CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.notes VALUES (NEW.id); RETURN NEW; END';
+    CREATE TABLE notes (child int PRIMARY KEY);
+    CREATE TRIGGER noted AFTER INSERT ON child FOR EACH ROW EXECUTE FUNCTION note()";
 const CHANGES: [&str; 7] = [
     "INSERT INTO parent (n, large) SELECT 0, string_agg(md5(random()::text), chr(39) || chr(92) || chr(10)) FROM generate_series(1, 300)",
     "INSERT INTO child (parent) SELECT max(id) FROM parent; UPDATE parent SET n = n + 1 WHERE id % 3 = 0",

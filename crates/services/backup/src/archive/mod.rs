@@ -11,8 +11,8 @@
 //! ```
 //!
 //! ARCHIVE-1. It holds what commits did to a tenant's rows, and nothing of how a move carried them.
-//! ARCHIVE-2. A replica keeps its log until that is archived, within a bound. Any replica may archive what
-//!            it has applied, so none has to wake, and the same entries may be there several times.
+//! ARCHIVE-2. A replica keeps its log, and a leader stays, until that is archived, within a bound. Any replica may
+//!            archive what it has applied, so none has to wake, and the same entries may be there several times.
 //! ARCHIVE-3. A file's name holds its checksum, so none is ever overwritten with anything else.
 //! ARCHIVE-4. A cut is used only with proof that the archive has every commit up to it. For a split
 //!            tenant that is a `resolved` timestamp. The time of day only chooses among cuts (R1).

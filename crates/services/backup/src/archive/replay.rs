@@ -61,7 +61,8 @@ struct Loader<'a> {
 impl Backups {
     pub(super) async fn outline(&self, manifest: Manifest, replay: &Replay) -> Result<Outline> {
         let tenant = TenantId(manifest.layout.home().0);
-        let start = manifest.log_start.as_ref().expect("an archive continues it");
+        let start =
+            manifest.log_start.as_ref().ok_or_else(|| damaged("its backup has lost a file"))?;
         let index = self
             .read_index(&replay.archive, tenant, |it, entries| start.needs(it, &entries))
             .await?;

@@ -174,7 +174,7 @@ impl Backups {
     async fn await_upload(&self, partition: PartitionId, index: u64) -> Result<()> {
         let (env, tracks) = (self.cluster.env(), &self.archiver.tracks);
         let deadline = env.now() + UPLOAD_PATIENCE;
-        self.archiver.hurry.notify_one();
+        self.cluster.hurry_archiver();
         while tracks.lock().get(&partition).is_none_or(|it| it.archived.end < index) {
             if env.now() >= deadline || !self.is_archiving() {
                 return Err(Error::Interrupted("the archive is behind".into()));

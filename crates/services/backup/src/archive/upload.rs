@@ -30,6 +30,8 @@ use crate::{Address, Backups, Placed, Result};
 
 /// A lost cluster lacks up to one round of a whole tenant's commits, and three of a split one's.
 const ROUND: Duration = Duration::from_secs(2);
+/// While somebody waits for one.
+const ROUND_MIN: Duration = Duration::from_millis(100);
 /// A follower leaves its entries to the leader's node for this long.
 const FOLLOWER_PATIENCE: Duration = Duration::from_millis(3500);
 /// About so often it forgets the replicas that have left.
@@ -44,8 +46,6 @@ pub(crate) struct Archiver {
     pub policy: Box<dyn ArchivePolicy>,
     /// For the replicas here that have applied anything since the node started.
     pub(super) tracks: Mutex<BTreeMap<PartitionId, Track>>,
-    /// Somebody waits for the next round.
-    pub(super) hurry: Notify,
     /// What has been uploaded since the last sorting began.
     pub(super) unsorted_bytes: Mutex<usize>,
     pub(super) uploaded: Notify,
@@ -84,7 +84,7 @@ struct Due {
 
 impl Archiver {
     pub fn new(policy: Box<dyn ArchivePolicy>) -> Archiver {
-        let (tracks, hurry, unsorted_bytes, uploaded, behind_since) = Default::default();
+        let (tracks, unsorted_bytes, uploaded, behind_since) = Default::default();
         Archiver {
             policy,
             tracks,
@@ -199,7 +199,8 @@ impl Backups {
         let (env, archiver, mut folder) = (self.cluster.env(), &self.archiver, None);
         let mut began = env.now();
         loop {
-            _ = env.timeout(began + ROUND - env.now(), archiver.hurry.notified()).await;
+            _ = env.timeout(began + ROUND - env.now(), self.cluster.archive_awaited()).await;
+            env.sleep(began + ROUND_MIN - env.now()).await;
             began = env.now();
             if !self.is_archiving() {
                 (*archiver.tracks.lock(), *archiver.behind_since.lock()) = Default::default();

@@ -313,6 +313,7 @@ fn a_moment_that_cannot_be_had_is_refused_with_one_that_can() {
         let mut moments = Vec::new();
         for _ in 0..3 {
             bank.wait(130).await;
+            assert_eq!(bank.listed().await.len(), 1, "the archive continues one that is unchanged");
             bank.transfer().await;
             moments.push(bank.quiet_moment().await);
         }

@@ -173,6 +173,10 @@ pub trait Transaction: Send {
 
     async fn status_of(&mut self, id: TransactionId) -> Result<TransactionStatus>;
 
+    /// From now on it reads one snapshot, which others can import by the id that this returns.
+    /// `None` if it has written, or locked rows for that.
+    async fn export_snapshot(&mut self) -> Result<Option<u128>>;
+
     /// Lets other tenants run. Call it every thousand rows or so of work that reads nothing.
     async fn yield_now(&mut self);
 }

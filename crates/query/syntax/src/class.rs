@@ -122,6 +122,8 @@ pub enum Setting {
     Transaction(TransactionModes),
     /// `SET SESSION CHARACTERISTICS AS TRANSACTION ...`
     SessionCharacteristics(TransactionModes),
+    /// `SET TRANSACTION SNAPSHOT '...'`
+    Snapshot(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

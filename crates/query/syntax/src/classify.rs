@@ -147,7 +147,7 @@ pub fn set(statement: &ast::VariableSetStmt) -> Class {
         (VarSetMulti, "session characteristics") => {
             Setting::SessionCharacteristics(modes(&statement.args))
         }
-        (VarSetMulti, _) => return Class::Unsupported("SET TRANSACTION SNAPSHOT"),
+        (VarSetMulti, _) => Setting::Snapshot(statement.args.iter().filter_map(constant).collect()),
         (VarSetCurrent | Undefined, _) => return Class::Unsupported("SET FROM CURRENT"),
     };
     Class::Set { setting, local: statement.is_local }

@@ -116,7 +116,11 @@ impl Service for Lanes {
 pub fn seems_to_write(work: &Work<'_>) -> bool {
     match work {
         Work::Execute(query, _) | Work::Open(query, _) => !seems_a_query(query.text),
-        Work::Nothing | Work::Describe { .. } | Work::Fetch(_) | Work::Continue => false,
+        Work::Nothing
+        | Work::Describe { .. }
+        | Work::Fetch(_)
+        | Work::Continue
+        | Work::ImportSnapshot(_) => false,
         Work::Copy { .. } | Work::ClaimIdempotencyKey(_) | Work::DdlContinuation(..) => true,
     }
 }

@@ -191,11 +191,29 @@ impl Session {
             }
             Setting::Reset(None) => self.settings.reset_all()?,
             Setting::Transaction(modes) => self.set_modes(*modes, "transaction", true)?,
+            Setting::Snapshot(id) => Box::pin(self.import_snapshot(id)).await?,
             Setting::SessionCharacteristics(modes) => {
                 self.set_modes(*modes, "default_transaction", local)?;
             }
         }
         Ok(if matches!(setting, Setting::Reset(_)) { "RESET" } else { "SET" })
+    }
+
+    async fn import_snapshot(&mut self, id: &str) -> Result<()> {
+        const WHAT: &str = "SET TRANSACTION SNAPSHOT";
+        self.block.require_shared(WHAT)?;
+        if self.block.has_queried || self.block.depth() > 0 {
+            let message = format!("{WHAT} must be called before any query");
+            return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        } else if !self.settings.current().is_read_only() {
+            return Err(Error::unsupported(format!(
+                "{WHAT} in a transaction that is not READ ONLY"
+            )));
+        } else if self.gateway.cluster.format() < rookery_runtime::format::Format::SIX {
+            return Err(Error::unsupported(format!("{WHAT} before `rookery fleet upgrade`")));
+        }
+        self.block.has_queried = true;
+        self.step(Work::ImportSnapshot(id), Ending::Stay).await.map(drop)
     }
 
     pub fn set_modes(&mut self, modes: TransactionModes, prefix: &str, local: bool) -> Result<()> {

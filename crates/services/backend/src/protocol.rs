@@ -181,6 +181,8 @@ pub enum Work<'a> {
     ClaimIdempotencyKey(&'a str),
     /// With the number of times that it has failed.
     DdlContinuation(Box<DdlContinuation>, u32),
+    /// From format 6.
+    ImportSnapshot(&'a str),
 }
 
 #[derive(Serialize, Deserialize)]

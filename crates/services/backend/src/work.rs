@@ -112,6 +112,7 @@ impl Worker<'_, '_, '_> {
             (Work::DdlContinuation(sequel, failures), _) => {
                 Box::pin(sequel.run(&mut self.sql().0, failures)).await.map(|()| done(""))?
             }
+            (Work::ImportSnapshot(id), _) => Box::pin(self.import_snapshot(id)).await?,
             (Work::ClaimIdempotencyKey(key), _) => {
                 self.session.idempotency_key = Some(key.to_owned());
                 done("")
@@ -120,6 +121,14 @@ impl Worker<'_, '_, '_> {
                 return Err(Error::internal("there is no statement to go on with"));
             }
         })
+    }
+
+    async fn import_snapshot(&mut self, id: &str) -> Result<Progress> {
+        match u128::from_str_radix(id, 16) {
+            Ok(id) if self.open.kv.import_snapshot(id).await.map_err(kv_error)? => Ok(done("")),
+            _ => Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid snapshot identifier: \"{id}\""))
+                .with_hint("A snapshot ends with the transaction that exported it, and with a failover or a move.")),
+        }
     }
 
     /// R1. A transaction's first step confirms its leader, and that is enough for rows. A sequence

@@ -25,6 +25,7 @@ impl Cluster {
     pub fn hold_logs(&self, holds: bool) {
         self.archiving.is_on.store(holds, Relaxed);
         self.tell(Event::HoldLogs(holds));
+        self.hurry_archiver();
     }
 
     pub fn note_archived(&self, indexes: Vec<(PartitionId, u64)>) {

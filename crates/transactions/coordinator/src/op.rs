@@ -95,6 +95,9 @@ pub(crate) enum Op {
     /// From format 6, as is the next.
     AdvanceClock(Timestamp),
     Capture(snapshot::Round),
+    /// From format 6, as is the next.
+    ExportView,
+    ImportView(u128),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -357,6 +360,8 @@ impl Op {
             Op::CloseGate(limit) => at.close_gate(limit).await.map(Answer::Flag),
             Op::OpenView => at.open_view().map(done),
             Op::ReopenGate => at.reopen_gate().await.map(Answer::Flag),
+            Op::ExportView => Box::pin(at.export_view()).await.map(done),
+            Op::ImportView(id) => at.import_view(id).map(Answer::Flag),
             Op::KeepView => at.keep_view().map(done),
             Op::Move(ask) => Ok(Answer::Move(Box::new(Box::pin(ask.answer(at)).await?))),
             Op::RaiseFence { patience, force } => {

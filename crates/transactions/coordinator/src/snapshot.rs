@@ -136,6 +136,27 @@ impl Branches {
         if !(self.terms.is_timed && self.capture().await?) {
             self.note_views_behind_gates().await?;
         }
+        self.keep_noted_views().await
+    }
+
+    /// See [`kv::Transaction::export_snapshot`].
+    pub async fn export_snapshot(&mut self) -> kv::Result<Option<u128>> {
+        self.give_way().await?;
+        if self.mode != Mode::Snapshot || !self.terms.is_timed {
+            return Ok(None);
+        }
+        self.ask_everywhere(Op::ExportView).await.map(|_| Some(self.terms.owner.snapshot_id()))
+    }
+
+    /// For one that has read nothing. Says whether every partition still has that snapshot.
+    pub async fn import_snapshot(&mut self, id: u128) -> kv::Result<bool> {
+        if self.mode != Mode::Reading || !self.all_agree(Op::ImportView(id)).await? {
+            return Ok(false);
+        }
+        self.keep_noted_views().await.map(|()| true)
+    }
+
+    async fn keep_noted_views(&mut self) -> kv::Result<()> {
         *self.signals.schema.lock() = self.here()?.noted_schema();
         self.mode = Mode::Snapshot;
         self.ask_everywhere(Op::KeepView).await?;

@@ -752,6 +752,11 @@ impl Transaction for SplitTransaction {
         self.wrote
     }
 
+    async fn export_snapshot(&mut self) -> kv::Result<Option<u128>> {
+        self.pin_anchor();
+        self.branches().await?.export_snapshot().await
+    }
+
     async fn status_of(&mut self, id: TransactionId) -> kv::Result<TransactionStatus> {
         self.ask_home(Request::StatusOf(id)).await
     }

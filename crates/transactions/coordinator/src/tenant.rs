@@ -161,6 +161,18 @@ impl TenantTransaction {
         }
     }
 
+    /// Has one that is read-only, and has read nothing, read an exported snapshot. Says whether that is still there.
+    pub async fn import_snapshot(&mut self, id: u128) -> kv::Result<bool> {
+        self.declare_read_only();
+        match &mut self.0 {
+            Kind::Whole(whole) => Ok(whole.import_view(id)? && whole.read_noted_view().is_ok()),
+            Kind::Split(split) => {
+                split.pin_anchor();
+                split.branches().await?.import_snapshot(id).await
+            }
+        }
+    }
+
     pub fn set_lock_timeout(&mut self, limit: Option<Duration>) {
         match &mut self.0 {
             Kind::Whole(whole) => whole.set_lock_timeout(limit),

@@ -122,6 +122,7 @@ pub(crate) struct Shared {
     pub gave_way: BTreeMap<GlobalTxnId, RetainedSnapshot>,
     /// The transactions that read one view, and so outlast this leadership.
     pub viewers: BTreeSet<GlobalTxnId>,
+    pub exported: crate::exported::ExportedViews,
     /// Ids given to transactions that have neither ended nor had their commit applied.
     pub running: BTreeSet<TransactionId>,
     pub barriers: Barriers,
@@ -205,6 +206,7 @@ impl Leader {
             idle: BTreeMap::new(),
             gave_way: BTreeMap::new(),
             viewers: BTreeSet::new(),
+            exported: BTreeMap::new(),
             running: BTreeSet::new(),
             barriers: Barriers::default(),
             captures: Captures::default(),

@@ -38,6 +38,7 @@ mod counters;
 mod disks;
 mod early_release;
 mod expiry;
+mod exported;
 mod handover;
 mod idle;
 mod latency;

@@ -256,6 +256,14 @@ impl LocalTransaction {
         Ok(())
     }
 
+    /// For the whole of a transaction that is declared read-only, and has read nothing.
+    pub fn read_noted_view(&mut self) -> kv::Result<()> {
+        let view =
+            self.candidate.take().filter(|_| self.reads_one_view()).ok_or(kv::Error::LeaderLost)?;
+        (self.state, self.mode) = (view.state.clone(), Mode::ReadOnly(view));
+        Ok(())
+    }
+
     /// Whether it has taken up the one view that it reads from now on.
     pub fn reads_one_view(&self) -> bool {
         matches!(self.mode, Mode::GaveWay(_) | Mode::ReadOnly(_))
@@ -1236,6 +1244,14 @@ impl Transaction for LocalTransaction {
 
     fn has_writes(&self) -> bool {
         LocalTransaction::has_writes(self)
+    }
+
+    async fn export_snapshot(&mut self) -> kv::Result<Option<u128>> {
+        if matches!(self.mode, Mode::Writing) {
+            return Ok(None);
+        }
+        self.leader.ask_to_give_way(&mut *self.leader.lock()?, self.owner);
+        self.export_view().await.map(|()| Some(self.owner.snapshot_id()))
     }
 
     async fn status_of(&mut self, id: TransactionId) -> kv::Result<TransactionStatus> {

@@ -49,7 +49,8 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
     if held_mode.is_some() {
         context.kv.intend_to_write().await.sql()?;
     }
-    let wait = if lock.nowait { Wait::No } else { Wait::Yes };
+    // A reader waits only for a moment, and then reads around whoever is in its way.
+    let wait = if lock.nowait && !is_read_only { Wait::No } else { Wait::Yes };
     for name in each!(RangeVar in lock.relations) {
         let refusal = || {
             let message = format!("could not obtain lock on relation \"{}\"", name.relname);

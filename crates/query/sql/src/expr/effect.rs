@@ -81,6 +81,7 @@ fn table() -> Vec<Effect> {
         Effect::lookup("pg_trigger_depth() -> int4", |_, c| {
             Ok(c.state.nesting.trigger_depth.into())
         }),
+        action!("pg_export_snapshot() -> text", |_, c| export_snapshot(c).await?),
         action!("pg_sleep(float8) -> void", |a, c| sleep(&a[0], c).await),
         action!("pg_sequence_last_value(regclass) -> int8", |a, c| last_value(oid(&a[0]), c)
             .await?)
@@ -222,6 +223,12 @@ async fn status(id: &Value, context: &mut Context<'_>) -> Result<Option<&'static
             Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message))
         }
     }
+}
+
+async fn export_snapshot(context: &mut Context<'_>) -> Result<String> {
+    let what = "exporting a snapshot after a write, or from a split database before `rookery fleet upgrade`,";
+    let id = context.kv.export_snapshot().await.sql()?.ok_or_else(|| Error::unsupported(what))?;
+    Ok(format!("{id:X}"))
 }
 
 async fn sleep(seconds: &Value, context: &mut Context<'_>) -> Value {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 
 use crate::catalog::{assert_same, load, script};
-use crate::harness::{Cluster, connect, eventually, sql, success};
+use crate::harness::{Cluster, connect, eventually, sql, success, try_sql};
 use crate::reference::{Postgres, program};
 
 pub const ROWS: &str = r#"
@@ -130,4 +130,41 @@ fn what_a_dump_restates_means_what_it_did() {
     let probes = std::fs::read_to_string(script("restated_probes.sql")).unwrap();
     let expected = sql(&theirs, &probes);
     copies.iter().chain([&ours]).for_each(|url| assert_same(&sql(url, &probes), &expected));
+}
+
+#[test]
+fn the_workers_of_a_parallel_dump_read_one_snapshot() {
+    let (cluster, postgres, dir) =
+        (Cluster::start(), Postgres::start(), tempfile::TempDir::new().unwrap());
+    for (name, url) in
+        [("whole", cluster.create("whole")), ("split", cluster.create_split("split"))]
+    {
+        sql(&url, "CREATE TABLE a AS SELECT generate_series(1, 99) n; CREATE TABLE b AS TABLE a");
+        let mut exporter = connect(&url).unwrap();
+        exporter.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").unwrap();
+        let id: String = exporter.query_one("SELECT pg_export_snapshot()", &[]).unwrap().get(0);
+        sql(&url, "UPDATE a SET n = 1; DROP TABLE b");
+        let import = format!(
+            "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET TRANSACTION SNAPSHOT '{id}'"
+        );
+        let sums = format!("{import}; SELECT (SELECT sum(n) FROM a), (SELECT sum(n) FROM b)");
+        for node in 0..3 {
+            assert_eq!(sql(&cluster.url_at(&url, node), &sums), "4950|4950");
+        }
+        let state =
+            |script: &str| try_sql(&url, script).unwrap_err().code().unwrap().code().to_owned();
+        assert_eq!(state(&import.replace(";", "; SELECT 1;")), "25001");
+        exporter.batch_execute("COMMIT").unwrap();
+        eventually("the snapshot's end", || try_sql(&url, &import).err());
+        assert_eq!(state(&import), "22023");
+
+        load(&url, &script("schema.sql"));
+        sql(&url, ROWS);
+        let (dump, copy) = (dir.path().join(name), postgres.create(name));
+        success(
+            program("pg_dump").args(["--jobs=4", "--format=directory", &url, "--file"]).arg(&dump),
+        );
+        success(program("pg_restore").args(["--no-owner", "--dbname", &copy]).arg(&dump));
+        assert_same(&contents(&copy), &contents(&url));
+    }
 }

@@ -8,7 +8,7 @@ use std::thread;
 use crate::catalog::{assert_same, load, script};
 use crate::dumps::{ROWS, contents};
 use crate::harness::{Cluster, connect, eventually, sql, try_sql};
-use crate::reference::Postgres;
+use crate::reference::{Postgres, program};
 use crate::splits::Stop;
 
 const BUSY: &str = "
@@ -86,12 +86,15 @@ fn a_database_is_imported_while_it_changes_and_the_importer_and_a_node_are_kille
         follower.kill().and_then(|()| follower.wait()).unwrap();
         new
     });
-    let sorted = |url| {
-        let mut lines = Vec::from_iter(contents(url).lines().map(String::from));
-        lines.sort();
-        lines.join("\n")
+    // PostgreSQL respells some expressions when it first restores them.
+    let respelt = |name: &str, url: &str| {
+        let copy = postgres.create(name);
+        let archive = cluster.dir.path().join(name);
+        success(program("pg_dump").args(["--format=custom", url, "--file"]).arg(&archive));
+        success(program("pg_restore").args(["--no-owner", "--dbname", &copy]).arg(&archive));
+        contents(&copy)
     };
-    assert_same(&sorted(&new), &sorted(&old));
+    assert_same(&respelt("found", &new), &respelt("expected", &old));
     assert_eq!(sql(&old, LEFT_BEHIND), "0");
     assert_eq!(try_sql(&old, CHANGES[0]).unwrap_err().code().unwrap().code(), "25006");
     assert_eq!(

@@ -387,6 +387,10 @@ impl Transaction for Traced {
         self.inner.has_writes()
     }
 
+    async fn export_snapshot(&mut self) -> Result<Option<u128>> {
+        self.inner.kv().export_snapshot().await
+    }
+
     async fn status_of(&mut self, id: TransactionId) -> Result<TransactionStatus> {
         self.inner.kv().status_of(id).await
     }

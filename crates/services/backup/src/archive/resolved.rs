@@ -75,7 +75,10 @@ impl Backups {
         match request {
             Request::Resolve(least) => format::encode(&self.resolve_at_home(leader, least).await),
             Request::Present => format::encode(&self.present_at_home(leader).await),
-            Request::Close(at) => format::encode(&leader.close(at).await.map_err(Error::from)),
+            Request::Close(at) => {
+                self.coordinator.attend(leader);
+                format::encode(&leader.close(at).await.map_err(Error::from))
+            }
             Request::End => format::encode(&self.log_end(leader).await),
             Request::AwaitUpload(index) => {
                 format::encode(&self.await_upload(leader.partition(), index).await)

@@ -88,7 +88,6 @@ impl Archiver {
         Archiver {
             policy,
             tracks,
-            hurry,
             unsorted_bytes,
             uploaded,
             unsorted_at_start: Unsorted::default(),
@@ -199,11 +198,14 @@ impl Backups {
         let (env, archiver, mut folder) = (self.cluster.env(), &self.archiver, None);
         let mut began = env.now();
         loop {
+            if !archiver.policy.is_on() {
+                (*archiver.tracks.lock(), *archiver.behind_since.lock()) = Default::default();
+                self.cluster.archive_awaited().await;
+            }
             _ = env.timeout(began + ROUND - env.now(), self.cluster.archive_awaited()).await;
             env.sleep(began + ROUND_MIN - env.now()).await;
             began = env.now();
             if !self.is_archiving() {
-                (*archiver.tracks.lock(), *archiver.behind_since.lock()) = Default::default();
                 continue;
             }
             archiver.behind_since.lock().get_or_insert(began);

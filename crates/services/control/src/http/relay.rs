@@ -127,8 +127,13 @@ pub async fn relay(State(control): Shared, request: Request, next: Next) -> Resu
     Err(Error::Unavailable(Error::changing_cells(&name).to_string()))
 }
 
+/// The dot in the name of a rewind is all that a name can have escaped.
 fn database_in(uri: &Uri) -> Option<String> {
-    uri.path().strip_prefix("/v1/databases/")?.split('/').next().map(str::to_owned)
+    uri.path()
+        .strip_prefix("/v1/databases/")?
+        .split('/')
+        .next()
+        .map(|name| name.replace("%2E", "."))
 }
 
 fn cell_in(uri: &Uri) -> Option<CellId> {

@@ -97,7 +97,11 @@ impl Bank {
             let order =
                 RestoreDatabaseAt { name, from, at, size_bytes: None, tps: None, customer: None };
             async move {
-                match it.restore_database_at(&Operator, order, Some(b"key")).await {
+                match it
+                    .restore_database_at(&Operator, order, Some(b"key"))
+                    .await
+                    .inspect_err(|it| println!("{it}"))
+                {
                     Err(passing @ rookery_control::Error::Unavailable(_)) => Err(passing),
                     answer => Ok(answer.map_err(|it| it.to_string())),
                 }

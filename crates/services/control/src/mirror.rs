@@ -507,6 +507,8 @@ impl Mirror {
         // `fleet forget` must be able to name a node after any crash, and nodes seldom change.
         if changes.iter().any(|change| {
             matches!(change.subject(), Subject::Member(_) | Subject::Cell(_) | Subject::Succession)
+// A node that restarts must hold its logs from the first.
+|| matches!(change, Change::FleetSettings(it) if it.archives_logs())
         }) {
             self.local_state.flush().await?;
         } else {

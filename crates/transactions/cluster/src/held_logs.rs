@@ -65,10 +65,12 @@ impl Cluster {
         self.disk.log.clone()
     }
 
-    /// After a restart, only a leader can say which of the last entries were committed.
-    pub async fn wake_replicas_with_logs(&self) {
-        for partition in self.ask(|host| host.unread_logs()).await {
-            self.tell(Event::Want { partition });
-        }
+    /// After a restart, only a leader can say which of the last entries were committed. This asks for one
+    /// for each replica that has entries, has applied none yet and `is_meant`, and returns those.
+    pub async fn wake_unread(&self, is_meant: impl Fn(&PartitionId) -> bool) -> Vec<PartitionId> {
+        let mut unread = self.ask(|host| host.unread_logs()).await;
+        unread.retain(is_meant);
+        unread.iter().for_each(|&partition| self.tell(Event::Want { partition }));
+        unread
     }
 }

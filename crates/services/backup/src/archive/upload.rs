@@ -196,7 +196,7 @@ impl Backups {
     /// Runs for as long as the node does.
     pub(crate) async fn keep_archiving(self: Arc<Self>) {
         let (env, archiver, mut folder) = (self.cluster.env(), &self.archiver, None);
-        let mut began = env.now();
+        let (mut began, mut unread) = (env.now(), None::<Vec<PartitionId>>);
         loop {
             if !archiver.policy.is_on() {
                 (*archiver.tracks.lock(), *archiver.behind_since.lock()) = Default::default();
@@ -210,10 +210,15 @@ impl Backups {
             }
             archiver.behind_since.lock().get_or_insert(began);
             let Some(present) = archiver.policy.folder().await else { continue };
-            match folder.replace(present.clone()) {
-                None => self.cluster.wake_replicas_with_logs().await,
-                Some(former) if former != present => archiver.tracks.lock().clear(),
-                Some(_) => {}
+            if folder.replace(present.clone()).is_some_and(|former| former != present) {
+                archiver.tracks.lock().clear();
+            }
+            // An election may fail, and nobody else wakes a partition that has been merged away.
+            if unread.as_ref().is_none_or(|it| !it.is_empty()) {
+                let is_left = |it: &PartitionId| {
+                    unread.as_ref().is_none_or(|all| all.binary_search(it).is_ok())
+                };
+                unread = Some(self.cluster.wake_unread(is_left).await);
             }
             match self.archive_round(&present).await {
                 Ok(()) => *archiver.behind_since.lock() = None,

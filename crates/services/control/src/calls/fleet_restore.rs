@@ -102,6 +102,9 @@ impl Control {
             Some(seen) => seen.record.clone(),
             None => {
                 let backups = self.backups.list_for(archive, name, old.id).await?;
+                if backups.is_empty() {
+                    return Err(Error::Refused("it had not been backed up yet".into()));
+                }
                 let (backup, replay) = self.backups.plan(&backups, Moment::Latest, None).await?;
                 let (held, manifest) = self
                     .hold_backup(&backup, None, name, self.draw_hold(name, customer, None))

@@ -7,7 +7,7 @@ use std::thread;
 
 use crate::catalog::{assert_same, load, script};
 use crate::dumps::{ROWS, contents};
-use crate::harness::{Cluster, connect, eventually, sql, try_sql};
+use crate::harness::{Cluster, connect, eventually, sql, success, try_sql};
 use crate::reference::{Postgres, program};
 use crate::splits::Stop;
 

@@ -160,11 +160,17 @@ fn the_workers_of_a_parallel_dump_read_one_snapshot() {
 
         load(&url, &script("schema.sql"));
         sql(&url, ROWS);
-        let (dump, copy) = (dir.path().join(name), postgres.create(name));
-        success(
-            program("pg_dump").args(["--jobs=4", "--format=directory", &url, "--file"]).arg(&dump),
-        );
-        success(program("pg_restore").args(["--no-owner", "--dbname", &copy]).arg(&dump));
-        assert_same(&contents(&copy), &contents(&url));
+        let [serial, parallel] = ["1", "4"].map(|jobs| {
+            let name = format!("{name}{jobs}");
+            let (dump, copy) = (dir.path().join(&name), postgres.create(&name));
+            success(
+                program("pg_dump")
+                    .args(["--jobs", jobs, "--format=directory", &url, "--file"])
+                    .arg(&dump),
+            );
+            success(program("pg_restore").args(["--no-owner", "--dbname", &copy]).arg(&dump));
+            contents(&copy)
+        });
+        assert_same(&parallel, &serial);
     }
 }

@@ -141,6 +141,11 @@ impl Transition {
         if let [only] = self.to.partitions[..] {
             return Destination::Partition(only);
         }
+        if *self.to.placement(index) == Placement::WhereMade
+            && self.to.places_alike(&self.from, index)
+        {
+            return Destination::Partition(source);
+        }
         match self.to.destination(index, key, row) {
             Destination::Beside(parent, parent_key)
                 if !self.to.placement(parent).floats() || self.rank(parent) >= self.rank(index) =>

@@ -1,4 +1,4 @@
-//! What a session's text formats and casts depend on. DateStyle is always `ISO, MDY`, and
+//! What a session's text formats and casts depend on. Dates are always written as `ISO`, and
 //! bytea_output `hex`.
 
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,9 @@ pub struct Settings {
     /// If positive, floats are written in the fewest digits that read back exactly.
     pub extra_float_digits: i32,
     pub interval_style: IntervalStyle,
+    /// DateStyle's `DMY`. Nothing that depends on it is computed at another node.
+    #[serde(skip)]
+    pub is_day_first: bool,
 }
 
 impl Default for Settings {
@@ -22,6 +25,7 @@ impl Default for Settings {
             now: Timestamp(0),
             extra_float_digits: 1,
             interval_style: IntervalStyle::Postgres,
+            is_day_first: false,
         }
     }
 }

@@ -9,7 +9,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_budget::checkpoint;
+use rookery_value::hstore::Hstore;
 use rookery_value::key::{self, Order};
+use rookery_value::search::{Node, Operator, Query, Vector};
 use rookery_value::{Json, Type, Value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -42,6 +44,9 @@ pub fn class_of(part: &IndexPart, ty: Type) -> Option<&'static dyn TermClass> {
         (None, Type::Jsonb) => Some(&Documents { has_keys: true }),
         (Some("jsonb_path_ops"), _) => Some(&Documents { has_keys: false }),
         (None, Type::Array(_)) => Some(&Arrays),
+        (None, Type::Tsvector) => Some(&Lexemes),
+        (None, Type::Hstore) => Some(&HstoreKeys),
+        (Some("gin_trgm_ops"), _) => Some(&Trigrams),
         _ => None,
     }
 }
@@ -77,6 +82,84 @@ impl TermClass for Arrays {
     fn query(&self, operator: &str, operand: &Value) -> TermQuery {
         let each = of_items(operand).map(TermQuery::Has).collect();
         if operator == "&&" { TermQuery::Any(each) } else { TermQuery::All(each) }
+    }
+}
+
+fn of_text(text: &str) -> Term {
+    hashed(&Value::text(text), 0)
+}
+
+struct Lexemes;
+
+fn lexemes_needed(node: &Node) -> TermQuery {
+    match node {
+        Node::Operand(operand) if !operand.is_prefix => TermQuery::Has(of_text(&operand.lexeme)),
+        Node::Operand(_) | Node::Not(_) => TermQuery::All(Vec::new()),
+        Node::Both(Operator::Or, both) => TermQuery::Any(both.iter().map(lexemes_needed).collect()),
+        Node::Both(_, both) => TermQuery::All(both.iter().map(lexemes_needed).collect()),
+    }
+}
+
+impl TermClass for Lexemes {
+    fn terms(&self, value: &Value, terms: &mut BTreeSet<Term>) {
+        let vector = value.as_str().and_then(|it| Vector::parse(it).ok()).unwrap_or_default();
+        terms.extend(vector.0.keys().map(|lexeme| of_text(lexeme)));
+    }
+
+    fn operators(&self) -> &'static [&'static str] {
+        &["@@"]
+    }
+
+    fn query(&self, _: &str, operand: &Value) -> TermQuery {
+        let root = operand.as_str().and_then(|it| Query::parse(it).ok()?.0);
+        root.as_ref().map_or(TermQuery::All(Vec::new()), lexemes_needed)
+    }
+}
+
+struct HstoreKeys;
+
+fn of_keys(value: &Value) -> impl Iterator<Item = Term> {
+    let hstore = value.as_str().and_then(|it| Hstore::parse(it).ok());
+    hstore.into_iter().flat_map(Hstore::pairs).map(|pair| of_text(&pair.0))
+}
+
+impl TermClass for HstoreKeys {
+    fn terms(&self, value: &Value, terms: &mut BTreeSet<Term>) {
+        terms.extend(of_keys(value));
+    }
+
+    fn operators(&self) -> &'static [&'static str] {
+        &["@>", "?", "?|", "?&"]
+    }
+
+    fn query(&self, operator: &str, operand: &Value) -> TermQuery {
+        match operator {
+            "@>" => TermQuery::All(of_keys(operand).map(TermQuery::Has).collect()),
+            _ => Documents { has_keys: true }.query(operator, operand),
+        }
+    }
+}
+
+struct Trigrams;
+
+impl TermClass for Trigrams {
+    fn terms(&self, value: &Value, terms: &mut BTreeSet<Term>) {
+        let all = rookery_function::trigrams(value.as_str().unwrap_or_default());
+        terms.extend(all.iter().map(|it| of_text(&String::from_iter(it))));
+    }
+
+    fn operators(&self) -> &'static [&'static str] {
+        &["~~", "~~*"]
+    }
+
+    fn query(&self, _: &str, operand: &Value) -> TermQuery {
+        // The lower case of these is not a matter of one character.
+        let pattern = operand.as_str().filter(|it| !it.contains(['Σ', 'σ', 'ς', 'İ', '\u{307}']));
+        let all =
+            BTreeSet::from_iter(rookery_function::trigrams_of_pattern(pattern.unwrap_or_default()));
+        TermQuery::All(
+            all.iter().map(|it| TermQuery::Has(of_text(&String::from_iter(it)))).collect(),
+        )
     }
 }
 

@@ -122,7 +122,10 @@ pub fn seems_to_write(work: &Work<'_>) -> bool {
         | Work::Fetch(_)
         | Work::Continue
         | Work::ImportSnapshot(_) => false,
-        Work::Copy { .. } | Work::ClaimIdempotencyKey(_) | Work::DdlContinuation(..) => true,
+        Work::Inherit(_)
+        | Work::Copy { .. }
+        | Work::ClaimIdempotencyKey(_)
+        | Work::DdlContinuation(..) => true,
     }
 }
 

@@ -11,7 +11,7 @@
 //! - finding deadlocks, and finishing commits whose anchor is gone (`site`, `deadlock`).
 //!
 //! Rows that are keyed by surrogate ids float, and would need every partition for an insert or for a
-//! look at their children. They are spared that by `fresh` and `parents`.
+//! look at their children. They are spared that by `fresh`, `key_map` and `parents`. SKIP LOCKED `claims` them where they lie.
 //!
 //! Rows that change partitions are copied, and then handed over (`relayout`, `bulk_copy`, `catch_up`, `comparison`, `folding`).
 //!
@@ -21,14 +21,17 @@
 mod branches;
 mod bulk_copy;
 mod catch_up;
+mod claims;
 mod commit;
 mod comparison;
 mod contention;
+mod counts;
 mod deadlock;
 mod export;
 mod folding;
 mod fresh;
 mod glance;
+mod key_map;
 mod member;
 mod merge;
 mod op;
@@ -47,7 +50,7 @@ mod split;
 mod tenant;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -68,6 +71,7 @@ pub use export::{Export, Inventory};
 use participant::{Notice, Request};
 pub use relayout::Progress;
 pub use report::{PartitionReport, Report};
+pub use sequence::Draws;
 pub use tenant::{Begun, Redirect, TenantTransaction};
 
 /// How long a request looks for a partition's leader.
@@ -85,6 +89,8 @@ pub struct Coordinator {
     anchored: Mutex<BTreeMap<GlobalTxnId, Weak<snapshot::SharedBranches>>>,
     evaluator: OnceLock<kv::Evaluator>,
     shares: OnceLock<Arc<Shares>>,
+    requests: counts::RequestCounts,
+    key_map_bytes: Arc<AtomicU64>,
     batch_rows_max: AtomicUsize,
     /// The streams of bulk copies that this node is the source of.
     streams: Semaphore,
@@ -103,6 +109,8 @@ impl Coordinator {
             anchored,
             evaluator,
             shares,
+            requests: Default::default(),
+            key_map_bytes: Arc::default(),
             batch_rows_max: usize::MAX.into(),
             streams: Semaphore::new(bulk_copy::STREAMS_PER_NODE_MAX),
             large_batch: Semaphore::new(1),
@@ -126,6 +134,11 @@ impl Coordinator {
     /// Has the work of transactions that are anchored elsewhere charged to their tenants here.
     pub fn pace_with(&self, shares: Arc<Shares>) {
         self.shares.get_or_init(|| shares);
+    }
+
+    /// The requests that this node has had from other partitions since it started, by kind.
+    pub fn requests(&self) -> Vec<(&'static str, u64)> {
+        self.requests.read()
     }
 
     /// Asks a partition's leader, and says which node that was.

@@ -24,6 +24,7 @@ enum Extension {
         oid: Oid,
         is_filling: bool,
     },
+    RowSecurity,
 }
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
@@ -45,6 +46,7 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
                 }
                 Extension::ColumnTuning(id, tuning) => table.column_mut(id).tuning = tuning,
                 Extension::Trigger(trigger) => table.triggers.push(*trigger),
+                Extension::RowSecurity => table.has_row_security = true,
             }
         }
     }
@@ -65,7 +67,9 @@ pub(super) fn encode(entry: &Entry) -> Vec<u8> {
     }
     let stale = table.indexes.iter().filter(|index| index.is_stale);
     extensions.extend(stale.map(|index| Extension::StaleIndex(index.oid)));
-    let is_recent = !table.triggers.is_empty() || table.indexes.iter().any(|it| it.has_terms);
+    let is_recent = !table.triggers.is_empty()
+        || table.has_row_security
+        || table.indexes.iter().any(|it| it.has_terms);
     format::encode_in(if is_recent { Format::SIX } else { Format::FIVE }, &(entry, extensions))
 }
 
@@ -79,6 +83,7 @@ fn extensions_of(table: &Table) -> Vec<Extension> {
             inverted.map(|it| Extension::InvertedIndex { oid: it.oid, is_filling: it.is_filling }),
         )
         .chain(tuned.map(|column| Extension::ColumnTuning(column.id, column.tuning.clone())))
+        .chain(table.has_row_security.then_some(Extension::RowSecurity))
         .chain(table.triggers.iter().map(|trigger| Extension::Trigger(Box::new(trigger.clone()))))
         .collect()
 }
@@ -109,6 +114,7 @@ mod tests {
                 options: Vec::new(),
                 materialized: None,
                 triggers: Vec::new(),
+                has_row_security: false,
             }));
             let bytes = encode(&entry);
             assert_eq!(decode(&bytes), Ok(entry));

@@ -24,7 +24,6 @@ const POINTS_ANNOUNCED_MAX: usize = 512;
 /// After this many rows, other partitions are asked for more at once, and for fewer of their columns.
 const LONG_SCAN_ROWS: u64 = 256;
 const PARALLEL_AFTER_ROWS: u64 = 1024;
-const FIRST_REREAD_ROWS: usize = 16;
 
 pub(super) struct Scanning {
     plan: Arc<Scan>,
@@ -95,7 +94,7 @@ impl Scanning {
     /// For reading again the entries of stretches that have been worked out before.
     pub fn over(plan: &Arc<Scan>, stretches: Stretches) -> Scanning {
         let stretches = Some(stretches);
-        Scanning { stretches, ..Scanning::new(plan, Appetite::About(FIRST_REREAD_ROWS)) }
+        Scanning { stretches, ..Scanning::new(plan, Appetite::All) }
     }
 
     /// The index that the path runs through, and the lock to take on it.

@@ -449,6 +449,8 @@ fn a_rewind_keeps_the_url_and_the_former_state_and_another_undoes_it() {
             .await;
         bank.rewind(&moments[0]).await;
         assert_eq!(bank.entries(0).await, 1);
+        // Sessions of the former state end at their next statement.
+        bank.stack.listing.pool.lock().clear();
         bank.run("INSERT INTO entry (teller) SELECT generate_series(1, 10)").await;
         let since = bank.quiet_moment().await;
         bank.call("retire", |it| async move { it.retire_passwords(&Operator, &name(0)).await })

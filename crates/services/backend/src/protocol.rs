@@ -214,6 +214,8 @@ pub enum Work<'a> {
     DdlContinuation(Box<DdlContinuation>, u32),
     /// From format 6, and only in a [`ReplayedStep`]: what the transaction had drawn by its end.
     Inherit(Box<Draws>),
+    /// From format 6.
+    ImportSnapshot(&'a str),
 }
 
 #[derive(Serialize, Deserialize)]

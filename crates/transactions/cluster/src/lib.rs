@@ -10,6 +10,7 @@
 mod consistency;
 mod dispatch;
 mod driver;
+mod held_logs;
 mod idle;
 mod pace;
 mod reshape;
@@ -37,7 +38,7 @@ pub use dispatch::LeaderService;
 pub use pace::CopyThrottle;
 pub use reshape::{ReshapeError, Shape};
 pub use rookery_multiraft::{
-    Candidate, Claim, DiskOrigin, Disposal, Goal, Lag, Members, Position, Quarantine,
+    Candidate, Claim, DiskOrigin, Disposal, Goal, HeldLog, Lag, Members, Position, Quarantine,
     RecordSummary, Refusal, Stamp, Status, Zones, is_partition,
 };
 pub use router::RouteError;
@@ -79,6 +80,7 @@ pub struct Cluster {
     routes: router::Routes,
     call_lost: Notify,
     pace: Arc<CopyThrottle>,
+    archiving: held_logs::Archiving,
     consistency: consistency::Consistency,
     latencies: Arc<LatencyCounter>,
     waits: Arc<WaitCounter>,
@@ -119,6 +121,7 @@ impl Cluster {
             routes: router::Routes::default(),
             call_lost: Notify::new(),
             pace: Arc::default(),
+            archiving: Default::default(),
             consistency: Default::default(),
             latencies: Arc::default(),
             waits: Arc::default(),

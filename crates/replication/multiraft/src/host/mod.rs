@@ -2,6 +2,7 @@
 
 mod aside;
 mod eviction;
+mod held_log;
 mod inbox;
 #[cfg(test)]
 mod model;
@@ -34,6 +35,7 @@ use crate::replica::{DOZE, Replica};
 use crate::{Done, Envelope, Goal, Job, Members, Position, StartupScan, State, View};
 use aside::Aside;
 pub use aside::Disposal;
+pub use held_log::HeldLog;
 use inbox::Question;
 pub use salvage::{Candidate, Claim};
 use slots::{Bootstrap, Input, Slot};
@@ -138,6 +140,10 @@ pub enum Event {
     },
     /// The node has all that it should, so its disk is current, whatever it began as.
     CaughtUp,
+    /// Whether tenants' logs are to be kept until they have been archived.
+    HoldLogs(bool),
+    /// How far each of these has been.
+    Archived(Vec<(PartitionId, u64)>),
     /// The node is about to stop, and seeks no more leaderships.
     Retire,
 }
@@ -280,6 +286,9 @@ pub struct Host {
     truncating: Vec<PartitionId>,
     /// Those that this round of comparing notes has yet to ask about.
     uncompared: Vec<PartitionId>,
+    holds_logs: bool,
+    /// What each of `truncating` may keep for the archive.
+    held_bytes_each: u64,
     checkpoints: Checkpoints,
     due: Deadlines,
 }
@@ -336,6 +345,8 @@ impl Host {
             flushing_store: false,
             truncating: Vec::new(),
             uncompared: Vec::new(),
+            holds_logs: false,
+            held_bytes_each: 0,
             checkpoints: Checkpoints::default(),
             due: Deadlines::default(),
         };
@@ -395,6 +406,8 @@ impl Host {
             Event::Replaced { node } => self.bar(node, Quarantine::Replaced),
             Event::Salvage { partitions } => self.salvage(partitions),
             Event::CaughtUp => self.note_caught_up(),
+            Event::HoldLogs(holds) => self.holds_logs = holds,
+            Event::Archived(indexes) => self.note_archived(indexes),
             Event::Retire => self.retiring = true,
         }
     }
@@ -658,6 +671,7 @@ impl Host {
             Outcome::StoreFlushed { spare_bytes } => {
                 self.flushing_store = false;
                 self.checkpoints.spare_bytes = Some(spare_bytes);
+                self.held_bytes_each = self.held_bytes_max(spare_bytes);
                 self.truncating = Vec::from_iter(self.untruncated.iter().copied());
                 self.truncate_some();
             }
@@ -754,9 +768,12 @@ impl Host {
 
     fn truncate_some(&mut self) {
         let Some(spare_bytes) = self.checkpoints.spare_bytes else { return };
+        let held_bytes_max = self.held_bytes_each;
         for partition in take_slice(&mut self.truncating) {
             let mut truncated = true;
-            self.with(partition, |it, out| truncated = it.flush_finished(spare_bytes, out));
+            self.with(partition, |it, out| {
+                truncated = it.flush_finished(spare_bytes, held_bytes_max, out)
+            });
             if truncated {
                 self.untruncated.remove(&partition);
             }

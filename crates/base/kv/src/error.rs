@@ -61,6 +61,9 @@ pub enum Error {
     /// With the statement that took the lock.
     #[error("could not serialize access: a transaction that must come first has long been idle")]
     IdleHolder(Option<QueryId>),
+    /// From format 6. The leader has handed over, so the same may be asked of its successor.
+    #[error("the transaction could not follow its database's leader to another node")]
+    LeaderMoved,
 }
 
 impl Error {
@@ -72,6 +75,7 @@ impl Error {
                 | Error::StaleRead(_)
                 | Error::IdleHolder(_)
                 | Error::LeaderLost
+                | Error::LeaderMoved
                 | Error::Interrupted
                 | Error::StaleLayout
                 | Error::Overloaded(_)

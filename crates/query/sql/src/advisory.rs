@@ -23,11 +23,15 @@ pub struct AdvisoryLock {
 impl AdvisoryLock {
     /// False only under [`Wait::No`].
     pub async fn take(self, kv: &mut dyn Transaction, wait: Wait) -> Result<bool> {
-        let key = [&[self.key.0.into()][..], &self.key.1.to_be_bytes()].concat();
+        let key = self.encode_key();
         let access = if self.is_shared { Access::EXISTS } else { Access::EXCLUSIVE };
         // Or it would give way.
         kv.intend_to_write().await.sql()?;
         kv.lock(LOCKS, &key, access, wait).await.sql()
+    }
+
+    pub fn encode_key(self) -> Vec<u8> {
+        [&[self.key.0.into()][..], &self.key.1.to_be_bytes()].concat()
     }
 
     /// From a key of [`LOCKS`].

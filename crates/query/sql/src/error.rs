@@ -25,7 +25,9 @@ pub fn kv_error(error: kv::Error) -> Error {
         }
         kv::Error::LeaderLost => return Error::aborted(Failover, error.to_string()),
         kv::Error::Interrupted => return Error::aborted(Cancellation, error.to_string()),
-        kv::Error::StaleLayout => return Error::aborted(Move, error.to_string()),
+        kv::Error::StaleLayout | kv::Error::LeaderMoved => {
+            return Error::aborted(Move, error.to_string());
+        }
         // The routine names the limit, for the operator.
         kv::Error::Overloaded(_) => {
             return Error::aborted(Overload, error.to_string()).with_routine("overloaded");

@@ -65,6 +65,10 @@ impl State {
         !self.staged.is_empty()
     }
 
+    pub fn has_run(&self, run: RunId) -> bool {
+        self.staged.contains_key(&run)
+    }
+
     /// What all replicas have alike at one entry, encoded. Where rows lie may differ after a replay
     /// (APPLY-2), and an earlier build gave other revisions.
     pub fn replicated_part(&self) -> Vec<u8> {

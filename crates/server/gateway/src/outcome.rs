@@ -26,7 +26,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rookery_backend::protocol::{
-    Action, Backlog, Need, Reply, Request, Step, StepId, Then, TxnOutcome, Verdict, Work,
+    Action, Backlog, HeldLock, Need, Reply, Request, Step, StepId, Then, TxnOutcome, Verdict, Work,
+    are_locks_lost,
 };
 use rookery_backend::replay_log::ReplayedStep;
 use rookery_backend::resend::{asks_to_send_once, seems_lasting};
@@ -170,6 +171,35 @@ impl RemoteTransaction {
         }
     }
 
+    /// Takes the session's advisory locks to their leader's successor, if it has one (A5 in the backend).
+    /// Says whether it has. Call it between transactions.
+    pub async fn follow_locks(&mut self, pid: i32) -> bool {
+        let (Some(partition), Some(former)) = (self.locks_at, self.locks_node) else {
+            return false;
+        };
+        let (session, cluster) = (self.last_step.session, &self.gateway.cluster);
+        let list = self.encode(Action::ListMovedLocks { session });
+        if cluster.format() < format::Format::SIX {
+            return false;
+        }
+        let listed = cluster.call_at(former, partition, ServiceId::Backend, list).await;
+        let locks = listed.ok().and_then(|it| format::decode::<Vec<HeldLock>>(&it).ok());
+        let Some(locks) = locks.filter(|it| !it.is_empty()) else { return false };
+        self.anchor = partition;
+        _ = self.follow_tenant();
+        let adopted = self
+            .call_leader(self.encode(Action::AdoptLocks { session, pid, locks }), |_| true)
+            .await;
+        let Some((node, _)) = adopted.ok().filter(|it| format::decode(&it.1) == Ok(true)) else {
+            return false;
+        };
+        self.locks_node = Some(node);
+        if node != former {
+            self.tell(Some(former), Action::Unlock { session }).await;
+        }
+        true
+    }
+
     fn check_not_lost(&self) -> Result<()> {
         if self.state == State::Lost {
             let message = "the transaction was aborted";
@@ -226,6 +256,12 @@ impl RemoteTransaction {
             let may_retry = transaction.is_none()
                 && !reply.effects.refused
                 && fatal_panics == self.gateway.registry.fatal_panics();
+            if may_retry
+                && reply.result.as_ref().is_err_and(are_locks_lost)
+                && Box::pin(self.follow_locks(step.session.pid)).await
+            {
+                continue;
+            }
             if !may_retry || !reply.result.as_ref().is_err_and(is_retryable) {
                 self.extend_prelude(step, &reply);
                 return Ok(reply);

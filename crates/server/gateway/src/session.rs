@@ -32,6 +32,7 @@ use crate::watch::Watch;
 
 /// Replies are written once this many have gathered, even if the client has not asked for them.
 const OUTPUT_BYTES_MAX: usize = 64 << 10;
+const LOCKS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A transaction with more exchanges than this has no latency to spare for batches.
 const SHORT_EXCHANGES_MAX: u32 = 6;
 
@@ -220,8 +221,38 @@ impl Session {
             ),
             false => (summary.idle_session_timeout, SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
         };
+        let elapsed = || Error::new(state, format!("terminating connection due to {idle} timeout"));
+        if self.remote.holds_locks() && !self.remote.is_begun() {
+            return Box::pin(self.await_frame_with_locks(is_ready, limit))
+                .await
+                .unwrap_or_else(|| Err(elapsed()));
+        }
         let env = limit.map(|_| self.gateway.env.clone());
-        let frame = poll_fn(|context| {
+        let Some((limit, env)) = limit.zip(env) else { return self.await_frame(is_ready).await };
+        env.timeout(limit, self.await_frame(is_ready)).await.map_err(|_| elapsed())?
+    }
+
+    /// The locks of an idle session follow their leader, whose former node may be about to stop.
+    async fn await_frame_with_locks(
+        &mut self,
+        is_ready: bool,
+        limit: Option<Duration>,
+    ) -> Option<Result<Frame>> {
+        let env = self.gateway.env.clone();
+        let deadline = limit.map(|limit| env.now() + limit);
+        while deadline.is_none_or(|it| env.now() < it) {
+            let wait = deadline
+                .map_or(LOCKS_CHECK_INTERVAL, |it| LOCKS_CHECK_INTERVAL.min(it - env.now()));
+            if let Ok(frame) = env.timeout(wait, self.await_frame(is_ready)).await {
+                return Some(frame);
+            }
+            self.remote.follow_locks(self.seat.pid).await;
+        }
+        None
+    }
+
+    fn await_frame(&mut self, is_ready: bool) -> impl Future<Output = Result<Frame>> {
+        poll_fn(move |context| {
             if is_ready
                 && !self.block.is_under_way()
                 && self.seat.signal.poll_closed(context).is_ready()
@@ -234,11 +265,7 @@ impl Session {
                 self.retire_when_idle()?;
             }
             frame
-        });
-        let Some((limit, env)) = limit.zip(env) else { return frame.await };
-        let elapsed =
-            |_| Error::new(state, format!("terminating connection due to {idle} timeout"));
-        env.timeout(limit, frame).await.map_err(elapsed)?
+        })
     }
 
     async fn ready(&mut self) -> Result<()> {

@@ -1,7 +1,7 @@
 //! A session's advisory locks, which are the one thing that a leader keeps between transactions.
 //!
 //! Each key is locked by a transaction of its own that does nothing else, and waits on the shelf.
-//! It is lost as any transaction is: with the leader, with the gateway, or to a change of layout.
+//! It is lost as any transaction is: in a failover, with the gateway, or to a change of layout.
 //!
 //! A1. A session that holds locks sends every step to the partition where it took them.
 //! A2. Its locks are confirmed after each step's work. If one is lost, the step fails with an
@@ -9,15 +9,16 @@
 //!     So are those that its transaction has prolonged, whose loss ends only the transaction.
 //! A3. What a step does to them counts only if its reply says so. The gateway repeats other steps.
 //!     So a step that changes them does not also commit writes, whose receipt might say otherwise.
-//! A4. While it holds any, it pleads with the autopilot to leave its leader alone.
+//! A4. While it holds any, it pleads with the autopilot to leave its database alone.
+//! A5. A handover carries them like any transaction. Before the session's next transaction, or once it is idle,
+//!     its gateway has new ones at the successor share their locks, and only then frees the old.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::try_join_all;
-use rookery_coordinator::{AdvisoryWaitEdge, Begun, TenantTransaction};
+use rookery_coordinator::{AdvisoryWaitEdge, TenantTransaction};
 use rookery_kv::{self as kv, Wait};
 use rookery_layout::{Account, TenantId};
 use rookery_runtime::panic::Mutex;
@@ -25,11 +26,13 @@ use rookery_runtime::{Caller, Link};
 use rookery_sql::{AdvisoryLock, kv_error};
 use rookery_transaction::{GlobalTxnId, Leader, LeadershipPin};
 use rookery_value::{Error, Result, SqlState};
+use serde::{Deserialize, Serialize};
 
 use crate::Backend;
 use crate::owners::Listed;
 use crate::resend::Repetition;
 
+const LOCKS_LOST: &str = "advisory_locks_lost";
 const KEYS_PER_SESSION_MAX: usize = 1024;
 
 /// The locks of one session.
@@ -40,7 +43,17 @@ pub(crate) struct Holdings {
     _plea: LeadershipPin,
 }
 
+/// A5. One of a session's locks, between two transactions.
+#[derive(Serialize, Deserialize)]
+pub struct HeldLock {
+    key: (bool, i64),
+    holder: GlobalTxnId,
+    is_shared: bool,
+    counts: [u64; 2],
+}
+
 struct Holding {
+    owner: GlobalTxnId,
     /// Shared with the session's own transaction, if that has asked for the same key.
     transaction: Holder,
     is_shared: bool,
@@ -77,7 +90,17 @@ pub(crate) struct AdvisoryLocks<'a> {
 
 impl Holdings {
     pub fn is_orphan(&self) -> bool {
-        self.link.is_broken() || self.leader.deposed().now_or_never().is_some()
+        self.link.is_broken() || self.leader.is_deposed() && !self.leader.has_moved()
+    }
+
+    pub fn list_if_moved(&self) -> Vec<HeldLock> {
+        let describe = |(&key, it): (_, &Holding)| HeldLock {
+            key,
+            holder: it.owner,
+            is_shared: it.is_shared,
+            counts: it.counts,
+        };
+        self.keys.iter().filter(|_| self.leader.is_deposed()).map(describe).collect()
     }
 
     /// A3. Nothing is left if it holds no more.
@@ -88,6 +111,34 @@ impl Holdings {
             holding.is_held()
         });
         (!self.keys.is_empty()).then_some(self)
+    }
+}
+
+impl Backend {
+    /// A5.
+    pub(crate) async fn adopt_locks(
+        &self,
+        leader: &Arc<Leader>,
+        caller: &Caller,
+        account: Account,
+        (session, pid): (u64, i32),
+        locks: Vec<HeldLock>,
+    ) -> Option<()> {
+        let adopt = async |HeldLock { key, holder, is_shared, counts }| {
+            let mut transaction = self.coordinator.begin_holder(leader, account).await?;
+            let (owner, encoded) =
+                (transaction.owner(), AdvisoryLock { key, is_shared }.encode_key());
+            if !transaction.share_lock(holder, kv::IndexId::ADVISORY_LOCKS, &encoded).await? {
+                return Err(kv::Error::LeaderLost);
+            }
+            let transaction = Arc::new(self.owners.list(owner, pid, transaction.into()));
+            Ok((key, Holding { owner, transaction, is_shared, counts, told: counts }))
+        };
+        let keys = try_join_all(locks.into_iter().map(&adopt)).await.ok()?.into_iter().collect();
+        let (leader, link) = (leader.clone(), caller.link.clone());
+        self.open_txns
+            .put_locks(session, Box::new(Holdings { _plea: leader.plead(), leader, link, keys }));
+        Some(())
     }
 }
 
@@ -152,7 +203,7 @@ impl AdvisoryLocks<'_> {
                 None => self.begin().await?,
             },
         };
-        {
+        let owner = {
             let _waiting = (wait == Wait::Yes).then(|| self.wait_for(lock)).transpose()?;
             let mut transaction = transaction.lock().await;
             let own = Vec::from_iter(self.transaction);
@@ -163,12 +214,13 @@ impl AdvisoryLocks<'_> {
             if !is_taken {
                 return Ok(false);
             }
-        }
+            transaction.owner()
+        };
         let (leader, link) = (self.leader.clone(), self.caller.link.clone());
         let holdings = self.holdings.get_or_insert_with(|| {
             Box::new(Holdings { _plea: leader.plead(), leader, link, keys: BTreeMap::new() })
         });
-        let new = Holding { transaction, is_shared: true, counts: [0; 2], told: [0; 2] };
+        let new = Holding { owner, transaction, is_shared: true, counts: [0; 2], told: [0; 2] };
         let holding = holdings.keys.entry(lock.key).or_insert(new);
         holding.is_shared = is_shared;
         holding.counts[usize::from(lock.is_shared)] += 1;
@@ -217,19 +269,13 @@ impl AdvisoryLocks<'_> {
                 format!("a session can hold at most {KEYS_PER_SESSION_MAX} advisory locks");
             return Err(Error::new(SqlState::OUT_OF_MEMORY, message));
         }
-        match self
+        let holder = self
             .backend
             .coordinator
-            .begin(self.leader, self.account, false)
+            .begin_holder(self.leader, self.account)
             .await
-            .map_err(kv_error)?
-        {
-            Begun::Here(transaction) => {
-                let owner = transaction.owner();
-                Ok(Arc::new(self.backend.owners.list(owner, self.pid, transaction.into())))
-            }
-            Begun::Elsewhere(_) => Err(kv_error(kv::Error::StaleLayout)),
-        }
+            .map_err(kv_error)?;
+        Ok(Arc::new(self.backend.owners.list(holder.owner(), self.pid, holder.into())))
     }
 
     /// Sessions that wait only for each other's keys are found here, at once. The lock table names
@@ -280,5 +326,9 @@ async fn reconfirm(holder: &Holder) -> kv::Result<()> {
 fn lost() -> Error {
     let message =
         "terminating connection because its advisory locks were lost in a failover or a move";
-    Error::new(SqlState::ADMIN_SHUTDOWN, message)
+    Error::new(SqlState::ADMIN_SHUTDOWN, message).with_routine(LOCKS_LOST)
+}
+
+pub fn are_locks_lost(error: &Error) -> bool {
+    error.routine.as_deref() == Some(LOCKS_LOST)
 }

@@ -10,7 +10,7 @@
 //!
 //! B1. Nothing that depends on data leaves until the leader is confirmed or the commit is durable.
 //! B2. A commit that writes leaves a receipt that holds the step's whole reply.
-//! B3. A transaction ends when its gateway's link breaks or its leader is deposed.
+//! B3. A transaction ends when its gateway's link breaks or its leader fails.
 //! B4. A panic anywhere in a step ends that transaction and nothing else, unless it may have broken
 //!     what others share ([`rookery_runtime::panic`]). The step is not sent again.
 //! B5. A step runs on its transaction's budget, and can be interrupted wherever it waits, until
@@ -162,6 +162,13 @@ impl LeaderService for Backend {
                     self.open_txns.cancel(step, &self.shares.memory().tenant(account.tenant.0))
                 }
                 Action::Unlock { session } => drop(self.open_txns.take_locks(session)),
+                Action::ListMovedLocks { session } => {
+                    reply = format::encode(&self.open_txns.moved_locks(session))
+                }
+                Action::AdoptLocks { session, pid, locks } => {
+                    let adopt = self.adopt_locks(&leader, &caller, account, (session, pid), locks);
+                    reply = format::encode(&Box::pin(adopt).await.is_some());
+                }
                 Action::Rollback(transaction) => {
                     if let Some(open) = self.withdraw(transaction) {
                         _ = self.env.contain(Box::pin(self.roll_back(open)).as_mut()).await;

@@ -15,7 +15,7 @@ use rookery_runtime::{Link, SharedEnv};
 use rookery_transaction::{IDLE_AFTER, IDLE_NOTICE_INTERVAL};
 use rustc_hash::FxHashMap;
 
-use crate::advisory::Holdings;
+use crate::advisory::{HeldLock, Holdings};
 use crate::protocol::StepId;
 use crate::step::Open;
 
@@ -56,6 +56,10 @@ impl OpenTransactions {
 
     pub fn take_locks(&self, session: u64) -> Option<Box<Holdings>> {
         self.shard(session).lock().locks.remove(&session)
+    }
+
+    pub fn moved_locks(&self, session: u64) -> Vec<HeldLock> {
+        self.shard(session).lock().locks.get(&session).map_or(Vec::new(), |it| it.list_if_moved())
     }
 
     pub fn put_locks(self: &Arc<Self>, session: u64, holdings: Box<Holdings>) {

@@ -17,6 +17,7 @@ use rookery_value::{Error, Notice, Result, SqlState, Text, Type};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use crate::advisory::{HeldLock, are_locks_lost};
 use crate::hint::Hint;
 use crate::replay_log::ReplayedStep;
 use crate::settings::Settings;
@@ -56,6 +57,17 @@ pub enum Action<S> {
     Cut(rookery_partitioner::Goal),
     /// From the control plane: see [`crate::discard_leftovers`].
     DiscardLeftovers,
+    /// From format 6, to the node that has a session's advisory locks. It is answered with those
+    /// [`HeldLock`]s if their leader has handed over, and otherwise with none.
+    ListMovedLocks {
+        session: u64,
+    },
+    /// From format 6, to the successor. It is answered with whether the session now has them there too.
+    AdoptLocks {
+        session: u64,
+        pid: i32,
+        locks: Vec<HeldLock>,
+    },
 }
 
 /// A transaction goes by the id of its first step.

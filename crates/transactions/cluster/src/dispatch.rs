@@ -163,6 +163,7 @@ impl Cluster {
         let leader = self.leader(partition).filter(|it| it.is_open())?;
         let takes_new_work = || {
             !leader.is_draining()
+                && !leader.is_deposed()
                 && self.asks_itself_first(partition)
                 && !self.refusing.read().contains(&partition)
         };
@@ -179,6 +180,8 @@ impl Cluster {
             // Held until the request is listed, so that a leader cannot appear unnoticed between.
             let leaders = self.leaders.read();
             match (leaders.get(&partition), knock) {
+                // It has stopped serving, and is about to hand over.
+                (Some(leader), RequestMode::Fresh) if leader.is_deposed() => {}
                 (Some(leader), _) if pressing || !leader.is_draining() => {
                     return Found::Here(leader.clone());
                 }

@@ -137,7 +137,12 @@ impl Cluster {
                 let (env, store, host) =
                     (self.env.clone(), disk.store.clone(), self.events.clone());
                 let (disks, waits) = (self.disks.clone(), self.waits.clone());
-                let node = NodeState { disks, waits, format: self.format.clone() };
+                let node = NodeState {
+                    disks,
+                    waits,
+                    format: self.format.clone(),
+                    present_leaders: self.present_leaders.clone(),
+                };
                 let leader = Leader::new(partition, term, state, env, store, node, host);
                 self.leaders.write().insert(partition, leader.clone());
                 self.answer_waiters(partition, &Found::Here(leader));

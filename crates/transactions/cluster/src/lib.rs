@@ -27,7 +27,9 @@ use rookery_runtime::format::Format;
 use rookery_runtime::panic::{Mutex, RwLock};
 use rookery_runtime::{Moment, NodeId, ServiceId, SharedEnv, SharedNetwork};
 use rookery_storage::{self as storage, Log, Room, Store};
-use rookery_transaction::{Disks, LatencyCounter, Leader, WaitCounter, tenant_at_rest};
+use rookery_transaction::{
+    Disks, LatencyCounter, Leader, PresentLeaders, WaitCounter, tenant_at_rest,
+};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
@@ -84,6 +86,7 @@ pub struct Cluster {
     disks: Arc<Disks>,
     set_aside: set_aside::Files,
     format: Arc<AtomicU8>,
+    present_leaders: Arc<OnceLock<Arc<dyn PresentLeaders>>>,
     failure: OnceLock<storage::Error>,
     failing: Notify,
 }
@@ -121,6 +124,7 @@ impl Cluster {
             disks: Arc::default(),
             set_aside: Default::default(),
             format: Arc::new(Format::BASE.0.into()),
+            present_leaders: Arc::default(),
             failure: OnceLock::new(),
             failing: Notify::new(),
         });
@@ -158,6 +162,21 @@ impl Cluster {
     /// The newest format that this node knows to be in force, and so may store and send.
     pub fn format(&self) -> Format {
         Format(self.format.load(Ordering::Relaxed))
+    }
+
+    /// Says how a former leader's transactions reach its successor.
+    pub fn reach_leaders_by(&self, leaders: Arc<dyn PresentLeaders>) {
+        self.present_leaders.get_or_init(|| leaders);
+    }
+
+    /// One on this node that has been deposed, and still has transactions.
+    pub fn former_leader(&self, partition: PartitionId, term: u64) -> Option<Arc<Leader>> {
+        self.former_leaders
+            .lock()
+            .get(&partition)?
+            .iter()
+            .filter_map(Weak::upgrade)
+            .find(|it| it.term() == term)
     }
 
     pub fn take_up_format(&self, format: Format) {
@@ -392,10 +411,11 @@ impl Cluster {
     pub async fn retire(&self) {
         self.tell(Event::Retire);
         let leaders = self.leaders();
-        let hand_over = async |turn: u32, leader: &Leader| {
+        let hand_over = async |turn: u32, leader: &Arc<Leader>| {
             self.env.sleep(RETIRING_INTERVAL * turn).await;
             let draining = leader.drain();
             draining.finish(RETIRING_DRAIN_MAX).await;
+            leader.carry_transactions().await;
             self.hand_over(leader, Vec::new()).await;
         };
         let turns = (0..).zip(&leaders);
@@ -414,6 +434,7 @@ impl Cluster {
         while !deposed.iter().all(|leader| leader.is_idle()) && self.env.now() < deadline {
             self.env.sleep(POLL_INTERVAL).await;
         }
+        deposed.iter().for_each(|leader| leader.abandon_carried());
     }
 
     /// Hands over the awake leaderships that one of `transferees` can take. It may be elected again.

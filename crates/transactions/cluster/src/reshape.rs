@@ -244,6 +244,16 @@ impl Cluster {
         join_all(transferees.into_iter().map(&is_ready)).await.into_iter().flatten().collect()
     }
 
+    /// On a task of its own, since a leader that has stopped serving must not stay.
+    async fn carry_and_hand_over(&self, leader: &Arc<Leader>, transferees: Vec<NodeId>) {
+        let (leaving, host) = (leader.clone(), self.events.clone());
+        self.env.spawn(async move {
+            leaving.carry_transactions().await;
+            _ = host.send(Event::HandOver { partition: leaving.partition(), transferees });
+        });
+        leader.deposed().await;
+    }
+
     /// Lets new transactions in again, rather than keep them waiting for one that is slow. The next
     /// attempt then waits for a moment when none is open.
     async fn try_to_hand_over(
@@ -256,11 +266,11 @@ impl Cluster {
         if failures > 0 {
             leader.await_lull(DRAIN_RETRY).await;
         }
-        let draining = leader.drain();
+        let draining = leader.drain().carrying();
         let patience = if failures < SHORT_DRAINS { SHORT_DRAIN_PATIENCE } else { DRAIN_PATIENCE };
         let may_force = || failures >= DRAINS_BEFORE_FORCE && !must_wait(leader, insistence);
         if draining.finish(patience).await {
-            return self.hand_over(leader, transferees).await;
+            return self.carry_and_hand_over(leader, transferees).await;
         }
         let for_readers = may_force().then(|| {
             (READERS_PATIENCE_STEP * (failures - DRAINS_BEFORE_FORCE + 1)).min(READERS_PATIENCE_MAX)
@@ -268,7 +278,7 @@ impl Cluster {
         if let Some(patience) = for_readers
             && draining.spare_readers(patience).await
         {
-            return self.hand_over(leader, transferees).await;
+            return self.carry_and_hand_over(leader, transferees).await;
         }
         drop(draining);
         if !leader.is_draining() {
@@ -295,9 +305,9 @@ fn heirs_of_an_unwanted_swap(
     (!is_wanted).then_some(others)
 }
 
-/// A large transaction outlasts any drain, and may have begun after the move was planned.
+/// A large transaction would be slow once it was carried, and may have begun after the move was planned.
 fn must_wait(leader: &Leader, insistence: MovePriority) -> bool {
-    leader.is_spared_by(insistence)
+    leader.is_spared_by(insistence) && !leader.can_carry()
         || insistence == MovePriority::Sparing && leader.state().is_staging()
 }
 

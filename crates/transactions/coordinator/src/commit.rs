@@ -230,7 +230,10 @@ impl Coordinator {
         let request = Request::Decide(owner, commits);
         let decided = join_all(writers.iter().map(async |&partition| {
             if partition == leader.partition() {
-                return leader.decide(owner, commits).await.map(|()| None);
+                match leader.decide(owner, commits).await {
+                    Err(kv::Error::LeaderMoved) => {}
+                    decided => return decided.map(|()| None),
+                }
             }
             match self.locate(partition, &[], &request, SEARCH_MAX).await {
                 Ok((node, decided)) => decided.map(|()| Some((partition, node))),

@@ -82,7 +82,7 @@ pub struct SerialLock {
 }
 
 enum Home {
-    Here(Arc<Leader>),
+    Here(Arc<Leader>, Arc<Coordinator>),
     Elsewhere {
         coordinator: Arc<Coordinator>,
         partition: PartitionId,
@@ -98,14 +98,8 @@ impl Coordinator {
     pub fn serial_lock(self: &Arc<Self>, leader: &Arc<Leader>, owner: GlobalTxnId) -> SerialLock {
         let partition = leader.layout().home();
         let home = match partition == leader.partition() {
-            true => Home::Here(leader.clone()),
-            false => Home::Elsewhere {
-                coordinator: self.clone(),
-                partition,
-                renewed_at: self.env.now(),
-                is_renewed: false,
-                indexes: BTreeSet::new(),
-            },
+            true => Home::Here(leader.clone(), self.clone()),
+            false => Home::elsewhere(self, partition),
         };
         SerialLock { owner, home, may_hold: true }
     }
@@ -154,6 +148,29 @@ impl Coordinator {
     }
 }
 
+impl Home {
+    fn elsewhere(coordinator: &Arc<Coordinator>, partition: PartitionId) -> Home {
+        let (coordinator, renewed_at) = (coordinator.clone(), coordinator.env.now());
+        Home::Elsewhere {
+            coordinator,
+            partition,
+            renewed_at,
+            is_renewed: false,
+            indexes: BTreeSet::new(),
+        }
+    }
+
+    /// A leader that hands over passes the serial locks on.
+    fn follow(&mut self) -> &mut Home {
+        if let Home::Here(leader, coordinator) = self
+            && leader.has_moved()
+        {
+            *self = Home::elsewhere(coordinator, leader.partition());
+        }
+        self
+    }
+}
+
 impl SerialLock {
     /// For one that is about to use `indexes`. It replaces an earlier wait. One that is
     /// [`SoftWait::Unrelated`] has nothing to free, and a late word to do so could end its next wait.
@@ -163,8 +180,15 @@ impl SerialLock {
         scope: SerialScope,
         indexes: Vec<IndexId>,
     ) -> kv::Result<SoftWait> {
+        let mut here = Err(kv::Error::LeaderMoved);
+        if let Home::Here(leader, _) = &self.home {
+            here = leader.take_serial_lock(applicant, scope, &indexes).await;
+        }
+        if here.is_err() {
+            self.home.follow();
+        }
         let wait = match &self.home {
-            Home::Here(leader) => leader.take_serial_lock(applicant, scope, &indexes).await,
+            Home::Here(..) => here,
             Home::Elsewhere { coordinator, partition, .. } => {
                 let ask = match self.has_scopes() {
                     true => Ask::TakeScopedSerialLock(applicant, scope, indexes),
@@ -180,15 +204,15 @@ impl SerialLock {
     /// Whether it can be taken for less than everything.
     pub fn has_scopes(&self) -> bool {
         match &self.home {
-            Home::Here(_) => true,
+            Home::Here(..) => true,
             Home::Elsewhere { coordinator, .. } => coordinator.format() >= Format::FIVE,
         }
     }
 
     /// Says that its holder is not idle, and uses these indexes too.
     pub fn renew(&mut self, used: impl Iterator<Item = IndexId>) {
-        match &mut self.home {
-            Home::Here(leader) => leader.renew_serial_lock(self.owner, used),
+        match self.home.follow() {
+            Home::Here(leader, _) => leader.renew_serial_lock(self.owner, used),
             Home::Elsewhere { coordinator, partition, renewed_at, is_renewed, indexes } => {
                 indexes.extend(used);
                 if coordinator.env.now() - *renewed_at >= RENEWAL_INTERVAL {
@@ -203,9 +227,9 @@ impl SerialLock {
 
 impl Drop for SerialLock {
     fn drop(&mut self) {
-        match &self.home {
+        match self.home.follow() {
             _ if !self.may_hold => {}
-            Home::Here(leader) => leader.free_serial_lock(self.owner),
+            Home::Here(leader, _) => leader.free_serial_lock(self.owner),
             Home::Elsewhere { coordinator, partition, is_renewed, .. } => {
                 coordinator
                     .ask_in_background(*partition, Ask::FreeSerialLock(self.owner, *is_renewed));

@@ -212,7 +212,9 @@ impl Branches {
     pub async fn claim_fresh(&mut self, lookup: &Lookup, vouchers: &FreshKeys) -> kv::Result<bool> {
         let Some(origins) = vouchers.0.get(&lookup.key[..]) else { return Ok(false) };
         let (site, version) = (self.terms.site.clone(), self.layout.version);
-        let admitted = || site.ceilings.admit(lookup, origins, version);
+        // A leader that has handed over no longer sees the keys that go by.
+        let admitted =
+            || !site.leader.is_deposed() && site.ceilings.admit(lookup, origins, version);
         if let (Origin::Sequence(streak), Access::EXCLUSIVE) = (origins[0], lookup.access)
             && !admitted()
         {

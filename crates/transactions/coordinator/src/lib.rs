@@ -70,6 +70,8 @@ pub use tenant::{Begun, Redirect, TenantTransaction};
 
 /// How long a request looks for a partition's leader.
 const SEARCH_MAX: Duration = Duration::from_secs(5);
+/// A request follows so many leaders that hand over before they have answered it.
+const SUCCESSORS_MAX: usize = 64;
 /// Before a question is put again, if its leader has handed over without answering it.
 const HEIR_PAUSE: Duration = Duration::from_millis(2);
 
@@ -105,6 +107,7 @@ impl Coordinator {
             streams: Semaphore::new(bulk_copy::STREAMS_PER_NODE_MAX),
             large_batch: Semaphore::new(1),
         });
+        cluster.reach_leaders_by(coordinator.clone());
         let service = Arc::new(participant::Services(coordinator.clone()));
         cluster.serve(ServiceId::Participant, service.clone());
         cluster.network().serve(ServiceId::Coordinator, service);
@@ -134,10 +137,18 @@ impl Coordinator {
         request: &Request,
         patience: Duration,
     ) -> Result<(NodeId, kv::Result<T>), RouteError> {
-        let request = format::encode(request).into();
-        let (node, reply) =
-            self.cluster.call(partition, hints, ServiceId::Participant, request, patience).await?;
-        Ok((node, decode_reply(&reply)?))
+        for _ in 0..SUCCESSORS_MAX {
+            let request = format::encode(request).into();
+            let (node, reply) = self
+                .cluster
+                .call(partition, hints, ServiceId::Participant, request, patience)
+                .await?;
+            match decode_reply(&reply)? {
+                Err(kv::Error::LeaderMoved) => {}
+                answer => return Ok((node, answer)),
+            }
+        }
+        Err(RouteError::Unavailable)
     }
 
     async fn ask<T: DeserializeOwned>(

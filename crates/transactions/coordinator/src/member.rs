@@ -191,9 +191,9 @@ impl Branch {
 }
 
 fn unless_lost<T>(answer: kv::Result<T>) -> kv::Result<kv::Result<T>> {
-    use kv::Error::{Evicted, LeaderLost, Panicked, StaleLayout};
+    use kv::Error::{Evicted, LeaderLost, LeaderMoved, Panicked, StaleLayout};
     match answer {
-        Err(lost @ (LeaderLost | StaleLayout | Panicked | Evicted)) => Err(lost),
+        Err(lost @ (LeaderLost | LeaderMoved | StaleLayout | Panicked | Evicted)) => Err(lost),
         answer => Ok(answer),
     }
 }

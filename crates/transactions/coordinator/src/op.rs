@@ -7,7 +7,7 @@ use rookery_kv::{
     SequenceState, Transaction, TransactionId, Wait,
 };
 use rookery_layout::Layout;
-use rookery_transaction::{LocalTransaction, Timestamp};
+use rookery_transaction::{GlobalTxnId, LocalTransaction, SnapshotStep, Timestamp};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -92,9 +92,10 @@ pub(crate) enum Op {
     Claims(IndexId, KeyRange, Duration),
     TryLockRange(IndexId, KeyRange, Access),
     Unclaim(IndexId, ByteBuf),
-    /// From format 6, as is the next.
+    /// From format 6, as are the next two.
     AdvanceClock(Timestamp),
     Capture(snapshot::Round),
+    ShareLocks(GlobalTxnId, IndexId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -299,9 +300,8 @@ impl Op {
         ceilings: &Ceilings,
     ) -> kv::Result<Answer> {
         let done = |()| Answer::Done;
-        // No commit changes a snapshot, and its leader may have handed over.
-        if self.glances() && !at.reads_one_view() {
-            at.leader().await_rows().await?;
+        if self.glances() {
+            at.await_rows().await?;
         }
         match self {
             Op::Mark(mark) => {
@@ -354,10 +354,13 @@ impl Op {
             Op::Certify => at.certify().await.map(done),
             Op::AdvanceClock(to) => at.advance_clock(to).await.map(done),
             Op::Capture(round) => Box::pin(round.answer(at)).await,
-            Op::CloseGate(limit) => at.close_gate(limit).await.map(Answer::Flag),
-            Op::OpenView => at.open_view().map(done),
-            Op::ReopenGate => at.reopen_gate().await.map(Answer::Flag),
-            Op::KeepView => at.keep_view().map(done),
+            Op::CloseGate(limit) => snapshot::take_step(at, SnapshotStep::CloseGate(limit)).await,
+            Op::OpenView => snapshot::take_step(at, SnapshotStep::OpenView).await,
+            Op::ReopenGate => snapshot::take_step(at, SnapshotStep::ReopenGate).await,
+            Op::KeepView => snapshot::take_step(at, SnapshotStep::KeepView).await,
+            Op::ShareLocks(former, index) => {
+                Box::pin(at.share_locks(former, index)).await.map(Answer::Flag)
+            }
             Op::Move(ask) => Ok(Answer::Move(Box::new(Box::pin(ask.answer(at)).await?))),
             Op::RaiseFence { patience, force } => {
                 at.raise_fence(patience, force).await.map(Answer::Flag)

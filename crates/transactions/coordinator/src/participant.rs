@@ -13,14 +13,15 @@ use rookery_layout::{Account, LayoutVersion, PartitionId, Scheme, Transition};
 use rookery_runtime::panic::Panicked;
 use rookery_runtime::{Caller, NodeId, Service, format};
 use rookery_transaction::{
-    CopyBatch, CopyStream, Counters, Drawn, GlobalTxnId, IndexKey, Leader, MovePriority, Shadowing,
-    Tally, Timestamp, YieldRequest,
+    CopyBatch, CopyStream, Counters, Drawn, Forwarded, GlobalTxnId, IndexKey, Leader, MovePriority,
+    Returned, Shadowing, Tally, Timestamp, YieldRequest,
 };
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::fresh::Survey;
 use crate::op::{Answer, Op};
+use crate::router::lookup;
 use crate::site::CoordinatorState;
 use crate::{Coordinator, comparison, contention, glance};
 
@@ -79,6 +80,8 @@ pub(crate) enum Request {
     /// From format 6, these two replace `Work` and `Prepare`. The first is answered with [`TimedWorked`].
     TimedWork(Work),
     PrepareAt(GlobalTxnId, Vec<PartitionId>, Timestamp),
+    /// From format 6: from a former leader, for a transaction that it has carried.
+    Forward(Forwarded),
 }
 
 impl Request {
@@ -156,7 +159,9 @@ impl LeaderService for Services {
         // It may hold a very large row.
         drop(encoded);
         let site = match &request {
-            Request::Work(Work { owner, join: None, .. })
+            Request::PrepareAt(owner, ..)
+            | Request::Prepare(owner, _)
+            | Request::Work(Work { owner, join: None, .. })
             | Request::TimedWork(Work { owner, join: None, .. }) => {
                 self.0.host_of(*owner, self.0.site(&leader))
             }
@@ -167,7 +172,9 @@ impl LeaderService for Services {
                 (Some(work.owner), kv::Error::Panicked)
             }
             // Its entry may be in the log already.
-            Request::Prepare(..) | Request::PrepareAt(..) => (None, kv::Error::OutcomeUnknown),
+            Request::Prepare(..) | Request::PrepareAt(..) | Request::Forward(_) => {
+                (None, kv::Error::OutcomeUnknown)
+            }
             // These change what the partition's transactions share, in several steps.
             Request::Inquire(_)
             | Request::Decide(..)
@@ -202,8 +209,13 @@ impl Services {
             Request::PrepareAt(owner, writers, timestamp) => {
                 reply(prepare(&site, owner, writers, Some(timestamp)).await)
             }
+            Request::Forward(request) => {
+                reply(Box::pin(coordinator.answer_forwarded(&site, &request, &caller)).await)
+            }
             Request::Interrupt(owner) => reply(leader.interrupt(owner)),
-            Request::IsOpen(owner) => reply(Ok(coordinator.anchored.lock().contains_key(&owner))),
+            Request::IsOpen(owner) => reply(Ok(
+                coordinator.anchored.lock().contains_key(&owner) || leader.has_stand_in(owner)
+            )),
             Request::IsWriter(owner) => reply(Ok(leader.is_writer(owner))),
             Request::Inquire(owner) => reply(leader.inquire(owner).await),
             Request::Decide(owner, commits) => reply(leader.decide(owner, commits).await),
@@ -317,6 +329,27 @@ impl Service for Services {
 }
 
 impl Coordinator {
+    async fn answer_forwarded(
+        &self,
+        site: &CoordinatorState,
+        request: &Forwarded,
+        caller: &Caller,
+    ) -> kv::Result<Returned> {
+        let leader = match request.address.leader {
+            Some((_, term)) if term != site.leader.term() => self
+                .cluster
+                .former_leader(site.leader.partition(), term)
+                .ok_or(kv::Error::LeaderLost)?,
+            _ => site.leader.clone(),
+        };
+        let returned = leader.answer_forwarded(request, &caller.link).await;
+        // FRESH-1. The ceilings that its own op raises are those of a leader that has gone.
+        if let Some((index, key, access)) = request.locked_key() {
+            site.ceilings.raise(&lookup(index, key, access, kv::Sees::Everything));
+        }
+        Ok(returned)
+    }
+
     /// A guest hears that its transaction writes only with its next request, which may never come.
     /// A drain waits for readers however long they take, so it asks the anchor which this is.
     fn nudge_guest(
@@ -348,7 +381,9 @@ impl Coordinator {
         let node = caller.node;
         if let Some(Join { account, version, age }) = join {
             site.leader.await_wave(age).await;
-            let joined = site.leader.join(owner, account, version).await;
+            let joined = site.leader.join(owner, account, version).await.and_then(|mut part| {
+                part.enlist(self.nudge_guest(&site.leader, node, owner)).map(|()| part)
+            });
             if site.leader.is_deposed() {
                 return Ok(Worked {
                     answer: Answer::Departed,
@@ -357,8 +392,7 @@ impl Coordinator {
                     has_waited: false,
                 });
             }
-            let mut transaction = joined?;
-            transaction.enlist(self.nudge_guest(&site.leader, node, owner))?;
+            let transaction = joined?;
             // A call from this node runs inside its anchor's step, which is paced already. Paced twice,
             // the step could wait for a turn that had been given to this call, which only it can run.
             let payer = self.shares.get().zip(account).filter(|_| node != self.me());

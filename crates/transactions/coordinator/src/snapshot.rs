@@ -24,7 +24,7 @@ use std::time::Duration;
 use rookery_kv::{self as kv, SchemaVersion};
 use rookery_runtime::NodeId;
 use rookery_runtime::panic::Mutex;
-use rookery_transaction::{GlobalTxnId, LocalTransaction, Timestamp, YieldRequest};
+use rookery_transaction::{GlobalTxnId, LocalTransaction, SnapshotStep, Timestamp, YieldRequest};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
@@ -55,16 +55,26 @@ pub(crate) enum Round {
 
 impl Round {
     pub async fn answer(self, part: &mut LocalTransaction) -> kv::Result<Answer> {
-        Ok(match self {
-            Round::Begin { at, lead } => match part.begin_capture(at, lead * LEADS_PER_SEAL)? {
-                true => Answer::Flag(true),
-                false => Answer::Later(part.timestamp_after(lead * 2)),
-            },
-            Round::Seal => Answer::Flag(part.seal_capture().await?),
-            Round::Complete => Answer::Flag(part.complete_capture().await?),
-            Round::Abandon => part.abandon_capture().map(|()| Answer::Done)?,
+        let step = match self {
+            Round::Begin { at, lead } => SnapshotStep::BeginCapture(at, lead * LEADS_PER_SEAL),
+            Round::Seal => SnapshotStep::SealCapture,
+            Round::Complete => SnapshotStep::CompleteCapture,
+            Round::Abandon => SnapshotStep::AbandonCapture,
+        };
+        Ok(match (self, take_step(part, step).await?) {
+            (Round::Begin { lead, .. }, Answer::Flag(false)) => {
+                Answer::Later(part.timestamp_after(lead * 2))
+            }
+            (_, answer) => answer,
         })
     }
+}
+
+pub(crate) async fn take_step(
+    part: &mut LocalTransaction,
+    step: SnapshotStep,
+) -> kv::Result<Answer> {
+    Box::pin(part.take_snapshot_step(step)).await.map(Answer::Flag)
 }
 
 /// A transaction's branches, where both its statements and a request to give way can reach them, one at a time.

@@ -173,7 +173,15 @@ impl SplitTransaction {
 
     pub async fn await_schema(&self) -> kv::Result<()> {
         let is_in_snapshot = self.cell.signals.schema.lock().is_some();
-        if is_in_snapshot { Ok(()) } else { self.site.leader.await_schema().await }
+        if is_in_snapshot {
+            return Ok(());
+        }
+        match self.site.leader.await_schema().await {
+            Err(kv::Error::LeaderMoved) => {
+                Box::pin(async { self.cell.branches.lock().await.here()?.catch_up().await }).await
+            }
+            awaited => awaited,
+        }
     }
 
     pub async fn detour(&mut self) -> Option<Redirect> {

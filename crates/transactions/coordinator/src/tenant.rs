@@ -5,17 +5,21 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use rookery_cluster::RouteError;
 use rookery_kv::{self as kv, IndexId, Transaction};
 use rookery_layout::{Account, KeyHash, Layout, PartitionId};
 use rookery_runtime::NodeId;
-use rookery_transaction::{CommitRecord, GlobalTxnId, Leader, LocalTransaction, PresentLeaders};
+use rookery_transaction::{
+    AnchorGuard, CommitRecord, Drawn, Forwarded, GlobalTxnId, Leader, LocalTransaction,
+    PresentLeaders, Returned,
+};
 
-use crate::Coordinator;
 use crate::branches::Branches;
 use crate::op::{Answer, Mark, Op};
 use crate::participant::Request;
 use crate::router::AnchorChoice;
 use crate::split::SplitTransaction;
+use crate::{Coordinator, SEARCH_MAX};
 
 /// Dropping it rolls it back. The methods are those of [`LocalTransaction`].
 pub struct TenantTransaction(Kind);
@@ -52,11 +56,38 @@ impl Coordinator {
         loose: bool,
     ) -> kv::Result<Begun> {
         self.attend(leader);
-        let (mut transaction, anchor_guard) = leader.anchor(Some(account)).await?;
+        self.begin_with(leader, leader.anchor(Some(account)).await?, account, loose)
+    }
+
+    /// Begins one that only takes locks, for a session whose own transaction may have been carried from `leader`.
+    pub async fn begin_holder(
+        self: &Arc<Self>,
+        leader: &Arc<Leader>,
+        account: Account,
+    ) -> kv::Result<TenantTransaction> {
+        let begun = match self.begin(leader, account, false).await {
+            Err(kv::Error::LeaderMoved) => {
+                let anchored = leader.anchor_after_move(account)?;
+                anchored.1.rejoin().await?;
+                self.begin_with(leader, anchored, account, false)
+            }
+            begun => begun,
+        };
+        let Begun::Here(mut holder) = begun? else { return Err(kv::Error::StaleLayout) };
+        holder.kv().intend_to_write().await?;
+        Ok(holder)
+    }
+
+    fn begin_with(
+        self: &Arc<Self>,
+        leader: &Arc<Leader>,
+        (mut transaction, anchor_guard): (LocalTransaction, AnchorGuard),
+        account: Account,
+        loose: bool,
+    ) -> kv::Result<Begun> {
         let layout = anchor_guard.layout();
         if layout.is_whole() && layout.home() == leader.partition() {
             transaction.pin_anchor(anchor_guard);
-            transaction.reach_leaders_by(self.clone());
             return Ok(Begun::Here(TenantTransaction(Kind::Whole(transaction))));
         }
         if !layout.scheme.partitions.contains(&leader.partition()) {
@@ -90,6 +121,42 @@ impl PresentLeaders for Coordinator {
         id: kv::TransactionId,
     ) -> kv::Result<kv::TransactionStatus> {
         self.ask(partition, &Request::StatusOf(id)).await
+    }
+
+    async fn sequence_draw(
+        &self,
+        partition: PartitionId,
+        id: kv::SequenceId,
+        rule: kv::SequenceRule,
+    ) -> kv::Result<Option<Drawn>> {
+        self.ask(partition, &Request::SequenceDraw(id, rule, 0, self.cluster.witness(partition)))
+            .await
+    }
+
+    async fn sequence_set(
+        &self,
+        partition: PartitionId,
+        id: kv::SequenceId,
+        state: kv::SequenceState,
+    ) -> kv::Result<()> {
+        self.ask(partition, &Request::SequenceSet(id, state)).await
+    }
+
+    async fn forward(
+        &self,
+        partition: PartitionId,
+        request: Forwarded,
+    ) -> kv::Result<(NodeId, Returned)> {
+        let (leader, request) = (request.address.leader, Request::Forward(request));
+        let answer = match leader {
+            Some((node, _)) => self.ask_at(node, partition, &request).await.map(|it| (node, it)),
+            None => self.locate(partition, &[], &request, SEARCH_MAX).await,
+        };
+        match answer {
+            Ok((node, returned)) => Ok((node, returned?)),
+            Err(RouteError::Lost) => Err(kv::Error::OutcomeUnknown),
+            Err(RouteError::Unavailable | RouteError::Gone) => Err(kv::Error::LeaderLost),
+        }
     }
 }
 
@@ -192,7 +259,8 @@ impl TenantTransaction {
 
     /// Call it before a statement is planned, which reads the catalog without locks.
     pub async fn open_statement(&mut self) -> kv::Result<()> {
-        match &self.0 {
+        match &mut self.0 {
+            Kind::Whole(whole) if whole.leader().is_deposed() => Box::pin(whole.catch_up()).await,
             Kind::Whole(_) => Ok(()),
             Kind::Split(split) => split.await_schema().await,
         }
@@ -283,6 +351,26 @@ impl TenantTransaction {
                 Box::pin(async { split.branches().await?.reconfirm().await }).await
             }
         }
+    }
+
+    /// See [`LocalTransaction::share_locks`]. `former` has locked nothing but `key`.
+    pub async fn share_lock(
+        &mut self,
+        former: GlobalTxnId,
+        index: IndexId,
+        key: &[u8],
+    ) -> kv::Result<bool> {
+        let split = match &mut self.0 {
+            Kind::Whole(whole) => return whole.share_locks(former, index).await,
+            Kind::Split(split) => split,
+        };
+        let mut branches = split.branches().await?;
+        let owners = branches.layout.owners_of_key(index, key);
+        Ok(branches
+            .broadcast(&owners, Op::ShareLocks(former, index))
+            .await?
+            .iter()
+            .all(Answer::is_true))
     }
 
     pub fn owner(&self) -> GlobalTxnId {

@@ -20,9 +20,12 @@ use rookery_kv::{self as kv, IndexId};
 use rookery_layout::{Account, Layout};
 use rookery_runtime::Moment;
 
-use crate::leader::Shared;
+use crate::forwarded::ForwardedCall;
+use crate::forwarding::{Forwarder, remote_view};
+use crate::leader::{Shared, unless_moved};
 use crate::prepared::STUCK_AFTER;
-use crate::{GlobalTxnId, Leader, LocalTransaction, WaitKind};
+use crate::succession::OpenPart;
+use crate::{GlobalTxnId, Leader, LocalTransaction, WaitKind, YieldRequest};
 
 pub(crate) const LAYOUT: IndexId = IndexId(6);
 
@@ -64,6 +67,11 @@ impl Barriers {
 
     pub fn is_empty(&self) -> bool {
         self.anchored.is_empty() && !self.is_watched()
+    }
+
+    /// Whether it is inside the gate, if it is anchored.
+    pub fn place_of(&self, owner: GlobalTxnId) -> Option<bool> {
+        self.anchored.get(&owner).copied()
     }
 
     pub fn is_inside(&self, owner: GlobalTxnId) -> bool {
@@ -135,25 +143,62 @@ impl Leader {
                 }))
             })
             .await??;
-        let anchor_guard = AnchorGuard {
-            leader: self.clone(),
-            owner: transaction.owner(),
-            layout,
-            has_left: false,
-        };
+        let anchor_guard = AnchorGuard::new(self, transaction.owner(), layout);
         Ok((transaction, anchor_guard))
+    }
+
+    /// The same for a session that is still at this leader, which has handed over. Its first call must be
+    /// [`AnchorGuard::rejoin`], and its second `intend_to_write`.
+    pub fn anchor_after_move(
+        self: &Arc<Self>,
+        account: Account,
+    ) -> kv::Result<(LocalTransaction, AnchorGuard)> {
+        let owner = GlobalTxnId { id: self.unique_id()?, anchor: self.partition() };
+        let mut shared = self.shared();
+        let (layout, view) = (shared.layout.clone(), remote_view(&shared.state, self.partition()));
+        let nudge = (!layout.is_whole()).then(|| Arc::new(|| {}) as YieldRequest);
+        let part =
+            OpenPart { nudge, tenant: Some((account, layout.version)), ..OpenPart::default() };
+        let succession = shared.succession.as_mut().ok_or(kv::Error::LeaderLost)?;
+        succession.forwarders.insert(owner, Forwarder::start(self, owner, part, false, view));
+        let transaction = LocalTransaction::new(self.clone(), owner, &shared, Some(account));
+        Ok((transaction, AnchorGuard::new(self, owner, layout)))
     }
 }
 
 impl AnchorGuard {
+    pub(crate) fn new(
+        leader: &Arc<Leader>,
+        owner: GlobalTxnId,
+        layout: Arc<Layout>,
+    ) -> AnchorGuard {
+        AnchorGuard { leader: leader.clone(), owner, layout, has_left: false }
+    }
+
     pub fn layout(&self) -> &Arc<Layout> {
         &self.layout
     }
 
     /// For a transaction that reads a snapshot from now on, and so minds no change of layout.
     pub fn leave(&self) {
-        if let Ok(mut shared) = self.leader.lock() {
-            self.leave_locked(&mut shared);
+        self.leave_locked(&mut self.leader.shared());
+    }
+
+    /// For a commit that another node coordinates. It stays inside the gate for as long as it is prepared here.
+    pub(crate) fn leave_once_settled(mut self) {
+        if let Some(prepared) = self.leader.shared().prepared.get_mut(&self.owner) {
+            (prepared.holds_gate, self.has_left) = (true, true);
+        }
+    }
+
+    async fn or_forward(
+        &self,
+        result: kv::Result<kv::Result<()>>,
+        call: ForwardedCall,
+    ) -> kv::Result<()> {
+        match unless_moved(result)? {
+            Some(result) => result,
+            None => self.leader.forward(self.owner, call).await.map(drop),
         }
     }
 
@@ -164,6 +209,7 @@ impl AnchorGuard {
     }
 
     fn leave_locked(&self, shared: &mut Shared) {
+        shared.post(self.owner, ForwardedCall::Leave);
         shared.barriers.leave(self.owner);
         if shared.barriers.is_watched() {
             self.leader.changed();
@@ -183,7 +229,7 @@ impl AnchorGuard {
                 .then(|| shared.barriers.anchor(self.owner, false))
                 .map(Ok)
         };
-        self.leader.until(rejoin).await?
+        self.or_forward(self.leader.until(rejoin).await, ForwardedCall::Rejoin).await
     }
 
     pub async fn pass_gate(&self) -> kv::Result<()> {
@@ -197,12 +243,15 @@ impl AnchorGuard {
                 shared.barriers.is_watched() && shared.barriers.is_closed(self.leader.env.now());
             (!closed).then(|| shared.barriers.anchor(self.owner, true)).map(Ok)
         };
-        if let Some(passed) = pass(&mut *self.leader.lock()?) {
-            return passed;
+        if let Some(passed) = self.leader.lock().map(|mut it| pass(&mut it)).transpose() {
+            return match passed {
+                Ok(passed) => passed,
+                moved => Box::pin(self.or_forward(moved, ForwardedCall::PassGate)).await,
+            };
         }
         let (began, passed) = (self.leader.env.now(), Box::pin(self.leader.until(pass)).await);
         self.leader.count_wait(WaitKind::Snapshot, self.leader.env.now() - began);
-        passed?
+        Box::pin(self.or_forward(passed, ForwardedCall::PassGate)).await
     }
 }
 

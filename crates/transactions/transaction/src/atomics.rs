@@ -36,8 +36,12 @@ impl LeaderAtomics {
                 flag.store(value, Release);
             }
         }
-        if self.schema() != shared.state.schema {
-            self.schema.store(shared.state.schema.0, Release);
+        self.advance_schema(shared.state.schema);
+    }
+
+    pub fn advance_schema(&self, schema: SchemaVersion) {
+        if self.schema() < schema {
+            self.schema.fetch_max(schema.0, Release);
         }
     }
 

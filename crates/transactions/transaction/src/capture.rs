@@ -22,8 +22,10 @@ use bytes::Bytes;
 use rookery_kv as kv;
 use rookery_multiraft::{Command, Timestamp, View};
 use rookery_runtime::Moment;
+use serde::{Deserialize, Serialize};
 
-use crate::leader::Shared;
+use crate::forwarded::{ForwardedAnswer, ForwardedCall};
+use crate::leader::{Shared, unless_moved};
 use crate::prepared::STUCK_AFTER;
 use crate::read::disk_error;
 use crate::{GlobalTxnId, Leader, LocalTransaction, WaitKind};
@@ -32,6 +34,19 @@ use crate::{GlobalTxnId, Leader, LocalTransaction, WaitKind};
 const CAPTURED_BYTES_MAX: usize = 16 << 20;
 /// A clock that is ahead of the time of day counts only commits, and so runs at least this many times slower.
 const SLOWNESS_AHEAD: u32 = 16;
+
+/// Each is the method of [`LocalTransaction`] with that name.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum SnapshotStep {
+    BeginCapture(Timestamp, Duration),
+    SealCapture,
+    CompleteCapture,
+    AbandonCapture,
+    CloseGate(Duration),
+    OpenView,
+    ReopenGate,
+    KeepView,
+}
 
 /// One at most for each open transaction.
 #[derive(Default)]
@@ -78,6 +93,10 @@ impl Captures {
             }
             capture.bytes <= CAPTURED_BYTES_MAX
         });
+    }
+
+    pub fn are_sealed(&mut self, now: Moment) -> bool {
+        !self.holds_back(Timestamp(u64::MAX), now) && self.held.is_none()
     }
 
     fn holds_back(&mut self, timestamp: Timestamp, now: Moment) -> bool {
@@ -130,6 +149,32 @@ impl Leader {
 }
 
 impl LocalTransaction {
+    /// Returns false if the attempt is void. A handover voids one that has yet to note its view.
+    pub async fn take_snapshot_step(&mut self, step: SnapshotStep) -> kv::Result<bool> {
+        let here = match step {
+            SnapshotStep::BeginCapture(at, limit) => self.begin_capture(at, limit),
+            SnapshotStep::SealCapture => self.seal_capture().await,
+            SnapshotStep::CompleteCapture => self.complete_capture().await,
+            SnapshotStep::AbandonCapture => self.abandon_capture().map(|()| true),
+            SnapshotStep::CloseGate(limit) => self.close_gate(limit).await,
+            SnapshotStep::OpenView => self.open_view().map(|()| true),
+            SnapshotStep::ReopenGate => self.reopen_gate().await,
+            SnapshotStep::KeepView if self.candidate.is_none() => Err(kv::Error::LeaderMoved),
+            SnapshotStep::KeepView => self.keep_view().map(|()| true),
+        };
+        if let Some(agrees) = unless_moved(here)? {
+            return Ok(agrees);
+        }
+        self.candidate = None;
+        let ForwardedAnswer::Snapshot(agrees, schema) =
+            self.forward(ForwardedCall::Snapshot(step)).await?
+        else {
+            unreachable!("that is what was asked for");
+        };
+        self.forwarded_candidate = schema;
+        Ok(agrees)
+    }
+
     /// A timestamp that no commit here is likely to pass within `lead`.
     pub fn timestamp_after(&self, lead: Duration) -> Timestamp {
         let time_of_day = Timestamp::from(self.leader.env.wall_clock());

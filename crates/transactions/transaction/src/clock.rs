@@ -21,9 +21,11 @@ use std::time::Duration;
 
 use rookery_kv as kv;
 use rookery_multiraft::{Command, Commit, Timestamp};
-use rookery_runtime::format::Format;
+use rookery_runtime::format::{self, Format};
+use rookery_runtime::panic::MutexGuard;
 
-use crate::leader::{OnApply, Shared};
+use crate::forwarded::ForwardedCall;
+use crate::leader::{OnApply, Shared, unless_moved};
 use crate::{CommitToken, Leader, LocalTransaction};
 
 /// TIME-3. It is also how far ahead of the time of day a new leader's timestamps may be.
@@ -93,12 +95,15 @@ impl LocalTransaction {
     pub async fn advance_clock(&mut self, to: Timestamp) -> kv::Result<()> {
         let leader = &self.leader;
         leader.clock.advance(to);
-        let logged = leader.lock_for(self.owner())?.state.timestamp;
-        if to > logged + UNLOGGED_MAX {
-            let applied =
-                leader.propose(&Command::CommitAt(to, Commit::default()), OnApply::Nothing);
-            applied?.await.map_err(|_| kv::Error::LeaderLost)?;
+        let log = |mut shared: MutexGuard<'_, Shared>| {
+            let entry = || format::encode(&Command::CommitAt(to, Commit::default()));
+            let is_due = to > shared.state.timestamp + UNLOGGED_MAX;
+            is_due.then(|| leader.propose_locked(&mut shared, entry(), OnApply::Nothing))
+        };
+        match unless_moved(leader.lock_for(self.owner()).map(log))? {
+            Some(None) => Ok(()),
+            Some(Some(applied)) => applied.await.map_err(|_| kv::Error::LeaderLost),
+            None => self.forward(ForwardedCall::AdvanceClock(to)).await.map(drop),
         }
-        Ok(())
     }
 }

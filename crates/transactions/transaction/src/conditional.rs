@@ -47,7 +47,7 @@ impl LocalTransaction {
     pub(crate) fn downgrade(&mut self, index: IndexId, key: &[u8]) -> kv::Result<()> {
         if let Some(claim) = self.conditional.claim.take_if(|it| it.is_key(index, key)) {
             self.last_claim = None;
-            let mut shared = self.leader.lock()?;
+            let Some(mut shared) = self.leader.lock_unless_moved()? else { return Ok(()) };
             shared.locks.downgrade(self.owner(), &claim);
             self.leader.announce(&mut shared);
         }

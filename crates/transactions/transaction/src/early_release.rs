@@ -102,7 +102,11 @@ impl LocalTransaction {
     /// LEND-3.
     pub(crate) async fn repay_before(&mut self, read: &LockRequest) -> kv::Result<()> {
         if self.dependencies.asking {
-            let last = self.leader.lock()?.lenders.back().map(|(lender, _)| *lender);
+            let last = match self.leader.lock_unless_moved()? {
+                Some(shared) => shared.lenders.back().map(|(lender, _)| *lender),
+                // Any will do, since the wait is then for the whole term.
+                None => Some(self.owner()),
+            };
             if let Some(lender) = last {
                 Box::pin(self.leader.await_lender(lender)).await?;
             }
@@ -144,7 +148,10 @@ fn patch_in<'a>(entry: &'a [u8], index: IndexId, key: &[u8]) -> Option<&'a [u8]>
 
 impl Leader {
     async fn await_lender(&self, lender: GlobalTxnId) -> kv::Result<()> {
-        self.until(|shared| (!shared.open.contains_key(&lender)).then_some(())).await
+        match self.until(|shared| (!shared.open.contains_key(&lender)).then_some(())).await {
+            Err(kv::Error::LeaderMoved) => self.handed_over().await,
+            awaited => awaited,
+        }
     }
 }
 

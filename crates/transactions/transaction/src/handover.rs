@@ -1,12 +1,14 @@
 //! Ending a leadership without ending its transactions.
 //!
 //! Locks live in the leader's memory, so before it hands over it *drains*: it takes no new
-//! transactions, and waits for those that hold locks. One that reads a single view needs no leader
-//! once it has been confirmed, and goes on at this node for as long as it likes. So readers that are
-//! slow to end are asked to give way, and the drain does not wait for them.
+//! transactions, and waits for those that hold locks. A tenant's get only a moment, since the rest can be
+//! carried to the successor (`succession`). That needs format 6, and this node must go on running.
 //!
-//! A session's advisory lock may be held for hours, and no drain can wait for that. Its holder
-//! makes a [`LeadershipPin`] instead, which puts off the moves that nobody is waiting for.
+//! One that reads a single view needs no leader once it has been confirmed, and goes on at this node for as
+//! long as it likes. So readers that cannot be carried are asked to give way, and the drain does not wait for them.
+//!
+//! A session's advisory lock may be held for hours, and does not outlast a change of layout. Its holder
+//! makes a [`LeadershipPin`], which puts off the moves that nobody is waiting for.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,15 +17,18 @@ use std::time::Duration;
 use async_trait::async_trait;
 use rookery_kv::{self as kv, SequenceId, SequenceState, TransactionId, TransactionStatus};
 use rookery_layout::PartitionId;
-use rookery_runtime::Moment;
+use rookery_runtime::{Moment, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::leader::Shared;
-use crate::{GlobalTxnId, Leader, LocalTransaction};
+use crate::succession::OpenPart;
+use crate::{Drawn, Forwarded, GlobalTxnId, Leader, LocalTransaction, Returned};
 
 const WAVE_INTERVAL: Duration = Duration::from_millis(150);
 /// A transaction that has only read, and still runs after this long, must give way.
 const READERS_PATIENCE: Duration = Duration::from_millis(40);
+/// A transaction that is carried pays round trips for each row, so short ones are left to end.
+const CARRY_AFTER: Duration = Duration::from_millis(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A handover loses the readers that have yet to be confirmed. So it waits for followers that are merely
 /// slow. Those that are silent for this long have failed.
@@ -55,16 +60,30 @@ pub trait PresentLeaders: Send + Sync {
         partition: PartitionId,
         id: TransactionId,
     ) -> kv::Result<TransactionStatus>;
+    async fn sequence_draw(
+        &self,
+        partition: PartitionId,
+        id: SequenceId,
+        rule: kv::SequenceRule,
+    ) -> kv::Result<Option<Drawn>>;
+    async fn sequence_set(
+        &self,
+        partition: PartitionId,
+        id: SequenceId,
+        state: SequenceState,
+    ) -> kv::Result<()>;
+    /// Also says which node answered. Any error but [`kv::Error::OutcomeUnknown`] means that it was not delivered.
+    async fn forward(
+        &self,
+        partition: PartitionId,
+        request: Forwarded,
+    ) -> kv::Result<(NodeId, Returned)>;
 }
 
 impl LocalTransaction {
-    pub fn reach_leaders_by(&mut self, leaders: Arc<dyn PresentLeaders>) {
-        self.present_leaders = Some(leaders);
-    }
-
     pub(crate) fn leaders_for_a_viewer(&self) -> Option<Arc<dyn PresentLeaders>> {
         let is_viewer = self.leader.shared().viewers.contains(&self.owner());
-        self.present_leaders.clone().filter(|_| is_viewer)
+        self.leader.present_leaders.get().cloned().filter(|_| is_viewer)
     }
 }
 
@@ -92,7 +111,8 @@ pub(crate) struct Drain {
 }
 
 /// While it lasts, no new work should be sent to the leader.
-pub struct Draining<'a>(&'a Leader);
+/// With whether the tenant's transactions will be carried.
+pub struct Draining<'a>(&'a Leader, bool);
 
 impl Drop for Draining<'_> {
     fn drop(&mut self) {
@@ -106,6 +126,12 @@ impl Drop for Draining<'_> {
 }
 
 impl Draining<'_> {
+    /// For a handover that [`Leader::carry_transactions`] will precede.
+    pub fn carrying(mut self) -> Self {
+        self.1 = self.0.can_carry();
+        self
+    }
+
     /// Waits at most `patience` until a handover would harm no transaction, and says whether it has.
     pub async fn finish(&self, patience: Duration) -> bool {
         // One that is expected to write would fail if it gave way, so it gets longer to end.
@@ -140,16 +166,23 @@ impl Draining<'_> {
             let now = leader.env.now();
             {
                 let Ok(mut shared) = leader.lock() else { return true };
-                for owner in Vec::from_iter(shared.open.keys().copied()) {
+                let is_carried =
+                    |part: &OpenPart| self.1 && (part.tenant.is_some() || part.is_logged);
+                let uncarried = shared.open.iter().filter(|it| !is_carried(it.1)).map(|it| *it.0);
+                for owner in Vec::from_iter(uncarried) {
                     let is_due = |since: &mut Moment| now - *since >= grace(&shared, owner);
                     if unasked_since.entry(owner).or_insert(Some(now)).take_if(is_due).is_some() {
                         leader.ask_to_give_way(&mut shared, owner);
                     }
                 }
-                let is_safe =
-                    |it: &GlobalTxnId| shared.viewers.contains(it) || !awaited(&shared, *it);
-                let is_drained = shared.open.keys().all(is_safe);
-                let is_settled = !shared.prepared.keys().any(|&it| awaited(&shared, it));
+                let carries = self.1 && now - began >= CARRY_AFTER;
+                let is_safe = |(it, part)| {
+                    shared.viewers.contains(it)
+                        || !awaited(&shared, *it)
+                        || carries && is_carried(part)
+                };
+                let is_drained = shared.open.iter().all(is_safe);
+                let is_settled = carries || !shared.prepared.keys().any(|&it| awaited(&shared, it));
                 if is_drained && is_settled || now - began >= patience {
                     shared.drain.is_closed |= is_drained;
                     break is_drained;
@@ -157,7 +190,7 @@ impl Draining<'_> {
             }
             leader.env.sleep(POLL_INTERVAL).await;
         };
-        if !leader.shared().viewers.is_empty() {
+        if !self.1 && !leader.shared().viewers.is_empty() {
             leader.env.timeout(CONFIRMATION_MAX, leader.confirm()).await.ok();
         }
         is_drained
@@ -172,7 +205,7 @@ impl Leader {
         }
         shared.drain.askers += 1;
         self.atomics.post(&shared);
-        Draining(self)
+        Draining(self, false)
     }
 
     /// At its anchor, this holds for the whole of a transaction.
@@ -246,7 +279,8 @@ impl Leader {
     /// Resolves if this leadership ends, and takes `owner` with it.
     pub async fn loses(&self, owner: GlobalTxnId) {
         self.deposed().await;
-        if self.shared().viewers.contains(&owner) {
+        let goes_on = |it: &Shared| it.viewers.contains(&owner) || it.forwarder(owner).is_some();
+        if goes_on(&self.shared()) {
             std::future::pending().await
         }
     }

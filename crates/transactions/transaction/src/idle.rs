@@ -11,6 +11,7 @@ use std::time::Duration;
 use rookery_kv::{self as kv, Direction};
 use rookery_runtime::Moment;
 
+use crate::forwarded::ForwardedCall;
 use crate::leader::Shared;
 use crate::read::Reader;
 use crate::{GlobalTxnId, Leader};
@@ -30,6 +31,7 @@ pub const IDLE_NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 impl Leader {
     pub fn note_idle(&self, owner: GlobalTxnId) {
         let mut shared = self.shared();
+        shared.post(owner, ForwardedCall::Idle);
         if shared.open.contains_key(&owner) && shared.locks.is_writer(owner) {
             shared.idle.insert(owner, self.env.now());
         }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rookery_kv::{self as kv, TransactionId};
 use rookery_layout::{Account, Layout, LayoutVersion, PartitionId, TenantNonce};
 use rookery_memory::Allowance;
-use rookery_multiraft::{Command, Commit, Event, State, Tally, View};
+use rookery_multiraft::{Command, Commit, Event, RunId, State, Tally, View};
 use rookery_runtime::panic::{Mutex, MutexGuard};
 use rookery_runtime::{Moment, NodeId, SharedEnv, format};
 use rookery_storage::{SpillSpace, Store};
@@ -23,12 +23,17 @@ use crate::capture::Captures;
 use crate::clock::Clock;
 use crate::early_release::EarlyReleaser;
 use crate::expiry::Sweeps;
+use crate::forwarded::ForwardedCall;
 use crate::locks::{LockRequest, LockTable, Verdict};
 use crate::old_views::OldViews;
 use crate::prepared::Prepared;
 use crate::sequence::Sequences;
 use crate::soft_locks::SoftLocks;
-use crate::{AnchorGuard, Disks, GlobalTxnId, LocalTransaction, Meter, Wait, WaitCounter};
+use crate::succession::{OpenPart, Succession};
+use crate::transaction::StandIns;
+use crate::{
+    AnchorGuard, Disks, GlobalTxnId, LocalTransaction, Meter, PresentLeaders, Wait, WaitCounter,
+};
 
 const TRANSACTIONS_MAX: usize = 4096;
 const SPINS_MAX: usize = 400;
@@ -54,12 +59,17 @@ pub struct NodeState {
     pub waits: Arc<WaitCounter>,
     /// The number of the one in force.
     pub format: Arc<AtomicU8>,
+    pub present_leaders: Arc<OnceLock<Arc<dyn PresentLeaders>>>,
 }
 
 pub struct Leader {
     pub(crate) this: Weak<Leader>,
     partition: PartitionId,
     term: u64,
+    /// Of the last entry that was applied when it began to serve.
+    pub(crate) first_index: u64,
+    pub(crate) present_leaders: Arc<OnceLock<Arc<dyn PresentLeaders>>>,
+    pub(crate) stand_ins: StandIns,
     pub(crate) env: SharedEnv,
     pub(crate) store: Arc<dyn Store>,
     pub(crate) disks: Arc<Disks>,
@@ -77,7 +87,7 @@ pub struct Leader {
     pub(crate) opened: OnceCell<()>,
     pub(crate) tenant: OnceLock<TenantNonce>,
     pub(crate) withdrawn: crate::revocations::Withdrawn,
-    changing: Notify,
+    pub(crate) changing: Notify,
     deposing: Notify,
     pub(crate) sequences: Sequences,
     meter: Meter,
@@ -98,13 +108,14 @@ pub(crate) struct RetainedSnapshot {
 
 pub(crate) struct Shared {
     pub deposed: bool,
+    pub succession: Option<Box<Succession>>,
     pub drain: crate::handover::Drain,
     pub state: Arc<State>,
     pub layout: Arc<Layout>,
     /// Always present while entries are in flight, when the store may run ahead of `state`.
     /// Otherwise it is taken on demand, so that an idle partition pins nothing.
     view: Option<Arc<View>>,
-    pub open: BTreeMap<GlobalTxnId, Option<YieldRequest>>,
+    pub open: BTreeMap<GlobalTxnId, OpenPart>,
     /// Open transactions that have been aborted from outside, and what to tell them.
     wounded: BTreeMap<GlobalTxnId, kv::Error>,
     pub locks: LockTable,
@@ -123,7 +134,9 @@ pub(crate) struct Shared {
     /// The transactions that read one view, and so outlast this leadership.
     pub viewers: BTreeSet<GlobalTxnId>,
     /// Ids given to transactions that have neither ended nor had their commit applied.
-    pub running: BTreeSet<TransactionId>,
+    pub running: BTreeMap<TransactionId, GlobalTxnId>,
+    /// Those that open transactions have staged.
+    pub runs: BTreeMap<RunId, GlobalTxnId>,
     pub barriers: Barriers,
     pub captures: Captures,
     pub throttle: crate::throttle::Throttle,
@@ -160,6 +173,14 @@ pub(crate) enum OnApply {
     Decided { owner: GlobalTxnId, commits: bool, layout: Option<Arc<Layout>> },
 }
 
+/// `None` if the leader has handed over, so that its successor is to be asked.
+pub(crate) fn unless_moved<T>(result: kv::Result<T>) -> kv::Result<Option<T>> {
+    match result {
+        Err(kv::Error::LeaderMoved) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 /// Asserts a rule before anything has been changed. The mutex is let go first, so that a breach ends
 /// one transaction and not the node.
 #[track_caller]
@@ -182,47 +203,12 @@ impl Leader {
         state: Arc<State>,
         env: SharedEnv,
         store: Arc<dyn Store>,
-        NodeState { disks, waits: node_waits, format }: NodeState,
+        NodeState { disks, waits: node_waits, format, present_leaders }: NodeState,
         host: mpsc::UnboundedSender<Event>,
     ) -> Arc<Leader> {
-        let clock = Clock::default();
+        let (clock, first_index) = (Clock::default(), state.applied.index);
         clock.advance(state.timestamp);
-        let shared = Mutex::new(Shared {
-            deposed: false,
-            drain: Default::default(),
-            state,
-            layout: Arc::new(Layout::whole(partition)),
-            view: None,
-            open: BTreeMap::new(),
-            wounded: BTreeMap::new(),
-            locks: LockTable::default(),
-            update_locks: SoftLocks::default(),
-            searched: Default::default(),
-            serial_lock: SoftLocks::default(),
-            lenders: VecDeque::new(),
-            partners: Vec::new(),
-            waiting: BTreeMap::new(),
-            idle: BTreeMap::new(),
-            gave_way: BTreeMap::new(),
-            viewers: BTreeSet::new(),
-            running: BTreeSet::new(),
-            barriers: Barriers::default(),
-            captures: Captures::default(),
-            throttle: Default::default(),
-            prepared: BTreeMap::new(),
-            forgotten: Vec::new(),
-            in_flight: VecDeque::new(),
-            confirming: VecDeque::new(),
-            confirmed_round: 0,
-            uncounted: Tally::default(),
-            attachment: None,
-            used: false,
-            used_at: None,
-            rests: true,
-            rest_after: REST_AFTER.start,
-            remind_at: env.now(),
-            sweeps: Sweeps::new(env.now()),
-        });
+        let shared = Mutex::new(Shared::new(partition, state, env.now()));
         let atomics = LeaderAtomics::default();
         atomics.post(&shared.lock());
         let (opened, changing, deposing, sequences, meter) = Default::default();
@@ -230,6 +216,9 @@ impl Leader {
             this: this.clone(),
             partition,
             term,
+            first_index,
+            present_leaders,
+            stand_ins: StandIns::default(),
             old_views: OldViews::new(env.clone(), store.clone()),
             spill_space: Arc::default(),
             env,
@@ -368,7 +357,8 @@ impl Leader {
         if shared.open.contains_key(&owner) {
             return Err(kv::Error::LeaderLost);
         }
-        shared.open.insert(owner, None);
+        let tenant = account.map(|it| (it, shared.layout.version));
+        shared.open.insert(owner, OpenPart { tenant, ..OpenPart::default() });
         shared.used = true;
         Ok(LocalTransaction::new(self.clone(), owner, shared, account))
     }
@@ -456,8 +446,10 @@ impl Leader {
 
     /// Aborts this partition's part of a transaction, unless it has prepared.
     pub fn wound(&self, owner: GlobalTxnId) {
-        if let Ok(mut shared) = self.lock() {
-            self.wound_locked(&mut shared, owner, kv::Error::LeaderLost);
+        let mut shared = self.shared();
+        match shared.deposed {
+            true => drop(shared.stop_forwarding(owner)),
+            false => self.wound_locked(&mut shared, owner, kv::Error::LeaderLost),
         }
     }
 
@@ -483,14 +475,20 @@ impl Leader {
     }
 
     pub(crate) fn lock(&self) -> kv::Result<MutexGuard<'_, Shared>> {
-        Some(self.shared()).filter(|shared| !shared.deposed).ok_or(kv::Error::LeaderLost)
+        let shared = self.shared();
+        if shared.deposed { Err(shared.refusal()) } else { Ok(shared) }
+    }
+
+    /// `None` if it has handed over.
+    pub(crate) fn lock_unless_moved(&self) -> kv::Result<Option<MutexGuard<'_, Shared>>> {
+        unless_moved(self.lock())
     }
 
     /// Like [`Leader::lock`], but a transaction that reads one view gets in to the end.
     pub(crate) fn lock_for(&self, owner: GlobalTxnId) -> kv::Result<MutexGuard<'_, Shared>> {
         let shared = self.shared();
         if shared.deposed && !shared.viewers.contains(&owner) {
-            return Err(kv::Error::LeaderLost);
+            return Err(shared.refusal());
         }
         shared.check_unwounded(owner).map(|()| shared)
     }
@@ -533,7 +531,7 @@ impl Leader {
 
     /// Passes on what the lock table has decided. It follows every change to the table.
     pub(crate) fn announce(&self, shared: &mut Shared) {
-        while let Some((owner, verdict)) = shared.locks.verdicts.pop() {
+        while let Some((owner, verdict)) = shared.locks.verdicts.pop().filter(|_| !shared.deposed) {
             let result = match verdict {
                 Verdict::Granted => Ok(()),
                 Verdict::Deadlock(error) => Err(error),
@@ -548,7 +546,12 @@ impl Leader {
                     Ok(())
                 }
                 Verdict::Nudged => {
-                    shared.open.get(&owner).into_iter().flatten().for_each(|nudge| nudge());
+                    shared
+                        .open
+                        .get(&owner)
+                        .into_iter()
+                        .flat_map(|it| &it.nudge)
+                        .for_each(|nudge| nudge());
                     continue;
                 }
             };
@@ -600,6 +603,11 @@ impl Leader {
         let command = Bytes::from(command);
         self.meter.count_entry(command.len());
         self.view(shared);
+        if let OnApply::Prepared(owner) | OnApply::Committed([Some(Hold { owner, .. }), _], _) =
+            sequel
+        {
+            shared.open.entry(owner).and_modify(|it| it.is_logged = true);
+        }
         shared.in_flight.push_back((self.next_round(), command.clone(), sequel, applied));
         // Sent under the mutex, so that the log's order is that of `in_flight`.
         self.tell(Event::Propose { partition: self.partition, term: self.term, command });
@@ -626,9 +634,18 @@ impl Leader {
         if shared.deposed {
             shared.viewers.remove(&hold.owner);
             shared.gave_way.remove(&hold.owner);
+            shared.stop_forwarding(hold.owner);
         } else {
             self.let_go(shared, hold);
         }
+    }
+
+    /// For one that goes on in a view.
+    pub(crate) fn release_locks(&self, shared: &mut Shared, owner: GlobalTxnId) {
+        shared.post(owner, ForwardedCall::ReleaseLocks);
+        shared.locks.release(owner);
+        shared.barriers.leave(owner);
+        self.announce(shared);
     }
 
     pub(crate) fn let_go(&self, shared: &mut Shared, Hold { owner, id }: Hold) {
@@ -641,6 +658,9 @@ impl Leader {
         shared.viewers.remove(&owner);
         shared.lenders.pop_front_if(|(lender, _)| *lender == owner);
         id.inspect(|id| _ = shared.running.remove(id));
+        if !shared.runs.is_empty() {
+            shared.runs.retain(|_, it| *it != owner);
+        }
         if shared.barriers.lift(owner) | shared.captures.end(owner) | shared.searched.release(owner)
         {
             self.changed();
@@ -730,18 +750,32 @@ impl Leader {
 
     pub fn on_deposed(&self) {
         let mut shared = self.shared();
-        shared.deposed = true;
+        shared.succession.iter_mut().for_each(|it| it.is_over = true);
+        self.refuse_work(&mut shared);
         self.drop_attachment(&mut shared);
         self.old_views.retire(shared.view.take());
         shared.open.clear();
-        shared.waiting.clear();
         shared.prepared.clear();
-        shared.captures = Captures::default();
         shared.confirming.clear();
         self.atomics.post(&shared);
         let in_flight = std::mem::take(&mut shared.in_flight);
         drop(shared);
         drop(in_flight);
+        self.announce_end();
+    }
+
+    /// Entries that are in flight still take effect.
+    pub(crate) fn refuse_work(&self, shared: &mut Shared) {
+        shared.deposed = true;
+        shared.lenders.clear();
+        shared.captures = Captures::default();
+        for (_, waiter) in std::mem::take(&mut shared.waiting).into_values() {
+            _ = waiter.send(Err(shared.refusal()));
+        }
+        self.atomics.post(shared);
+    }
+
+    pub(crate) fn announce_end(&self) {
         self.deposing.notify_waiters();
         self.changed();
     }
@@ -789,7 +823,10 @@ impl Leader {
 
     pub fn is_idle(&self) -> bool {
         let shared = self.shared();
-        shared.open.is_empty() && shared.viewers.is_empty() && shared.prepared.is_empty()
+        shared.open.is_empty()
+            && shared.viewers.is_empty()
+            && shared.prepared.is_empty()
+            && shared.succession.as_ref().is_none_or(|it| it.forwarders.is_empty())
     }
 
     /// Whether transactions have left nothing behind: no lock, and nobody at the fence or the gate.
@@ -811,11 +848,66 @@ impl Leader {
 }
 
 impl Shared {
+    fn new(partition: PartitionId, state: Arc<State>, now: Moment) -> Shared {
+        Shared {
+            deposed: false,
+            succession: None,
+            drain: Default::default(),
+            state,
+            layout: Arc::new(Layout::whole(partition)),
+            view: None,
+            open: BTreeMap::new(),
+            wounded: BTreeMap::new(),
+            locks: LockTable::default(),
+            update_locks: SoftLocks::default(),
+            searched: Default::default(),
+            serial_lock: SoftLocks::default(),
+            lenders: VecDeque::new(),
+            partners: Vec::new(),
+            waiting: BTreeMap::new(),
+            idle: BTreeMap::new(),
+            gave_way: BTreeMap::new(),
+            viewers: BTreeSet::new(),
+            running: BTreeMap::new(),
+            runs: BTreeMap::new(),
+            barriers: Barriers::default(),
+            captures: Captures::default(),
+            throttle: Default::default(),
+            prepared: BTreeMap::new(),
+            forgotten: Vec::new(),
+            in_flight: VecDeque::new(),
+            confirming: VecDeque::new(),
+            confirmed_round: 0,
+            uncounted: Tally::default(),
+            attachment: None,
+            used: false,
+            used_at: None,
+            rests: true,
+            rest_after: REST_AFTER.start,
+            remind_at: now,
+            sweeps: Sweeps::new(now),
+        }
+    }
+
     fn confirm_through(&mut self, round: u64) {
         self.confirmed_round = self.confirmed_round.max(round);
         while let Some((_, waiter)) = self.confirming.pop_front_if(|(asked, _)| *asked <= round) {
             let _ = waiter.send(());
         }
+    }
+
+    /// Why a leader that is deposed does nothing.
+    pub fn refusal(&self) -> kv::Error {
+        if self.succession.is_some() { kv::Error::LeaderMoved } else { kv::Error::LeaderLost }
+    }
+
+    /// That of the next entry is greater only if the members are changing.
+    pub fn next_index_min(&self) -> u64 {
+        self.state.applied.index + self.in_flight.len() as u64 + 1
+    }
+
+    pub fn last_round(&self) -> u64 {
+        self.in_flight.back().expect("an entry was proposed").0
     }
 
     pub fn last_proposed(&self) -> Bytes {

@@ -6,8 +6,9 @@
 //! So whoever holds a lock finds the latest committed row in the current view, and every view is a
 //! durable state that a reader may keep.
 //!
-//! Locks live only in the leader's memory. A leader lasts one term, and when it ends so do all its
-//! transactions; what became of those that were committing is recorded in rows (`outcome`).
+//! Locks live only in the leader's memory. A leader lasts one term, and if it fails so do all its
+//! transactions; what became of those that were committing is recorded in rows (`outcome`). One that
+//! hands over passes their locks on (`succession`).
 //!
 //! Readers give way. A transaction that has only read, and is in a writer's way or has waited long
 //! behind one, keeps the current view and lets its locks go. Nothing that it read can have changed
@@ -38,6 +39,8 @@ mod counters;
 mod disks;
 mod early_release;
 mod expiry;
+mod forwarded;
+mod forwarding;
 mod handover;
 mod idle;
 mod latency;
@@ -62,6 +65,7 @@ mod shadow_hashes;
 mod soft_locks;
 mod spill;
 mod staging;
+mod succession;
 mod tenancy;
 mod throttle;
 mod transaction;
@@ -69,9 +73,11 @@ mod waits;
 mod working_set;
 
 pub use anchor_guard::AnchorGuard;
+pub use capture::SnapshotStep;
 pub use checksum::{Checks, Checksum, Difference, Pass, Slice};
 pub use counters::Counters;
 pub use disks::Disks;
+pub use forwarded::{Forwarded, Returned};
 pub use handover::{Draining, LeadershipPin, MovePriority, PresentLeaders};
 pub use idle::{IDLE_AFTER, IDLE_NOTICE_INTERVAL, OVERTAKE_AFTER};
 pub use latency::{Latencies, LatencyCounter};

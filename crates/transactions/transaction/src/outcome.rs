@@ -103,17 +103,6 @@ impl LocalTransaction {
         self.buffer.statement().write(index, key.to_vec(), Pending::Put(row));
     }
 
-    fn put_outcome(
-        &mut self,
-        index: IndexId,
-        key: &[u8],
-        ticket: Option<Decided>,
-    ) -> kv::Result<()> {
-        let stamp = self.unique_id()?;
-        self.put_record(index, key, &Outcome { stamp, ticket });
-        Ok(())
-    }
-
     /// Fails with [`kv::Error::AlreadyCommitted`] if a transaction with this key has committed,
     /// and waits for one that is running. Returns the bytes that it adds to the tenant.
     pub async fn claim_idempotency_key(&mut self, key: &str) -> kv::Result<i64> {
@@ -153,27 +142,35 @@ impl LocalTransaction {
         })
     }
 
-    fn decide(&mut self, ticket: CommitToken, resolution: Resolution) -> kv::Result<()> {
+    fn decide(&mut self, ticket: CommitToken, resolution: Resolution) -> kv::Result<Resolution> {
         let decided = Decided { sequence: ticket.sequence, issued: ticket.issued, resolution };
-        self.put_outcome(LANES, &ticket.key(), Some(decided))
+        let outcome = Outcome { stamp: self.unique_id()?, ticket: Some(decided) };
+        self.put_record(LANES, &ticket.key(), &outcome);
+        Ok(outcome.ticket.expect("it was just made").resolution)
     }
 
     /// Adds the rows that will show that this transaction committed. If this one may be
     /// reading without locks, the lane is locked by a transaction of its own, which is returned.
     pub(crate) async fn record_outcome(
         &mut self,
-        receipt: Option<CommitRecord>,
+        receipt: &mut Option<CommitRecord>,
     ) -> kv::Result<Option<LocalTransaction>> {
         if let Some(id) = self.id_if_assigned() {
-            self.put_outcome(TRANSACTIONS, &id.0.to_be_bytes(), None)?;
+            let outcome = Outcome { stamp: self.unique_id()?, ticket: None };
+            self.put_record(TRANSACTIONS, &id.0.to_be_bytes(), &outcome);
         }
-        let Some(CommitRecord { ticket, note }) = receipt else { return Ok(None) };
+        let &mut Some(CommitRecord { ticket, ref mut note }) = receipt else { return Ok(None) };
         assert!(note.len() <= NOTE_BYTES_MAX);
         let mut lane = (!self.is_whole_writer()).then(|| self.leader.begin(None)).transpose()?;
         if lane.as_mut().unwrap_or(self).lock_lane(ticket).await?.is_some() {
             return Err(kv::Error::LeaderLost);
         }
-        self.decide(ticket, Resolution::Committed(note))?;
+        // A handover would have the successor record it instead.
+        if let Resolution::Committed(kept) =
+            self.decide(ticket, Resolution::Committed(std::mem::take(note)))?
+        {
+            *note = kept;
+        }
         Ok(lane)
     }
 }
@@ -198,7 +195,7 @@ impl Leader {
             true => (self.env.now() >= give_up).then_some(Err(kv::Error::LeaderLost)),
             false => Some(
                 self.unique_id()
-                    .map(|next_id| (shared.running.contains(&id), next_id, self.view(shared))),
+                    .map(|next_id| (shared.running.contains_key(&id), next_id, self.view(shared))),
             ),
         };
         let (running, next_id, view) = self.until(look).await??;

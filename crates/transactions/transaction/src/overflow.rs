@@ -235,6 +235,7 @@ fn large_cells(row: &[u8]) -> impl Iterator<Item = (ColumnId, &[u8])> {
 impl Reader<'_> {
     pub fn has_overflow(&self, index: IndexId) -> bool {
         has_overflow(&self.view.state, self.layers, index)
+            || crate::forwarding::is_remote(self.view)
     }
 
     /// Makes the first rows of `batch` whole, and cuts it short once they are large.

@@ -29,10 +29,11 @@ use serde_bytes::ByteBuf;
 
 use crate::anchor_guard::LAYOUT;
 use crate::clock::trace_timestamp;
-use crate::leader::{Hold, OnApply, Shared, uphold};
+use crate::leader::{Hold, OnApply, Shared, unless_moved, uphold};
 use crate::locks::LockRequest;
 use crate::outcome::decode;
 use crate::read::Reader;
+use crate::succession::OpenPart;
 use crate::{CommitRecord, GlobalTxnId, Leader, LocalTransaction};
 
 pub(crate) const PREPARED: IndexId = IndexId(7);
@@ -74,7 +75,9 @@ pub(crate) struct Prepared {
     pub changes_schema: bool,
     /// An entry that changes the record is in flight.
     busy: bool,
-    /// `None` if it was found in the rows, and so is nobody's business until somebody makes it.
+    /// No [`crate::AnchorGuard`] here keeps it inside the gate, so its record does.
+    pub holds_gate: bool,
+    /// `None` if it was found in the rows after a failover, and so is nobody's business until somebody makes it.
     since: Option<Moment>,
 }
 
@@ -133,8 +136,34 @@ impl LocalTransaction {
         tally: Tally,
         receipt: Option<CommitRecord>,
     ) -> kv::Result<()> {
+        self.prepare_in_place(writers, timestamp, tally, receipt).await
+    }
+
+    pub(crate) async fn prepare_in_place(
+        &mut self,
+        writers: Vec<PartitionId>,
+        timestamp: Option<Timestamp>,
+        tally: Tally,
+        mut receipt: Option<CommitRecord>,
+    ) -> kv::Result<()> {
+        if !self.leader.is_deposed()
+            && unless_moved(self.prepare_here(&writers, timestamp, tally, &mut receipt).await)?
+                .is_some()
+        {
+            return Ok(());
+        }
+        Box::pin(self.forward_commit(Some(writers), receipt, tally, timestamp)).await
+    }
+
+    async fn prepare_here(
+        &mut self,
+        writers: &[PartitionId],
+        timestamp: Option<Timestamp>,
+        tally: Tally,
+        receipt: &mut Option<CommitRecord>,
+    ) -> kv::Result<()> {
         let (leader, owner, id) =
-            (self.leader.clone(), self.owner(), kv::Transaction::id_if_assigned(&self));
+            (self.leader.clone(), self.owner(), kv::Transaction::id_if_assigned(self));
         assert!(writers.contains(&leader.partition()), "COMMIT-3: a writer is not listed");
         let token = receipt.as_ref().map(|it| it.ticket);
         let mut lane = self.record_outcome(receipt).await?;
@@ -154,7 +183,7 @@ impl LocalTransaction {
         leader.meter().count_rows(commit.writes.len());
         let changes_schema = commit.changes_schema;
         let intent = Intent { id, ranges, commit: format::encode(&commit).into() };
-        let record = Arc::new(Record { writers, intent: Some(intent) });
+        let record = Arc::new(Record { writers: writers.to_vec(), intent: Some(intent) });
         let (key, mut row) = (owner.key(), cells::single(&format::encode(&*record)));
         if let Some(timestamp) = timestamp {
             cells::push(&mut row, (ColumnId(1), Some(&<[u8; 8]>::from(timestamp))));
@@ -185,7 +214,15 @@ impl LocalTransaction {
             let since = Some(leader.env.now());
             shared.prepared.insert(
                 owner,
-                Prepared { record, timestamp, holds, changes_schema, busy: true, since },
+                Prepared {
+                    record,
+                    timestamp,
+                    holds,
+                    changes_schema,
+                    busy: true,
+                    holds_gate: false,
+                    since,
+                },
             );
             leader.atomics.post(&shared);
             let applied = leader.propose_locked(&mut shared, command, OnApply::Prepared(owner));
@@ -213,7 +250,10 @@ impl Leader {
         self.recall_skipped_ids(&reader).await?;
         self.recall_tenant(&reader).await?;
         self.recall_withdrawals(&reader).await?;
-        let rows = reader.all(PREPARED).await?;
+        let (rows, carried) = (reader.all(PREPARED).await?, Leader::read_carried(&reader).await?);
+        // After a handover their coordinators are still at work, and an inquiry could abort them.
+        let handed_over_at = carried.as_ref().filter(|it| it.is_for(self)).map(|_| self.env.now());
+        let mut prepared_runs = Vec::new();
         let mut shared = self.lock()?;
         if let Some(layout) = layout {
             shared.layout = layout;
@@ -225,13 +265,24 @@ impl Leader {
             let hold = record.intent.as_ref().map(|it| shared.relock(owner, it)).transpose()?;
             shared.barriers.anchor(owner, true);
             let commit = record.intent.as_ref().map(Intent::commit).transpose()?;
+            prepared_runs.extend(commit.iter().flat_map(|it| &it.runs));
+            let since = handed_over_at.filter(|_| commit.is_some());
             let (holds, changes_schema) =
                 ([hold, None], commit.is_some_and(|it| it.changes_schema));
             shared.prepared.insert(
                 owner,
-                Prepared { record, timestamp, holds, changes_schema, busy: false, since: None },
+                Prepared {
+                    record,
+                    timestamp,
+                    holds,
+                    changes_schema,
+                    busy: false,
+                    holds_gate: true,
+                    since,
+                },
             );
         }
+        carried.into_iter().for_each(|list| self.take_up(&mut shared, list, &prepared_runs));
         self.atomics.post(&shared);
         Ok(())
     }
@@ -378,7 +429,7 @@ impl Leader {
 
     fn remove_prepared(&self, shared: &mut Shared, owner: GlobalTxnId) {
         assert!(!shared.is_in_doubt(owner), "COMMIT-3: a transaction is forgotten undecided");
-        if shared.prepared.remove(&owner).is_some_and(|it| it.since.is_none()) {
+        if shared.prepared.remove(&owner).is_some_and(|it| it.holds_gate) {
             shared.barriers.leave(owner);
             self.changed();
         }
@@ -429,8 +480,8 @@ impl Shared {
             .iter()
             .map(|(index, it)| LockRequest::range(*index, it.clone(), Access::EXCLUSIVE));
         self.locks.restore(owner, keys.chain(ranges));
-        self.open.insert(owner, None);
-        self.running.extend(intent.id);
+        self.open.insert(owner, OpenPart { is_logged: true, ..OpenPart::default() });
+        self.running.extend(intent.id.map(|id| (id, owner)));
         if layout_written(&commit)?.is_some() {
             self.barriers.fence = Some(owner);
         }

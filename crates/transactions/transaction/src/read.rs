@@ -9,6 +9,8 @@ use rookery_storage::{self as storage, Reach};
 
 use crate::Leader;
 use crate::buffer::{Layer, Pending};
+use crate::forwarded::{ForwardedAnswer, ForwardedCall, owned_keys};
+use crate::forwarding::is_remote;
 use crate::locks::{Key, LockRequest};
 
 /// The most rows that one step of a scan reads.
@@ -98,6 +100,13 @@ impl<'a> Reader<'a> {
     pub async fn finds_any(&self, spaces: Vec<Space>, keys: &[&[u8]]) -> kv::Result<bool> {
         if spaces.is_empty() {
             return Ok(false);
+        }
+        if is_remote(self.view) {
+            let call = ForwardedCall::FindsAny(
+                spaces.into_iter().map(Into::into).collect(),
+                owned_keys(keys),
+            );
+            return Ok(self.leader.forward_read(self.view, call).await?.is_true());
         }
         let is_crowded = self.leader.allowance.get().is_some_and(|it| it.is_crowded());
         let look = |keys: &[&[u8]]| {
@@ -223,7 +232,14 @@ impl<'a> Reader<'a> {
         Ok(overlays)
     }
 
-    async fn get_stored(&self, space: Space, key: &[u8]) -> kv::Result<Option<Vec<u8>>> {
+    pub async fn get_stored(&self, space: Space, key: &[u8]) -> kv::Result<Option<Vec<u8>>> {
+        if is_remote(self.view) {
+            let read = self
+                .leader
+                .forward_read(self.view, ForwardedCall::Get(space.into(), key.to_vec().into()));
+            let ForwardedAnswer::Row(row) = read.await? else { unreachable!("it was asked for") };
+            return Ok(row.map(|it| it.into_vec()));
+        }
         if let Some(seen) = self.unlocked_read
             && matches!(space, Space::Committed(index) if index == seen.index)
             && (seen.applied, &seen.key[..]) == (self.view.state.applied, key)
@@ -242,13 +258,26 @@ impl<'a> Reader<'a> {
         .map_err(disk_error)
     }
 
-    async fn scan_stored(
+    pub async fn scan_stored(
         &self,
         space: Space,
         range: &KeyRange,
         direction: Direction,
         rows_max: usize,
     ) -> kv::Result<(Vec<Pair>, bool)> {
+        if is_remote(self.view) {
+            let read = self.leader.forward_read(
+                self.view,
+                ForwardedCall::Scan(space.into(), range.clone(), direction, rows_max),
+            );
+            let ForwardedAnswer::Rows(rows, are_all) = read.await? else {
+                unreachable!("they were asked for")
+            };
+            return Ok((
+                rows.into_iter().map(|(key, row)| (key.into_vec(), row.into_vec())).collect(),
+                are_all,
+            ));
+        }
         match self.view.scan(space, range, direction, rows_max, Reach::Memory) {
             Err(storage::Error::NotInMemory) => {
                 let (view, range) = (self.view.clone(), range.clone());

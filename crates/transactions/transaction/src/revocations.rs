@@ -65,7 +65,11 @@ impl Revocations {
 }
 
 impl Withdrawn {
-    fn merge(&self, recorded: &Revocations) {
+    pub fn any(&self) -> Option<Revocations> {
+        self.has_any.load(Ordering::Acquire).then(|| self.all.lock().clone())
+    }
+
+    pub fn merge(&self, recorded: &Revocations) {
         let mut all = self.all.lock();
         all.merge(recorded);
         self.has_any

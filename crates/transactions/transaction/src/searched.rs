@@ -77,7 +77,7 @@ impl LocalTransaction {
         index: IndexId,
         keys: (&[u8], &[u8]),
     ) -> kv::Result<()> {
-        let rivals = self.leader.lock()?.searched.rivals(self.owner(), index, keys);
+        let rivals = self.leader.shared().searched.rivals(self.owner(), index, keys);
         if rivals.is_empty() {
             return Ok(());
         }
@@ -92,7 +92,8 @@ impl LocalTransaction {
             };
             (!rivals.iter().any(is_running)).then_some(())
         });
-        Box::pin(waiting).await?;
+        // If the leader is gone, so is the reason to wait.
+        _ = Box::pin(waiting).await;
         self.waited_for_searches += env.now() - began;
         Ok(())
     }

@@ -95,7 +95,7 @@ impl LocalTransaction {
     /// For a counter that the leader does not know. A snapshot may be older than its replacement,
     /// and then has a value that is at least as far as any in its rows.
     pub async fn sequence_in_view(&mut self, id: SequenceId) -> kv::Result<Option<SequenceState>> {
-        let view = self.peek()?;
+        let view = self.look().await?;
         let row = Reader::committed(&self.leader, &view).get(SEQUENCES, &key(id)).await?;
         row.map(|row| decode(&row)).transpose()
     }
@@ -110,7 +110,27 @@ impl Leader {
         Ok(self.draw_one(id, rule).await?.map(|(value, _)| value))
     }
 
+    /// A transaction that was carried draws at the successor.
     async fn draw_one(
+        self: &Arc<Self>,
+        id: SequenceId,
+        rule: &SequenceRule,
+    ) -> kv::Result<Option<(i64, Streak)>> {
+        let here = if self.has_moved() {
+            Err(kv::Error::LeaderMoved)
+        } else {
+            self.draw_here(id, rule).await
+        };
+        match self.successors_after(&here) {
+            Some(leaders) => Ok(leaders
+                .sequence_draw(self.partition(), id, *rule)
+                .await?
+                .map(|it| (it.value, it.streak))),
+            None => here,
+        }
+    }
+
+    async fn draw_here(
         self: &Arc<Self>,
         id: SequenceId,
         rule: &SequenceRule,
@@ -219,7 +239,10 @@ impl Leader {
         let mut transaction = self.begin(None)?;
         transaction.lock_record::<SequenceState>(SEQUENCES, &key(id)).await?;
         transaction.put_record(SEQUENCES, &key(id), &state);
-        transaction.commit(None).await.map_err(|_| kv::Error::LeaderLost)
+        transaction.commit(None).await.map_err(|error| match error {
+            kv::Error::LeaderMoved => error,
+            _ => kv::Error::LeaderLost,
+        })
     }
 
     /// Gives back the values that are reserved and unused.

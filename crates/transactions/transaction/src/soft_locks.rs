@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::leader::Shared;
-use crate::locks::{LockRequest, LockTable, Role, Span, Verdict};
+use crate::locks::{CarriedLocks, LockRequest, LockTable, Role, Span, Verdict};
 use crate::{GlobalTxnId, Leader, Reason, Wait, WaitKind};
 
 /// SOFT-3. A lone waiter may be the holder's second connection. A crowd is an application under load,
@@ -132,6 +132,14 @@ pub(crate) struct SoftLocks {
     used_indexes: BTreeMap<GlobalTxnId, BTreeSet<IndexId>>,
 }
 
+/// One holder's, as they go from a leader to its successor.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CarriedSoftLocks {
+    owner: GlobalTxnId,
+    patience: Duration,
+    locks: CarriedLocks,
+}
+
 struct Holder {
     since: Moment,
     heard_at: Moment,
@@ -201,6 +209,22 @@ impl SoftLocks {
     ) -> Result<(), LockRequest> {
         self.table.set_role(owner, Role::Writer);
         self.table.try_acquire(owner, claim).map(|()| self.note_holder(owner, patience, now))
+    }
+
+    pub fn export(&self, is_carried: impl Fn(GlobalTxnId) -> bool) -> Vec<CarriedSoftLocks> {
+        let carry = |(&owner, it): (_, &Holder)| CarriedSoftLocks {
+            owner,
+            patience: it.patience,
+            locks: self.table.export(owner),
+        };
+        self.holders.iter().filter(|it| is_carried(*it.0)).map(carry).collect()
+    }
+
+    pub fn import(&mut self, carried: Vec<CarriedSoftLocks>, now: Moment) {
+        for CarriedSoftLocks { owner, patience, locks } in carried {
+            self.table.import(owner, locks);
+            self.note_holder(owner, patience, now);
+        }
     }
 
     pub fn renew(&mut self, owner: GlobalTxnId, now: Moment) {

@@ -20,14 +20,16 @@ use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, PackedRows, T
 use rookery_layout::Account;
 use rookery_memory::{Holding, STEP_BYTES};
 use rookery_multiraft::{Change, Command, Commit, RunId, Space, Write};
+use rookery_runtime::format;
 use tokio::sync::oneshot;
 
 use crate::buffer::Pending;
-use crate::leader::OnApply;
+use crate::forwarded::{ForwardedCall, owned_keys};
+use crate::leader::{OnApply, unless_moved};
 use crate::locks::LockRequest;
 use crate::overflow::INLINE_ROW_BYTES_MAX;
 use crate::read::Reader;
-use crate::{Leader, LocalTransaction};
+use crate::{GlobalTxnId, Leader, LocalTransaction};
 
 /// Writes beyond this are staged in the store, and no more than this is on its way there.
 const MEMORY_BYTES_MAX: usize = 8 << 20;
@@ -105,7 +107,7 @@ impl Staging {
     fn send(
         &mut self,
         leader: &Leader,
-        account: Option<Account>,
+        (owner, account): (GlobalTxnId, Option<Account>),
         run: RunId,
         writes: Vec<Write<'_>>,
     ) -> kv::Result<()> {
@@ -121,7 +123,8 @@ impl Staging {
             }
         }
         leader.meter().bill(account, bytes);
-        let applied = leader.propose(&Command::Stage { run, writes }, OnApply::Nothing)?;
+        leader.meter().count_rows(writes.len());
+        let applied = leader.stage(owner, run, format::encode(&Command::Stage { run, writes }))?;
         self.in_flight.push_back((applied, bytes));
         self.in_flight_bytes += bytes;
         Ok(())
@@ -150,6 +153,23 @@ impl Staging {
 }
 
 impl Leader {
+    /// Resolves once the entry is applied.
+    pub(crate) fn stage(
+        &self,
+        owner: GlobalTxnId,
+        run: RunId,
+        entry: Vec<u8>,
+    ) -> kv::Result<oneshot::Receiver<()>> {
+        if let Some(mut shared) = self.lock_unless_moved()? {
+            shared.runs.insert(run, owner);
+            return Ok(self.propose_locked(&mut shared, entry, OnApply::Nothing));
+        }
+        let (staged, (sender, applied)) =
+            (self.forward(owner, ForwardedCall::Stage(run, entry.into())), oneshot::channel());
+        self.env.spawn(async move { _ = staged.await.map(|_| sender.send(())) });
+        Ok(applied)
+    }
+
     /// STAGE-4.
     pub(crate) async fn await_store(&self) {
         for _ in (0..STORE_PAUSES_MAX).take_while(|_| self.store.is_behind()) {
@@ -185,13 +205,13 @@ impl LocalTransaction {
             Staging::admit(&self.leader, self.account, (bytes, bytes))?;
         }
         self.charge(rows.size().bytes)?;
-        let layer = self.buffer.statement();
+        let (owner, layer) = (self.owner(), self.buffer.statement());
         layer.grow(index, rows.size());
         if let Some(run) = layer.runs.last_mut().filter(|_| near.is_empty()) {
             run.cover(index, range); // STAGE-3
             let put = |(key, row)| Write { index, key, change: Change::Put(row) };
             let writes = sorted.into_iter().map(put).collect();
-            self.staging.send(&self.leader, self.account, run.id, writes)?;
+            self.staging.send(&self.leader, (owner, self.account), run.id, writes)?;
         } else {
             for (key, row) in sorted {
                 layer.write(index, key.to_vec(), Pending::Put(row.to_vec()));
@@ -213,12 +233,14 @@ impl LocalTransaction {
         self.repay_before(&LockRequest::range(index, range.clone(), Access::EXCLUSIVE)).await?;
         let owner = self.owner();
         if self.buffer.layers.iter().any(|layer| layer.buffers_any(index, keys, range))
-            || !self.leader.lock_for(owner)?.locks.try_acquire_ascending(owner, index, keys, range)
+            || !self.lock_ascending(index, keys, range).await?
         {
             return Ok(false);
         }
-        if self.lists_writes {
-            let locks = &mut self.leader.lock_for(owner)?.locks;
+        if self.lists_writes
+            && let Some(mut shared) = self.leader.lock_unless_moved()?
+        {
+            let locks = &mut shared.locks;
             self.lists_writes =
                 keys.iter().all(|key| locks.list_write(owner, LockRequest::insert(index, key)));
         }
@@ -231,6 +253,20 @@ impl LocalTransaction {
         let staged = near.iter().map(|&run| Space::Staged(run, index));
         let spaces = staged.chain(has_rows.then_some(Space::Committed(index))).collect();
         Ok(!reader.finds_any(spaces, keys).await?)
+    }
+
+    pub(crate) async fn lock_ascending(
+        &mut self,
+        index: IndexId,
+        keys: &[&[u8]],
+        range: &KeyRange,
+    ) -> kv::Result<bool> {
+        let owner = self.owner();
+        if let Some(mut shared) = unless_moved(self.leader.lock_for(owner))? {
+            return Ok(shared.locks.try_acquire_ascending(owner, index, keys, range));
+        }
+        let call = ForwardedCall::LockAscending(index, owned_keys(keys), range.clone());
+        Ok(self.forward(call).await?.is_true())
     }
 
     /// Follows every write.
@@ -262,7 +298,7 @@ impl LocalTransaction {
     /// Sends layers from memory to the store, from the bottom up, until little is left.
     fn stage(&mut self) -> kv::Result<()> {
         let mut left_bytes = self.buffer.memory_bytes();
-        let little_bytes = left_bytes / 4;
+        let (owner, little_bytes) = (self.owner(), left_bytes / 4);
         for level in 0..self.buffer.layers.len() {
             if left_bytes < little_bytes {
                 break;
@@ -282,7 +318,7 @@ impl LocalTransaction {
                     room
                 };
                 let writes = std::iter::from_fn(|| rest.next_if(&mut fits)).collect();
-                self.staging.send(&self.leader, self.account, run, writes)?;
+                self.staging.send(&self.leader, (owner, self.account), run, writes)?;
             }
             drop(rest);
             left_bytes -= layer.memory_bytes;
@@ -293,10 +329,16 @@ impl LocalTransaction {
 
     pub(crate) fn unstage(&mut self, runs: Vec<RunId>) {
         runs.iter().for_each(|run| drop(self.staging.charges.remove(run)));
-        // If the leadership has ended, the next term drops them.
-        if !runs.is_empty() {
-            let command = self.leader.local_commit(Commit { drops: runs, ..Commit::default() });
-            self.leader.propose(&command, OnApply::Nothing).ok();
+        if runs.is_empty() {
+            return;
         }
+        let mut shared = self.leader.shared();
+        // After a failover, the next term drops them.
+        if shared.deposed {
+            return shared.post(self.owner(), ForwardedCall::Unstage(runs));
+        }
+        shared.runs.retain(|run, _| !runs.contains(run));
+        let command = self.leader.local_commit(Commit { drops: runs, ..Commit::default() });
+        drop(self.leader.propose_locked(&mut shared, format::encode(&command), OnApply::Nothing));
     }
 }

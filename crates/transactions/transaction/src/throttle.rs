@@ -47,7 +47,10 @@ impl Leader {
             }
             give_up.is_some_and(|it| now >= it).then_some(Err(kv::Error::LockTimeout))
         };
-        self.until(admit).await?
+        match self.until(admit).await {
+            Err(kv::Error::LeaderMoved) => Ok(()),
+            admitted => admitted?,
+        }
     }
 
     fn delay(&self, Shared { state, throttle, .. }: &Shared) -> Duration {

@@ -10,6 +10,9 @@
 //!             uses, even one that nobody changes without deleting the row.
 //! GIVE-WAY-4. The parts of a transaction across partitions give way together or not at all.
 
+mod carried;
+mod stand_in;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -26,14 +29,16 @@ use rookery_multiraft::{Command, State, Tally, Timestamp, View};
 use rookery_runtime::{Moment, NodeId, format};
 use tokio::sync::oneshot;
 
+pub(crate) use self::stand_in::StandIns;
 use crate::ahead::ReadAhead;
 use crate::buffer::{Buffer, Pending};
 use crate::clock::trace_timestamp;
 use crate::conditional::Conditional;
 use crate::early_release::{CommitDependencies, LENDER_BYTES_MAX};
-use crate::handover::PresentLeaders;
+use crate::forwarded::{ForwardedAnswer, ForwardedCall, LockManner};
+use crate::forwarding::is_remote;
 use crate::idle::{IDLE_NOTICE_INTERVAL, REFUSE_AFTER};
-use crate::leader::{Hold, OnApply, RetainedSnapshot, Shared, uphold};
+use crate::leader::{Hold, OnApply, RetainedSnapshot, Shared, unless_moved, uphold};
 use crate::locks::{GlobalTxnId, LockRequest, Role, Standing};
 use crate::overflow::{INLINE_ROW_BYTES_MAX, may_overflow};
 use crate::prepared::STUCK_AFTER;
@@ -108,7 +113,12 @@ pub struct LocalTransaction {
     began_at_round: u64,
     /// When it last set out to use a sequence, unless [`LocalTransaction::confirm_sequences`] has seen to that.
     sequence_round: Option<u64>,
-    pub(crate) present_leaders: Option<Arc<dyn PresentLeaders>>,
+    /// The successor's, for the present statement.
+    forwarded_ids: std::ops::Range<u64>,
+    /// Some ranges that its stand-in holds, the latest first.
+    forwarded_ranges: Vec<LockRequest>,
+    /// The catalog's version in its stand-in's `candidate`.
+    pub(crate) forwarded_candidate: Option<SchemaVersion>,
     calls: usize,
 }
 
@@ -182,7 +192,9 @@ impl LocalTransaction {
             held_up_by: None,
             confirmed: false,
             sequence_round: None,
-            present_leaders: None,
+            forwarded_ranges: Vec::new(),
+            forwarded_candidate: None,
+            forwarded_ids: 0..0,
             calls: 0,
         }
     }
@@ -203,12 +215,16 @@ impl LocalTransaction {
     /// Makes this one part of a transaction across partitions. It then gives way only when told
     /// to, and while it has only read, a long wait for a lock ends in [`kv::Error::LockTimeout`].
     pub fn enlist(&mut self, nudge: YieldRequest) -> kv::Result<()> {
-        let mut shared = self.leader.lock()?;
+        let mut shared = self.leader.shared();
+        // One that was carried before it got here has a stand-in that would give way by itself.
+        if shared.deposed && !shared.forwarder(self.owner).is_some_and(|it| it.is_enlisted) {
+            return Err(shared.refusal());
+        }
         // GIVE-WAY-4. A fence or a drain may have come by since it was opened.
         if shared.viewers.contains(&self.owner) {
             return Err(kv::Error::StaleLayout);
         }
-        shared.open.insert(self.owner, Some(nudge));
+        shared.open.entry(self.owner).and_modify(|it| it.nudge = Some(nudge));
         shared.locks.set_role(self.owner, Role::Enlisted);
         self.enlisted = true;
         Ok(())
@@ -227,7 +243,9 @@ impl LocalTransaction {
                 anchor_guard.leave_for_good(&mut shared);
             }
         }
-        self.anchor_guard = None;
+        if self.reads_one_view() {
+            self.anchor_guard = None;
+        }
     }
 
     /// Notes the present view, while every gate is closed.
@@ -237,13 +255,15 @@ impl LocalTransaction {
     }
 
     pub fn noted_schema(&self) -> Option<SchemaVersion> {
-        self.candidate.as_ref().map(|view| view.state.schema)
+        self.candidate.as_ref().map(|view| view.state.schema).or(self.forwarded_candidate)
     }
 
     /// Lets the locks go, and reads the view that was noted from now on.
     pub fn keep_view(&mut self) -> kv::Result<()> {
         let view = self.candidate.take().ok_or(kv::Error::LeaderLost)?;
-        let mut shared = self.leader.lock()?;
+        // After a handover the table still says what it had read by then, and it has read nothing since.
+        let mut shared = self.leader.lock_unless_moved()?.unwrap_or_else(|| self.leader.shared());
+        shared.post(self.owner, ForwardedCall::ReleaseLocks);
         shared.check_unwounded(self.owner)?;
         assert!(self.enlisted && matches!(self.mode, Mode::Reading), "GIVE-WAY-2, GIVE-WAY-4");
         let other_statement = shared.locks.opposing_statement(self.owner).or(self.held_up_by);
@@ -294,11 +314,13 @@ impl LocalTransaction {
     /// OVERTAKE-2. Call it once all other locks are held, at every partition that was written.
     pub async fn certify(&mut self) -> kv::Result<()> {
         loop {
-            let Err(marker) = self.leader.lock_for(self.owner)?.locks.bar_overtaking(self.owner)
-            else {
-                return Ok(());
-            };
-            self.take(marker).await?;
+            let barred =
+                self.leader.lock_for(self.owner).map(|mut it| it.locks.bar_overtaking(self.owner));
+            match unless_moved(barred)? {
+                Some(Ok(())) => return Ok(()),
+                Some(Err(marker)) => drop(self.take(marker).await?),
+                None => return self.forward(ForwardedCall::Certify).await.map(drop),
+            }
         }
     }
 
@@ -340,7 +362,8 @@ impl LocalTransaction {
     /// transaction began, and whatever is read later comes from the same history.
     pub async fn confirm(&mut self) -> kv::Result<()> {
         if !self.confirmed
-            && self.leader.lock_for(self.owner)?.confirmed_round <= self.began_at_round
+            && unless_moved(self.leader.lock_for(self.owner))?
+                .is_none_or(|it| it.confirmed_round <= self.began_at_round)
         {
             self.reconfirm().await?;
         }
@@ -374,9 +397,16 @@ impl LocalTransaction {
 
     /// Shows that the transaction's locks still stand (hazard H2).
     pub async fn reconfirm(&mut self) -> kv::Result<()> {
-        self.leader.confirm().await?;
+        let confirmed = self.leader.confirm().await;
+        let stands = confirmed.and_then(|()| self.leader.lock()?.check_unwounded(self.owner));
+        if unless_moved(stands)?.is_none() {
+            Box::pin(self.leader.handed_over()).await?;
+            if is_remote(&*self.peek()?) {
+                self.forward(ForwardedCall::Reconfirm).await?;
+            }
+        }
         self.confirmed = true;
-        self.leader.lock()?.check_unwounded(self.owner)
+        Ok(())
     }
 
     pub fn has_writes(&self) -> bool {
@@ -410,7 +440,7 @@ impl LocalTransaction {
     /// The part of a split transaction comes with its `timestamp` (TIME-1).
     pub async fn commit_counting(
         &mut self,
-        receipt: Option<CommitRecord>,
+        mut receipt: Option<CommitRecord>,
         mut tally: Tally,
         timestamp: Option<Timestamp>,
     ) -> kv::Result<()> {
@@ -419,11 +449,27 @@ impl LocalTransaction {
             self.end(tally);
             return Ok(());
         }
+        if !self.leader.is_deposed()
+            && let Some(applied) =
+                unless_moved(self.propose_commit(&mut receipt, &mut tally, timestamp).await)?
+        {
+            self.buffer.layers.clear();
+            return applied.await.map_err(|_| kv::Error::OutcomeUnknown);
+        }
+        Box::pin(self.forward_commit(None, receipt, tally, timestamp)).await
+    }
+
+    async fn propose_commit(
+        &mut self,
+        receipt: &mut Option<CommitRecord>,
+        tally: &mut Tally,
+        timestamp: Option<Timestamp>,
+    ) -> kv::Result<oneshot::Receiver<()>> {
         let token = receipt.as_ref().map(|it| it.ticket);
         let mut lane = self.record_outcome(receipt).await?;
         self.check_disks()?;
         self.pass_gate().await?;
-        let anchor_guard = self.anchor_guard.take().filter(|_| matches!(self.mode, Mode::Writing));
+        let has_gate = self.is_whole_writer();
         {
             let leader = self.leader.clone();
             let mut shared = leader.lock()?;
@@ -432,14 +478,14 @@ impl LocalTransaction {
                 self.used_bytes = Some(shared.state.used_bytes());
                 self.check_room(self.buffer.net_bytes())?;
             }
-            tally += std::mem::take(&mut shared.uncounted);
+            *tally += std::mem::take(&mut shared.uncounted);
         }
         let writes = self.buffer.flatten();
         let plain = writes.runs.is_empty()
             && writes.discards.is_empty()
             && !writes.changes_schema
             && writes.memory.last_key_value().is_none_or(|(index, _)| !index.is_overflow());
-        let commit = writes.to_commit(tally);
+        let commit = writes.to_commit(*tally);
         self.leader.meter().count_rows(commit.writes.len());
         let entry = format::encode(&match self.enlisted {
             true => Command::new_commit(timestamp, commit),
@@ -450,11 +496,11 @@ impl LocalTransaction {
             let mut shared = self.leader.lock()?;
             shared.check_unwounded(self.owner)?;
             shared.check_certified(self.owner)?;
-            let has_passed = anchor_guard.is_none() || shared.barriers.is_inside(self.owner);
+            let has_passed = !has_gate || shared.barriers.is_inside(self.owner);
             let mut shared = uphold(shared, has_passed, "H4: a commit has not passed the gate");
-            let lends = plain && entry.len() <= LENDER_BYTES_MAX && anchor_guard.is_some();
+            let lends = plain && entry.len() <= LENDER_BYTES_MAX && has_gate;
             let holds = [self.hold.take(), lane.as_mut().and_then(|lane| lane.hold.take())];
-            let sequel = OnApply::Committed(holds, anchor_guard);
+            let sequel = OnApply::Committed(holds, self.anchor_guard.take_if(|_| has_gate));
             let applied = self.leader.propose_locked(&mut shared, entry, sequel);
             trace_timestamp(&shared, token);
             if lends {
@@ -465,8 +511,7 @@ impl LocalTransaction {
             }
             applied
         };
-        self.buffer.layers.clear();
-        applied.await.map_err(|_| kv::Error::OutcomeUnknown)
+        Ok(applied)
     }
 
     /// Whether it is the whole of a transaction that writes, and so holds its locks to the end.
@@ -487,6 +532,13 @@ impl LocalTransaction {
         self.leader.end(&mut shared, hold);
     }
 
+    fn mark_locks(&mut self, savepoint: Savepoint) {
+        self.savepoints = savepoint.0;
+        let mut shared = self.leader.shared();
+        shared.locks.set_savepoint(self.owner, savepoint);
+        shared.post(self.owner, ForwardedCall::Savepoint(savepoint));
+    }
+
     /// The node's consensus waits for the leader's mutex, so that is let go between batches.
     fn undo_locks(&mut self, savepoint: Savepoint) {
         if !(1..=self.savepoints).contains(&savepoint.0) {
@@ -495,9 +547,13 @@ impl LocalTransaction {
         self.savepoints = savepoint.0;
         self.last_claim = None;
         self.conditional.keep();
+        self.forwarded_ranges.clear();
         let mut left = Some(usize::MAX);
         while let Some(count) = left {
-            let Ok(mut shared) = self.leader.lock() else { return };
+            let mut shared = self.leader.shared();
+            if shared.deposed {
+                return shared.post(self.owner, ForwardedCall::UndoLocks(savepoint));
+            }
             left = shared.locks.undo_some(self.owner, savepoint, count);
             if left.is_none() {
                 // The next rollback need not look at these again.
@@ -530,7 +586,8 @@ impl LocalTransaction {
         }
         let only_looks = matches!(self.mode, Mode::ReadOnly(_)) && claim.access.writes().is_empty();
         if only_looks || claim.access == Access::UNLOCKED {
-            return self.peek();
+            let view = self.peek()?;
+            return if is_remote(&view) { Box::pin(self.look()).await } else { Ok(view) };
         }
         if !claim.access.writes().is_empty() {
             self.intend_to_write().await?;
@@ -547,7 +604,7 @@ impl LocalTransaction {
         loop {
             let (sender, verdict);
             {
-                let mut shared = leader.lock_for(self.owner)?;
+                let Some(mut shared) = unless_moved(leader.lock_for(self.owner))? else { break };
                 if let Some(view) = self.kept_view(&mut shared) {
                     assert!(to_write.is_none(), "a write needs its lock");
                     if let Mode::GaveWay(RetainedSnapshot { reads, .. }) = &mut self.mode
@@ -581,8 +638,10 @@ impl LocalTransaction {
             if self.account.is_some() {
                 leader.count_wait(WaitKind::Lock, leader.env.now() - began);
             }
-            waited?;
+            unless_moved(waited)?;
         }
+        Box::pin(self.forward_lock(claim, LockManner::Wait)).await?;
+        self.peek()
     }
 
     /// Inserts rows that nobody can be looking for until this transaction has committed.
@@ -621,7 +680,8 @@ impl LocalTransaction {
         range: KeyRange,
         access: Access,
     ) -> kv::Result<BTreeSet<GlobalTxnId>> {
-        let (shared, claim) = (self.leader.lock()?, LockRequest::range(index, range, access));
+        let Some(shared) = self.leader.lock_unless_moved()? else { return Ok(BTreeSet::new()) };
+        let claim = LockRequest::range(index, range, access);
         let holders = shared.locks.holders(self.owner, &claim).map(|(holder, _)| holder);
         Ok(holders.filter(|holder| !shared.prepared.contains_key(holder)).collect())
     }
@@ -633,11 +693,21 @@ impl LocalTransaction {
         key: &[u8],
         access: Access,
     ) -> kv::Result<bool> {
-        if !access.writes().is_empty() {
+        self.lock_if_free(LockRequest::key(index, key, access)).await
+    }
+
+    async fn lock_if_free(&mut self, claim: LockRequest) -> kv::Result<bool> {
+        if !claim.access.writes().is_empty() {
             self.intend_to_write().await?;
         }
-        let (leader, claim) =
-            (self.leader.clone(), LockRequest::key(index, key, access).advised(&self.advice));
+        match unless_moved(self.lock_if_free_here(claim.clone()))? {
+            Some(is_granted) => Ok(is_granted),
+            None => Box::pin(self.forward_lock(claim, LockManner::IfFree)).await,
+        }
+    }
+
+    fn lock_if_free_here(&mut self, claim: LockRequest) -> kv::Result<bool> {
+        let (leader, claim) = (self.leader.clone(), claim.advised(&self.advice));
         self.conditional.keep();
         let mut shared = leader.lock_for(self.owner)?;
         if let Some(lock) = self.update_lock_for(&claim) {
@@ -655,6 +725,13 @@ impl LocalTransaction {
     /// that has only read nor one that has committed, so across partitions those are waited for.
     async fn lock_unless_taken(&mut self, claim: LockRequest) -> kv::Result<bool> {
         self.intend_to_write().await?;
+        match unless_moved(self.lock_unless_taken_here(claim.clone()).await)? {
+            Some(is_granted) => Ok(is_granted),
+            None => Box::pin(self.forward_lock(claim, LockManner::UnlessTaken)).await,
+        }
+    }
+
+    async fn lock_unless_taken_here(&mut self, claim: LockRequest) -> kv::Result<bool> {
         self.lists_writes |= claim.is_search_to_write();
         let (leader, owner, began) = (&self.leader, self.owner, self.leader.env.now());
         self.conditional.note(&leader.lock()?.locks, owner, &claim, false);
@@ -772,7 +849,12 @@ impl LocalTransaction {
             return Ok(view.clone());
         }
         let leader = self.leader.clone();
-        let mut shared = leader.lock_for(self.owner)?;
+        let Some(mut shared) = unless_moved(leader.lock_for(self.owner))? else {
+            let view =
+                leader.shared().forwarder(self.owner).ok_or(kv::Error::LeaderMoved)?.view.clone();
+            self.state = view.state.clone();
+            return Ok(view);
+        };
         if let Some(view) = self.kept_view(&mut shared) {
             return Ok(view);
         }
@@ -812,13 +894,15 @@ impl LocalTransaction {
         rows_max: usize,
     ) -> kv::Result<Vec<Pair>> {
         let Scan { index, direction, access, sees, .. } = *scan;
-        let unlocked = self.peek()?;
+        let unlocked = self.look().await?;
         let mut batch =
             self.reader(&unlocked, sees).scan(index, &scan.range, direction, rows_max).await?;
         let passed = batch.take_from(&mut scan.range.clone(), direction);
         let view =
             self.acquire(LockRequest::range(index, passed.clone(), access).seeing(sees)).await?;
-        if access != Access::UNLOCKED && view.state.applied != unlocked.state.applied {
+        if access != Access::UNLOCKED
+            && (view.state.applied != unlocked.state.applied || is_remote(&view))
+        {
             let through = batch.through.take();
             batch = self.reader(&view, sees).scan(index, &passed, direction, rows_max).await?;
             batch.through = batch.through.or(through);
@@ -848,11 +932,13 @@ impl LocalTransaction {
         if !self.last_claim.take().is_some_and(|last| covers(&last)) {
             self.take(claim).await?;
         }
-        if let Some(write) = to_list.filter(|it| it.access != Access::UNLOCKED) {
-            self.lists_writes = self.leader.lock()?.locks.list_write(self.owner, write);
+        if let Some(write) = to_list.filter(|it| it.access != Access::UNLOCKED)
+            && let Some(mut shared) = self.leader.lock_unless_moved()?
+        {
+            self.lists_writes = shared.locks.list_write(self.owner, write);
         }
         if index >= IndexId::FIRST_USER && growth.rows > 0 {
-            self.leader.lock()?.locks.set_standing(self.owner, index, key, Standing::Inserted);
+            self.leader.shared().locks.set_standing(self.owner, index, key, Standing::Inserted);
             self.let_searches_end(index, (key, key)).await?;
         }
         if index == IndexId::IDEMPOTENCY_KEYS && self.buffer.net_bytes() <= 0 {
@@ -873,6 +959,27 @@ impl LocalTransaction {
         }
         self.buffer.statement().write(index, key.to_vec(), write);
         self.keep_within_memory().await
+    }
+
+    fn claims_here(
+        &self,
+        index: IndexId,
+        range: &KeyRange,
+        delay: Duration,
+    ) -> kv::Result<Vec<(KeyRange, Access)>> {
+        let mut shared = self.leader.lock()?;
+        if !delay.is_zero() {
+            shared.searched.add(self.owner, index, range.clone(), self.leader.env.now(), delay);
+        }
+        // One that has prepared may have been answered already, and a search waits for its rows.
+        let counts = |holder| holder != self.owner && !shared.prepared.contains_key(&holder);
+        if shared.locks.is_only_spanned(index, &range.start, counts)
+            && *range == KeyRange::only(&range.start)
+        {
+            let message = "cannot skip locked rows, because another transaction has locked too many rows of this table to keep them apart from the rest";
+            return Err(kv::Error::TooLarge(message.into()));
+        }
+        Ok(shared.locks.written(index, range, counts))
     }
 
     pub(crate) fn charge(&mut self, bytes: i64) -> kv::Result<()> {
@@ -920,14 +1027,13 @@ struct Relocking<'a> {
 impl Drop for Relocking<'_> {
     fn drop(&mut self) {
         let Some(kept) = self.kept.take() else { return };
-        let LocalTransaction { leader, owner, mode, last_claim, .. } = self.transaction;
+        let LocalTransaction { leader, owner, mode, last_claim, forwarded_ranges, .. } =
+            self.transaction;
         (*mode, *last_claim) = (Mode::GaveWay(kept), None);
-        if let Ok(mut shared) = leader.lock() {
-            shared.locks.release(*owner);
-            shared.viewers.insert(*owner);
-            shared.barriers.leave(*owner);
-            leader.announce(&mut shared);
-        }
+        forwarded_ranges.clear();
+        let mut shared = leader.shared();
+        shared.viewers.insert(*owner);
+        leader.release_locks(&mut shared, *owner);
     }
 }
 
@@ -940,10 +1046,12 @@ impl Transaction for LocalTransaction {
     fn begin_statement(&mut self) {
         self.conditional.keep();
         self.buffer.begin_statement();
+        self.forwarded_ids = 0..0;
     }
 
     async fn intend_to_write(&mut self) -> kv::Result<()> {
         match self.mode {
+            Mode::Writing if self.leader.is_deposed() => return Box::pin(self.stock_ids()).await,
             Mode::Writing => return Ok(()),
             Mode::ReadOnly(_) => return Err(kv::Error::ReadOnly),
             Mode::Reading | Mode::GaveWay(_) => {}
@@ -952,9 +1060,9 @@ impl Transaction for LocalTransaction {
         if let Some(began) = self.began_in_move.filter(|_| self.anchor_guard.is_some()) {
             Box::pin(self.leader.await_throttle(began, self.lock_timeout)).await?;
         }
-        {
+        let has_moved = {
             let leader = self.leader.clone();
-            let mut shared = leader.lock()?;
+            let mut shared = leader.lock_unless_moved()?.unwrap_or_else(|| leader.shared());
             shared.check_unwounded(self.owner)?;
             self.kept_view(&mut shared);
             shared.viewers.remove(&self.owner);
@@ -962,15 +1070,23 @@ impl Transaction for LocalTransaction {
             if self.account.is_some() {
                 shared.locks.allow_overtaking(self.owner);
             }
+            shared.deposed
+        };
+        // Its stand-in may have given way, and so may fail to write, and go on reading.
+        if has_moved && !self.reads_one_view() {
+            self.forward(ForwardedCall::IntendToWrite).await?;
         }
         let Mode::GaveWay(kept) = std::mem::replace(&mut self.mode, Mode::Writing) else {
-            return Ok(());
+            return if has_moved { Box::pin(self.stock_ids()).await } else { Ok(()) };
         };
         let mut relocking = Relocking { transaction: self, kept: Some(kept) };
+        if has_moved {
+            relocking.transaction.forward(ForwardedCall::IntendToWrite).await?;
+        }
         let kept = relocking.kept.as_ref().filter(|kept| kept.reads.len() <= UNLOCKED_READS_MAX);
         relocking.transaction.relock(kept.ok_or(kv::Error::StaleRead(None))?).await?;
         relocking.kept = None;
-        Ok(())
+        Box::pin(relocking.transaction.stock_ids()).await
     }
 
     async fn get(
@@ -991,7 +1107,7 @@ impl Transaction for LocalTransaction {
         };
         let has_rows = index >= IndexId::FIRST_USER && index != IndexId::ADVISORY_LOCKS;
         if row.is_none() && has_rows && !access.writes().is_empty() {
-            self.leader.lock()?.locks.set_standing(self.owner, index, key, Standing::Absent);
+            self.leader.shared().locks.set_standing(self.owner, index, key, Standing::Absent);
             self.lists_writes = true;
         }
         Ok(row)
@@ -1057,19 +1173,13 @@ impl Transaction for LocalTransaction {
         range: &KeyRange,
         delay: Duration,
     ) -> kv::Result<Vec<(KeyRange, Access)>> {
-        let mut shared = self.leader.lock()?;
-        if !delay.is_zero() {
-            shared.searched.add(self.owner, index, range.clone(), self.leader.env.now(), delay);
+        if let Some(claims) = unless_moved(self.claims_here(index, range, delay))? {
+            return Ok(claims);
         }
-        // One that has prepared may have been answered already, and a search waits for its rows.
-        let counts = |holder| holder != self.owner && !shared.prepared.contains_key(&holder);
-        if shared.locks.is_only_spanned(index, &range.start, counts)
-            && *range == KeyRange::only(&range.start)
-        {
-            let message = "cannot skip locked rows, because another transaction has locked too many rows of this table to keep them apart from the rest";
-            return Err(kv::Error::TooLarge(message.into()));
+        match self.forward(ForwardedCall::Claims(index, range.clone(), delay)).await? {
+            ForwardedAnswer::Ranges(claims) => Ok(claims),
+            _ => unreachable!("they were asked for"),
         }
-        Ok(shared.locks.written(index, range, counts))
     }
 
     async fn complete_locks(&mut self) -> kv::Result<()> {
@@ -1152,8 +1262,7 @@ impl Transaction for LocalTransaction {
     fn savepoint(&mut self) -> Savepoint {
         let savepoint = self.buffer.savepoint();
         assert!(savepoint.0 <= self.savepoints + 1, "each savepoint is made here");
-        self.savepoints = savepoint.0;
-        self.leader.shared().locks.set_savepoint(self.owner, savepoint);
+        self.mark_locks(savepoint);
         savepoint
     }
 
@@ -1177,7 +1286,7 @@ impl Transaction for LocalTransaction {
     }
 
     async fn read_catalog(&mut self) -> kv::Result<(SchemaVersion, Vec<Pair>)> {
-        let view = self.peek()?;
+        let view = self.look().await?;
         let reader = Reader::committed(&self.leader, &view);
         Ok((view.state.schema, reader.all(IndexId::CATALOG).await?))
     }
@@ -1192,7 +1301,7 @@ impl Transaction for LocalTransaction {
     }
 
     fn unique_id(&mut self) -> kv::Result<u64> {
-        self.leader.unique_id()
+        self.forwarded_ids.next().map_or_else(|| self.leader.unique_id(), Ok)
     }
 
     async fn sequence_next(
@@ -1209,7 +1318,12 @@ impl Transaction for LocalTransaction {
             leaders.sequence_state(self.leader.partition(), id).await?
         } else {
             self.sequence_round = Some(self.leader.count.load(Ordering::SeqCst));
-            self.leader.sequence_state(id).await?
+            let here =
+                self.leader.sequence_state(id).await.and_then(|it| self.leader.lock().map(|_| it));
+            match self.leader.successors_after(&here) {
+                Some(leaders) => leaders.sequence_state(self.leader.partition(), id).await?,
+                None => here?,
+            }
         };
         match state {
             None => self.sequence_in_view(id).await,
@@ -1218,7 +1332,12 @@ impl Transaction for LocalTransaction {
     }
 
     async fn sequence_set(&mut self, id: SequenceId, state: SequenceState) -> kv::Result<()> {
-        self.leader.sequence_set(id, state).await
+        match (self.leader.sequence_set(id, state).await, self.leader.present_leaders.get()) {
+            (Err(kv::Error::LeaderMoved), Some(leaders)) => {
+                leaders.sequence_set(self.leader.partition(), id, state).await
+            }
+            (set, _) => set,
+        }
     }
 
     async fn sequence_discard(&mut self, id: SequenceId) -> kv::Result<()> {
@@ -1235,9 +1354,18 @@ impl Transaction for LocalTransaction {
         if let Some(id) = self.id_if_assigned() {
             return Ok(id);
         }
-        let mut shared = self.leader.lock()?;
-        let id = TransactionId(self.leader.unique_id()?);
-        shared.running.insert(id);
+        let here = self.leader.lock().and_then(|mut shared| {
+            let id = TransactionId(self.leader.unique_id()?);
+            shared.running.insert(id, self.owner);
+            Ok(id)
+        });
+        let id = match unless_moved(here)? {
+            Some(id) => id,
+            None => match self.forward(ForwardedCall::Id).await? {
+                ForwardedAnswer::Id(id) => id,
+                _ => unreachable!("it was asked for"),
+            },
+        };
         self.hold = Some(Hold { owner: self.owner, id: Some(id) });
         Ok(id)
     }
@@ -1251,8 +1379,12 @@ impl Transaction for LocalTransaction {
     }
 
     async fn status_of(&mut self, id: TransactionId) -> kv::Result<TransactionStatus> {
-        match (self.leader.status_of(id).await, self.leaders_for_a_viewer()) {
-            (Err(kv::Error::LeaderLost), Some(leaders)) if self.leader.is_deposed() => {
+        let here = self.leader.status_of(id).await;
+        let leaders = self.leaders_for_a_viewer().or(self.leader.successors_after(&here).cloned());
+        match (here, leaders) {
+            (Err(kv::Error::LeaderLost | kv::Error::LeaderMoved), Some(leaders))
+                if self.leader.is_deposed() =>
+            {
                 leaders.status_of(self.leader.partition(), id).await
             }
             (status, _) => status,

@@ -9,6 +9,7 @@
 //! a story that fails tells all that happened. `SCHEDULES=1000` tries each that often.
 
 mod adoption;
+mod carried;
 mod claims;
 mod crash_points;
 mod delays;

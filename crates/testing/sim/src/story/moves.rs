@@ -385,12 +385,12 @@ fn a_leader_does_not_take_a_writer_that_has_only_read_there_for_a_reader() {
         let moving = async {
             fleet.outside.sleep(100 * INSTANT).await;
             reshape(&fleet, other.partition(), &[heirs.find(|&it| it != 1).unwrap()]).await;
-            assert!(other.drains_given_up() > 1, "the transaction was not in the way");
+            assert!(other.is_deposed() && !other.is_idle(), "the transaction was not in the way");
             holder.run_script("ROLLBACK").await.unwrap();
         };
         let (written, ()) = join(waiter.query(WRITE, false), moving).await;
-        assert!(matches!(written, Err(Failure::Refused(_))), "{written:?}");
-        waiter.run_script("ROLLBACK").await.unwrap();
+        written.unwrap();
+        waiter.run_script("COMMIT").await.unwrap();
     });
 }
 

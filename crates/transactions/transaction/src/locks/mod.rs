@@ -7,6 +7,7 @@
 //! leaves. A deadlock is a cycle of those pointers, found at the moment that it closes. It costs an
 //! abort only if nobody in it can jump a queue, give way, or read around a writer (`overtaking`).
 
+mod carrying;
 mod claimed;
 mod holders;
 mod listing;
@@ -26,6 +27,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub(crate) use carrying::{CarriedLock, CarriedLocks};
 use claimed::{Claimed, may_be_skipped};
 use holders::Holders;
 pub use listing::ListedLock;

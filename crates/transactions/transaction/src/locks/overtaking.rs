@@ -17,7 +17,7 @@ use rookery_kv::{Access, IndexId};
 
 use super::{GlobalTxnId, LockRequest, LockTable, Reason, Waiter};
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(super) enum Overtaking {
     #[default]
     Barred,

@@ -13,7 +13,7 @@ use super::{CLAIMS_SEARCHED_MAX, GlobalTxnId, LockRequest, LockTable, Reason, Sp
 /// A key is written soon after it was locked, so only so many of the latest locks are looked at.
 pub(super) const LATEST_MAX: usize = 4;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) enum Standing {
     /// On a row that exists, or on what is no row.
     Firm,

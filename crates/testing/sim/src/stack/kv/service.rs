@@ -112,12 +112,18 @@ impl KvService {
         self.open.lock().insert(handle, Open { mailbox, _keep: keep });
         let service = self.clone();
         self.env.spawn(async move {
+            let failed = async {
+                leader.deposed().await;
+                if leader.has_moved() {
+                    std::future::pending::<()>().await;
+                }
+            };
             tokio::select! {
                 biased;
                 _ = service.serve(&leader, opening, orders) => {}
                 _ = dropped => {}
                 () = caller.link.broken() => {}
-                () = leader.deposed() => {}
+                () = failed => {}
             }
             service.open.lock().remove(&handle);
         });

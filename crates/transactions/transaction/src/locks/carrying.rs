@@ -1,0 +1,120 @@
+//! One transaction's locks, as they go from a leader to its successor (`succession`).
+
+use std::time::Duration;
+
+use rookery_kv::{Access, IndexId, KeyRange, QueryId, Savepoint};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::{GlobalTxnId, LockRequest, LockTable, Overtaking, Role, Span, Standing};
+
+/// A [`LockRequest`] as it is stored and sent.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct CarriedLock {
+    index: IndexId,
+    keys: CarriedKeys,
+    access: Access,
+    statement: Option<QueryId>,
+    is_plain_read: bool,
+    is_query: bool,
+    standing: Standing,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum CarriedKeys {
+    One(ByteBuf),
+    Range(KeyRange),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct CarriedLocks {
+    /// Those from before the first savepoint, and then those since each.
+    by_savepoint: Vec<Vec<CarriedLock>>,
+    pub is_writer: bool,
+    patience: Duration,
+    overtaking: Overtaking,
+    overtaken: Vec<GlobalTxnId>,
+    has_undone: bool,
+}
+
+impl CarriedLock {
+    pub fn new(lock: &LockRequest) -> CarriedLock {
+        let LockRequest { index, access, statement, is_plain_read, is_query, standing, .. } = *lock;
+        let keys = match &lock.span {
+            Span::Key(key) => CarriedKeys::One(key.to_vec().into()),
+            Span::Range(range) => CarriedKeys::Range(range.clone()),
+        };
+        CarriedLock { index, keys, access, statement, is_plain_read, is_query, standing }
+    }
+
+    pub fn to_request(&self) -> LockRequest {
+        let CarriedLock { index, access, statement, is_plain_read, is_query, standing, .. } = *self;
+        let plain = match &self.keys {
+            CarriedKeys::One(key) => LockRequest::key(index, key, access),
+            CarriedKeys::Range(range) => LockRequest::range(index, range.clone(), access),
+        };
+        LockRequest { statement, is_plain_read, is_query, standing, ..plain }
+    }
+
+    pub fn key(&self) -> Option<(IndexId, &[u8], Access)> {
+        let CarriedKeys::One(key) = &self.keys else { return None };
+        Some((self.index, key, self.access))
+    }
+}
+
+impl LockRequest {
+    /// Whether it is a range whose holder has `other` too.
+    pub fn spans(&self, other: &LockRequest) -> bool {
+        let Span::Range(range) = &self.span else { return false };
+        self.index == other.index
+            && self.access.covers(other.access)
+            && range.covers(&other.to_range())
+    }
+}
+
+impl LockTable {
+    pub fn count(&self, owner: GlobalTxnId) -> usize {
+        self.holdings.get(&owner).map_or(0, |holdings| holdings.claims.len())
+    }
+
+    /// A span may stand for locks from before any savepoint, so no rollback undoes it afterwards.
+    pub fn export(&self, owner: GlobalTxnId) -> CarriedLocks {
+        let Some(holdings) = self.holdings.get(&owner) else { return CarriedLocks::default() };
+        let mut by_savepoint = vec![Vec::new(); holdings.savepoints.len() + 1];
+        for (place, lock) in holdings.claims.iter().enumerate() {
+            let earlier = holdings.savepoints.partition_point(|it| *it < lock.serial);
+            let depth = if place < holdings.spanned.len() { 0 } else { earlier };
+            by_savepoint[depth].push(CarriedLock::new(lock));
+        }
+        CarriedLocks {
+            by_savepoint,
+            is_writer: self.is_writer(owner),
+            patience: holdings.patience,
+            overtaking: holdings.overtaking,
+            overtaken: holdings.overtaken.clone(),
+            has_undone: holdings.has_undone,
+        }
+    }
+
+    /// They were all held at once, so none need wait.
+    pub fn import(&mut self, owner: GlobalTxnId, locks: CarriedLocks) {
+        let holdings = self.holdings.entry(owner).or_default();
+        holdings.role = if locks.is_writer { Role::Writer } else { holdings.role };
+        (holdings.patience, holdings.has_undone) = (locks.patience, locks.has_undone);
+        (holdings.overtaking, holdings.overtaken) = (locks.overtaking, locks.overtaken);
+        for (depth, locks) in locks.by_savepoint.iter().enumerate() {
+            if depth > 0 {
+                self.set_savepoint(owner, Savepoint(depth));
+            }
+            locks.iter().for_each(|lock| self.record(owner, lock.to_request()));
+        }
+    }
+
+    /// Has `owner` hold what `former` holds of an index, beside it. Returns false if that is nothing.
+    pub fn share(&mut self, owner: GlobalTxnId, former: GlobalTxnId, index: IndexId) -> bool {
+        let held = self.holdings.get(&former).into_iter().flat_map(|it| &it.claims);
+        let held = Vec::from_iter(held.filter(|it| it.index == index).cloned());
+        held.iter().for_each(|lock| self.record(owner, lock.clone()));
+        !held.is_empty()
+    }
+}

@@ -1,0 +1,144 @@
+//! What a transaction does differently once its leader has handed over (`succession`).
+
+use std::sync::Arc;
+
+use rookery_kv::{self as kv, Transaction};
+use rookery_layout::PartitionId;
+use rookery_multiraft::{Tally, Timestamp, View};
+use rookery_runtime::format;
+
+use super::Mode;
+use crate::forwarded::{
+    ForwardedAnswer as Answer, ForwardedCall as Call, ForwardedCommit, LockManner,
+};
+use crate::forwarding::is_remote;
+use crate::locks::{LockRequest, Span};
+use crate::outcome::{LANES, TRANSACTIONS};
+use crate::{CommitRecord, GlobalTxnId, LocalTransaction};
+
+/// A statement that writes what it has scanned asks for no lock within the last few ranges.
+const KNOWN_RANGES_MAX: usize = 8;
+
+/// Unique ids are fetched this many at a time, and again when half are used.
+const IDS_FETCHED: u32 = 1 << 17;
+
+impl LocalTransaction {
+    pub(crate) fn forward(&self, call: Call) -> impl Future<Output = kv::Result<Answer>> + use<> {
+        self.leader.forward(self.owner, call)
+    }
+
+    /// Like [`LocalTransaction::peek`], but a stand-in is asked for its present view.
+    pub(crate) async fn look(&mut self) -> kv::Result<Arc<View>> {
+        let view = self.peek()?;
+        if !is_remote(&view) {
+            return Ok(view);
+        }
+        self.forward(Call::Look).await?;
+        self.peek()
+    }
+
+    /// Call it before each statement if its leader is deposed, since that hears of no change of the catalog.
+    pub async fn catch_up(&mut self) -> kv::Result<()> {
+        self.look().await.map(drop)
+    }
+
+    /// COMMIT-4, before a read without a lock. No commit changes a snapshot.
+    pub async fn await_rows(&mut self) -> kv::Result<()> {
+        if self.reads_one_view() {
+            return Ok(());
+        }
+        match self.leader.await_rows().await {
+            // A stand-in waits whenever it is asked to look.
+            Err(kv::Error::LeaderMoved) => Ok(()),
+            awaited => awaited,
+        }
+    }
+
+    /// Those of its own leader would put its rows before all that were added since the handover.
+    pub(super) async fn stock_ids(&mut self) -> kv::Result<()> {
+        let left = self.forwarded_ids.end - self.forwarded_ids.start;
+        if !self.enlisted && left < u64::from(IDS_FETCHED / 2) && self.leader.has_moved() {
+            self.forwarded_ids = self.fetch_ids().await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn fetch_ids(&self) -> kv::Result<std::ops::Range<u64>> {
+        if !self.leader.has_moved() {
+            return self.leader.reserve_ids(IDS_FETCHED);
+        }
+        match self.forward(Call::UniqueIds).await? {
+            Answer::UniqueIds(ids) => Ok(ids),
+            _ => unreachable!("they were asked for"),
+        }
+    }
+
+    pub(super) async fn forward_lock(
+        &mut self,
+        lock: LockRequest,
+        manner: LockManner,
+    ) -> kv::Result<bool> {
+        if self.forwarded_ranges.iter().any(|range| range.spans(&lock)) {
+            return Ok(true);
+        }
+        // The stand-in keeps all that it is granted, and may have waited.
+        self.conditional.keep();
+        self.has_waited = true;
+        let (advice, timeout) = (Box::new(self.advice), self.lock_timeout);
+        let call =
+            Call::Lock { lock: crate::locks::CarriedLock::new(&lock), manner, advice, timeout };
+        let is_granted = self.forward(call).await?.is_true();
+        if is_granted && matches!(self.mode, Mode::Writing) {
+            if let Span::Range(_) = lock.span {
+                self.forwarded_ranges.truncate(KNOWN_RANGES_MAX - 1);
+                self.forwarded_ranges.insert(0, lock);
+            } else if !lock.access.writes().is_empty() {
+                self.last_claim = Some(lock);
+            }
+        }
+        Ok(is_granted)
+    }
+
+    /// With `writers`, it only prepares.
+    pub(crate) async fn forward_commit(
+        &mut self,
+        writers: Option<Vec<PartitionId>>,
+        receipt: Option<CommitRecord>,
+        tally: Tally,
+        timestamp: Option<Timestamp>,
+    ) -> kv::Result<()> {
+        let size_bytes = self.used_bytes.and(self.account).map(|it| it.quota.size_bytes);
+        let room = size_bytes.map(|size_bytes| (self.buffer.net_bytes(), size_bytes));
+        // From here on the stand-in answers for its runs.
+        let mut buffer = std::mem::take(&mut self.buffer);
+        // These are made again, under the successor's locks.
+        for layer in &mut buffer.layers {
+            layer.memory.retain(|index, _| ![LANES, TRANSACTIONS].contains(index));
+        }
+        let all = buffer.flatten();
+        let writes = format::encode(&all.to_commit(tally)).into();
+        let bounds = all.runs.iter().map(|run| Vec::from_iter(run.bounds.clone())).collect();
+        let commit = ForwardedCommit { writes, bounds, room, receipt, timestamp, writers };
+        self.forward(Call::Commit(Box::new(commit))).await.map(drop)
+    }
+
+    /// Takes the locks that `former` has in `index` without waiting, in order to outlast it. Returns
+    /// false if it has none here. Nothing may have been read or written under them.
+    pub async fn share_locks(
+        &mut self,
+        former: GlobalTxnId,
+        index: kv::IndexId,
+    ) -> kv::Result<bool> {
+        self.intend_to_write().await?;
+        let shared = self
+            .leader
+            .lock_for(self.owner)
+            .map(|mut it| it.locks.share(self.owner, former, index));
+        match shared {
+            Err(kv::Error::LeaderMoved) => {
+                Ok(self.forward(Call::ShareLocks(former, index)).await?.is_true())
+            }
+            shared => shared,
+        }
+    }
+}

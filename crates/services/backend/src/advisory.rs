@@ -89,6 +89,15 @@ pub(crate) struct AdvisoryLocks<'a> {
 }
 
 impl Holdings {
+    fn new(
+        leader: &Arc<Leader>,
+        caller: &Caller,
+        keys: BTreeMap<(bool, i64), Holding>,
+    ) -> Box<Self> {
+        let (leader, link) = (leader.clone(), caller.link.clone());
+        Box::new(Holdings { _plea: leader.plead(), leader, link, keys })
+    }
+
     pub fn is_orphan(&self) -> bool {
         self.link.is_broken() || self.leader.is_deposed() && !self.leader.has_moved()
     }
@@ -135,9 +144,7 @@ impl Backend {
             Ok((key, Holding { owner, transaction, is_shared, counts, told: counts }))
         };
         let keys = try_join_all(locks.into_iter().map(&adopt)).await.ok()?.into_iter().collect();
-        let (leader, link) = (leader.clone(), caller.link.clone());
-        self.open_txns
-            .put_locks(session, Box::new(Holdings { _plea: leader.plead(), leader, link, keys }));
+        self.open_txns.put_locks(session, Holdings::new(leader, caller, keys));
         Some(())
     }
 }
@@ -216,10 +223,9 @@ impl AdvisoryLocks<'_> {
             }
             transaction.owner()
         };
-        let (leader, link) = (self.leader.clone(), self.caller.link.clone());
-        let holdings = self.holdings.get_or_insert_with(|| {
-            Box::new(Holdings { _plea: leader.plead(), leader, link, keys: BTreeMap::new() })
-        });
+        let holdings = self
+            .holdings
+            .get_or_insert_with(|| Holdings::new(self.leader, self.caller, BTreeMap::new()));
         let new = Holding { owner, transaction, is_shared: true, counts: [0; 2], told: [0; 2] };
         let holding = holdings.keys.entry(lock.key).or_insert(new);
         holding.is_shared = is_shared;

@@ -41,6 +41,7 @@ mod early_release;
 mod expiry;
 mod forwarded;
 mod forwarding;
+mod get_many;
 mod handover;
 mod idle;
 mod latency;

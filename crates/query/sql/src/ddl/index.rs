@@ -49,7 +49,8 @@ impl Editor<'_, '_> {
         let mut index = Index::new(&create.idxname, parts.collect::<Result<_>>()?);
         (index.unique, index.nulls_distinct) = (create.unique, !create.nulls_not_distinct);
         (index.method, index.options) = (method, options);
-        index.is_valid = !create.concurrent || !method.has_entries();
+        index.adopt(self.context.session.format());
+        index.is_valid = !create.concurrent || !index.has_entries();
         for element in each!(IndexElem in create.index_including_params) {
             if element.expr.is_some() {
                 return Err(Error::unsupported("an expression in INCLUDE"));
@@ -149,6 +150,7 @@ impl Editor<'_, '_> {
         self.admit_relation_name(table.schema, &index.name)?;
         (index.oid, index.entries) = (self.catalog.new_oid()?, self.catalog.new_index_id()?);
         index.is_stale = false;
+        index.adopt(self.context.session.format());
         if let Some(constraint) = &mut index.constraint {
             admit_constraint_name(&table, &index.name)?;
             constraint.oid = self.catalog.new_oid()?;
@@ -220,6 +222,7 @@ impl Editor<'_, '_> {
             index.entries =
                 if clusters(index) { table.rows } else { self.catalog.new_index_id()? };
             index.is_stale = false;
+            index.adopt(self.context.session.format());
         }
         self.change_table(oid, |old| *old = table);
         Ok(())
@@ -245,7 +248,12 @@ impl Editor<'_, '_> {
             Relation::Index(table, index) if of_index => (table.clone(), Some(index.oid)),
             other => return Err(other.is_not(if of_index { "an index" } else { "a table" })),
         };
-        for old in table.buildable().filter(|index| only.is_none_or(|oid| oid == index.oid)) {
+        let unfilled = table.indexes.iter().filter(|it| it.method == Method::Gin && !it.has_terms);
+        for old in table
+            .buildable()
+            .chain(unfilled)
+            .filter(|index| only.is_none_or(|oid| oid == index.oid))
+        {
             if is_concurrent && !of_index && !old.is_valid {
                 let name = format!("{}.{}", self.catalog.schema(table.schema).name, old.name);
                 let message =
@@ -279,9 +287,10 @@ impl Editor<'_, '_> {
         if let Some(stale) = old.indexes.iter().find(|it| it.oid == index && it.is_stale) {
             self.require_still_immutable(&old, stale)?;
         }
-        let entries = self.catalog.new_index_id()?;
+        let (entries, format) = (self.catalog.new_index_id()?, self.context.session.format());
         self.change_table(table, |table| {
             let index = table.index_mut(index);
+            index.adopt(format);
             index.entries = entries;
             index.set_valid();
         });

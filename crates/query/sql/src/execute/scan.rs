@@ -6,19 +6,24 @@ use async_trait::async_trait;
 use rookery_kv::{self as kv, Access, IndexId, KeyRange, Pair, Read, Sees, Stretch, Wait};
 use rookery_value::{Error, Result, SqlState, Value};
 
+use super::parallel::Parallel;
+use super::postings::Postings;
 use super::pushdown::Packer;
 use super::range::{self, Stretches};
 use super::search::{Look, Search};
-use super::{Appetite, Frame, Operator, Snapshot, all_hold};
+use super::{Appetite, Frame, Operator, Snapshot, Tested, all_hold, test_now};
 use crate::catalog::{Table, row};
 use crate::context::Context;
 use crate::error::KvResult;
-use crate::plan::{Over, Scan, SortKey};
+use crate::plan::{Aggregation, Over, Scan, Sort};
 use crate::tree;
 
 /// A reader that has come back for this many rows is given the rest without a limit.
 const LIMITED_BATCH_ROWS_MAX: usize = 4096;
 const POINTS_ANNOUNCED_MAX: usize = 512;
+/// After this many rows, other partitions are asked for more at once, and for fewer of their columns.
+const LONG_SCAN_ROWS: u64 = 256;
+const PARALLEL_AFTER_ROWS: u64 = 1024;
 const FIRST_REREAD_ROWS: usize = 16;
 
 pub(super) struct Scanning {
@@ -26,14 +31,27 @@ pub(super) struct Scanning {
     /// `None` until the first row is asked for.
     stretches: Option<Stretches>,
     open: Option<kv::Scan>,
+    /// In place of stretches, if the index has terms.
+    postings: Option<Box<Postings>>,
     batch: std::vec::IntoIter<Pair>,
+    /// The rows that the first entries of the batch point to.
+    rows: std::vec::IntoIter<Option<Vec<u8>>>,
+    /// How many tests the frame's row has passed, if it awaits the others.
+    passed: Option<usize>,
+    may_sift: bool,
     batch_rows: Option<usize>,
     is_fetched: bool,
     snapshot: Option<Arc<Snapshot>>,
     /// The stretches at this many places from the end, and fewer, have not been announced.
     unannounced: usize,
     /// The sort that its rows go straight to, and how many of them will be read from there.
-    pub best: Option<(Arc<Over<Vec<SortKey>>>, usize)>,
+    pub best: Option<(Arc<Over<Sort>>, usize)>,
+    /// Likewise the grouping.
+    pub grouping: Option<Arc<Over<Aggregation>>>,
+    /// It reads the open range for as long as it can.
+    parallel: Option<Box<Parallel>>,
+    /// The count of rows read at which that is tried for the open range.
+    parallel_from: Option<u64>,
     /// What other partitions sift their rows with.
     fragment: Option<Vec<u8>>,
     /// Where it notes what it has seen, if it takes no locks.
@@ -55,7 +73,14 @@ impl Scanning {
             plan: plan.clone(),
             stretches,
             open,
+            postings: None,
+            grouping: None,
+            parallel: None,
+            parallel_from: None,
             batch,
+            rows: Default::default(),
+            passed: None,
+            may_sift: false,
             batch_rows,
             is_fetched: matches!(appetite, Appetite::Fetched),
             snapshot: None,
@@ -79,7 +104,17 @@ impl Scanning {
         (plan.index(), if plan.reads_entries() { plan.entry_access } else { plan.access })
     }
 
-    fn kv_scan(&self, range: KeyRange) -> kv::Scan {
+    /// Whether it may read a whole batch of rows before it looks at the first.
+    fn is_plain(&self) -> bool {
+        self.plan.is_plain && self.snapshot.is_none()
+    }
+
+    /// An entry's lock is enough to vouch that its row exists.
+    fn follows_entries(&self) -> bool {
+        self.plan.access != Access::EXISTS && self.plan.reads_entries()
+    }
+
+    pub fn kv_scan(&self, range: KeyRange) -> kv::Scan {
         let ((index, access), direction) = (self.index(), self.plan.path.direction);
         kv::Scan { index, range, direction, access, sees: Sees::EarlierStatements, limit: None }
     }
@@ -90,6 +125,11 @@ impl Scanning {
         let is_ahead_of_fetches = frame.rows_to_fetch.is_some() && !self.is_fetched;
         if let Some(access) = self.plan.cursor_access.filter(|_| is_ahead_of_fetches) {
             Arc::make_mut(&mut self.plan).access = access;
+        }
+        if !self.plan.path.terms.is_empty() {
+            let like = self.kv_scan(KeyRange::EMPTY);
+            self.postings =
+                Some(Box::new(Box::pin(Postings::open(&self.plan, &like, context, frame)).await?));
         }
         let stretches = self.stretches.insert(range::stretches(&self.plan, context, frame).await?);
         if let Some(cache) = self.plan.search {
@@ -108,8 +148,10 @@ impl Scanning {
     }
 
     pub fn push_down(&mut self, context: &mut Context<'_>, frame: &Frame) {
-        let best = self.best.as_ref().map(|(sort, count)| (&sort.task[..], *count));
-        self.fragment = Packer::new(&self.plan, context, frame).sift(best);
+        let best = self.best.as_ref().map(|(sort, count)| (&sort.task.keys[..], *count));
+        let is_long = self.rows_read >= LONG_SCAN_ROWS;
+        self.fragment = Packer::new(&self.plan, context, frame).sift(best, is_long);
+        self.may_sift = self.fragment.is_none() && !is_long && self.plan.is_plain;
     }
 
     /// Leaves the ranges for the caller to read, and keeps only the points.
@@ -135,21 +177,119 @@ impl Scanning {
         Scanning::reads(index, access, self.batch.as_slice().iter().map(|it| row::pointer(&it.1)))
     }
 
-    /// The next of a list of keys. Write locks are left to be taken in its order, as clients expect.
-    fn points(&self) -> Vec<Read> {
-        let (index, access) = self.index();
-        if !access.writes().is_empty() || self.batch_rows.is_some() {
-            return Vec::new();
-        }
-        let next = self.stretches.iter().flatten().rev().take(POINTS_ANNOUNCED_MAX);
-        let keys = next.filter_map(|stretch| match stretch {
-            Stretch::Point(key) => Some(&key[..]),
-            Stretch::Range(_) => None,
-        });
-        Scanning::reads(index, access, keys)
+    async fn fetch_rows(&mut self, context: &mut Context<'_>) -> Result<()> {
+        let entries = self.batch.as_slice().iter().take(POINTS_ANNOUNCED_MAX);
+        let keys = Vec::from_iter(entries.map(|entry| row::pointer(&entry.1)));
+        let rows = context.kv.get_many(self.plan.row.table.rows, &keys, self.plan.access);
+        self.rows = rows.await.sql()?.into_iter();
+        Ok(())
     }
 
-    fn reads<'a>(
+    /// Reads the next of a list of whole keys together, if there are several.
+    async fn fetch_points(&mut self, context: &mut Context<'_>) -> Result<bool> {
+        let ((index, access), stretches) = (self.index(), self.stretches.get_or_insert_default());
+        let next = stretches.iter().rev().take(POINTS_ANNOUNCED_MAX);
+        let keys = Vec::from_iter(next.map_while(|stretch| match stretch {
+            Stretch::Point(key) if key.len() <= kv::KEY_BYTES_MAX => Some(&key[..]),
+            _ => None,
+        }));
+        if keys.len() < 2 {
+            return Ok(false);
+        }
+        let rows = context.kv.get_many(index, &keys, access).await.sql()?;
+        let found = rows.into_iter().filter_map(|row| match stretches.pop()? {
+            Stretch::Point(key) => Some((key, row?)),
+            Stretch::Range(_) => None,
+        });
+        self.batch = Vec::from_iter(found).into_iter();
+        if self.plan.reads_entries() && context.kv.spread().is_some() {
+            context.prefetch_reads(self.fetches()).await?;
+        }
+        Ok(true)
+    }
+
+    async fn fetch_postings(&mut self, context: &mut Context<'_>) -> Result<()> {
+        let Some(mut postings) = self.postings.take() else { return Ok(()) };
+        self.batch =
+            postings.batch(self.batch_rows, self.snapshot.as_deref(), context).await?.into_iter();
+        self.postings = Some(postings).filter(|_| self.batch.len() > 0);
+        self.batch_rows = self.batch_rows.and_then(|rows| self.next_batch_rows(rows));
+        if context.kv.spread().is_some() {
+            context.prefetch_reads(self.fetches()).await
+        } else {
+            Ok(())
+        }
+    }
+
+    /// False if the rest of the open range is not to be read so.
+    async fn next_in_parallel(
+        &mut self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<bool> {
+        while let Some(scan) = self.open.as_mut().filter(|_| context.kv.spread().is_none()) {
+            let grouping = self.grouping.as_ref().map(|over| &over.task.grouping);
+            let new = || {
+                Box::new(Parallel::new(&self.plan, grouping, scan.range.clone(), context, frame))
+            };
+            let parallel = self.parallel.get_or_insert_with(new);
+            while let Some(passed) = parallel.give(frame) {
+                if all_hold(&self.plan.filter[passed..], context, frame).await? {
+                    return Ok(true);
+                }
+                frame.take_turns(context).await;
+            }
+            let Some(rows) = parallel.advance(scan, context).await? else { break };
+            (0..rows).for_each(|_| self.count_entry(context, frame));
+        }
+        (self.parallel, self.parallel_from) = (None, None);
+        Ok(false)
+    }
+
+    /// Puts the next row in the frame if it is at hand, and says how many tests it has passed.
+    #[inline]
+    fn load(&mut self, context: &Context<'_>, frame: &mut Frame) -> Result<Option<usize>> {
+        if let Some(parallel) = &mut self.parallel {
+            return Ok(parallel.give(frame));
+        }
+        while self.is_plain()
+            && (self.rows.len() > 0 || !self.follows_entries())
+            && let Some((entry_key, entry)) = self.batch.next()
+        {
+            self.count_entry(context, frame);
+            let key = if self.plan.reads_entries() { row::pointer(&entry) } else { &entry_key };
+            if let Some(stored) = self.rows.next().as_ref().map_or(Some(&entry), Option::as_ref) {
+                return self.plan.decode(&entry_key, (key, stored), frame).map(|()| Some(0));
+            }
+        }
+        Ok(None)
+    }
+
+    fn count_entry(&mut self, context: &Context<'_>, frame: &mut Frame) {
+        self.rows_read += 1;
+        frame.count_row(Arc::as_ptr(&self.plan).addr());
+        if let Some(watch) = &self.plan.watch {
+            watch.note(self.rows_read, context.cache);
+        }
+    }
+
+    /// The next of a list of stretches. Write locks are left to be taken in its order, as clients expect.
+    async fn announce(&mut self, context: &mut Context<'_>) -> Result<()> {
+        let (index, access) = self.index();
+        let next =
+            self.stretches.as_deref().unwrap_or_default().iter().rev().take(POINTS_ANNOUNCED_MAX);
+        if !access.writes().is_empty() || self.batch_rows.is_some() {
+            return Ok(());
+        }
+        if self.plan.is_plain {
+            return self.plan.announce(next.cloned().collect(), None, context).await;
+        }
+        let keys = next.filter(|stretch| matches!(stretch, Stretch::Point(_))).map(Stretch::start);
+        let reads = Scanning::reads(index, access, keys);
+        context.prefetch_reads(reads).await
+    }
+
+    pub fn reads<'a>(
         index: IndexId,
         access: Access,
         keys: impl Iterator<Item = &'a [u8]>,
@@ -186,11 +326,19 @@ impl Scanning {
                     continue;
                 }
             }
+            if self.postings.is_some() {
+                Box::pin(self.fetch_postings(context)).await?;
+                continue;
+            }
             self.open = None;
             let left = self.stretches.as_ref().map_or(0, Stretches::len);
             if left > 1 && left <= self.unannounced && context.kv.spread().is_some() {
                 self.unannounced = left.saturating_sub(POINTS_ANNOUNCED_MAX);
-                Box::pin(context.prefetch_reads(self.points())).await?;
+                Box::pin(self.announce(context)).await?;
+            }
+            let is_listed = left > 1 && self.is_plain() && self.batch_rows.is_none();
+            if is_listed && Box::pin(self.fetch_points(context)).await? {
+                continue;
             }
             match self.stretches.as_mut().and_then(Stretches::pop) {
                 None => return Ok(None),
@@ -208,6 +356,10 @@ impl Scanning {
                     if self.plan.impatient || may_overreach {
                         Box::pin(self.narrow(&mut scan, context)).await?;
                     }
+                    let may_share = self.is_plain()
+                        && !(self.plan.keeps_key || self.follows_entries())
+                        && scan.direction == kv::Direction::Forward;
+                    self.parallel_from = may_share.then_some(self.rows_read + PARALLEL_AFTER_ROWS);
                     self.open = Some(scan);
                 }
             }
@@ -267,19 +419,38 @@ impl Operator for Scanning {
         if let Some(rows) = frame.rows_to_fetch.filter(|_| self.is_fetched) {
             self.batch_rows = Some(rows.clamp(1, LIMITED_BATCH_ROWS_MAX));
         }
-        while let Some((entry_key, entry)) = self.next_entry(context).await? {
-            let plan = &*self.plan;
-            self.rows_read += 1;
-            frame.count_row(Arc::as_ptr(&self.plan).addr());
-            if let Some(watch) = &plan.watch {
-                watch.note(self.rows_read, context.cache);
+        loop {
+            if let Some(passed) = self.passed.take()
+                && all_hold(&self.plan.filter[passed..], context, frame).await?
+            {
+                return Ok(true);
             }
+            if self.is_plain() && self.batch.len() > 0 {
+                if self.follows_entries() && self.rows.len() == 0 {
+                    Box::pin(self.fetch_rows(context)).await?;
+                }
+                frame.take_turns(context).await;
+                match self.ready(context, frame)? {
+                    Some(found) => return Ok(found),
+                    None => continue,
+                }
+            }
+            let is_long = self.batch_rows.is_none()
+                && self.parallel_from.is_some_and(|it| self.rows_read >= it);
+            if is_long && Box::pin(self.next_in_parallel(context, frame)).await? {
+                return Ok(true);
+            }
+            if self.may_sift && self.rows_read >= LONG_SCAN_ROWS {
+                self.push_down(context, frame);
+            }
+            let Some((entry_key, entry)) = self.next_entry(context).await? else { break };
+            self.count_entry(context, frame);
+            let plan = &*self.plan;
             let (table, mut key, mut stored) = (&plan.row.table, &entry_key[..], &entry[..]);
             let fetched;
             if plan.reads_entries() {
                 key = row::pointer(&entry);
-                // The entry's lock is enough to vouch that its row exists.
-                if plan.access != Access::EXISTS {
+                if self.follows_entries() {
                     // Only a look without locks can find an entry whose row has gone.
                     let (snapshot, row) = (self.snapshot.as_deref(), (table.rows, key));
                     let Some(row) = get(plan, snapshot, row, plan.access, context).await? else {
@@ -289,10 +460,7 @@ impl Operator for Scanning {
                     stored = &fetched;
                 }
             }
-            row::decode(table, stored, plan.decoded, frame.row_mut(&plan.row))?;
-            if plan.keeps_key {
-                frame[plan.row.key()] = Value::from(key);
-            }
+            plan.decode(&entry_key, (key, stored), frame)?;
             let is_new = self.look.as_ref().is_none_or(|look| look.see(&entry_key, key, frame));
             if is_new && all_hold(&plan.filter, context, frame).await? {
                 if plan.keeps_stored {
@@ -307,6 +475,60 @@ impl Operator for Scanning {
         }
         self.look.iter().for_each(|look| look.end());
         Ok(false)
+    }
+
+    fn ready(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<bool>> {
+        if self.passed.is_some() {
+            return Ok(None);
+        }
+        while let Some(passed) = self.load(context, frame)? {
+            match test_now(&self.plan.filter[passed..], context, frame)? {
+                Tested::All(true) => return Ok(Some(true)),
+                Tested::All(false) if !frame.is_turn_over(context) => continue,
+                Tested::All(false) => {}
+                Tested::Some(more) => self.passed = Some(passed + more),
+            }
+            return Ok(None);
+        }
+        let has_ended = self.batch.len() == 0
+            && self.look.is_none()
+            && self.postings.is_none()
+            && self.open.as_ref().is_none_or(|scan| scan.range.is_empty())
+            && self.stretches.as_ref().is_some_and(Stretches::is_empty);
+        Ok(has_ended.then_some(false))
+    }
+
+    fn states(&self) -> &[Value] {
+        self.parallel.as_ref().map_or(&[], |parallel| &parallel.states)
+    }
+}
+
+impl Scan {
+    #[inline]
+    pub(super) fn decode_into(
+        &self,
+        entry_key: &[u8],
+        (key, stored): (&[u8], &[u8]),
+        values: &mut [Value],
+    ) -> Result<()> {
+        match self.decoded.is_empty() {
+            true => self.covered.decode(entry_key, key, values),
+            false => row::decode(&self.row.table, stored, self.decoded, values),
+        }
+    }
+
+    #[inline]
+    fn decode(
+        &self,
+        entry_key: &[u8],
+        (key, stored): (&[u8], &[u8]),
+        frame: &mut Frame,
+    ) -> Result<()> {
+        self.decode_into(entry_key, (key, stored), frame.row_mut(&self.row))?;
+        if self.keeps_key {
+            frame[self.row.key()] = Value::from(key);
+        }
+        Ok(())
     }
 }
 

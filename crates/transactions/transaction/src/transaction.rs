@@ -1113,6 +1113,10 @@ impl Transaction for LocalTransaction {
         Ok(row)
     }
 
+    fn needs_no_locks(&self) -> bool {
+        matches!(self.mode, Mode::ReadOnly(_))
+    }
+
     async fn get_many(
         &mut self,
         index: IndexId,

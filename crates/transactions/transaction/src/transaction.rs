@@ -11,7 +11,6 @@
 //! GIVE-WAY-4. The parts of a transaction across partitions give way together or not at all.
 
 mod carried;
-mod optimistic;
 mod stand_in;
 
 use std::collections::BTreeSet;
@@ -121,7 +120,6 @@ pub struct LocalTransaction {
     /// The catalog's version in its stand-in's `candidate`.
     pub(crate) forwarded_candidate: Option<SchemaVersion>,
     calls: usize,
-    unlocked: optimistic::UnlockedReads,
 }
 
 enum Mode {
@@ -198,7 +196,6 @@ impl LocalTransaction {
             forwarded_candidate: None,
             forwarded_ids: 0..0,
             calls: 0,
-            unlocked: Default::default(),
         }
     }
 
@@ -316,9 +313,6 @@ impl LocalTransaction {
 
     /// OVERTAKE-2. Call it once all other locks are held, at every partition that was written.
     pub async fn certify(&mut self) -> kv::Result<()> {
-        if *optimistic::IS_ON && !self.enlisted {
-            Box::pin(self.lock_reads()).await?;
-        }
         loop {
             let barred =
                 self.leader.lock_for(self.owner).map(|mut it| it.locks.bar_overtaking(self.owner));
@@ -581,9 +575,6 @@ impl LocalTransaction {
     /// Takes `claim`, and returns the view to read it in.
     pub(crate) async fn acquire(&mut self, claim: LockRequest) -> kv::Result<Arc<View>> {
         self.repay_before(&claim).await?;
-        if *optimistic::IS_ON && !self.enlisted {
-            return Box::pin(self.acquire_optimistically(claim)).await;
-        }
         self.take(claim).await
     }
 

@@ -233,10 +233,6 @@ impl Scheduling {
     fn scope(&self, prediction: &Prediction, prepared: &Prepared) -> SerialScope {
         let is_known = prediction.is_familiar && !self.is_unsure;
         let Some(tables) = prediction.collisions.tables.filter(|_| is_known) else {
-            if std::env::var_os("ROOKERY_UNKNOWN_LOCKS_TABLES").is_some() {
-                let used = prepared.indexes().map(|it| rookery_kv::ColumnId(it.0 as u16)).collect();
-                return SerialScope { tables: rookery_kv::Access::new(used, used), key: None };
-            }
             return SerialScope::EVERYTHING;
         };
         let has_hazard =

@@ -307,7 +307,7 @@ fn heirs_of_an_unwanted_swap(
 
 /// A large transaction would be slow once it was carried, and may have begun after the move was planned.
 fn must_wait(leader: &Leader, insistence: MovePriority) -> bool {
-    leader.is_spared_by(insistence) && !leader.can_carry()
+    leader.is_spared_by(insistence)
         || insistence == MovePriority::Sparing && leader.state().is_staging()
 }
 

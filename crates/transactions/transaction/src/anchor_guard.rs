@@ -160,7 +160,7 @@ impl Leader {
         let part =
             OpenPart { nudge, tenant: Some((account, layout.version)), ..OpenPart::default() };
         let succession = shared.succession.as_mut().ok_or(kv::Error::LeaderLost)?;
-        succession.forwarders.insert(owner, Forwarder::start(self, owner, part, false, view));
+        succession.forwarders.insert(owner, Forwarder::start(self, owner, part, false, &view));
         let transaction = LocalTransaction::new(self.clone(), owner, &shared, Some(account));
         Ok((transaction, AnchorGuard::new(self, owner, layout)))
     }

@@ -33,7 +33,7 @@ pub(crate) type Reply = oneshot::Receiver<kv::Result<Answer>>;
 pub(crate) struct Forwarder {
     /// It holds one statement's calls at most, and staged writes are bounded before they get here.
     queue: mpsc::UnboundedSender<Queued>,
-    /// Stands for the view that the stand-in has chosen.
+    /// Stands for the view that the stand-in has chosen. No other has the same, so it says whose a read is.
     pub view: Arc<View>,
     pub is_enlisted: bool,
 }
@@ -86,7 +86,7 @@ impl Forwarder {
         owner: GlobalTxnId,
         part: OpenPart,
         has_stand_in: bool,
-        view: Arc<View>,
+        view: &View,
     ) -> Forwarder {
         let ((queue, calls), is_enlisted) = (mpsc::unbounded_channel(), part.nudge.is_some());
         let relay = Relay {
@@ -100,7 +100,7 @@ impl Forwarder {
             part,
         };
         leader.env.spawn(relay.run(calls));
-        Forwarder { queue, view, is_enlisted }
+        Forwarder { queue, view: Arc::new(view.clone()), is_enlisted }
     }
 }
 
@@ -240,6 +240,7 @@ impl Relay {
             match returned {
                 Ok((node, Returned(ReturnedKind::Answered(answer, news)))) => {
                     self.address.leader = Some((node, news.term));
+                    tracing::trace!(?owner, error = ?answer.as_ref().err(), "a stand-in answers");
                     self.hear(*news);
                     return answer;
                 }

@@ -182,10 +182,8 @@ impl Leader {
             locks += shared.locks.count(owner);
             if locks <= LOCKS_MAX {
                 let carried = shared.carried(owner, &part, self.term());
-                forwarders.insert(
-                    owner,
-                    Forwarder::start(self, owner, part, carried.is_some(), view.clone()),
-                );
+                forwarders
+                    .insert(owner, Forwarder::start(self, owner, part, carried.is_some(), &view));
                 transactions.extend(carried);
             }
         }

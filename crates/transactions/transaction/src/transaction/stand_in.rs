@@ -331,6 +331,7 @@ impl StandIn {
     fn note(&mut self, call: &Call) {
         let at = &mut self.transaction;
         match call {
+            Call::Open(_) => {}
             // So that a stand-in of its own stays too.
             Call::Renew => at.leader.shared().post(at.owner, Call::Renew),
             Call::UndoLocks(savepoint) => {

@@ -42,6 +42,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Cutting: what is tried, and how the winner is chosen](cutting.md)
 - [Rows with surrogate ids: fresh keys, and children under their parents](surrogate-ids.md)
 - [What a split costs a transaction](cheap-split-transactions.md)
+- [A move copies differences, and lays them over the indexes](moving-differences.md)
 - [A new layout is built beside the old one, and then handed over to](rebuilding-beside.md)
 - [Rows moved in ordinary transactions](moving-rows.md)
 
@@ -72,6 +73,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The catalog, and constraints in bounded memory](catalog-and-constraints.md)
 - [Changing the schema side by side](changing-the-schema-side-by-side.md)
 - [Functions and triggers](functions-and-triggers.md)
+- [Notifications, in memory at the home](notifications.md)
+- [Extensions that are built in](extensions.md)
 - [pg_catalog without storing it](system-tables.md)
 - [Telling what we lack from what is misspelt](unsupported-or-misspelt.md)
 

@@ -6,7 +6,7 @@
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 
-use crate::{Access, IndexId, KeyRange, Pair, Result, Scan, Sees, Transaction};
+use crate::{Access, IndexId, KeyRange, Pair, Result, Scan, Sees, SequenceId, Transaction};
 
 /// A call of [`Transaction::get`] that is yet to be made.
 pub struct Read {
@@ -71,6 +71,16 @@ pub trait Spread: Send {
         scans: Vec<Scan>,
         rows: Option<(IndexId, Access)>,
     ) -> Result<Vec<Vec<u8>>>;
+
+    /// For SKIP LOCKED: locks those of these rows that are free, all in one round. The statement has seen
+    /// them without locks, and will take every one that it can.
+    async fn claim_rows(&mut self, index: IndexId, keys: &[&[u8]], access: Access) -> Result<()>;
+
+    /// Whether that has shown another transaction to have claimed the row during this statement.
+    fn is_taken(&self, index: IndexId, key: &[u8], access: Access) -> bool;
+
+    /// Says that the sequence which is next drawn from or set has a CACHE of so many values.
+    fn allow_cache(&mut self, id: SequenceId, values: u32);
 
     /// Like [`Transaction::scan`], for a fragment that answers with some of the rows, in order.
     async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>>;

@@ -34,6 +34,7 @@ pub struct State {
     /// The runs that are staged, and whether each is pinned.
     pub(crate) staged: BTreeMap<RunId, bool>,
     /// Indexes that were empty when a run was published to them, and so simply took it over.
+    /// From format 6 it also lists overlays: see [`State::overlay`].
     pub(crate) adopted: BTreeMap<IndexId, RunId>,
     pub(crate) generation: Generation,
     /// It comes last, and older records end before it: see [`State::read`].
@@ -103,8 +104,10 @@ impl State {
     }
 
     pub(crate) fn decode(partition: PartitionId, bytes: &[u8]) -> storage::Result<State> {
-        // Zeros stand in for the fields that an older record lacks, and are otherwise ignored.
-        let (state, timestamp) = decode(&[bytes, &[0; 9]].concat(), "the state", partition)?;
+        // A zero after a record that lacks the last field reads as `None`, and is otherwise ignored.
+        let state: State = decode(&[bytes, &[0]].concat(), "the state", partition)?;
+        let rest = bytes.get(format::encode(&state).len()..).and_then(|it| it.first_chunk::<8>());
+        let timestamp = rest.map_or(Timestamp::ZERO, |&it| it.into());
         Ok(State { timestamp, ..state })
     }
 

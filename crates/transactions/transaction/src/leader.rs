@@ -140,6 +140,7 @@ pub(crate) struct Shared {
     pub barriers: Barriers,
     pub captures: Captures,
     pub throttle: crate::throttle::Throttle,
+    pub moving: crate::shadow::MoveMemory,
     pub prepared: BTreeMap<GlobalTxnId, Prepared>,
     pub forgotten: Vec<GlobalTxnId>,
     /// Each entry with the round that it confirms, since a majority takes it only from its leader.
@@ -873,6 +874,7 @@ impl Shared {
             barriers: Barriers::default(),
             captures: Captures::default(),
             throttle: Default::default(),
+            moving: Default::default(),
             prepared: BTreeMap::new(),
             forgotten: Vec::new(),
             in_flight: VecDeque::new(),

@@ -15,6 +15,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [No change of members makes a partition less safe](zones.md)
 - [Repair, draining and moving are one mechanism](repair.md)
 - [Handing over without a pause, and without losing a reader](handing-over.md)
+- [Carrying open transactions to the next leader](carrying-transactions.md)
 - [Checking copies: replicas against each other, and a move against its source](checking-copies.md)
 - [What a node does about a flipped bit](rot.md)
 - [Telling a damaged log from a torn write](telling-damage-from-a-torn-write.md)
@@ -34,6 +35,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [One round to commit at several partitions](one-round-commit.md)
 - [A snapshot across partitions, with no clock](snapshots-across-partitions.md)
 - [Commit timestamps, and a snapshot that pauses no writer](commit-timestamps.md)
+- [Reads without locks lost a race](reads-without-locks.md)
 - [What an old snapshot may cost](old-snapshots.md)
 - [A gateway as its leader's witness](witnesses.md)
 

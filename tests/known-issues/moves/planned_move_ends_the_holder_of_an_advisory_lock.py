@@ -1,10 +1,10 @@
 #!/usr/bin/python3
-"""An operator's move or split ends the sessions that hold advisory locks, with 57P01.
+"""An operator's split or merge ends the sessions that hold advisory locks, with 57P01.
 
 In a planned move a request should only be delayed, or refused with an error that can be retried.
 
-Cause: a session's lock is an idle transaction in its leader's memory (backend/src/advisory.rs), and neither a handover
-nor a change of layout carries it. journal/what-a-session-owns.md has what that would take.
+Cause: a session's lock is an idle transaction in its leader's memory (backend/src/advisory.rs), and no change
+of layout carries it. journal/what-a-session-owns.md has what that would take.
 """
 import sys
 from pathlib import Path

@@ -60,6 +60,8 @@ pub enum Action<S> {
     DiscardLeftovers,
     /// From format 6 on.
     Channels(crate::channels::ChannelAction),
+    /// See [`crate::wake`]. The reply is empty. It needs format 6.
+    Wake,
     /// From format 6, to the node that has a session's advisory locks. It is answered with those
     /// [`HeldLock`]s if their leader has handed over, and otherwise with none.
     ListMovedLocks {

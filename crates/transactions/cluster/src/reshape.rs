@@ -15,7 +15,7 @@ use rookery_transaction::{Leader, MovePriority};
 use serde::{Deserialize, Serialize};
 
 use crate::dispatch::{Found, RequestMode, Verdict};
-use crate::{Cluster, LeaderService, POLL_INTERVAL, RouteError};
+use crate::{Cluster, LeaderService, POLL_INTERVAL, RouteError, SEQUENCES_PATIENCE};
 
 /// One request waits this long for the shape, so that none outlives a caller that gave up.
 const WAIT_MAX: Duration = Duration::from_millis(500);
@@ -245,7 +245,8 @@ impl Cluster {
     }
 
     /// On a task of its own, since a leader that has stopped serving must not stay.
-    async fn carry_and_hand_over(&self, leader: &Arc<Leader>, transferees: Vec<NodeId>) {
+    pub(crate) async fn carry_and_hand_over(&self, leader: &Arc<Leader>, transferees: Vec<NodeId>) {
+        self.env.timeout(SEQUENCES_PATIENCE, leader.return_sequences()).await.ok();
         let (leaving, host) = (leader.clone(), self.events.clone());
         self.env.spawn(async move {
             leaving.carry_transactions().await;

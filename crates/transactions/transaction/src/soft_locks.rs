@@ -137,6 +137,9 @@ pub(crate) struct SoftLocks {
 pub(crate) struct CarriedSoftLocks {
     owner: GlobalTxnId,
     patience: Duration,
+    /// SOFT-3 runs on, or moves in quick succession would let an idle holder stay for good.
+    held_for: Duration,
+    idle_for: Duration,
     locks: CarriedLocks,
 }
 
@@ -211,19 +214,26 @@ impl SoftLocks {
         self.table.try_acquire(owner, claim).map(|()| self.note_holder(owner, patience, now))
     }
 
-    pub fn export(&self, is_carried: impl Fn(GlobalTxnId) -> bool) -> Vec<CarriedSoftLocks> {
+    pub fn export(
+        &self,
+        is_carried: impl Fn(GlobalTxnId) -> bool,
+        now: Moment,
+    ) -> Vec<CarriedSoftLocks> {
         let carry = |(&owner, it): (_, &Holder)| CarriedSoftLocks {
             owner,
             patience: it.patience,
+            held_for: now - it.since,
+            idle_for: now - it.heard_at,
             locks: self.table.export(owner),
         };
         self.holders.iter().filter(|it| is_carried(*it.0)).map(carry).collect()
     }
 
     pub fn import(&mut self, carried: Vec<CarriedSoftLocks>, now: Moment) {
-        for CarriedSoftLocks { owner, patience, locks } in carried {
+        for CarriedSoftLocks { owner, patience, held_for, idle_for, locks } in carried {
             self.table.import(owner, locks);
-            self.note_holder(owner, patience, now);
+            let [since, heard_at] = [held_for, idle_for].map(|it| Moment(now.0.saturating_sub(it)));
+            self.holders.insert(owner, Holder { since, heard_at, patience });
         }
     }
 

@@ -191,12 +191,13 @@ impl Leader {
         let mut round = 0;
         if !(shared.open.is_empty() && shared.prepared.is_empty() && shared.serial_lock.is_empty())
         {
+            let now = self.env.now();
             let list = CarriedList {
                 position: Position { term: self.term(), index: shared.next_index_min() },
                 update_locks: shared
                     .update_locks
-                    .export(|it| transactions.iter().any(|one| one.owner == it)),
-                serial_locks: shared.serial_lock.export(|_| true),
+                    .export(|it| transactions.iter().any(|one| one.owner == it), now),
+                serial_locks: shared.serial_lock.export(|_| true, now),
                 transactions,
             };
             let row = cells::single(&format::encode(&list));

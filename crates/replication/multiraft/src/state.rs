@@ -66,6 +66,10 @@ impl State {
         !self.staged.is_empty()
     }
 
+    pub fn has_run(&self, run: RunId) -> bool {
+        self.staged.contains_key(&run)
+    }
+
     /// What all replicas have alike at one entry, encoded. Where rows lie may differ after a replay
     /// (APPLY-2), and an earlier build gave other revisions.
     pub fn replicated_part(&self) -> Vec<u8> {
@@ -100,8 +104,10 @@ impl State {
     }
 
     pub(crate) fn decode(partition: PartitionId, bytes: &[u8]) -> storage::Result<State> {
-        // Zeros stand in for the fields that an older record lacks, and are otherwise ignored.
-        let (state, timestamp) = decode(&[bytes, &[0; 9]].concat(), "the state", partition)?;
+        // A zero after a record that lacks the last field reads as `None`, and is otherwise ignored.
+        let state: State = decode(&[bytes, &[0]].concat(), "the state", partition)?;
+        let rest = bytes.get(format::encode(&state).len()..).and_then(|it| it.first_chunk::<8>());
+        let timestamp = rest.map_or(Timestamp::ZERO, |&it| it.into());
         Ok(State { timestamp, ..state })
     }
 

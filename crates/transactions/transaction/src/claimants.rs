@@ -14,7 +14,8 @@ impl LocalTransaction {
         index: IndexId,
         access: Access,
     ) -> kv::Result<Vec<(ByteBuf, Vec<GlobalTxnId>)>> {
-        let (owner, shared, access) = (self.owner(), self.leader.lock()?, access.beside_readers());
+        let Some(shared) = self.leader.lock_unless_moved()? else { return Ok(Vec::new()) };
+        let (owner, access) = (self.owner(), access.beside_readers());
         let mut written = shared.locks.written(index, &KeyRange::ALL, |holder| holder != owner);
         written.retain(|(range, held)| {
             held.is_claim() && held.conflicts_with(access) && *range == KeyRange::only(&range.start)

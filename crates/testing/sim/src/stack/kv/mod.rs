@@ -111,7 +111,10 @@ impl Stack for KvStack {
     fn assemble(&self, machine: usize, hardware: Hardware) -> Arc<Cluster> {
         let Hardware { env, network, log, store, origin, loaded_replicas_max } = hardware;
         let cluster = Cluster::start(env.clone(), network, log, store, origin, loaded_replicas_max);
-        cluster.take_up_format(match self.scenario.upgrades {
+        // A machine that restarts, or is added, learns of the upgrade at once.
+        let is_first =
+            machine < self.scenario.machines && !self.coordinators.lock().contains_key(&machine);
+        cluster.take_up_format(match self.scenario.upgrades && is_first {
             true => format::Format::FIVE,
             false => format::Format::NEWEST,
         });

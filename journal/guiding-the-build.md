@@ -18,4 +18,5 @@ So guidance takes about a third off, where we had expected a seventh. The traini
 **Two builds, and no stored profile.** A profile in the repository would save five minutes. But it names functions by hashes that change with any dependency, and would go stale in silence.
 The price is that `make build` runs a cluster, and that two builds of one commit differ. `cargo install` gives the plain build.
 
-A node ends by `_exit`, so the instrumented build writes its counts itself. Code that the training never ran is not optimised for size, as it would be by default.
+A node ends by `_exit`, so the linker wraps that call to write the counts. At first a `cfg` in `node` did it. That changed how the crate is divided for code generation, and the compiler discarded much of its profile.
+All figures so far are of that first way. Code that the training never ran is not optimised for size, as it would be by default.

@@ -1,7 +1,5 @@
 //! The process as a whole: its allocator, its limits and its end.
 
-#![allow(unexpected_cfgs, reason = "`scripts/build` sets `instrumented`")]
-
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::Arc;
@@ -65,17 +63,7 @@ pub fn start_over() -> ! {
 
 /// Runs no destructors: RocksDB's would wait for its compactions, and nothing durable needs them.
 pub fn exit_at_once(status: i32) -> ! {
-    #[cfg(instrumented)]
-    write_profile();
     signal_hook::low_level::exit(status)
-}
-
-// In the first of the two builds of `scripts/build`.
-#[cfg(instrumented)]
-#[allow(unsafe_code)]
-unsafe extern "C" {
-    #[link_name = "__llvm_profile_write_file"]
-    safe fn write_profile() -> std::ffi::c_int;
 }
 
 /// Has a panic under a lock on shared state end the process without unwinding, so that the lock is

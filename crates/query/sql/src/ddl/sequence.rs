@@ -62,7 +62,8 @@ impl Editor<'_, '_> {
         let mut new = Sequence::clone(&old);
         self.apply_options(&mut new, options, false)?;
         let restart = options.iter().find(|option| option.defname == "restart");
-        if restart.is_some() || new.rule != old.rule {
+        // As in PostgreSQL, a rollback then undoes a later `setval` too.
+        if new.rule != old.rule || options.iter().any(|option| option.defname != "owned_by") {
             // Nobody may draw from the old counter once it has been read.
             editor::lock(self.context, oid).await?;
             let unused = |last_value| SequenceState { last_value, is_called: false };

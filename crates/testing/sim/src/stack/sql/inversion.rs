@@ -24,13 +24,6 @@ async fn fill(fleet: Arc<Fleet>, stack: SqlStack, partitions: usize) {
     fleet.stack.found(&fleet).await;
     let mut session = SqlSession::new(&fleet, &stack.listing, 0);
     session.run_script(TABLES).await.unwrap();
-    if partitions > 1 {
-        let order = SplitDatabase { partitions, by: Cut::Hash };
-        let split =
-            stack.control(&fleet, |it| async move { it.split_database(&name(0), order).await });
-        split.await.unwrap().unwrap();
-        fleet.insist("split", || stack.settled(&fleet, 0)).await;
-    }
     let uses_index = async |session: &mut SqlSession| {
         format!("{:?}", session.query(&format!("EXPLAIN {SEARCH}"), false).await.unwrap())
             .contains("(terms)")
@@ -44,6 +37,13 @@ async fn fill(fleet: Arc<Fleet>, stack: SqlStack, partitions: usize) {
     }
     let upgrade = async || stack.control(&fleet, |it| async move { it.upgrade().await }).await;
     fleet.insist("reach a node", &upgrade).await.unwrap();
+    if partitions > 1 {
+        let order = SplitDatabase { partitions, by: Cut::Hash };
+        let split =
+            stack.control(&fleet, |it| async move { it.split_database(&name(0), order).await });
+        split.await.unwrap().unwrap();
+        fleet.insist("split", || stack.settled(&fleet, 0)).await;
+    }
 
     let mut writes = 0;
     while session.run_script("SELECT").await.is_err() || !uses_index(&mut session).await {
@@ -56,6 +56,7 @@ async fn fill(fleet: Arc<Fleet>, stack: SqlStack, partitions: usize) {
         assert!(["ok", "40001"].contains(&&*session.state_after(&script).await));
         fleet.outside.sleep(Duration::from_millis(10)).await;
     }
+    assert!(writes > 0, "the index was filled before any write");
     let found = session.query(SEARCH, false).await.unwrap();
     assert!(!found.is_empty());
     assert_eq!(

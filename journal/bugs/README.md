@@ -286,3 +286,4 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A table that every transaction wrote was copied everywhere](trace-dropped-a-write-after-many-reads.md)
 - [A job queue stalled a split database](job-queue-stalled-a-split-database.md)
 - [A statement waited for update locks anew at each partition](update-locks-were-awaited-anew.md)
+- [A dump compared `citext` as `text`](dump-compared-citext-as-text.md)

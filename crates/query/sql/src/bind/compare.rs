@@ -14,7 +14,47 @@ use crate::tree;
 /// Ordering rows takes a number of comparisons that grows with the square of their width.
 const ORDERED_FIELDS_MAX: usize = 100;
 
+/// A node that applies an operator which, in PostgreSQL, is in an extension's schema.
+pub struct ExtensionOperator {
+    pub node: NodeEnum,
+    pub location: usize,
+    pub extension: &'static str,
+}
+
+impl ExtensionOperator {
+    /// The extension that has the operators on these types. Those on arrays are built in.
+    pub fn owner(operands: &[Type]) -> Option<&'static str> {
+        let has_array = operands.iter().any(|ty| ty.element().and_then(Type::extension).is_some());
+        operands.iter().find_map(|ty| ty.extension()).filter(|_| !has_array)
+    }
+}
+
 impl Binder<'_> {
+    /// Those in the text that `bind` binds, each after those within it.
+    pub fn extension_operators<T>(
+        mut self,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<Vec<ExtensionOperator>> {
+        self.extension_operators = Some(Vec::new());
+        bind(&mut self)?;
+        Ok(self.extension_operators.unwrap_or_default())
+    }
+
+    // Not inlined: a copy of a node would enlarge each frame of the binder's recursion.
+    #[inline(never)]
+    pub(super) fn note_extension_operator(&mut self, node: &Node, extension: &'static str) {
+        let (node, location) = match &node.node {
+            Some(node @ NodeEnum::AExpr(operation)) => (node, operation.location),
+            Some(node @ NodeEnum::SubLink(link)) => (node, link.location),
+            _ => return,
+        };
+        if let (Some(found), None, Ok(location)) =
+            (&mut self.extension_operators, &self.view, usize::try_from(location))
+        {
+            found.push(ExtensionOperator { node: node.clone(), location, extension });
+        }
+    }
+
     pub(super) fn operation(&mut self, node: &AExpr) -> Result<Expr> {
         let symbol = self.names().operator(&tree::names(&node.name)).at(node.location)?;
         let symbol = symbol.unwrap_or_default();
@@ -95,7 +135,10 @@ impl Binder<'_> {
             let texts = self.convert_all(operands, &[Type::Text; 2])?;
             return self.operator(symbol, texts, location);
         }
-
+        self.applied_extension = rookery_function::extension::of_operator(&call)
+            .map(|extension| extension.name)
+            .or(ExtensionOperator::owner(if ignores_case { &types } else { &call.arguments }))
+            .or(self.applied_extension);
         Ok(Expr::apply(self.under_collation(call, &operands)?.into(), operands, ty))
     }
 
@@ -277,6 +320,8 @@ impl Binder<'_> {
                 Ok(Expr::junction(Op::Or, arms.collect::<Result<_>>()?))
             });
         };
+        self.applied_extension =
+            ExtensionOperator::owner(&equal.arguments).or(self.applied_extension);
         let mut operands = vec![self.coerce(tested, equal.arguments[0], CastContext::Implicit)?];
         for item in list {
             let item = self.coerce(item, common, CastContext::Implicit)?;

@@ -45,6 +45,7 @@ use rookery_syntax::ast::{Node, NodeEnum, SelectStmt};
 use rookery_value::{Error, Result, SqlState, Type};
 use rustc_hash::FxHashMap;
 
+pub use compare::ExtensionOperator;
 pub use expression::require_collatable;
 pub use literal::Literal;
 pub use mention::{Mention, Spread, Taken};
@@ -82,6 +83,10 @@ pub struct Binder<'a> {
     view: Option<Arc<Origin>>,
     /// What is found in a view's own text, if anyone has asked.
     mentions: Option<BTreeMap<usize, Mention>>,
+    /// The nodes of the text that apply an extension's operator, if anyone has asked.
+    extension_operators: Option<Vec<ExtensionOperator>>,
+    /// The extension whose operator the node being bound has applied.
+    applied_extension: Option<&'static str>,
     /// Within a subquery that may be a key: the column that each reference means, by its location.
     referents: Option<BTreeMap<i32, Referent>>,
     planner: Planner<'a>,
@@ -204,6 +209,8 @@ impl<'a> Binder<'a> {
             database,
             view: None,
             mentions: None,
+            extension_operators: None,
+            applied_extension: None,
             referents: None,
             planner: Planner::new(None),
             scopes: vec![Scope::default()],

@@ -152,6 +152,11 @@ pub fn parse_expression(sql: &str) -> Result<Node> {
     tree::given(target.and_then(|target| target.val.as_deref().cloned()))
 }
 
+/// An expression as the deparser writes it.
+pub fn expression_text(node: &Node) -> Result<String> {
+    Ok(restate(tree::select_of([node.clone()]))?.split_off(PREFIX.len()))
+}
+
 pub fn select_in(statement: &Statement) -> Result<&ast::SelectStmt> {
     match &statement.tree {
         Some(NodeEnum::SelectStmt(select)) => Ok(select),

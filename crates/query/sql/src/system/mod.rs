@@ -27,6 +27,7 @@ mod function;
 mod information_schema;
 pub mod monitoring;
 mod name;
+mod operator;
 mod operator_class;
 mod privilege;
 mod procedure_oids;

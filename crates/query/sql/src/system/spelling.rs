@@ -18,9 +18,9 @@ use rookery_value::cast;
 use rookery_value::{Error, Result, Type, Typmod, Value};
 
 use super::class::Attribute;
-use super::{Names, is_named, relation_of};
+use super::{Names, is_named, operator, relation_of};
 use crate::Context;
-use crate::bind::{Binder, Bound, Clause, Variables};
+use crate::bind::{Binder, Bound, Clause, ExtensionOperator, Variables};
 use crate::catalog::{Catalog, Entry, Formula, Oid, Relation, Routine, Table, View};
 use crate::ddl::formula;
 use crate::expr::{Expr, Kind};
@@ -236,8 +236,13 @@ impl<'a> Subject<'a, '_> {
 
     /// An expression's text with no oids in it, and what it means.
     fn named(self, text: &str) -> Result<(String, Expr)> {
-        let (expr, bound) = self.bind(&formula::parse_expression(text)?)?;
-        let mut select = format!("SELECT {text}");
+        let node = |select: &str| formula::parse_expression(&select["SELECT ".len()..]);
+        let mut select =
+            operator::qualify(self.context.names(), format!("SELECT {text}"), |select| {
+                self.binder()
+                    .extension_operators(|binder| binder.expr(&node(select)?, Clause::Check))
+            })?;
+        let (expr, bound) = self.bind(&node(&select)?)?;
         name_oids(self.context, &mut select, bound.relative_literals)?;
         Ok((select.split_off("SELECT ".len()), expr))
     }
@@ -568,8 +573,9 @@ impl Speller<'_, '_> {
     fn qualified(&self, symbol: &str, types: [Type; 2]) -> String {
         let call = rookery_function::resolve_operator(symbol, &types).ok();
         let own = call.and_then(|call| Some(rookery_function::extension::of_operator(&call)?.name));
-        let prefix =
-            own.or(types[0].extension()).and_then(|it| self.context.names().extension_prefix(it));
+        let prefix = own
+            .or(ExtensionOperator::owner(&types))
+            .and_then(|it| self.context.names().extension_prefix(it));
         prefix.map_or(symbol.to_owned(), |prefix| format!("OPERATOR({prefix}{symbol})"))
     }
 
@@ -592,6 +598,5 @@ fn operand_types(symbol: &str, left: Type, right: Type) -> Result<[Type; 2]> {
 }
 
 fn as_written(node: &Node, grip: Grip) -> Result<Phrase> {
-    let select = formula::restate(tree::select_of([node.clone()]))?;
-    Ok(Phrase(select.strip_prefix("SELECT ").unwrap_or(&select).to_owned(), grip))
+    Ok(Phrase(formula::expression_text(node)?, grip))
 }

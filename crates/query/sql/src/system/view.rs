@@ -15,6 +15,7 @@ use rookery_value::{Error, Result};
 
 use super::class::{Class, Names};
 use super::definition::list;
+use super::operator;
 use super::spelling::{name_oids, pin_names};
 use crate::Context;
 use crate::bind::{Binder, Mention, Spread, Taken};
@@ -38,10 +39,25 @@ pub fn restated(context: &Context<'_>, view: &View) -> Result<String> {
     let mentions = Binder::new(context.names(), &[]).mentions(view)?;
     let restate =
         |means| Restater { names: context.names(), view, means, mentions: &mentions }.text();
-    let attempt = |means| finished(context, view, restate(means)?);
+    let attempt =
+        |means| finished(context, view, with_operators(context.names(), restate(means)?)?);
     attempt(Means::Aliases).or_else(|_| attempt(Means::Subquery)).map_err(|error| {
         Error::unsupported(format!("restating the view \"{}\" ({})", view.name, error.message))
     })
+}
+
+/// A query with the schema of each operator that the search path does not find.
+fn with_operators(names: Names<'_, '_>, sql: String) -> Result<String> {
+    let find = |sql: &str| {
+        let statement = rookery_syntax::parse(sql)?;
+        let select = formula::select_in(&statement)?;
+        Binder::new(names, &[]).extension_operators(|binder| binder.query(select, &[]))
+    };
+    if find(&sql)?.iter().all(|found| names.extension_prefix(found.extension).is_none()) {
+        return Ok(sql);
+    }
+    let deparsed = formula::restate(formula::select_in(&*rookery_syntax::parse(&sql)?)?.clone())?;
+    operator::qualify(names, deparsed, find)
 }
 
 struct Restater<'a> {

@@ -54,6 +54,46 @@ fn a_database_moves_in_and_out_again_unchanged() {
     }
 }
 
+/// A dump is restored with an empty search path, where a bare `=` compares `citext` as `text`.
+#[test]
+fn the_operators_of_extensions_mean_the_same_after_a_restore() {
+    const CONDITIONS: &[&str] = &[
+        "mail = 'ann'",
+        "mail LIKE 'a%'",
+        "mail IN ('ann', 'x')",
+        "mail NOT IN (other, 'y')",
+        "mail = ANY ('{ann}')",
+        "mail BETWEEN 'a' AND 'az'",
+        "(mail, id) = (other, 1)",
+        "(mail, id) < (other, 1)",
+        "(mail = 'ann') = (id = 1)",
+        "mail IN (SELECT other FROM person WHERE other = 'ANN')",
+        "ARRAY[mail] || other = ARRAY[other, mail]",
+        "(tags || 'z=>1') ?& ARRAY['a', 'z']",
+        "mail::text % 'anne'",
+    ];
+    let (cluster, postgres) = (Cluster::start(), Postgres::start());
+    let (tenant, archive) = (cluster.create("whole"), cluster.dir.path().join("archive"));
+    sql(
+        &tenant,
+        "CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE EXTENSION pg_trgm;
+        CREATE TABLE person (id int, mail citext, other citext, tags hstore,
+            CHECK (CASE WHEN id = 1 THEN mail = other END));
+        INSERT INTO person VALUES (1, 'Ann', 'ann', 'a=>1'), (2, 'Bob', 'x', 'b=>2')",
+    );
+    for (n, condition) in CONDITIONS.iter().enumerate() {
+        sql(&tenant, &format!("CREATE VIEW v{n} AS SELECT id FROM person WHERE {condition}"));
+    }
+    success(program("pg_dump").args(["--format=custom", &tenant, "--file"]).arg(&archive));
+    for copy in [postgres.create("copy"), cluster.create("copy")] {
+        success(program("pg_restore").args(["--no-owner", "--dbname", &copy]).arg(&archive));
+        for (n, condition) in CONDITIONS.iter().enumerate() {
+            let query = format!("SELECT array_agg(id ORDER BY id) FROM v{n}");
+            assert_eq!(sql(&copy, &query), sql(&tenant, &query), "{condition}");
+        }
+    }
+}
+
 /// The dump is stopped midway, by not reading it, and the writers must go on all the same.
 #[test]
 fn a_dump_under_load_is_consistent_and_holds_no_writer_up() {

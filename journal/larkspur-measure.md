@@ -101,6 +101,25 @@ That build has batching by load, serial locks by key and the choice of index. Th
 **No gain is shown.** The new build has 0.44 of PostgreSQL's rate, and 686a2d9a had 0.46 in the runs above. At equal rates their CPU differs by less than the machine does: 490 against 450 to 476 µs at 6,970 tps.
 Batching begins at 70% busy, and the large tenants missed at 55 to 70% in the earlier runs, so it may hardly act here. One, three and no failures after the load went uncounted in the new build's runs.
 
+## da2049c0 beside 686a2d9a
+That build has [the guided build](guiding-the-build.md), the short path, [paced background work](pacing-compactions.md) and idle replicas in memory. The method is as above, with nine trials at most
+for it and only four for 686a2d9a.
+
+| run | tps | µs | the search | PostgreSQL: tps, µs |
+| --- | --- | --- | --- | --- |
+| 686a2d9a | under 6,020 | 602 there | cut short | under 15,210; cut short |
+| da2049c0 | 11,350 | 248 | cut short; it passed once at 13,140 | 14,490, 293 |
+| 686a2d9a | 6,320 | 541 | cut short | 15,210, 301 |
+| da2049c0 | 11,920 | 249 | | 14,490, 307 |
+| 686a2d9a | under 6,020 | 601 there | cut short | 15,210, 309 |
+| da2049c0 | 13,800 | 245 | | 17,610, 255; cut short, and alone on the machine at the end |
+
+So it has 0.78 to 0.82 of PostgreSQL's rate, at 0.81 to 0.96 of its processor time. No failure of the new build went uncounted. In the failing trials that the summaries show, 3 to 5% of its waking
+tenants' transactions were late, against 12 to 23% of PostgreSQL's at a higher rate.
+
+**Stalls still bind it.** In its eleven failing trials the nodes were 51 to 69% busy, the median second had 1 to 10 late transactions, and the worst 52 to 2,215. Ten of them wrote 2.6 MiB a second or more,
+where most passing trials wrote about 1. So look first at flushes, compactions and the log's rewriting, and at moves of leaders, which cause flushes. That is a lead, and not a finding.
+
 ## Left out
 PgBouncer (1.18 has no prepared statements in transaction mode, and a pool for each role would not stay warm), a database for each of PostgreSQL's tenants (7 MB each, 200 GB in all),
 several primaries a node (a failover would spread better, but there would be more logs under the one cap), slow reads, and a limit on memory.

@@ -836,3 +836,30 @@ crashed. With no proof of their disks, the voters wait for word from that learne
 story. The same workload on 686a2d9a failed on one seed of 2,400 (1200434, "could not repair tenant 0"), which was not read.
 
 Not run: `make mutants`, `make siege`, `make shops`, `make suites`, `make pools`, `make console`, `make model` and `make crash-points`.
+
+## The checks at da2049c0
+That batch brought format 6: commit timestamps, carried transactions, the incremental mover, key maps, functions and triggers, and the archive. After it came two fixes, of `ALTER SEQUENCE` and of operators in dumps.
+**The black-box check was not repeated after those,** and it was started by one of the batch's authors, on a quick build. What it excuses was not read.
+
+| check | build | outcome |
+| --- | --- | --- |
+| the black-box check, seed 20270108, four clusters | da2049c0, quick | passed: 1,412,823 transactions, 847 faults, longest gap 16.6 s |
+| `scripts/upgrade`, from the binary of 686a2d9a | the same | passed |
+| `chaos` for 150 s | the shipped one, with both fixes | 27 faults, no broken promise |
+| 200 new seeds each of `kv`, `split`, `sql`, `cells` and `churn`, from 2600550 | quick, with both fixes | none failed. A first try of `sql` and `cells` was stopped after 110 s |
+| the scripts of earlier bugs | the shipped one | 120 of 124 passed. Names of other cells still lead astray under load, and idle tenants still keep dead log. Two could not tell: one as before, and one that needs more than the 200 s that it was given |
+
+**Aimed at the new mechanisms,** by two testers who wrote none of them, in runs of a few minutes. No confirmed data was lost. They covered the mover (28,000 commits beside PostgreSQL through 52 orders for layouts),
+snapshots under clock jumps, unique keys, triggers, GIN, some 360 planned moves and 56 restored moments. Moves and restores had only five minutes. They found [two ways to repeat a sequence's
+values](bugs/altered-sequence-keeps-its-counter.md), which are mended, and the smaller things that now head "Without a test" in the known issues.
+
+Not tried: a power loss during a fold, network cuts while a key map is built, `setval` while an anchor is unreachable, a replica that leads after ingesting a snapshot, kills during a restore or a rewind,
+and idempotency keys across a planned move. Nothing was added to `chaos` for the new mechanisms.
+
+**A review of changed fault tests found two weaker.** `a_node_has_one_batch_of_large_rows_on_its_way_at_a_time` no longer catches `large_batches_are_only_counted`, so `make regressions` will miss that.
+`scripts/upgrade` no longer restarts nodes within a move, since moves wait for format 6. Neither is mended. The tests that carried transactions changed were not reviewed.
+
+**Failures that came and went with the schedule, and were not traced:** `two_lost_cells_of_one_passage_that_return_at_once_both_stay_out` on two branches, and a story of a replica that differs on one.
+`any_replicas_full_disk_refuses_growth_first_and_deletes_never` failed when INSERT loaded all partitions at once. That was taken out, but COPY still does so. We guess that each leader counts only its own pledges.
+
+Not run: `make regressions`, `make mutants`, `make clients`, `make siege`, `make shops`, `make suites`, `make pools`, `make console`, `make model`, `make crash-points` and `scripts/neighbours`.

@@ -839,12 +839,13 @@ Not run: `make mutants`, `make siege`, `make shops`, `make suites`, `make pools`
 
 ## The checks at da2049c0
 That batch brought format 6: commit timestamps, carried transactions, the incremental mover, key maps, functions and triggers, and the archive. After it came two fixes, of `ALTER SEQUENCE` and of operators in dumps.
-**The black-box check was not repeated after those,** and it was started by one of the batch's authors, on a quick build. What it excuses was not read.
+**The black-box check was repeated only in part after those.** It was started by one of the batch's authors. What it excuses was not read.
 
 | check | build | outcome |
 | --- | --- | --- |
 | the black-box check, seed 20270108, four clusters | da2049c0, quick | passed: 1,412,823 transactions, 847 faults, longest gap 16.6 s |
 | `scripts/upgrade`, from the binary of 686a2d9a | the same | passed |
+| the black-box check again, for 240 s, seed 20270208 | the shipped one, with both fixes | the cluster of moves passed. The other three had not ended after 400 s, and were interrupted without a verdict |
 | `chaos` for 150 s | the shipped one, with both fixes | 27 faults, no broken promise |
 | 200 new seeds each of `kv`, `split`, `sql`, `cells` and `churn`, from 2600550 | quick, with both fixes | none failed. A first try of `sql` and `cells` was stopped after 110 s |
 | the scripts of earlier bugs | the shipped one | 120 of 124 passed. Names of other cells still lead astray under load, and idle tenants still keep dead log. Two could not tell: one as before, and one that needs more than the 200 s that it was given |

@@ -28,8 +28,9 @@ impl Format {
     /// What each of these added is written and sent only once it is in force (F3).
     pub const FIVE: Format = Format(5);
     pub const SIX: Format = Format(6);
+    pub const SEVEN: Format = Format(7);
     /// The newest that this build reads.
-    pub const NEWEST: Format = Format::SIX;
+    pub const NEWEST: Format = Format::SEVEN;
 
     /// The one that encoded bytes are in, for a type that has had several shapes.
     #[inline]

@@ -4,10 +4,15 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use rand::seq::SliceRandom;
+use rustix::net::sockopt;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::task::AbortHandle;
 use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode};
 use tokio_postgres::error::SqlState;
+use tokio_postgres::tls::{MakeTlsConnect, TlsConnect};
 use tokio_postgres::{Client, Config, Error, NoTls};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -17,6 +22,10 @@ const DEFAULT_PORT: u16 = 5432;
 /// How long a machine may leave a packet unanswered, if there are others to turn to.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
+
+pub trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Stream for T {}
 
 #[derive(Clone)]
 pub struct Database {
@@ -108,6 +117,54 @@ impl Database {
         Ok((client, tokio::spawn(socket).abort_handle()))
     }
 
+    /// A connection that is ready for its first query, for a caller that speaks the protocol itself.
+    pub async fn log_in(&self) -> Result<Box<dyn Stream>> {
+        let (mut socket, host) = self.dial().await?;
+        socket.set_nodelay(true)?;
+        if let Some(silence) = self.config.get_tcp_user_timeout() {
+            sockopt::set_tcp_user_timeout(&socket, silence.as_millis() as u32)?;
+            sockopt::set_socket_keepalive(&socket, true)?;
+            sockopt::set_tcp_keepidle(&socket, self.config.get_keepalives_idle())?;
+            sockopt::set_tcp_keepintvl(&socket, SILENCE_MAX)?;
+        }
+        let mut stream: Box<dyn Stream> = match self.tls.clone() {
+            Some(mut tls) => {
+                let mut request = bytes::BytesMut::new();
+                postgres_protocol::message::frontend::ssl_request(&mut request);
+                socket.write_all(&request).await?;
+                ensure!(socket.read_u8().await? == b'S', "{host} has no TLS");
+                let tls = MakeTlsConnect::<TcpStream>::make_tls_connect(&mut tls, host)?;
+                Box::new(tls.connect(socket).await?)
+            }
+            None => Box::new(socket),
+        };
+        let mut config = self.config.clone();
+        drop(config.ssl_mode(SslMode::Disable).connect_raw(&mut stream, NoTls).await?);
+        Ok(stream)
+    }
+
+    /// To any of its hosts that answers.
+    async fn dial(&self) -> Result<(TcpStream, &str)> {
+        let ports = self.config.get_ports().iter().cycle().chain(std::iter::repeat(&DEFAULT_PORT));
+        let mut hosts = Vec::from_iter(self.config.get_hosts().iter().zip(ports));
+        hosts.shuffle(&mut rand::rng());
+        let patience = self.config.get_connect_timeout().copied().unwrap_or(Duration::MAX);
+        let mut last_error = anyhow!("the URL has no host");
+        for (host, &port) in hosts {
+            let Host::Tcp(host) = host else { bail!("this load needs a URL with a TCP host") };
+            let mut address = host.clone();
+            if let Some(resolver) = &self.resolver {
+                address = resolver.look_up(host).await.map_or(address, |it| it.to_string());
+            }
+            match tokio::time::timeout(patience, TcpStream::connect((address, port))).await {
+                Ok(Ok(socket)) => return Ok((socket, host)),
+                Ok(Err(error)) => last_error = error.into(),
+                Err(error) => last_error = error.into(),
+            }
+        }
+        Err(last_error)
+    }
+
     /// The same at the address that its host has now.
     pub async fn resolved(&self) -> Result<Database> {
         let (Some(resolver), [Host::Tcp(host)]) = (&self.resolver, self.config.get_hosts()) else {
@@ -156,12 +213,29 @@ pub enum Setback {
 impl Setback {
     pub fn of(error: &Error) -> Setback {
         match error.code().map(SqlState::code) {
-            Some("40001" | "40P01") => Setback::Retryable,
-            Some("40003") => Setback::Severed,
-            Some(code) if code.starts_with("08") || code.starts_with("57P") => Setback::Severed,
+            Some(code) => Setback::of_code(code),
             None if error.is_closed() || is_io(error) => Setback::Severed,
+            None => Setback::Fatal,
+        }
+    }
+
+    pub fn of_code(code: &str) -> Setback {
+        match code {
+            "40001" | "40P01" => Setback::Retryable,
+            "40003" => Setback::Severed,
+            _ if code.starts_with("08") || code.starts_with("57P") => Setback::Severed,
             _ => Setback::Fatal,
         }
+    }
+}
+
+impl std::fmt::Display for Setback {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Setback::Retryable => "the transaction may be tried again",
+            Setback::Severed => "the connection is lost",
+            Setback::Fatal => "trying again would not help",
+        })
     }
 }
 

@@ -230,7 +230,7 @@ fn text(bytes: &[u8]) -> String {
     String::from_utf8_lossy(bytes).into_owned()
 }
 
-fn failure(body: &ErrorResponseBody) -> io::Result<Answer> {
+pub fn failure(body: &ErrorResponseBody) -> io::Result<Answer> {
     let field = |code| {
         let found = body.fields().find(|field| Ok(field.type_() == code))?;
         io::Result::Ok(found.map(|field| text(field.value_bytes())).unwrap_or_default())

@@ -14,6 +14,7 @@ mod abuse;
 mod larkspur;
 mod machines;
 mod roll;
+mod session;
 mod shop;
 mod side;
 mod slow_node;

@@ -15,11 +15,12 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
+use tokio_postgres::Client;
 use tokio_postgres::binary_copy::BinaryCopyInWriter;
 use tokio_postgres::types::Type;
-use tokio_postgres::{Client, Row, Statement};
 
 use super::roll::{Class, Tenant};
+use super::session::{Row, Session, Statement, setback};
 use crate::database::{Database, Setback};
 use crate::driver::{self, Attempt};
 
@@ -189,7 +190,7 @@ impl Books {
 
     /// The number of payments in an answer, which must be the tenant's own and at least `floor`.
     fn check(&self, row: &Row, floor: i64) -> Result<i64> {
-        let (owner, payments): (&str, i64) = (row.try_get(0)?, row.try_get(1)?);
+        let (owner, payments) = (str::from_utf8(row.bytes(0)?)?, row.bigint(1)?);
         ensure!(owner == self.owner, "a row of {owner} was in an answer");
         ensure!(payments >= floor, "an account went back from payment {floor} to {payments}");
         Ok(payments)
@@ -222,38 +223,35 @@ pub struct Teller {
     database: Database,
     books: Arc<Books>,
     random: SmallRng,
-    connection: Option<Connection>,
+    connection: Option<Session>,
 }
 
-struct Connection {
-    client: Client,
-    look_up: Statement,
-    credit: Statement,
-    record: Statement,
-    rewrite: Option<Statement>,
-    browse: Option<Statement>,
-}
+const LOOK_UP: Statement =
+    Statement { name: "look_up", sql: "SELECT owner, payments FROM accounts WHERE id = $1" };
+const CREDIT: Statement = Statement {
+    name: "credit",
+    sql: "UPDATE accounts SET balance = balance + $2, payments = payments + 1
+        WHERE id = $1 RETURNING owner, payments",
+};
+const RECORD: Statement = Statement {
+    name: "record",
+    sql: "INSERT INTO payments (account, amount) VALUES ($1, $2) RETURNING id",
+};
+const REWRITE: Statement =
+    Statement { name: "rewrite", sql: "UPDATE documents SET body = $2 WHERE account = $1" };
+const BROWSE: Statement =
+    Statement { name: "browse", sql: "SELECT description FROM products WHERE id = $1" };
 
-impl Connection {
-    async fn open(database: &Database, books: &Books) -> Result<Connection, tokio_postgres::Error> {
-        let (client, _) = database.open().await?;
-        let credit = "UPDATE accounts SET balance = balance + $2, payments = payments + 1
-            WHERE id = $1 RETURNING owner, payments";
-        let (look_up, credit, record) = tokio::try_join!(
-            client.prepare("SELECT owner, payments FROM accounts WHERE id = $1"),
-            client.prepare(credit),
-            client.prepare("INSERT INTO payments (account, amount) VALUES ($1, $2) RETURNING id"),
-        )?;
-        let rewrite = match books.document_bytes {
-            0 => None,
-            _ => Some(client.prepare("UPDATE documents SET body = $2 WHERE account = $1").await?),
-        };
-        let browse = match books.products {
-            0 => None,
-            _ => Some(client.prepare("SELECT description FROM products WHERE id = $1").await?),
-        };
-        Ok(Connection { client, look_up, credit, record, rewrite, browse })
+async fn connect(database: &Database, books: &Books) -> Result<Session> {
+    let mut session = Session::open(database).await?;
+    session.prepare(&[LOOK_UP, CREDIT, RECORD]).await?;
+    if books.document_bytes > 0 {
+        session.prepare(&[REWRITE]).await?;
     }
+    if books.products > 0 {
+        session.prepare(&[BROWSE]).await?;
+    }
+    Ok(session)
 }
 
 impl Teller {
@@ -265,42 +263,41 @@ impl Teller {
     ) -> Result<Teller> {
         let connection = match tenant.class {
             Class::Waking | Class::Claiming => None,
-            _ => Some(Connection::open(database, &books).await?),
+            _ => Some(connect(database, &books).await?),
         };
         let random = SmallRng::seed_from_u64(tenant.seed ^ u64::from(number + 1));
         Ok(Teller { database: database.clone(), books, random, connection })
     }
 
     /// After an error nothing is applied, though a transaction may still be open.
-    async fn transact(&self, connection: &Connection, request: &Request) -> Result<Attempt> {
-        let (Connection { client, .. }, books) = (connection, &self.books);
+    async fn transact(&self, session: &mut Session, request: &Request) -> Result<Attempt> {
+        let books = &self.books;
         let account = match *request {
             Request::LookUp { account } | Request::Pay(Payment { account, .. }) => account,
             Request::Browse { product } => {
-                let browse = connection.browse.as_ref().context("the shop has no products")?;
-                let row = client.query_one(browse, &[&(product as i32)]).await?;
-                let is_right = row.try_get::<_, &[u8]>(0)? == description(books.seed, product);
+                let row = session.query(BROWSE, &[&(product as i32).to_be_bytes()]).await?;
+                let is_right = row.bytes(0)? == description(books.seed, product);
                 ensure!(is_right, "product {product} has another description");
                 return Ok(Attempt::Done);
             }
         };
-        let (key, floor) = (account as i32, books.pages.lock().seen[account]);
+        let (key, floor) = ((account as i32).to_be_bytes(), books.pages.lock().seen[account]);
         let &Request::Pay(payment) = request else {
-            let row = client.query_one(&connection.look_up, &[&key]).await?;
+            let row = session.query(LOOK_UP, &[&key]).await?;
             books.saw(account, books.check(&row, floor)?);
             return Ok(Attempt::Done);
         };
-        client.batch_execute("BEGIN").await?;
-        let row = client.query_one(&connection.credit, &[&key, &payment.amount]).await?;
+        session.command("BEGIN").await?;
+        let amount = payment.amount.to_be_bytes();
+        let row = session.query(CREDIT, &[&key, &amount]).await?;
         let payments = books.check(&row, floor + 1)?;
-        let id =
-            client.query_one(&connection.record, &[&key, &payment.amount]).await?.try_get(0)?;
-        if let Some(rewrite) = &connection.rewrite {
+        let id = session.query(RECORD, &[&key, &amount]).await?.bigint(0)?;
+        if books.document_bytes > 0 {
             let body = document(account, payments, books.document_bytes);
-            client.execute(rewrite, &[&key, &body]).await?;
+            session.run(REWRITE, &[&key, body]).await?;
         }
-        match client.batch_execute("COMMIT").await {
-            Err(error) if Setback::of(&error) == Setback::Severed => {
+        match session.command("COMMIT").await {
+            Err(error) if setback(&error) == Setback::Severed => {
                 books.pages.lock().in_doubt.push((id, payment));
                 return Ok(Attempt::Unknown);
             }
@@ -339,19 +336,20 @@ impl driver::Client for Teller {
 
     async fn attempt(&mut self, request: &Request) -> Result<Attempt> {
         // As in any pool, one that was closed while it lay idle is replaced, and no request is lost.
-        let connection = match self.connection.take().filter(|it| !it.client.is_closed()) {
+        self.connection.take_if(Session::is_closed);
+        let connection = match self.connection.take() {
             Some(connection) => Ok(connection),
-            None => Connection::open(&self.database, &self.books).await,
+            None => connect(&self.database, &self.books).await,
         };
-        let Ok(connection) = connection else {
+        let Ok(mut connection) = connection else {
             tokio::time::sleep(RECONNECT_PAUSE).await;
             return Ok(Attempt::Refused);
         };
-        let (attempt, is_sound) = match self.transact(&connection, request).await {
+        let (attempt, is_sound) = match self.transact(&mut connection, request).await {
             Ok(attempt) => (attempt, attempt == Attempt::Done),
-            Err(error) => match error.downcast_ref().map_or(Setback::Fatal, Setback::of) {
+            Err(error) => match setback(&error) {
                 Setback::Retryable => {
-                    (Attempt::Refused, connection.client.batch_execute("ROLLBACK").await.is_ok())
+                    (Attempt::Refused, connection.command("ROLLBACK").await.is_ok())
                 }
                 Setback::Severed => (Attempt::Refused, false),
                 Setback::Fatal => return Err(error),

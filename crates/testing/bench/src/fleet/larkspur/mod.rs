@@ -14,16 +14,19 @@ mod site;
 mod summary;
 
 use std::fmt;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use self::judge::Verdict;
 use self::rig::{Retirable, Rig, Shape};
-use self::search::{NodeSearch, RateSearch, rate_at};
+use self::search::{NodeSearch, RateSearch, rate_at, step_near};
 use self::site::{Cluster, Outcome, Site, Trial};
 use self::summary::{Finding, Highest, Summary};
 use super::roll::{Class, Roll, Tenant};
@@ -71,6 +74,9 @@ pub struct Options {
     /// It stops after so many trials, whether they counted or not.
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     trials: u32,
+    /// It tries the rates on the lines of this file instead, as for profiling. A pipe will do.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["first_rate", "trials"])]
+    rates_from: Option<PathBuf>,
     /// The rate for which the fewest nodes are sought, and at which the autopilot flies.
     #[arg(long, default_value_t = 40_000, value_name = "TPS", value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
@@ -212,9 +218,16 @@ impl Run<'_> {
         let [mut lasting, mut all] = [first; 2].map(RateSearch::from_rate);
         let (mut steps, mut outcomes, mut is_settling) = (Vec::new(), Vec::new(), true);
         let (mut void, mut settling) = (0, 0);
-        while steps.len() < self.options.trials as usize
-            && let Some(step) = lasting.next().or(all.next())
-        {
+        let file = self.options.rates_from.as_ref().map(File::open).transpose();
+        let mut lines = file.context("--rates-from")?.map(|it| BufReader::new(it).lines());
+        loop {
+            let next = match lines.as_mut().map(Iterator::next) {
+                Some(Some(line)) => Some(step_near(line?.trim().parse().context("--rates-from")?)),
+                Some(None) => None,
+                None if steps.len() == self.options.trials as usize => None,
+                None => lasting.next().or(all.next()),
+            };
+            let Some(step) = next else { break };
             let round = steps.iter().filter(|&&it| it == step).count() as u32;
             let trial = self.options.trial(rate_at(step), round, steps.is_empty());
             let outcome = site.run(trial).await?;

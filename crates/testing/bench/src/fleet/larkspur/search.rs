@@ -13,6 +13,10 @@ pub fn rate_at(step: u32) -> u32 {
     (LOWEST_TPS * RATIO.powf(step.into()) / 10.0).round() as u32 * 10
 }
 
+pub fn step_near(tps: u32) -> u32 {
+    (0..=TOP_STEP).min_by_key(|&step| rate_at(step).abs_diff(tps)).unwrap_or(0)
+}
+
 /// For the highest rate. A step stands as most of its trials went, and the search ends when one
 /// has passed twice and the next has failed twice. So one trial that went by chance decides nothing.
 pub struct RateSearch {
@@ -23,8 +27,7 @@ pub struct RateSearch {
 
 impl RateSearch {
     pub fn from_rate(tps: u32) -> RateSearch {
-        let first = (0..=TOP_STEP).min_by_key(|&step| rate_at(step).abs_diff(tps)).unwrap_or(0);
-        RateSearch { first, tried: BTreeMap::new() }
+        RateSearch { first: step_near(tps), tried: BTreeMap::new() }
     }
 
     pub fn record(&mut self, step: u32, passed: bool) {

@@ -2,11 +2,15 @@
 //!
 //! Since 6.12, a thread that wakes takes the core at once only from one with a longer time slice. The
 //! usual slice is from 0.7 to 3 ms, so on a busy node each flush of the log would wait that long for a worker.
+//!
+//! Weights count only among the threads of one core. If no core is idle, a thread wakes where it last ran, and
+//! busy cores are balanced only every 16 ms for each core of the machine. So two workers can share a core for half a
+//! second while a demoted thread has the other to itself, unless one of them [moves](move_off). See `journal/pacing-compactions.md`.
 
 use std::time::Duration;
 
 use rustix::process::{Pid, getpriority_process};
-use rustix::thread::gettid;
+use rustix::thread::{gettid, sched_getaffinity, sched_setaffinity};
 
 /// A tenth of a worker's weight. At less, a thread would hold a lock that others wait for too long.
 pub const DEMOTED_NICENESS: i32 = 10;
@@ -25,6 +29,16 @@ pub fn wake_promptly() {
 /// Whether a thread has less weight than the calling one, and so is meant to wait.
 pub fn is_demoted(thread: Pid) -> bool {
     getpriority_process(Some(thread)).ok() > getpriority_process(None).ok()
+}
+
+/// Takes the calling thread to a core that is not among these, if it may use one. It is not pinned there.
+pub fn move_off(cores: impl Iterator<Item = usize>) {
+    let Ok(allowed) = sched_getaffinity(None) else { return };
+    let mut others = allowed;
+    cores.for_each(|core| others.unset(core));
+    if others.count() > 0 && sched_setaffinity(None, &others).is_ok() {
+        _ = sched_setaffinity(None, &allowed);
+    }
 }
 
 /// If that is not allowed, the thread only competes on equal terms.

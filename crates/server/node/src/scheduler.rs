@@ -23,7 +23,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::task::Poll;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -50,6 +50,8 @@ const PRECEDENCE_MAX: Duration = Duration::from_micros(600);
 /// One in so many workers, and at least one of several, is kept from deferred tasks.
 const WORKERS_PER_KEPT: usize = 4;
 const WATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// How often a worker sees to it that no other is on its core.
+const PLACEMENT_INTERVAL: Duration = Duration::from_millis(2);
 /// The SQL engine's limits on nesting are set for this.
 pub const STACK_BYTES: usize = 8 << 20;
 /// Threads for jobs that block are started as needed, and end after a few idle seconds.
@@ -94,6 +96,8 @@ struct WorkerShared {
     /// The time of all its ordinary rounds.
     busy_nanos: AtomicU64,
     is_in_deferred_round: AtomicBool,
+    /// Where its round began.
+    core: AtomicUsize,
     call: Condvar,
 }
 
@@ -145,6 +149,7 @@ impl Scheduler {
                 round_began_nanos,
                 busy_nanos,
                 is_in_deferred_round,
+                core: AtomicUsize::new(0),
                 call,
             })
         };
@@ -305,6 +310,7 @@ impl WorkerLocal {
         *desk.thread.lock() = Some(thread.clone());
         desk.is_in_deferred_round.store(false, SeqCst);
         let (mut deferred_due, mut batch_began) = (Duration::ZERO, Duration::ZERO);
+        let mut placement_due = Duration::ZERO;
         loop {
             SEAT.set(Some(self));
             if !self.continues_batch(batch_began) {
@@ -316,6 +322,11 @@ impl WorkerLocal {
             desk.round.store(self.round, Release);
             let began = scheduler.now();
             thread_clock::note(began);
+            desk.core.store(rustix::thread::sched_getcpu(), Relaxed);
+            if began >= placement_due {
+                placement_due = began + PLACEMENT_INTERVAL;
+                self.avoid_other_workers();
+            }
             let is_deferred_round =
                 scheduler.may_run_deferred() && (began >= deferred_due || desk.tasks.is_empty());
             if is_deferred_round {
@@ -353,6 +364,16 @@ impl WorkerLocal {
         thread.end();
         // It may have queued a task just as it lost the seat.
         scheduler.call(&mut scheduler.crew.lock());
+    }
+
+    fn avoid_other_workers(&self) {
+        let desks = self.scheduler.desks.iter().filter(|&desk| !std::ptr::eq(&**desk, self.desk()));
+        let awake = desks.filter(|desk| desk.round_began_nanos.load(Relaxed) != RESTING);
+        let taken = awake.map(|desk| desk.core.load(Relaxed));
+        if taken.clone().any(|core| core == self.desk().core.load(Relaxed)) {
+            priority::move_off(taken);
+            self.desk().core.store(rustix::thread::sched_getcpu(), Relaxed);
+        }
     }
 
     /// `None` if someone else has ended it.

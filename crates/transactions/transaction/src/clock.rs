@@ -102,7 +102,7 @@ impl Leader {
 
 /// Call it after proposing a commit or a prepare. The simulator checks these against what clients saw.
 pub(crate) fn trace_timestamp(shared: &Shared, token: Option<CommitToken>) {
-    let timestamp = || Command::timestamp(&shared.last_proposed()).map(|it| it.0);
+    let timestamp = || Command::timestamp(&shared.log.last_proposed()).map(|it| it.0);
     tracing::trace!(target: "timestamps", ?token, timestamp = timestamp(), "a commit is proposed");
 }
 

@@ -148,7 +148,10 @@ fn patch_in<'a>(entry: &'a [u8], index: IndexId, key: &[u8]) -> Option<&'a [u8]>
 
 impl Leader {
     async fn await_lender(&self, lender: GlobalTxnId) -> kv::Result<()> {
-        match self.until(|shared| (!shared.open.contains_key(&lender)).then_some(())).await {
+        match self
+            .until(|shared| (!shared.transactions.open.contains_key(&lender)).then_some(()))
+            .await
+        {
             Err(kv::Error::LeaderMoved) => self.handed_over().await,
             awaited => awaited,
         }

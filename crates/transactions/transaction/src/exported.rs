@@ -34,18 +34,18 @@ impl LocalTransaction {
         let layout = row.map(|row| decode::<Arc<Layout>>(&row)).transpose()?;
         let layout = layout.map(|it| it.version).unwrap_or_default();
         let shared = &mut *self.leader.lock()?;
-        let open = Vec::from_iter(shared.viewers.iter().map(|it| it.snapshot_id()));
-        shared.exported.retain(|id, _| open.contains(id));
-        shared.exported.insert(self.owner().snapshot_id(), (layout, Arc::downgrade(&view)));
+        let open = Vec::from_iter(shared.readers.viewers.iter().map(|it| it.snapshot_id()));
+        shared.readers.exported.retain(|id, _| open.contains(id));
+        shared.readers.exported.insert(self.owner().snapshot_id(), (layout, Arc::downgrade(&view)));
         Ok(())
     }
 
     /// Notes the view that was exported here under this id, and says whether there is one.
     pub fn import_view(&mut self, id: u128) -> kv::Result<bool> {
         let shared = self.leader.lock()?;
-        let is_open = shared.viewers.iter().any(|it| it.snapshot_id() == id);
+        let is_open = shared.readers.viewers.iter().any(|it| it.snapshot_id() == id);
         let exported =
-            shared.exported.get(&id).filter(|it| is_open && it.0 == shared.layout.version);
+            shared.readers.exported.get(&id).filter(|it| is_open && it.0 == shared.layout.version);
         self.candidate = exported.and_then(|it| it.1.upgrade());
         Ok(self.candidate.is_some())
     }

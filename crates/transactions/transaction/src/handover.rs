@@ -82,7 +82,7 @@ pub trait PresentLeaders: Send + Sync {
 
 impl LocalTransaction {
     pub(crate) fn leaders_for_a_viewer(&self) -> Option<Arc<dyn PresentLeaders>> {
-        let is_viewer = self.leader.shared().viewers.contains(&self.owner());
+        let is_viewer = self.leader.shared().readers.viewers.contains(&self.owner());
         self.leader.present_leaders.get().cloned().filter(|_| is_viewer)
     }
 }
@@ -168,7 +168,8 @@ impl Draining<'_> {
                 let Ok(mut shared) = leader.lock() else { return true };
                 let is_carried =
                     |part: &OpenPart| self.1 && (part.tenant.is_some() || part.is_logged);
-                let uncarried = shared.open.iter().filter(|it| !is_carried(it.1)).map(|it| *it.0);
+                let uncarried =
+                    shared.transactions.open.iter().filter(|it| !is_carried(it.1)).map(|it| *it.0);
                 for owner in Vec::from_iter(uncarried) {
                     let is_due = |since: &mut Moment| now - *since >= grace(&shared, owner);
                     if unasked_since.entry(owner).or_insert(Some(now)).take_if(is_due).is_some() {
@@ -177,11 +178,11 @@ impl Draining<'_> {
                 }
                 let carries = self.1 && now - began >= CARRY_AFTER;
                 let is_safe = |(it, part)| {
-                    shared.viewers.contains(it)
+                    shared.readers.viewers.contains(it)
                         || !awaited(&shared, *it)
                         || carries && is_carried(part)
                 };
-                let is_drained = shared.open.iter().all(is_safe);
+                let is_drained = shared.transactions.open.iter().all(is_safe);
                 let is_settled = carries || !shared.prepared.keys().any(|&it| awaited(&shared, it));
                 if is_drained && is_settled || now - began >= patience {
                     shared.drain.is_closed |= is_drained;
@@ -190,7 +191,7 @@ impl Draining<'_> {
             }
             leader.env.sleep(POLL_INTERVAL).await;
         };
-        if !self.1 && !leader.shared().viewers.is_empty() {
+        if !self.1 && !leader.shared().readers.viewers.is_empty() {
             leader.env.timeout(CONFIRMATION_MAX, leader.confirm()).await.ok();
         }
         is_drained
@@ -228,8 +229,9 @@ impl Leader {
     pub async fn await_lull(&self, patience: Duration) {
         let deadline = self.env.now() + patience;
         let is_busy = || {
-            self.lock()
-                .is_ok_and(|shared| !shared.open.keys().all(|it| shared.viewers.contains(it)))
+            self.lock().is_ok_and(|shared| {
+                !shared.transactions.open.keys().all(|it| shared.readers.viewers.contains(it))
+            })
         };
         while is_busy() && self.env.now() < deadline {
             self.env.sleep(POLL_INTERVAL).await;
@@ -279,7 +281,8 @@ impl Leader {
     /// Resolves if this leadership ends, and takes `owner` with it.
     pub async fn loses(&self, owner: GlobalTxnId) {
         self.deposed().await;
-        let goes_on = |it: &Shared| it.viewers.contains(&owner) || it.forwarder(owner).is_some();
+        let goes_on =
+            |it: &Shared| it.readers.viewers.contains(&owner) || it.forwarder(owner).is_some();
         if goes_on(&self.shared()) {
             std::future::pending().await
         }

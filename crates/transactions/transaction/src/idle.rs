@@ -32,8 +32,8 @@ impl Leader {
     pub fn note_idle(&self, owner: GlobalTxnId) {
         let mut shared = self.shared();
         shared.post(owner, ForwardedCall::Idle);
-        if shared.open.contains_key(&owner) && shared.locks.is_writer(owner) {
-            shared.idle.insert(owner, self.env.now());
+        if shared.transactions.open.contains_key(&owner) && shared.locks.is_writer(owner) {
+            shared.transactions.idle.insert(owner, self.env.now());
         }
     }
 
@@ -63,7 +63,11 @@ impl Leader {
 
 impl Shared {
     fn idle_writers(&self, now: Moment) -> impl Iterator<Item = GlobalTxnId> {
-        self.idle.iter().filter(move |it| now - *it.1 < 2 * IDLE_NOTICE_INTERVAL).map(|it| *it.0)
+        self.transactions
+            .idle
+            .iter()
+            .filter(move |it| now - *it.1 < 2 * IDLE_NOTICE_INTERVAL)
+            .map(|it| *it.0)
     }
 
     /// For a query that `began` to wait then. Any idle writer will do, since the query may wait

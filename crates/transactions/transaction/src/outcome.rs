@@ -193,10 +193,9 @@ impl Leader {
         // no answer for one.
         let look = |shared: &mut Shared| match shared.is_prepared(id) {
             true => (self.env.now() >= give_up).then_some(Err(kv::Error::LeaderLost)),
-            false => Some(
-                self.unique_id()
-                    .map(|next_id| (shared.running.contains_key(&id), next_id, self.view(shared))),
-            ),
+            false => Some(self.unique_id().map(|next_id| {
+                (shared.transactions.running.contains_key(&id), next_id, self.view(shared))
+            })),
         };
         let (running, next_id, view) = self.until(look).await??;
         self.confirm().await?;

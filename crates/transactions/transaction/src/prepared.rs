@@ -204,8 +204,8 @@ impl LocalTransaction {
             let mut shared = leader.lock()?;
             shared.check_unwounded(owner)?;
             shared.check_certified(owner)?;
-            let is_first =
-                shared.open.contains_key(&owner) && !shared.prepared.contains_key(&owner);
+            let is_first = shared.transactions.open.contains_key(&owner)
+                && !shared.prepared.contains_key(&owner);
             let is_fenced = !changes_layout || shared.barriers.is_drained_by(owner);
             let shared = uphold(shared, is_first, "COMMIT-2: what has ended or prepared, prepares");
             let mut shared =
@@ -480,8 +480,8 @@ impl Shared {
             .iter()
             .map(|(index, it)| LockRequest::range(*index, it.clone(), Access::EXCLUSIVE));
         self.locks.restore(owner, keys.chain(ranges));
-        self.open.insert(owner, OpenPart { is_logged: true, ..OpenPart::default() });
-        self.running.extend(intent.id.map(|id| (id, owner)));
+        self.transactions.open.insert(owner, OpenPart { is_logged: true, ..OpenPart::default() });
+        self.transactions.running.extend(intent.id.map(|id| (id, owner)));
         if layout_written(&commit)?.is_some() {
             self.barriers.fence = Some(owner);
         }

@@ -161,7 +161,7 @@ impl Leader {
         entry: Vec<u8>,
     ) -> kv::Result<oneshot::Receiver<()>> {
         if let Some(mut shared) = self.lock_unless_moved()? {
-            shared.runs.insert(run, owner);
+            shared.transactions.runs.insert(run, owner);
             return Ok(self.propose_locked(&mut shared, entry, OnApply::Nothing));
         }
         let (staged, (sender, applied)) =
@@ -337,7 +337,7 @@ impl LocalTransaction {
         if shared.deposed {
             return shared.post(self.owner(), ForwardedCall::Unstage(runs));
         }
-        shared.runs.retain(|run, _| !runs.contains(run));
+        shared.transactions.runs.retain(|run, _| !runs.contains(run));
         let command = self.leader.local_commit(Commit { drops: runs, ..Commit::default() });
         drop(self.leader.propose_locked(&mut shared, format::encode(&command), OnApply::Nothing));
     }

@@ -115,8 +115,8 @@ impl Shared {
         part: &OpenPart,
         term: u64,
     ) -> Option<CarriedTransaction> {
-        let id = self.running.iter().find(|it| *it.1 == owner).map(|it| *it.0);
-        let is_viewer = self.viewers.contains(&owner);
+        let id = self.transactions.running.iter().find(|it| *it.1 == owner).map(|it| *it.0);
+        let is_viewer = self.readers.viewers.contains(&owner);
         Some(CarriedTransaction {
             owner,
             terms: part.terms().filter(|_| !is_viewer || id.is_some())?,
@@ -124,7 +124,13 @@ impl Shared {
             id,
             is_inside_gate: self.barriers.place_of(owner),
             locks: self.locks.export(owner),
-            runs: self.runs.iter().filter(|it| *it.1 == owner).map(|it| *it.0).collect(),
+            runs: self
+                .transactions
+                .runs
+                .iter()
+                .filter(|it| *it.1 == owner)
+                .map(|it| *it.0)
+                .collect(),
         })
     }
 }
@@ -164,7 +170,7 @@ impl Leader {
     }
 
     fn stop_serving(self: &Arc<Self>, shared: &mut Shared) {
-        let mut parts = Vec::from_iter(shared.open.clone());
+        let mut parts = Vec::from_iter(shared.transactions.open.clone());
         parts.retain(|(owner, part)| {
             part.tenant.is_some() && !part.is_logged && shared.check_unwounded(*owner).is_ok()
         });
@@ -189,7 +195,9 @@ impl Leader {
         }
         self.flush_forgotten(shared);
         let mut round = 0;
-        if !(shared.open.is_empty() && shared.prepared.is_empty() && shared.serial_lock.is_empty())
+        if !(shared.transactions.open.is_empty()
+            && shared.prepared.is_empty()
+            && shared.serial_lock.is_empty())
         {
             let now = self.env.now();
             let list = CarriedList {
@@ -203,7 +211,7 @@ impl Leader {
             let row = cells::single(&format::encode(&list));
             let (pins, tally) = (list.runs().collect(), std::mem::take(&mut shared.uncounted));
             self.log_list(shared, Change::Put(&row), Commit { pins, tally, ..Commit::default() });
-            round = shared.last_round();
+            round = shared.log.last_round();
         }
         shared.succession = Some(Box::new(Succession { round, is_over: false, forwarders }));
         self.refuse_work(shared);
@@ -222,7 +230,7 @@ impl Leader {
             {
                 let shared = self.shared();
                 match shared.succession.as_deref() {
-                    Some(it) if shared.confirmed_round >= it.round => return Ok(()),
+                    Some(it) if shared.log.confirmed_round >= it.round => return Ok(()),
                     Some(Succession { is_over: false, .. }) => {}
                     _ => return Err(kv::Error::LeaderLost),
                 }

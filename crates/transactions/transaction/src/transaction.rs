@@ -221,10 +221,10 @@ impl LocalTransaction {
             return Err(shared.refusal());
         }
         // GIVE-WAY-4. A fence or a drain may have come by since it was opened.
-        if shared.viewers.contains(&self.owner) {
+        if shared.readers.viewers.contains(&self.owner) {
             return Err(kv::Error::StaleLayout);
         }
-        shared.open.entry(self.owner).and_modify(|it| it.nudge = Some(nudge));
+        shared.transactions.open.entry(self.owner).and_modify(|it| it.nudge = Some(nudge));
         shared.locks.set_role(self.owner, Role::Enlisted);
         self.enlisted = true;
         Ok(())
@@ -238,7 +238,7 @@ impl LocalTransaction {
             && matches!(self.mode, Mode::Reading)
         {
             self.mode = Mode::ReadOnly(self.current_view(&mut shared));
-            shared.viewers.insert(self.owner);
+            shared.readers.viewers.insert(self.owner);
             if let Some(anchor_guard) = &mut self.anchor_guard {
                 anchor_guard.leave_for_good(&mut shared);
             }
@@ -271,7 +271,7 @@ impl LocalTransaction {
         // The view has more than its place in the log says.
         self.unlocked_read = None;
         self.mode = Mode::GaveWay(RetainedSnapshot { view, reads, other_statement });
-        shared.viewers.insert(self.owner);
+        shared.readers.viewers.insert(self.owner);
         self.leader.announce(&mut shared);
         Ok(())
     }
@@ -376,7 +376,7 @@ impl LocalTransaction {
     pub async fn confirm(&mut self) -> kv::Result<()> {
         if !self.confirmed
             && unless_moved(self.leader.lock_for(self.owner))?
-                .is_none_or(|it| it.confirmed_round <= self.began_at_round)
+                .is_none_or(|it| it.log.confirmed_round <= self.began_at_round)
         {
             self.reconfirm().await?;
         }
@@ -403,7 +403,7 @@ impl LocalTransaction {
     /// Whether its locks stand, and did when `node` gave its `word`.
     pub fn is_witnessed(&self, node: NodeId, word: u64) -> bool {
         let stands = |it: &Shared| {
-            it.partners.contains(&(node, word)) && it.check_unwounded(self.owner).is_ok()
+            it.log.partners.contains(&(node, word)) && it.check_unwounded(self.owner).is_ok()
         };
         self.leader.lock().is_ok_and(|shared| stands(&shared))
     }
@@ -517,7 +517,7 @@ impl LocalTransaction {
             let applied = self.leader.propose_locked(&mut shared, entry, sequel);
             trace_timestamp(&shared, token);
             if lends {
-                let entry = shared.last_proposed();
+                let entry = shared.log.last_proposed();
                 shared.lenders.push_back((self.owner, entry));
                 shared.locks.lend(self.owner);
                 self.leader.announce(&mut shared);
@@ -836,7 +836,7 @@ impl LocalTransaction {
     /// The one view that the transaction reads, if it no longer reads under locks.
     fn kept_view(&mut self, shared: &mut Shared) -> Option<Arc<View>> {
         if matches!(self.mode, Mode::Reading)
-            && let Some(kept) = shared.gave_way.remove(&self.owner)
+            && let Some(kept) = shared.readers.gave_way.remove(&self.owner)
         {
             self.mode = Mode::GaveWay(kept);
         }
@@ -1045,7 +1045,7 @@ impl Drop for Relocking<'_> {
         (*mode, *last_claim) = (Mode::GaveWay(kept), None);
         forwarded_ranges.clear();
         let mut shared = leader.shared();
-        shared.viewers.insert(*owner);
+        shared.readers.viewers.insert(*owner);
         leader.release_locks(&mut shared, *owner);
     }
 }
@@ -1078,7 +1078,7 @@ impl Transaction for LocalTransaction {
             let mut shared = leader.lock_unless_moved()?.unwrap_or_else(|| leader.shared());
             shared.check_unwounded(self.owner)?;
             self.kept_view(&mut shared);
-            shared.viewers.remove(&self.owner);
+            shared.readers.viewers.remove(&self.owner);
             shared.locks.set_role(self.owner, Role::Writer);
             if self.account.is_some() {
                 shared.locks.allow_overtaking(self.owner);
@@ -1382,7 +1382,7 @@ impl Transaction for LocalTransaction {
         }
         let here = self.leader.lock().and_then(|mut shared| {
             let id = TransactionId(self.leader.unique_id()?);
-            shared.running.insert(id, self.owner);
+            shared.transactions.running.insert(id, self.owner);
             Ok(id)
         });
         let id = match unless_moved(here)? {

@@ -94,8 +94,8 @@ impl Leader {
         transaction.mode = if locks.is_writer { Mode::Writing } else { Mode::Reading };
         // So that those which it has are renewed.
         transaction.update_locks = 1;
-        shared.running.extend(id.map(|id| (id, owner)));
-        shared.runs.extend(runs.iter().map(|&run| (run, owner)));
+        shared.transactions.running.extend(id.map(|id| (id, owner)));
+        shared.transactions.runs.extend(runs.iter().map(|&run| (run, owner)));
         is_inside_gate.inspect(|&is_inside| shared.barriers.anchor(owner, is_inside));
         self.admit(shared, transaction, terms, authority, runs);
         shared.locks.import(owner, locks);
@@ -127,7 +127,7 @@ impl Leader {
         } else {
             transaction.anchor_guard = anchor_guard.take();
         }
-        shared.open.insert(owner, part);
+        shared.transactions.open.insert(owner, part);
         let runs = runs.into_iter().collect();
         let stand_in =
             StandIn { transaction, anchor_guard, authority, view: None, runs, is_nudged };
@@ -233,7 +233,7 @@ impl Leader {
             unreachable!("it was idle");
         };
         stand_in.authority = authority;
-        shared.open.entry(owner).and_modify(|it| it.authority = Some(authority));
+        shared.transactions.open.entry(owner).and_modify(|it| it.authority = Some(authority));
         Some((stand_in, interrupted))
     }
 
@@ -254,7 +254,9 @@ impl StandIn {
     /// Whether all that it has was carried on.
     fn is_needless(&self) -> bool {
         let LocalTransaction { leader, owner, candidate, .. } = &self.transaction;
-        leader.has_moved() && candidate.is_none() && !leader.shared().viewers.contains(owner)
+        leader.has_moved()
+            && candidate.is_none()
+            && !leader.shared().readers.viewers.contains(owner)
     }
 
     fn anchor_guard(&self) -> kv::Result<&AnchorGuard> {

@@ -1,0 +1,183 @@
+//! The leader's side of its Raft log: entries that it has proposed and not yet seen applied, and rounds
+//! in which a majority confirms that it still leads (Raft's ReadIndex).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use rookery_kv as kv;
+use rookery_layout::Layout;
+use rookery_multiraft::{Command, Event, View};
+use rookery_runtime::panic::MutexGuard;
+use rookery_runtime::{NodeId, format};
+use tokio::sync::oneshot;
+
+use super::{Hold, Leader, Shared};
+use crate::{AnchorGuard, GlobalTxnId};
+
+#[derive(Default)]
+pub(crate) struct Proposals {
+    /// Each entry with the round that it confirms, since a majority takes it only from its leader.
+    pub(super) in_flight: VecDeque<(u64, Bytes, OnApply, oneshot::Sender<()>)>,
+    pub(super) confirming: VecDeque<(u64, oneshot::Sender<()>)>,
+    /// A majority has confirmed this leader since its `count` was lower than this.
+    pub confirmed_round: u64,
+    /// The nodes that make a majority together with this one, each with its word for this term.
+    pub partners: Vec<(NodeId, u64)>,
+}
+
+/// What happens once an entry has come into view.
+pub(crate) enum OnApply {
+    Nothing,
+    Committed([Option<Hold>; 2], Option<AnchorGuard>),
+    Prepared(GlobalTxnId),
+    Decided { owner: GlobalTxnId, commits: bool, layout: Option<Arc<Layout>> },
+}
+
+impl Proposals {
+    fn confirm_through(&mut self, round: u64) {
+        self.confirmed_round = self.confirmed_round.max(round);
+        while let Some((_, waiter)) = self.confirming.pop_front_if(|(asked, _)| *asked <= round) {
+            let _ = waiter.send(());
+        }
+    }
+
+    pub fn last_round(&self) -> u64 {
+        self.in_flight.back().expect("an entry was proposed").0
+    }
+
+    pub fn last_proposed(&self) -> Bytes {
+        self.in_flight.back().expect("an entry was proposed").1.clone()
+    }
+}
+
+impl Shared {
+    /// That of the next entry is greater only if the members are changing.
+    pub fn next_index_min(&self) -> u64 {
+        self.state.applied.index + self.log.in_flight.len() as u64 + 1
+    }
+}
+
+impl Leader {
+    /// Resolves once the command is applied, and fails if the leadership ends first.
+    pub(crate) fn propose(
+        &self,
+        command: &Command<'_>,
+        sequel: OnApply,
+    ) -> kv::Result<oneshot::Receiver<()>> {
+        self.meter.count_rows(command.writes().len());
+        let command = format::encode(command);
+        let mut shared = self.lock()?;
+        Ok(self.propose_locked(&mut shared, command, sequel))
+    }
+
+    pub(crate) fn propose_locked(
+        &self,
+        shared: &mut Shared,
+        mut command: Vec<u8>,
+        sequel: OnApply,
+    ) -> oneshot::Receiver<()> {
+        let (applied, receiver) = oneshot::channel();
+        self.stamp(shared, &mut command);
+        let command = Bytes::from(command);
+        self.meter.count_entry(command.len());
+        self.view(shared);
+        if let OnApply::Prepared(owner) | OnApply::Committed([Some(Hold { owner, .. }), _], _) =
+            sequel
+        {
+            shared.transactions.open.entry(owner).and_modify(|it| it.is_logged = true);
+        }
+        shared.log.in_flight.push_back((self.next_round(), command.clone(), sequel, applied));
+        // Sent under the mutex, so that the log's order is that of `in_flight`.
+        self.tell(Event::Propose { partition: self.partition, term: self.term, command });
+        receiver
+    }
+
+    /// Resolves once a majority has said, after this call, that no later leader exists (R1).
+    pub async fn confirm(&self) -> kv::Result<()> {
+        let (sender, confirmed) = oneshot::channel();
+        {
+            let mut shared = self.lock()?;
+            let round = self.next_round();
+            shared.log.confirming.push_back((round, sender));
+            self.tell(Event::Confirm { partition: self.partition, term: self.term, round });
+        }
+        confirmed.await.map_err(|_| kv::Error::LeaderLost)
+    }
+
+    fn next_round(&self) -> u64 {
+        self.count.fetch_add(1, Ordering::SeqCst) + 1
+    }
+}
+
+/// What the node's driver calls, as the host reports on the partition.
+impl Leader {
+    pub fn on_applied(&self, view: View, commands: usize) {
+        let mut shared = self.shared();
+        if let Some(view) = self.unless_held(&mut shared, view, commands) {
+            self.take_effect(shared, view, commands);
+        }
+    }
+
+    pub(crate) fn take_effect(
+        &self,
+        mut shared: MutexGuard<'_, Shared>,
+        view: View,
+        commands: usize,
+    ) {
+        let (view, mut applied) = (Arc::new(view), Vec::with_capacity(commands));
+        let (before, now) = (shared.state.applied, view.state.applied);
+        let is_own = now.term == self.term && now.index >= before.index + commands as u64;
+        assert!(is_own, "APPLY-1: a view lacks the commands that it is said to hold");
+        let lenders = shared.lenders.len();
+        assert!(lenders <= shared.log.in_flight.len(), "LEND-1: a lender has no entry in the log");
+        let stale =
+            (std::mem::replace(&mut shared.state, view.state.clone()), shared.view.replace(view));
+        for _ in 0..commands {
+            let (round, entry, mut sequel, waiter) =
+                shared.log.in_flight.pop_front().expect("only we propose in our term");
+            shared.log.confirm_through(round);
+            shared.captures.note_applied(&entry);
+            match &mut sequel {
+                OnApply::Nothing => {}
+                OnApply::Committed(holds, _) => {
+                    for id in holds.iter().flatten().filter_map(|hold| hold.id) {
+                        shared.transactions.running.remove(&id);
+                    }
+                }
+                OnApply::Prepared(owner) => self.on_prepared(&mut shared, *owner),
+                OnApply::Decided { owner, commits, layout } => {
+                    if let Some(layout) = layout.take() {
+                        shared.layout = layout;
+                    }
+                    self.on_decided(&mut shared, *owner, *commits);
+                }
+            }
+            applied.push((sequel, waiter));
+        }
+        self.atomics.post(&shared);
+        drop(shared);
+        self.old_views.retire(stale.1);
+        // One at a time, so that a large batch does not keep every statement waiting for the mutex.
+        for (sequel, waiter) in applied {
+            if let OnApply::Committed(holds, mut anchor_guard) = sequel {
+                let mut shared = self.shared();
+                holds.into_iter().flatten().for_each(|hold| self.end(&mut shared, hold));
+                if let Some(anchor_guard) = &mut anchor_guard {
+                    anchor_guard.leave_for_good(&mut shared);
+                }
+            }
+            let _ = waiter.send(());
+        }
+        self.changed();
+    }
+
+    pub fn on_partners(&self, partners: Vec<(NodeId, u64)>) {
+        self.shared().log.partners = partners;
+    }
+
+    pub fn on_confirmed(&self, round: u64) {
+        self.shared().log.confirm_through(round);
+    }
+}

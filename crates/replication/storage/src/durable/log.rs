@@ -13,6 +13,8 @@
 //! D7. The engine copies the entries of old files before it gives those up. So `reclaim` waits while
 //!     most of the log was appended since entries were last dropped: the next truncation frees that uncopied.
 //! D8. When it is made to, the engine gives files up without regard to a write that is under way. So none is.
+//! D9. The engine cleans its files of copies when most of their items are dead. Idle groups have many small
+//!     ones that never die, so `reclaim` also goes by bytes.
 //!
 //! If a sync fails, the engine panics, and the node must exit. The engine also caches the block
 //! that each thread read last, by its position alone: one thread must not read from two logs.
@@ -29,6 +31,7 @@ use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use rustc_hash::FxHashMap;
 
 use super::files::Files;
+use super::reserve::Volume;
 use super::seal::{FileId, Seal};
 use super::{Progress, damaged};
 use crate::disk::Disk;
@@ -43,6 +46,8 @@ const SEAL_GROUP: u64 = 0;
 const ABOVE_ALL: u64 = u64::MAX;
 /// Only bulk loads are compressed: ordinary commits are short of processor time, not of bytes.
 const COMPRESS_FROM_BYTES: u64 = 128 << 10;
+/// The size of a group's entries is estimated from so many.
+const SAMPLED_ENTRIES: u64 = 8;
 
 pub struct LogOptions {
     pub directory: PathBuf,
@@ -61,7 +66,8 @@ pub struct DurableLog<F: FileSystem> {
     options: LogOptions,
     progress: Arc<Progress>,
     writing: Mutex<()>,
-    reclaiming: Mutex<()>,
+    /// D9. By how much the copies exceeded the estimate, when they had last been cleaned.
+    reclaiming: Mutex<u64>,
     /// D7. As they are on the disk.
     appended_bytes: AtomicU64,
 }
@@ -202,6 +208,38 @@ impl<F: FileSystem> DurableLog<F> {
         self.delete_unneeded_files()
     }
 
+    /// D9.
+    fn clean_copies(&self, unexplained_bytes: &mut u64) -> Result<()> {
+        let copied_bytes = self.queue_bytes()[1];
+        let is_mostly_dead = |live: u64| copied_bytes > self.options.file_bytes + 2 * live;
+        // The engine panics if this fills the disk.
+        let has_room =
+            || Volume::of(&self.options.directory).is_ok_and(|it| it.free_bytes > copied_bytes);
+        if is_mostly_dead(*unexplained_bytes) && has_room() {
+            let entry_bytes = self.estimate_entry_bytes()?;
+            if is_mostly_dead(entry_bytes + *unexplained_bytes) {
+                self.engine.purge_manager().must_rewrite_rewrite_queue();
+                self.commit(LogBatch::default())?; // D4
+                self.delete_unneeded_files()?;
+                *unexplained_bytes = self.queue_bytes()[1].saturating_sub(entry_bytes);
+            }
+        }
+        Ok(())
+    }
+
+    fn estimate_entry_bytes(&self) -> Result<u64> {
+        let mut bytes = 0;
+        for group in self.engine.raft_groups().into_iter().map(GroupId) {
+            let held = self.held(group);
+            let stride = (held.end - held.start).div_ceil(SAMPLED_ENTRIES) | 1;
+            for index in held.step_by(stride as usize) {
+                let sample = self.fetch(group, &(index..index + 1), 0)?;
+                bytes += sample.first().map_or(0, |it| it.data.len() as u64) * stride;
+            }
+        }
+        Ok(bytes)
+    }
+
     fn delete_unneeded_files(&self) -> Result<()> {
         let extents = self.files.extents();
         for file in FileId::list(&self.options.directory)? {
@@ -334,7 +372,7 @@ impl<F: FileSystem + 'static> Log for DurableLog<F> {
         if self.awaits_truncation() {
             return Ok(());
         }
-        let _reclaiming = self.reclaiming.lock();
+        let mut reclaiming = self.reclaiming.lock();
         let first_files = || self.files.extents().map(|extent| extent.first_file);
         let before = first_files();
         // The engine names groups that hold old files up. If they go on doing so it moves them.
@@ -343,7 +381,7 @@ impl<F: FileSystem + 'static> Log for DurableLog<F> {
             self.commit(LogBatch::default())?; // D4
             self.delete_unneeded_files()?;
         }
-        Ok(())
+        self.clean_copies(&mut reclaiming)
     }
 }
 

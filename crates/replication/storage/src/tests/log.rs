@@ -219,3 +219,21 @@ fn entries_that_await_their_truncation_are_not_copied() {
     log.reclaim().unwrap();
     assert!(bytes() < written_bytes / 4 && log.uncopied_bytes() == 0);
 }
+
+#[test]
+fn large_copies_that_have_died_are_dropped_beside_many_idle_groups() {
+    let directory = tempfile::tempdir().unwrap();
+    let log = open(directory.path(), DefaultFileSystem, true).unwrap();
+    log.write((10..200).map(|group| record(group, "idle")).collect()).unwrap();
+    let mut random = StdRng::seed_from_u64(1);
+    for index in 1..40 {
+        let data = Vec::from_iter((0..20_000).map(|_| random.random::<u8>()));
+        log.write(vec![append(1, index..index + 1, &data), truncate(2, 0)]).unwrap();
+        log.reclaim().unwrap();
+    }
+    assert!(log.file_bytes() > 700_000);
+    log.write(vec![truncate(1, 38)]).unwrap();
+    log.reclaim().unwrap();
+    assert!(log.file_bytes() < 200_000, "{}", log.file_bytes());
+    assert_eq!((entries(&log, 1).len(), log.groups().len()), (2, 190));
+}

@@ -37,7 +37,7 @@ const WAITERS_MAX: usize = 1024;
 const FETCH_PATIENCE: Duration = Duration::from_secs(2);
 /// The pause between rounds that nobody waits for, so that a burst of changes comes as one page.
 const FOLLOW_PAUSE: Duration = Duration::from_millis(50);
-/// How long a change to a tenant may stay unflushed. Flushing the store is not cheap.
+/// How long a change to a tenant may stay unflushed. Every few flushes cause a compaction.
 const FLUSH_DELAY: Duration = Duration::from_secs(5);
 const SURVEY_PAUSE_PER_TENANT: Duration = Duration::from_micros(100);
 
@@ -511,7 +511,7 @@ impl Mirror {
 || matches!(change, Change::FleetSettings(it) if it.archives_logs())
         }) {
             self.local_state.flush().await?;
-        } else {
+        } else if !changes.iter().all(|change| self.only_moves_leaders(change)) {
             self.unflushed.notify_one();
         }
         let suspends = changes.iter().any(|change| matches!(change, Change::Suspension(_)));
@@ -531,6 +531,13 @@ impl Mirror {
             self.suspensions.notify_one();
         }
         Ok(())
+    }
+
+    /// The autopilot does that all day, and a node that forgets it loses only a hint.
+    fn only_moves_leaders(&self, change: &Change) -> bool {
+        let Change::Tenant(new) = change else { return false };
+        let old = self.read().tenants.get(&new.name).cloned();
+        old.is_some_and(|old| old.without_leaders() == new.without_leaders())
     }
 
     async fn flush_lazily(self: Arc<Self>) {

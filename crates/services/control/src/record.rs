@@ -142,6 +142,19 @@ impl TenantRecord {
         self.name.contains(DROPPED_MARK)
     }
 
+    /// All but what says which of its replicas lead.
+    pub(crate) fn without_leaders(&self) -> TenantRecord {
+        let mut record = TenantRecord { moves_done: 0, ..self.clone() };
+        for PartitionRecord { replicas, moving, .. } in &mut record.partitions {
+            replicas.sort_unstable();
+            moving.take_if(|it| {
+                it.voters.sort_unstable();
+                it.voters == *replicas
+            });
+        }
+        record
+    }
+
     /// Its name, or the one that it had until it was dropped.
     pub fn given_name(&self) -> &str {
         self.name.split_once(DROPPED_MARK).map_or(&self.name, |(given, _)| given)

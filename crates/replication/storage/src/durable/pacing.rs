@@ -18,7 +18,7 @@ use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilt
 
 /// Files are written, and compactions paused, this much at a time.
 pub const STEP_BYTES: u64 = 128 << 10;
-const BYTES_PER_SECOND_MIN: u64 = 16 << 20;
+const BYTES_PER_SECOND_MIN: u64 = 8 << 20;
 const DOUBLINGS_MAX: u64 = 3;
 /// However small a row is, it takes as much processor time as this many bytes of a large one.
 const ROW_BYTES_MIN: u64 = 96;
@@ -125,7 +125,7 @@ mod tests {
     #[test]
     fn compactions_wait_only_for_small_commits_and_less_as_files_pile_up() {
         let by_files = [0, 1, 2, 3, 4].map(|files| millis(500, 2, files, true));
-        assert_eq!(by_files, [1000, 500, 250, 125, 0]);
+        assert_eq!(by_files, [2000, 1000, 500, 250, 0]);
         let [idle, loading, full] =
             [millis(5, 0, 0, true), millis(500, 50, 0, true), millis(500, 2, 0, false)];
         assert_eq!([idle, loading, full], [0; 3]);

@@ -64,6 +64,9 @@ const FIRST_LEVEL_BYTES_MAX: u64 = 96 << 20;
 const RANGE_DELETIONS_MAX: usize = 512;
 /// So does a scan that must cross this many deleted rows there, as at the head of a queue. Only files are compacted.
 const CROSSED_TOMBSTONES_MAX: usize = 16 << 10;
+/// The memtable remembers where it put the last key that began with the same so many bytes, which name an index.
+/// A rising key then needs no search.
+const HINTED_PREFIX_BYTES: usize = 13;
 
 /// Scans may add this much to the cache in each period. What is scanned often gets in soon, and
 /// one pass over a large table neither fills the cache nor empties it.
@@ -324,8 +327,10 @@ fn tuning(options: &StorageOptions) -> Result<Options> {
     // The third keeps a new file from taking, unseen, all the room that it might come to need.
     let mut tuning = Options::default().get_options_from_string(format!(
         "memtable_max_range_deletions={RANGE_DELETIONS_MAX};uncache_aggressiveness=300;\
-         allow_fallocate=false;memtable_op_scan_flush_trigger={CROSSED_TOMBSTONES_MAX}"
+         allow_fallocate=false;memtable_op_scan_flush_trigger={CROSSED_TOMBSTONES_MAX};\
+         memtable_insert_with_hint_prefix_extractor=capped:{HINTED_PREFIX_BYTES}"
     ))?;
+    tuning.set_allow_concurrent_memtable_write(false);
     tuning.set_block_based_table_factory(&table);
     tuning.set_compression_type(DBCompressionType::Lz4);
     let merge = options.merge;

@@ -51,7 +51,9 @@ mod zones;
 
 pub use command::{Change, Command, Commit, Part, RunId, Tally, Write};
 pub use goal::{Goal, Progress};
-pub use host::{Candidate, Claim, Disposal, Effect, Event, HeldLog, Host, Lag, Status, TICK};
+pub use host::{
+    Candidate, Claim, Disposal, Effect, Event, HeldLog, Host, Lag, SLICE_REPLICAS_MAX, Status, TICK,
+};
 pub use job::{Done, Job, Purpose};
 pub use members::{MemberChange, Members, Swap};
 pub use message::Envelope;

@@ -460,11 +460,6 @@ impl Rejoin {
         self.open.keys().copied()
     }
 
-    /// The latest list of each partition that is open.
-    pub fn lists(&self) -> impl Iterator<Item = (PartitionId, &Members)> {
-        self.open.iter().map(|(&partition, peer_reports)| (partition, &peer_reports.members))
-    }
-
     /// Who has reported on which of the partitions that still wait for somebody.
     pub fn reporters(&self) -> impl Iterator<Item = (NodeId, PartitionId)> {
         self.open.iter().flat_map(|(&partition, peer_reports)| {

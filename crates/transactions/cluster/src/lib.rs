@@ -402,8 +402,12 @@ impl Cluster {
 
     /// The same, of every partition that this node holds or is recalling, in order.
     pub async fn known_members(&self) -> Vec<(PartitionId, Members)> {
-        let mut lists = self.ask(|host| Vec::from_iter(host.known_members())).await;
-        lists.sort_unstable_by_key(|&(partition, _)| partition);
+        let mut partitions = self.ask(|host| Vec::from_iter(host.known_partitions())).await;
+        partitions.sort_unstable();
+        let mut lists = Vec::new();
+        for slice in partitions.chunks(rookery_multiraft::SLICE_REPLICAS_MAX).map(<[_]>::to_vec) {
+            lists.extend(self.ask(|host| host.known_members(slice)).await);
+        }
         lists
     }
 

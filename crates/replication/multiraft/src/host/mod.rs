@@ -54,7 +54,7 @@ const PAUSE_MIN: Duration = Duration::from_secs(2);
 /// Chunks of snapshots that this node has asked for and not yet written.
 const CHUNKS_IN_FLIGHT_MAX: usize = 16;
 /// Routine work on all replicas is done so many at a time, since every commit waits behind it.
-const SLICE_REPLICAS_MAX: usize = 128;
+pub const SLICE_REPLICAS_MAX: usize = 128;
 /// An application with an entry this large runs alone, so that it holds up no other tenant.
 const SHARED_ENTRY_BYTES_MAX: usize = 64 << 10;
 
@@ -532,10 +532,12 @@ impl Host {
         let is_lost = |voter| nodes.contains(&voter) || self.is_barred(voter);
         let latest =
             |(partition, known)| (partition, self.last_members(partition).unwrap_or(known));
-        let lists = self.known_members().map(latest).filter(|(partition, members)| {
-            members.voters.iter().any(|voter| nodes.contains(voter))
-                && (self.rejoin.is_unsure_of(*partition) || members.may_have_sufficed(is_lost))
-        });
+        let lists = self.known_members(self.known_partitions()).into_iter().map(latest).filter(
+            |(partition, members)| {
+                members.voters.iter().any(|voter| nodes.contains(voter))
+                    && (self.rejoin.is_unsure_of(*partition) || members.may_have_sufficed(is_lost))
+            },
+        );
         lists.map(|(partition, _)| partition).collect()
     }
 
@@ -601,11 +603,19 @@ impl Host {
         (record.standing == Standing::Member).then_some(&record.members)
     }
 
-    /// The latest members that it knows of each partition that it holds or is recalling.
-    pub fn known_members(&self) -> impl Iterator<Item = (PartitionId, Members)> {
-        let held = self.hosted().filter(|&partition| !self.rejoin.is_open(partition));
-        let held = held.map(|partition| (partition, &self.slots[&partition].record().members));
-        held.chain(self.rejoin.lists()).map(|(partition, members)| (partition, members.clone()))
+    /// Those that it has any record of, or is recalling. No replica is looked at, so this is quick.
+    pub fn known_partitions(&self) -> impl Iterator<Item = PartitionId> {
+        let unrecorded = self.rejoin.open().filter(|it| !self.slots.contains_key(it));
+        self.slots.keys().copied().chain(unrecorded)
+    }
+
+    /// The latest members that it knows of each of these partitions that it holds or is recalling.
+    pub fn known_members(
+        &self,
+        partitions: impl IntoIterator<Item = PartitionId>,
+    ) -> Vec<(PartitionId, Members)> {
+        let known = |partition| self.rejoin.list(partition).or_else(|| self.members(partition));
+        partitions.into_iter().filter_map(|it| Some((it, known(it)?.clone()))).collect()
     }
 
     /// The members of its replicas, and whoever else it must hear from.

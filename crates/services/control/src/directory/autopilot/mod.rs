@@ -37,6 +37,8 @@ pub use packing::Packing;
 pub use vitals::Monitor;
 
 const ROUND_PAUSE: Duration = Duration::from_secs(2);
+/// After a plan that had nothing to do, a fleet of many tenants waits so many times as long for the next.
+const SETTLED_PAUSE_FACTOR: u32 = 6;
 
 impl DirectoryLeader {
     /// Runs until the term ends.
@@ -63,6 +65,10 @@ impl DirectoryLeader {
             return Ok(());
         }
         *plan_at = now + self.agent().mirror.survey_pause();
-        self.pack(is_on).await
+        self.pack(is_on).await?;
+        if self.packing().is_settled() {
+            *plan_at = now + self.agent().mirror.survey_pause() * SETTLED_PAUSE_FACTOR;
+        }
+        Ok(())
     }
 }

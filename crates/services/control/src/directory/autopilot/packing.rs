@@ -64,6 +64,10 @@ pub struct Packing {
 }
 
 impl Packing {
+    pub(super) fn is_settled(&self) -> bool {
+        self.settled.is_some()
+    }
+
     /// Chooses the voters of a new partition. Their set counts as in use from now on.
     pub fn place(&mut self, fleet: &Fleet, partition: PartitionId) -> Result<Vec<NodeId>> {
         let voters = fleet.place(partition, &self.copysets)?;

@@ -183,7 +183,15 @@ impl DirectoryLeader {
             );
             Some((record, Measures { nodes, room, nodes_with_room, is_held, ..measures }, leaders))
         };
-        let found = Vec::from_iter(tenants.into_iter().filter_map(remarkable));
+        let is_slight = |profile: &Profile| {
+            !profile.was_used_lately(census.now())
+                && (profile.stored_bytes as f32) < ceilings.of(Resource::Storage) / 10.0
+        };
+        let may_matter = |record: &Arc<TenantRecord>| {
+            record.is_split()
+                || !record.serving().filter_map(|it| census.profile(it.id)).all(is_slight)
+        };
+        let found = Vec::from_iter(tenants.into_iter().filter(may_matter).filter_map(remarkable));
         drop(census);
         let monitor = self.monitor();
         let is_over = |(node, partition)| {

@@ -67,6 +67,12 @@ shops: build
 s3: build
 	@scripts/backups-to-s3
 
+# Going back to a moment, losing a cluster and moving in, all under load, and what archiving costs.
+going-back: build
+	@scripts/restore-under-load
+	@scripts/import-under-load
+	@scripts/archive-cost
+
 # A rolling upgrade from the last release, under load and kills, with splits under way.
 upgrade: build
 	@scripts/upgrade

@@ -33,6 +33,9 @@ Quick builds on a busy machine: three nodes of two cores, 520 shops at 3,000 tps
 The machine's noise hides the difference, and the last run is 20% worse. So a run of 125 s, with one sorting in it, was profiled: 0.5% of 17,784 stacks had a frame of the archive or its
 HTTP client. Stacks that did not unwind would make that too low. The archive grew by about 130 bytes a payment.
 
+The shipped build was profiled again with all of Larkspur's 9,000 tenants, at 4,000 tps (`scripts/archive-cost`): 1.0% of 12,161 stacks. Another 23% were cut short
+by frames of over 32 KiB, in sessions and statements. MinIO counted 1.5 writes a second, about 1,500 more at a sorting, and no reads between sortings. Nothing there was worth cutting.
+
 A cluster that was killed under load lacked its last 1.3 s. With no schedule, the archiver waits on no timer.
 
 ## What failed
@@ -45,3 +48,11 @@ A cluster that was killed under load lacked its last 1.3 s. With no schedule, th
 ## Rewinding
 Swapping partitions under one tenant id would have left gateways with plans and commit tokens of the other state. So a rewind makes a new tenant, and sessions end as after a drop.
 The URL holds the old id. A fleet-wide alias would need every mirror to hear of it before the record. So the record carries it, as a verifier that no password fits, since its shape is sealed.
+
+## Removing the archives of former states
+Nothing pruned a tenant that had been dropped or rewound, since pruning follows a backup and such a tenant gets none.
+- **Sweep the folders that no directory knows.** It needs no record. But a directory can lose commits, and a tenant that changes cells can be missed in both, so absence would erase a last copy.
+- **Chosen: the purge writes a row**, and the directory removes the archive once that is older than the retention. The backups stay, as the release promised.
+
+A rewound database prunes its former states' backups with its own. The plain rule, old and with `--keep` later ones, was not enough. A database that had been idle has one old backup,
+and each rewind adds a new one. So whoever tried seven moments in a row would have lost them all. The rewind itself must be old too.

@@ -117,7 +117,7 @@ impl Backups {
         }
     }
 
-    async fn is_held(&self, backup: &Address) -> Result<bool> {
+    pub(crate) async fn is_held(&self, backup: &Address) -> Result<bool> {
         let is_held = holds(&self.backup_store.list(backup).await?).next().is_some();
         if is_held {
             tracing::info!(%backup, "a backup stays, since it is being restored");

@@ -8,7 +8,7 @@
 //! K1. The manifest is written last, once every chunk is durable. A folder without one is no backup.
 //! K2. Nothing is loaded before its checksum has been compared with the manifest's, nor is a manifest
 //!     believed before its own has.
-//! K3. A backup is removed only for later ones of the same tenant that are all there, and never while
+//! K3. A backup is removed only for later ones of the same database that are all there, and never while
 //!     it is young (`retention`).
 //! K4. Every call can be repeated, and the vault is the only record of which backups exist.
 //! K5. A `tombstone` is durable before another's backup is removed, and stays until a wider one is. What
@@ -45,7 +45,7 @@ use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, UnixMicros};
 use serde::{Deserialize, Serialize};
 
-pub use archive::{ArchivePolicy, Moment, Replay};
+pub use archive::{ArchivePolicy, Moment, Reachable, Replay};
 pub use backup_store::{Address, BackupStore, FILE_BYTES_MAX, Listing};
 pub use branch::{Branches, Site, Writer};
 pub use hold::Hold;

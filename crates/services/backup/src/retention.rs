@@ -3,13 +3,18 @@
 //! A count alone would let a burst of backups push out the only one from before a mistake. So a backup
 //! also stays while it is young. Both its time and the present are the cell's, which one wrong clock
 //! does not move, and one that seems to be from the future is young.
+//!
+//! A database that was rewound has a series for each of its states. An earlier state's backups go by the
+//! same rule, with those of the later states counted, but only once that state ended long enough ago.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use rookery_layout::TenantId;
 use rookery_runtime::UnixMicros;
 
+use crate::archive::tenant_folder;
 use crate::series::{ADOPTED_SUFFIX, Name, is_covered, latest_first};
 use crate::tombstone::Tombstone;
 use crate::{Address, Backups, Entry, Manifest, Result, Series};
@@ -56,9 +61,69 @@ impl Backups {
         Ok(ends.len().checked_sub(young_max).map(|excess| ends[excess]))
     }
 
-    /// What an interrupted backup left behind goes as soon as a later one has been finished.
-    pub async fn prune(&self, series: &Series, retention: Retention) -> Result<()> {
+    /// `earlier` are the tenants that the database was before its rewinds, the latest last.
+    pub async fn prune(
+        &self,
+        series: &Series,
+        earlier: &[TenantId],
+        retention: Retention,
+    ) -> Result<()> {
         assert!(retention.count > 0);
+        let expired = self.expired_states(series, earlier, retention).await?;
+        let mut kept = self.prune_series(series, retention, 0).await?;
+        for state in expired.iter().rev() {
+            kept = self.prune_series(state, retention, kept).await?;
+        }
+        Ok(())
+    }
+
+    /// Those before the last state that has an old backup. They had ended when that was taken.
+    async fn expired_states(
+        &self,
+        series: &Series,
+        earlier: &[TenantId],
+        retention: Retention,
+    ) -> Result<Vec<Series>> {
+        if earlier.is_empty() {
+            return Ok(Vec::new());
+        }
+        let young_after = self.now().await - retention.age;
+        let mut old = self.names(&series.folder(), None).await?;
+        old.retain(|name| Name::parse(name).is_some_and(|it| it.unix_time() < young_after));
+        let tenants = earlier.iter().chain([&series.tenant]);
+        let mut states = Vec::from_iter(tenants.map(|&tenant| Series { tenant, ..series.clone() }));
+        let last = states.iter().rposition(|state| old.iter().any(|name| state.has(name)));
+        states.truncate(last.unwrap_or(0));
+        Ok(states)
+    }
+
+    /// For a tenant that is gone. Its backups stay. It returns false, and removes nothing, while one is held (K6).
+    pub async fn remove_archive(&self, series: &Series) -> Result<bool> {
+        self.read_marker(&series.root).await?;
+        let (folder, mut archives) =
+            (series.folder(), BTreeSet::from([series.writer.archive(&series.root)]));
+        let mut names = self.names(&folder, None).await?;
+        names.retain(|name| series.may_remove(name));
+        for name in &names {
+            if self.is_held(&folder.join(name)).await? {
+                return Ok(false);
+            }
+            archives.extend(Name::parse(name).map(|it| it.archive(&series.root)));
+        }
+        for archive in archives {
+            self.backup_store.remove_folder(&tenant_folder(&archive, series.tenant)).await?;
+        }
+        Ok(true)
+    }
+
+    /// What an interrupted backup left behind goes as soon as a later one has been finished.
+    /// `kept` counts the sound backups that stay: those of later states, and on return these too.
+    async fn prune_series(
+        &self,
+        series: &Series,
+        retention: Retention,
+        mut kept: u32,
+    ) -> Result<u32> {
         let (folder, young_after) = (series.folder(), self.now().await - retention.age);
         let listing = self.backup_store.list(&folder).await?;
         let mut tombstones = Tombstone::all_in(&listing);
@@ -69,7 +134,7 @@ impl Backups {
             _ => {}
         }
         // Each that goes has a flag: whether all before it go too, so that its tombstone may cover them.
-        let (mut kept, mut removals) = (0, Vec::<(String, bool)>::new());
+        let mut removals = Vec::<(String, bool)>::new();
         let names = latest_first(listing.folders, Some(&series.writer));
         // For each archive, the oldest backup that it continues and that stays.
         let mut bases = BTreeMap::<Address, Option<Manifest>>::new();
@@ -114,6 +179,6 @@ impl Backups {
                 self.backup_store.remove(&folder.join(&tombstone.to_string())).await?;
             }
         }
-        Ok(())
+        Ok(kept)
     }
 }

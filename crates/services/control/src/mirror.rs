@@ -111,9 +111,14 @@ impl State {
         if !self.labels.is_empty() {
             self.labels.remove(&Label::of(&former));
         }
-        for partition in &former.partitions {
-            self.own.remove(&partition.id);
-            self.split.remove(&partition.id);
+        // The feed has only each name's latest record. So after a rewind, the former state's record under
+        // its new name may come first.
+        for index in [&mut self.own, &mut self.split] {
+            for partition in &former.partitions {
+                if index.get(&partition.id).is_some_and(|it| it.name == former.name) {
+                    index.remove(&partition.id);
+                }
+            }
         }
         Some(former)
     }
@@ -564,4 +569,22 @@ fn writes_for(changes: &[Change], cursor: Version, base: Base) -> Writes {
     }
     writes.put(Keyspace::Cursor, &[], &cursor);
     writes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_that_is_replaced_leaves_the_partitions_that_another_name_has_by_then() {
+        let [before, dropped] = ["shop", "shop.dropped"]
+            .map(|name| Arc::new(TenantRecord::example(name, 1, NodeId(1))));
+        let mut state = State {
+            tenants: [(before.name.clone(), before)].into(),
+            own: [(PartitionId(1), dropped)].into(),
+            ..State::default()
+        };
+        assert!(state.remove_tenant("shop").is_some());
+        assert!(state.own.contains_key(&PartitionId(1)));
+    }
 }

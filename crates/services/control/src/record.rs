@@ -116,6 +116,32 @@ pub struct PartitionRecord {
 }
 
 impl TenantRecord {
+    #[cfg(test)]
+    pub(crate) fn example(name: &str, id: u64, node: NodeId) -> TenantRecord {
+        let home = PartitionRecord {
+            id: PartitionId(id),
+            replicas: vec![node],
+            moving: None,
+            abandoned: Vec::new(),
+            retired_at: None,
+        };
+        TenantRecord {
+            name: name.into(),
+            id: TenantId(id),
+            quota: Quota { size_bytes: 100 << 20, tps: 1 },
+            customer: None,
+            verifier: Verifier::default(),
+            former_verifiers: Vec::new(),
+            partitions: vec![home],
+            splitting: false,
+            schemes_ordered: 0,
+            moves_done: 0,
+            ordered_at: UnixMicros::default(),
+            migration: None,
+            backup_job: None,
+        }
+    }
+
     /// A new one for every tenant, so a name that was dropped and created again is told apart
     /// from its former self before any password is checked.
     pub fn user(&self) -> String {

@@ -32,7 +32,7 @@ mod witness;
 use async_trait::async_trait;
 use rookery_layout::{PartitionId, TenantId};
 
-pub use plan::{Moment, Replay};
+pub use plan::{Moment, Reachable, Replay};
 pub(crate) use resolved::{Cut, LogStart, Request};
 pub(crate) use upload::Archiver;
 
@@ -78,6 +78,6 @@ pub(crate) fn folder_of(root: &Address, cluster: u32, branch: Option<u32>) -> Ad
     root.join(&format!("{PREFIX}{cluster:08x}{}", branch.unwrap_or_default()))
 }
 
-fn tenant_folder(archive: &Address, tenant: TenantId) -> Address {
+pub(crate) fn tenant_folder(archive: &Address, tenant: TenantId) -> Address {
     archive.join(&tenant.to_string())
 }

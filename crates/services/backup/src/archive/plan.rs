@@ -28,6 +28,15 @@ pub struct Replay {
     pub partitions: usize,
 }
 
+/// A tenant whose replicas this cluster still has. Their last commits may not be archived yet.
+pub struct Reachable {
+    pub home: Placed,
+    /// The one that it writes to.
+    pub archive: Address,
+    /// When it was dropped or rewound, if it was. It has no later moments.
+    pub ended_at: Option<UnixMicros>,
+}
+
 /// What a tenant logged under one layout.
 pub(super) struct Epoch {
     pub layout: Layout,
@@ -90,6 +99,15 @@ impl Index {
         cuts
     }
 
+    /// Takes in a cut that the tenant's leaders have just vouched for. No cut counts beyond the tenant's end.
+    fn add_present(&mut self, present: &Cut, ended_at: Option<UnixMicros>) {
+        self.resolved.push(present.clone());
+        let Some(ended_at) = ended_at else { return };
+        let commits = self.logs.values().flat_map(|log| &log.sections).map(|it| it.0.timestamp);
+        let end = commits.fold(ended_at.into(), Timestamp::max);
+        self.resolved.iter_mut().for_each(|cut| cut.timestamp = cut.timestamp.min(end));
+    }
+
     /// That of the moment itself, unless a clock that was ahead had taken the tenant's timestamps further.
     fn timestamp_at(&self, time: UnixMicros) -> Timestamp {
         let logs = self.logs.values().map(|log| log.sections.iter().map(|it| &it.0));
@@ -110,13 +128,27 @@ struct Base<'a> {
     manifest: &'a Manifest,
     start: &'a LogStart,
     archive: Address,
+    /// The first moment that it serves.
+    earliest: UnixMicros,
 }
 
 impl Base<'_> {
+    fn all_of(backups: &[Entry]) -> Vec<Base<'_>> {
+        let mut bases = Vec::from_iter(backups.iter().filter_map(Base::of));
+        // While a rewind fills its tenant, and until that takes over, the database is still the former one.
+        let home = |it: &Base| it.manifest.layout.home();
+        for successor in bases.chunk_by_mut(|one, other| home(one) == home(other)).rev().skip(1) {
+            let first = successor.last_mut().expect("no chunk is empty");
+            first.earliest = first.earliest.max(first.manifest.taken_at);
+        }
+        bases
+    }
+
     fn of(entry: &Entry) -> Option<Base<'_>> {
         let manifest = entry.manifest.as_ref().ok().filter(|_| !entry.is_renamed)?;
         let archive = Name::parse(&entry.name)?.archive(&entry.address.parent()?.parent()?);
-        Some(Base { entry, manifest, start: manifest.log_start.as_ref()?, archive })
+        let start = manifest.log_start.as_ref()?;
+        Some(Base { entry, manifest, start, archive, earliest: start.earliest() })
     }
 
     fn is_of_same_log(&self, other: &Base) -> bool {
@@ -124,21 +156,34 @@ impl Base<'_> {
     }
 }
 
+impl Moment {
+    /// Whose state a database had then. Each rewind makes it another tenant.
+    pub fn tenant_among(self, backups: &[Entry]) -> Result<TenantId> {
+        let bases = Base::all_of(backups);
+        Ok(TenantId(choose(&bases, self)?.1.manifest.layout.home().0))
+    }
+}
+
 impl Backups {
     /// Returns which of `backups` to restore, and what to lay over it. They come the latest first.
-    /// `live` is the home of a tenant that this cluster has, and the archive that it writes to.
+    /// `tenant` is the one that [`Moment::tenant_among`] names.
     pub async fn plan(
         &self,
         backups: &[Entry],
         moment: Moment,
-        live: Option<(Placed, Address)>,
+        tenant: Option<Reachable>,
     ) -> Result<(Address, Option<Replay>)> {
-        let bases = Vec::from_iter(backups.iter().filter_map(Base::of));
+        let bases = Base::all_of(backups);
         let (later, base) = choose(&bases, moment)?;
         let home = base.manifest.layout.home();
-        let present = match live.filter(|it| it.0.0 == home && it.1 == base.archive) {
-            Some((placed, _)) if self.is_archiving() => Some(self.archive_present(&placed).await),
+        let ended_at = tenant.as_ref().and_then(|it| it.ended_at);
+        let present = match tenant.filter(|it| it.archive == base.archive) {
+            Some(it) if self.is_archiving() => Some(self.archive_present(&it.home).await),
             _ => None,
+        };
+        let attempt = |index: &mut Index| {
+            present.iter().flatten().for_each(|cut| index.add_present(cut, ended_at));
+            replay_to(index, base, moment)
         };
         // Whatever shows that the moment is whole comes long before the backup after the next.
         let bound = later.iter().rev().filter(|it| it.is_of_same_log(base)).nth(1);
@@ -149,19 +194,16 @@ impl Backups {
                 && index_of(bound, partition).is_none_or(|bound| entries.start <= bound)
         };
         let mut index = self.read_index(&base.archive, TenantId(home.0), is_wanted).await?;
-        index.resolved.extend(present.clone().and_then(Result::ok));
-        let mut outcome = replay_to(&index, base, moment);
+        let mut outcome = attempt(&mut index);
         if outcome.is_err() && !bound.is_empty() {
             let is_wanted = |partition, entries| base.start.needs(partition, &entries);
             index = self.read_index(&base.archive, TenantId(home.0), is_wanted).await?;
-            index.resolved.extend(present.clone().and_then(Result::ok));
-            outcome = replay_to(&index, base, moment);
+            outcome = attempt(&mut index);
         }
+        let is_last = !later.iter().any(|it| it.is_of_same_log(base));
         match (outcome, present) {
             (Ok(replay), _) => Ok((base.entry.address.clone(), replay)),
-            (Err(_), Some(Err(silence))) if index.damaged.is_none() && later.is_empty() => {
-                Err(silence)
-            }
+            (Err(_), Some(Err(silence))) if index.damaged.is_none() && is_last => Err(silence),
             (Err(reach), _) => Err(out_of_reach(&index, base, reach, later.last())),
         }
     }
@@ -170,13 +212,13 @@ impl Backups {
 /// The latest backup from before the moment, after those that are later.
 fn choose<'a>(bases: &'a [Base<'a>], moment: Moment) -> Result<(&'a [Base<'a>], &'a Base<'a>)> {
     let serves = |it: &Base| match moment {
-        Moment::At(time) => it.start.earliest() <= time,
+        Moment::At(time) => it.earliest <= time,
         Moment::Latest => true,
     };
     if let Some(position) = bases.iter().position(serves) {
         return Ok((&bases[..position], &bases[position]));
     }
-    Err(Error::Refused(match bases.iter().map(|it| it.start.earliest()).min() {
+    Err(Error::Refused(match bases.iter().map(|it| it.earliest).min() {
         Some(earliest) => format!(
             "that is before its oldest backup; the earliest moment that can be restored is {}",
             written(earliest, true)
@@ -225,7 +267,7 @@ fn out_of_reach(index: &Index, base: &Base, reach: UnixMicros, next: Option<&Bas
         (None, true) => "the archive has a gap there".into(),
         (None, false) => "the archive does not reach that far".into(),
     };
-    let or_later = next.map(|it| format!(", or from {} on", written(it.start.earliest(), true)));
+    let or_later = next.map(|it| format!(", or from {} on", written(it.earliest, true)));
     Error::Refused(format!(
         "{cause}; choose a moment up to {reach}{}",
         or_later.unwrap_or_default()

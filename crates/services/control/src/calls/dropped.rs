@@ -133,7 +133,7 @@ impl Control {
     }
 
     /// The latest comes last. Clocks decide that only between cells.
-    async fn dropped(
+    pub(super) async fn dropped(
         &self,
         scope: &Scope,
         name: Option<&str>,

@@ -1,11 +1,12 @@
 //! Going back to a moment: what a restore needs for that, and the call to rewind a database.
 
 use jiff::Timestamp;
-use rookery_backup::{Address, Moment, Need, Replay, Series};
+use rookery_backup::{Address, Entry, Moment, Need, Reachable, Replay, Series};
+use rookery_layout::TenantId;
 use rookery_runtime::UnixMicros;
 use rookery_runtime::format::Format;
 
-use super::summary;
+use super::{CHANGE_PATIENCE, summary};
 use crate::api::{Database, RetirePolicy, RewindDatabase};
 use crate::credentials::Inheritance;
 use crate::directory::{NewTenant, Request, Restore, rewinding_name};
@@ -62,10 +63,47 @@ impl Control {
             }
             _ => self.backups.list_like_latest(place, writer).await?,
         };
-        let live = own
-            .filter(|it| !it.1.lacks_archived_commits())
-            .map(|(archive, record)| (record.home().placed(), archive.folder()));
-        Ok(self.backups.plan(&backups, moment, live).await?)
+        let reach = |record: &TenantRecord, ended_at| {
+            let archive = archive.as_ref().filter(|_| !record.lacks_archived_commits())?.folder();
+            Some(Reachable { home: record.home().placed(), archive, ended_at })
+        };
+        let is_archived = self.mirror.read().fleet_settings.archives_logs();
+        if backups.is_empty() && is_archived && record.is_some_and(|it| it.failure().is_none()) {
+            return Err(Error::Unavailable(
+                "its first backup since it was created or rewound is not finished; try again"
+                    .into(),
+            ));
+        }
+        let id = moment.tenant_among(&backups)?;
+        let tenant = match record.filter(|it| it.id == id) {
+            Some(record) => Ok(reach(record, None)),
+            None => self
+                .find_tenant(&backups, id)
+                .await
+                .map(|it| it.and_then(|(record, dropped_at)| reach(&record, dropped_at))),
+        };
+        match tenant {
+            Ok(tenant) => Ok(self.backups.plan(&backups, moment, tenant).await?),
+            // A cell that is away matters only if the archive lacks the moment.
+            Err(silence) => self.backups.plan(&backups, moment, None).await.map_err(|_| silence),
+        }
+    }
+
+    /// The tenant that some of `backups` are of, if this cluster has it, and when it was dropped.
+    async fn find_tenant(
+        &self,
+        backups: &[Entry],
+        id: TenantId,
+    ) -> Result<Option<(TenantRecord, Option<UnixMicros>)>> {
+        let mut manifests = backups.iter().flat_map(|it| &it.manifest);
+        let Some(name) = manifests.next().map(|it| &*it.database) else { return Ok(None) };
+        let seen = self.tenants.search(name, None, CHANGE_PATIENCE).await?;
+        if let Some(seen) = seen.filter(|it| it.record.id == id) {
+            seen.nodes.iter().for_each(|it| self.cluster.network().introduce(it));
+            return Ok(Some((seen.record.clone(), None)));
+        }
+        let mut dropped = self.dropped(&Scope::Operator, Some(name)).await?.into_iter();
+        Ok(dropped.find(|it| it.1.record.id == id).map(|(_, it)| (it.record, Some(it.dropped_at))))
     }
 
     /// Returns the restore that will take the database's place, once that is recorded. The rewind is done

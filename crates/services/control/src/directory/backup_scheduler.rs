@@ -28,7 +28,7 @@ use super::rows::{Rows, SHARED};
 use super::{DirectoryLeader, NewTenant, reply};
 use crate::api::Database;
 use crate::calls::summary;
-use crate::credentials::Verifier;
+use crate::credentials::{Inheritance, Verifier};
 use crate::mirror::{Mirror, State};
 use crate::record::{BackupJob, BackupPolicy, Change, TenantRecord};
 use crate::{Error, Result};
@@ -100,8 +100,12 @@ impl Archive {
     }
 
     pub fn series(&self, record: &TenantRecord) -> Series {
-        let (root, database) = (self.policy.root.clone(), record.name.to_string());
-        Series { root, database, writer: self.writer.clone(), tenant: record.id }
+        self.series_of(&record.name, record.id)
+    }
+
+    pub fn series_of(&self, database: &str, tenant: TenantId) -> Series {
+        let (root, database) = (self.policy.root.clone(), database.to_owned());
+        Series { root, database, writer: self.writer.clone(), tenant }
     }
 }
 
@@ -170,20 +174,6 @@ impl DirectoryLeader {
         }
     }
 
-    /// For a tenant that is being dropped, once its nodes will have heard.
-    pub(super) fn conclude_archive(&self, record: &TenantRecord) {
-        let (backups, home) = (self.directory.backups.clone(), record.home().placed());
-        if self.agent().mirror.read().fleet_settings.archives_logs() {
-            let pause = self.cluster().env().sleep(TICK);
-            self.cluster().env().spawn(async move {
-                pause.await;
-                if let Err(error) = backups.conclude_archive(&home).await {
-                    tracing::info!(%error, "a dropped database's archive ends at its last commit");
-                }
-            });
-        }
-    }
-
     /// It waits for the lock of an order that is being committed.
     async fn needs_hold(&self, name: &str, hold: Hold) -> Result<bool> {
         let mut rows = Rows::locking(&self.leader).await?;
@@ -242,8 +232,10 @@ impl DirectoryLeader {
         let order = archive.order(record, need);
         let backups = &self.directory.backups;
         let outcome = backups.back_up(&order, &placed(record)).await?;
+        let earlier = Vec::from_iter(record.inherited(Inheritance::History));
         // A bucket may well forbid removing, and the backup is no worse for that.
-        let Err(error) = backups.prune(&order.series, archive.policy.retention()).await else {
+        let Err(error) = backups.prune(&order.series, &earlier, archive.policy.retention()).await
+        else {
             return Ok((outcome, None));
         };
         tracing::warn!(tenant = %record.id, %error, "older backups stay for now");

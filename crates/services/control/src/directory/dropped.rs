@@ -415,6 +415,7 @@ impl DirectoryLeader {
 
     /// Does nothing if the tenant has been brought back since it was seen, even if it was dropped again.
     async fn purge(&self, (seen, retention): &Kept, when: &str) -> Result<()> {
+        self.await_last_commits(seen.given_name(), seen.id).await;
         let mut rows = Rows::locking(&self.leader).await?;
         let Some(record) = rows.tenant(&seen.name).await? else { return Ok(()) };
         if rows.retention(seen.id, EXCLUSIVE).await?.serial != retention.serial {
@@ -481,8 +482,6 @@ fn surplus<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::credentials::Verifier;
-    use crate::record::PartitionRecord;
 
     const MIB: u64 = 1 << 20;
 
@@ -490,28 +489,7 @@ mod tests {
     fn purged(dropped: &[(u64, u64)]) -> Vec<u64> {
         let node = NodeId(1);
         let keep = |(&(hours, mib), id): (&(u64, u64), u64)| {
-            let home = PartitionRecord {
-                id: PartitionId(id),
-                replicas: vec![node],
-                moving: None,
-                abandoned: Vec::new(),
-                retired_at: None,
-            };
-            let record = TenantRecord {
-                name: dropped_name("shop", TenantId(id)).into(),
-                id: TenantId(id),
-                quota: Quota { size_bytes: 100 * MIB, tps: 1 },
-                customer: None,
-                verifier: Verifier::default(),
-                former_verifiers: Vec::new(),
-                partitions: vec![home],
-                splitting: false,
-                schemes_ordered: 0,
-                moves_done: 0,
-                ordered_at: UnixMicros::default(),
-                migration: None,
-                backup_job: None,
-            };
+            let record = TenantRecord::example(&dropped_name("shop", TenantId(id)), id, node);
             let lifetime = Some(Duration::from_secs(hours * 3600));
             (
                 Arc::new(record),

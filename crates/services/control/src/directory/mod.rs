@@ -12,6 +12,7 @@ mod backup_scheduler;
 mod branches;
 mod cancellation;
 mod dropped;
+mod ended_archives;
 mod fates;
 mod feed;
 mod fleet_settings;
@@ -359,6 +360,7 @@ pub struct Directory {
     backups: Arc<Backups>,
     calendar: Calendar,
     retentions: dropped::Retentions,
+    conclusions: ended_archives::Conclusions,
     sites_checked: branches::Checked,
     feed: Feed,
     reconciler: Reconciler,
@@ -401,6 +403,7 @@ impl Directory {
             backups,
             calendar: Calendar::default(),
             retentions: Default::default(),
+            conclusions: Default::default(),
             sites_checked: Default::default(),
             feed,
             reconciler,

@@ -117,7 +117,7 @@ impl DirectoryLeader {
                 if let Err(error) = office.recall_spare_nodes().await {
                     tracing::debug!(%error, "could not read which nodes are spare");
                 }
-                tokio::join!(biased; office.keep_watch(), office.make_rounds(), office.fly(), office.liaise(), office.remind_silent_cells(), office.keep_calendar(), office.keep_archived(), office.purge_when_due());
+                tokio::join!(biased; office.keep_watch(), office.make_rounds(), office.fly(), office.liaise(), office.remind_silent_cells(), office.keep_calendar(), office.keep_archived(), office.purge_when_due(), office.remove_archives_when_due());
             });
             self.cluster().env().spawn_in_background(rounds);
         }

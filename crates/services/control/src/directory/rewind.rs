@@ -68,7 +68,6 @@ impl DirectoryLeader {
         self.book(&mut rows, &rewound).await?;
         let release = self.release(&mut rows, &own_name).await?;
         let at = self.cluster().env().wall_clock();
-        // In this order no mirror ever gives a partition to two tenants.
         let removal = Change::Removed { subject: Subject::Tenant(own_name), at };
         let _until_committed =
             [rows.append(feed, removal).await?, rows.append(feed, Change::Tenant(rewound)).await?];

@@ -124,7 +124,13 @@ impl Bank {
         Ok(tenant)
     }
 
+    /// Returns once every node has heard.
     async fn rewind(&self, to: &str) {
+        self.switch_to(to).await;
+        self.wait(5).await;
+    }
+
+    async fn switch_to(&self, to: &str) {
         let rewind = |it: Arc<Control>| {
             let order = RewindDatabase { to: to.to_owned() };
             async move { it.rewind_database(&Operator, &name(0), order, None).await }
@@ -133,7 +139,14 @@ impl Bank {
         self.fleet
             .insist("rewind", || async { (self.show(0).await.id == *id).then_some(()) })
             .await;
-        self.wait(5).await;
+    }
+
+    async fn drop_bank(&self) {
+        self.call("drop", |it| async move { it.drop_database(&Operator, &name(0)).await }).await;
+    }
+
+    async fn purge_bank(&self) {
+        self.call("purge", |it| async move { it.purge_database(&Operator, &name(0)).await }).await;
     }
 
     async fn cut_by_region(&self, partitions: usize) {
@@ -396,7 +409,7 @@ fn lose(bank: &Bank) -> Remains {
 async fn recover(bank: Arc<Bank>, (files, credentials): Remains) -> usize {
     run::start(&bank.fleet).await;
     bank.fleet.stack.found(&bank.fleet).await;
-    bank.call("purge", |it| async move { it.purge_database(&Operator, &name(0)).await }).await;
+    bank.purge_bank().await;
     bank.stack.listing.files.by_address.lock().extend(files);
     bank.stack.listing.tenants.lock()[0].credentials = credentials;
     for _ in 0..2 {
@@ -462,6 +475,82 @@ fn a_rewind_keeps_the_url_and_the_former_state_and_another_undoes_it() {
         }
         let dropped = bank.call("list", |it| async move { it.list_dropped(&Operator, None).await });
         assert_eq!(dropped.await.len(), 4);
+    };
+    play(0, story, |_, _| {});
+}
+
+#[test]
+fn the_moment_before_a_rewind_a_drop_or_a_purge_is_restored_at_once_with_its_last_commits() {
+    let story = async |bank: Arc<Bank>, partitions, end: &'static str| {
+        // The cell's time says where one state ends and the next begins, and is carried on steady clocks.
+        bank.fleet.world.make_punctual();
+        bank.open(partitions).await;
+        bank.run("UPDATE account SET note = ''").await;
+        bank.archive().await;
+        let start = bank.quiet_moment().await;
+        for _ in 0..3 {
+            bank.transfer().await;
+        }
+        bank.fleet.outside.sleep(PROBE_PAUSE * 5).await;
+        let last = written(bank.time() - SECOND_MICROS / 50);
+        match end {
+            "rewind" => bank.switch_to(&start).await,
+            "drop" => bank.drop_bank().await,
+            _ => bank.purge_bank().await,
+        }
+        assert_eq!(bank.entries(bank.restore_at(&last).await.unwrap()).await, 3, "{end}");
+        if end != "rewind" {
+            let refusal = bank.restore_at(&bank.quiet_moment().await).await.unwrap_err();
+            let offered = refusal.split_once("choose a moment up to ").unwrap().1;
+            assert_eq!(bank.entries(bank.restore_at(offered).await.unwrap()).await, 3);
+        }
+    };
+    for (partitions, end) in [(1, "rewind"), (3, "rewind"), (3, "drop"), (3, "purge")] {
+        play(0, |bank| story(bank, partitions, end), |_, _| {});
+    }
+}
+
+#[test]
+fn a_former_state_keeps_its_moments_for_the_retention_and_then_goes_with_its_archive() {
+    let story = async |bank: Arc<Bank>| {
+        bank.fleet.world.make_punctual();
+        bank.open(1).await;
+        bank.archive().await;
+        let (backup, start) = (bank.listed().await.remove(0).address, bank.quiet_moment().await);
+        bank.age_backups().await;
+        bank.transfer().await;
+        bank.wait(130).await;
+        let files = bank.archived_files();
+        let last = written(bank.time() + bank.days_passed.load(Relaxed) * DAY_MICROS);
+        bank.rewind(&start).await;
+        for _ in 0..KEEP {
+            bank.back_up_anew().await;
+        }
+        assert_eq!(bank.entries(bank.restore_at(&last).await.unwrap()).await, 1);
+        bank.age_backups().await;
+        bank.back_up_anew().await;
+        assert!(!bank.has(&backup));
+        assert!(!files.is_empty() && bank.files().iter().all(|it| !files.contains(it)));
+    };
+    play(0, story, |_, _| {});
+}
+
+#[test]
+fn a_purged_database_keeps_its_archive_for_the_retention_and_its_backups_for_good() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(2).await;
+        bank.archive().await;
+        bank.transfer().await;
+        bank.purge_bank().await;
+        bank.pass_days(KEEP as i64 - 1).await;
+        bank.wait(130).await;
+        let files = bank.archived_files();
+        assert_eq!(bank.entries(bank.restore_at("latest").await.unwrap()).await, 1);
+        bank.crash(bank.fleet.machines().collect());
+        bank.pass_days(1).await;
+        bank.wait(70).await;
+        assert!(!files.is_empty() && bank.files().iter().all(|it| !files.contains(it)));
+        assert_eq!(bank.entries(bank.restore_at("latest").await.unwrap()).await, 0);
     };
     play(0, story, |_, _| {});
 }

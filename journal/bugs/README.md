@@ -288,3 +288,4 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A statement waited for update locks anew at each partition](update-locks-were-awaited-anew.md)
 - [An altered sequence kept its counter](altered-sequence-keeps-its-counter.md)
 - [A dump compared `citext` as `text`](dump-compared-citext-as-text.md)
+- [Volatile calls were made too seldom, and a notification too often](volatile-calls-and-lost-replies.md)

@@ -207,6 +207,10 @@ impl Context<'_> {
         {
             Box::pin(self.end_temporary()).await?;
         }
+        // An id makes the commit leave a record, so that a gateway which loses the reply does not send it again.
+        if !self.state.notifications.is_empty() && !self.kv.has_writes() {
+            self.kv.id().await.sql()?;
+        }
         if let (Some(private), Some(committed)) = (&self.state.private, &self.state.committed) {
             let (committed, edits) = (committed.catalog.clone(), private.edits.clone());
             Box::pin(self.lock_changed_names(&committed, &edits)).await?;

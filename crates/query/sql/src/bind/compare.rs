@@ -294,16 +294,14 @@ impl Binder<'_> {
         if shared.len() == 1 {
             lone.append(&mut shared);
         }
-        self.computed_once(tested, |binder, tested| {
-            let mut arms = Vec::new();
-            if !shared.is_empty() {
-                arms.push(binder.in_common_type(tested.clone(), shared)?);
-            }
-            for item in lone {
-                arms.push(binder.operator("=", vec![tested.clone(), item], -1)?);
-            }
-            Ok(Expr::junction(Op::Or, arms))
-        })
+        let mut arms = Vec::new();
+        if !shared.is_empty() {
+            arms.push(self.in_common_type(tested.clone(), shared)?);
+        }
+        for item in lone {
+            arms.push(self.operator("=", vec![tested.clone(), item], -1)?);
+        }
+        Ok(Expr::junction(Op::Or, arms))
     }
 
     fn in_common_type(&mut self, tested: Expr, list: Vec<Expr>) -> Result<Expr> {
@@ -313,12 +311,9 @@ impl Binder<'_> {
         let (Some(common), Some(equal)) =
             (common, equal.filter(|call| call.comparison().is_some()))
         else {
-            return self.computed_once(tested, |binder, tested| {
-                let arms = list
-                    .into_iter()
-                    .map(|item| binder.operator("=", vec![tested.clone(), item], -1));
-                Ok(Expr::junction(Op::Or, arms.collect::<Result<_>>()?))
-            });
+            let arms =
+                list.into_iter().map(|item| self.operator("=", vec![tested.clone(), item], -1));
+            return Ok(Expr::junction(Op::Or, arms.collect::<Result<_>>()?));
         };
         self.applied_extension =
             ExtensionOperator::owner(&equal.arguments).or(self.applied_extension);
@@ -339,6 +334,7 @@ impl Binder<'_> {
         Ok(Expr::apply(Op::InSorted { row: false }, vec![operands.swap_remove(0), set], Type::Bool))
     }
 
+    /// As in PostgreSQL, each comparison computes its operands anew, volatile ones too.
     fn between(&mut self, tested: &Node, bounds: &[Node], symmetric: bool) -> Result<Expr> {
         let [low, high] = bounds else { return tree::given(None) };
         if is_row(tested) && !symmetric {
@@ -346,19 +342,17 @@ impl Binder<'_> {
             return Ok(Expr::junction(Op::And, terms));
         }
         let (tested, low, high) = (self.bind(tested)?, self.bind(low)?, self.bind(high)?);
-        self.computed_once(tested, |binder, tested| {
-            let mut within = |low: &Expr, high: &Expr| {
-                let above = binder.operator(">=", vec![tested.clone(), low.clone()], -1)?;
-                let below = binder.operator("<=", vec![tested.clone(), high.clone()], -1)?;
-                Ok(Expr::junction(Op::And, vec![above, below]))
-            };
-            let forward = within(&low, &high);
-            if symmetric {
-                Ok(Expr::junction(Op::Or, vec![forward?, within(&high, &low)?]))
-            } else {
-                forward
-            }
-        })
+        let mut within = |low: &Expr, high: &Expr| {
+            let above = self.operator(">=", vec![tested.clone(), low.clone()], -1)?;
+            let below = self.operator("<=", vec![tested.clone(), high.clone()], -1)?;
+            Ok(Expr::junction(Op::And, vec![above, below]))
+        };
+        let forward = within(&low, &high);
+        if symmetric {
+            Ok(Expr::junction(Op::Or, vec![forward?, within(&high, &low)?]))
+        } else {
+            forward
+        }
     }
 
     /// ANY or ALL of an array.

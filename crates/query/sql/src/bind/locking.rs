@@ -2,11 +2,12 @@
 
 use rookery_kv::{Access, ColumnSet};
 use rookery_syntax::ast::{LockClauseStrength, LockWaitPolicy, Node, SelectStmt};
-use rookery_value::{Result, SqlState};
+use rookery_value::{Result, SqlState, Type};
 
 use super::scope::{Item, Lockable};
 use super::{Binder, fault};
 use crate::catalog::Table;
+use crate::expr::{Expr, Op};
 use crate::plan::{Claim, Contention};
 use crate::tree::each;
 
@@ -34,6 +35,16 @@ impl Binder<'_> {
     /// What FOR UPDATE of all the present scope's items would lock.
     pub(super) fn lockable(&self) -> Lockable {
         lockable(&self.scope().items)
+    }
+
+    /// PostgreSQL leaves out a row that the query's own functions have changed. This tests for that, if they may.
+    pub(super) fn unless_changed(&self, claims: &[Claim]) -> Option<Expr> {
+        let test = |Claim { row, .. }: &Claim| {
+            let key = Expr::slot(row.key(), Type::Bytea);
+            Expr::apply(Op::Unchanged(row.table.rows), vec![key], Type::Bool)
+        };
+        (self.nests.may_write && !claims.is_empty())
+            .then(|| Expr::junction(Op::And, claims.iter().map(test).collect()))
     }
 
     pub(super) fn claims(

@@ -136,10 +136,19 @@ impl Binder<'_> {
         let mut relation = expand(relation, late);
         let lockable = refusal.map_or_else(|| self.lockable(), Lockable::Refused);
         if !select.locking_clause.is_empty() {
-            relation = relation.then(Stage::Lock(self.claims(&select.locking_clause, refusal)?));
+            let claims = self.claims(&select.locking_clause, refusal)?;
+            let unchanged = self.unless_changed(&claims);
+            relation = relation.then(Stage::Lock(claims));
+            if unchanged.is_some() {
+                relation =
+                    relation.compute(self.pin_volatile(&mut projection.outputs)).filter(unchanged);
+            }
         }
         let offset = self.row_count(select.limit_offset.as_deref(), Clause::Offset, &relation)?;
         let count = self.row_count(select.limit_count.as_deref(), Clause::Limit, &relation)?;
+        if offset.is_some() {
+            relation = relation.compute(self.pin_volatile(&mut projection.outputs));
+        }
         if offset.is_some() || count.is_some() {
             let ties =
                 if select.limit_option() == LimitOption::WithTies { ties } else { Vec::new() };
@@ -319,6 +328,15 @@ impl Binder<'_> {
             }
         }
         pinned
+    }
+
+    /// Moves volatile outputs to slots, so that they are also computed for rows that a later stage drops.
+    fn pin_volatile(&mut self, outputs: &mut [Output]) -> Vec<(Slot, Expr)> {
+        let pin = |expr: &mut Expr| {
+            let slot = self.new_slot();
+            (slot, std::mem::replace(expr, expr.in_slot(slot)))
+        };
+        outputs.iter_mut().map(|it| &mut it.expr).filter(|it| it.is_volatile()).map(pin).collect()
     }
 
     fn row_count(

@@ -378,6 +378,18 @@ impl Context<'_> {
         }
     }
 
+    /// Whether the transaction has left a row as it was at `snapshot`. An image alone cannot tell, since it outlasts a rollback.
+    pub(crate) async fn is_unchanged(
+        &mut self,
+        snapshot: Option<&Snapshot>,
+        (index, key): (IndexId, &[u8]),
+    ) -> Result<bool> {
+        let Some(snapshot) = snapshot else { return Ok(true) };
+        let present = self.kv.get(index, key, Access::EXISTS, Sees::Everything).await.sql()?;
+        let present = Vec::from_iter(present.map(|row| (key.to_vec(), row)));
+        Ok(snapshot.restore_all(index, &KeyRange::only(key), present.clone()).await? == present)
+    }
+
     /// A query's read of one key.
     pub(crate) async fn get_in(
         &mut self,

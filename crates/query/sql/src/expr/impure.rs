@@ -67,6 +67,13 @@ impl Op {
         Box::pin(async move {
             match (self, operands) {
                 (Op::Subquery(subquery), _) => subquery.run(context, frame).await,
+                (Op::Unchanged(rows), [key]) => {
+                    let Value::Bytea(key) = key.eval(context, frame)? else {
+                        return Ok(Value::Null);
+                    };
+                    let row = (*rows, &key[..]);
+                    Ok(context.is_unchanged(frame.snapshot.as_deref(), row).await?.into())
+                }
                 (Op::NewRound, _) => Ok(frame.new_round()),
                 (Op::Let(slot), [value, body]) => {
                     frame[*slot] = value.value(context, frame).await?;

@@ -92,6 +92,9 @@ pub enum Op {
     /// A function of the tenant's own.
     #[serde(skip)]
     Routine(Arc<Invocation>),
+    /// Whether the row with this key is as it was when the statement began.
+    #[serde(skip)]
+    Unchanged(rookery_kv::IndexId),
 }
 
 pub struct Subquery {
@@ -145,7 +148,9 @@ impl Op {
     pub(super) fn is_pure(&self) -> bool {
         match self {
             Op::Effect(effect) => effect.is_pure(),
-            Op::Let(_) | Op::Subquery(_) | Op::NewRound | Op::Routine(_) => false,
+            Op::Let(_) | Op::Subquery(_) | Op::NewRound | Op::Unchanged(_) | Op::Routine(_) => {
+                false
+            }
             _ => true,
         }
     }
@@ -160,7 +165,7 @@ impl Op {
                 test.volatility()
             }
             Op::Subquery(subquery) if subquery.volatile => Volatility::Volatile,
-            Op::NewRound => Volatility::Volatile,
+            Op::Unchanged(_) | Op::NewRound => Volatility::Volatile,
             Op::CastNames { .. } | Op::Subquery(_) => Volatility::Stable,
             _ => Volatility::Immutable,
         }

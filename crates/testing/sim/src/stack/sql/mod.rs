@@ -25,6 +25,8 @@ mod isolation;
 mod logins;
 mod machine;
 #[cfg(test)]
+mod notifications;
+#[cfg(test)]
 mod old_disks;
 #[cfg(test)]
 mod orders;

@@ -35,6 +35,7 @@ HTTP client. Stacks that did not unwind would make that too low. The archive gre
 
 The shipped build was profiled again with all of Larkspur's 9,000 tenants, at 4,000 tps (`scripts/archive-cost`): 1.0% of 12,161 stacks. Another 23% were cut short
 by frames of over 32 KiB, in sessions and statements. MinIO counted 1.5 writes a second, about 1,500 more at a sorting, and no reads between sortings. Nothing there was worth cutting.
+With 64 KiB of each stack, none was cut short. That run had 1,500 tenants and a directory, and gave 0.2% of 6,303.
 
 A cluster that was killed under load lacked its last 1.3 s. With no schedule, the archiver waits on no timer.
 

@@ -139,6 +139,10 @@ cuts: build
 	cargo build --release --workspace --example million
 	@scripts/cuts $(CUTS)
 
+# What one tenant gains from 8 nodes and from 24, for twelve minutes on 32 cores. For some: make scale-out SCALE_OUT=orm:8
+scale-out: build
+	@scripts/scale-out $(SCALE_OUT)
+
 # The highest rate and the fewest nodes, beside PostgreSQL, as root on 32 cores: see docs/larkspur.md.
 # It takes most of an hour. For the highest rates alone, in twelve minutes: make larkspur LARKSPUR="--part rate"
 larkspur: build

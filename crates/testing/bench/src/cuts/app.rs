@@ -6,15 +6,17 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Row, Statement};
 
+use super::stretch::{Gauge, Stretch};
 use crate::database::{Database, Setback};
-use crate::driver::{self, Attempt, Figures, Load};
-use crate::process::Processes;
+use crate::driver::{self, Attempt, Load};
 
+const LOGINS_AT_ONCE: usize = 16;
 const RECONNECT_PATIENCE: Duration = Duration::from_secs(60);
 
 pub trait App: Send + Sync + 'static {
@@ -99,17 +101,17 @@ impl<A: App> Running<A> {
         Ok(Arc::new(Running { app, database, added, in_doubt: AtomicU64::new(0) }))
     }
 
-    pub async fn drive(self: &Arc<Self>, load: Load, servers: &Processes) -> Result<Figures> {
-        let mut users = Vec::new();
-        for number in 0..load.clients {
+    pub async fn drive(self: &Arc<Self>, load: Load, gauge: Gauge<'_>) -> Result<Stretch> {
+        let open = |number| async move {
             let dice = SmallRng::seed_from_u64(load.seed << 16 | u64::from(number));
-            users.push(User {
+            anyhow::Ok(User {
                 running: self.clone(),
                 dice,
                 connection: Some(self.connect().await?),
-            });
-        }
-        driver::drive(users, load, servers).await
+            })
+        };
+        let users = stream::iter(0..load.clients).map(open).buffered(LOGINS_AT_ONCE);
+        gauge.drive(users.try_collect().await?, load).await
     }
 
     pub async fn audit(&self) -> Result<Vec<String>> {

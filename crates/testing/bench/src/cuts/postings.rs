@@ -37,6 +37,8 @@ const SCHEMA: &str = "
 pub struct Postings {
     /// The accounts of each, the busiest first.
     firms: Vec<Vec<i64>>,
+    /// Of the draws of a firm. The rest are uniform.
+    skewed_share: f64,
     recent: Mutex<Vec<i64>>,
 }
 
@@ -55,11 +57,11 @@ impl Postings {
     /// The receipt of such a posting joins two firms as well.
     pub const SHARE_BETWEEN_GROUPS: f64 = (1.0 + POSTING_SHARE) / 2.0 * FOREIGN_SHARE;
 
-    pub fn new(firms: usize, seed: u64) -> Postings {
+    pub fn new(firms: usize, skewed_share: f64, seed: u64) -> Postings {
         let mut accounts = Vec::from_iter(1..=(firms * ACCOUNTS_PER_FIRM) as i64);
         accounts.shuffle(&mut SmallRng::seed_from_u64(seed));
         let firms = accounts.chunks(ACCOUNTS_PER_FIRM).map(<[i64]>::to_vec).collect();
-        Postings { firms, recent: Mutex::default() }
+        Postings { firms, skewed_share, recent: Mutex::default() }
     }
 }
 
@@ -85,8 +87,7 @@ impl App for Postings {
     }
 
     fn request(&self, dice: &mut SmallRng) -> Request {
-        // Only half are skewed, or the locks of the busiest firm would bound any layout alike.
-        let [own, other] = [(); 2].map(|()| match dice.random() {
+        let [own, other] = [(); 2].map(|()| match dice.random_bool(self.skewed_share) {
             true => &self.firms[skewed(dice, self.firms.len())],
             false => self.firms.choose(dice).expect("there are firms"),
         });

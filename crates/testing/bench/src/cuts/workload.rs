@@ -10,10 +10,10 @@ use super::bank::Bank;
 use super::documents::Documents;
 use super::market::Market;
 use super::postings::Postings;
+use super::stretch::{Gauge, Stretch};
 use super::tracker::Tracker;
 use crate::database::Database;
-use crate::driver::{self, Figures, Load};
-use crate::process::Processes;
+use crate::driver::Load;
 use crate::tpcc::{self, Ledger, Manner, Names, Scale, Terminal};
 
 const LOADERS: usize = 8;
@@ -32,6 +32,8 @@ pub enum Kind {
     Market,
     /// Bookkeeping, in which a posting names no owner and no column shows which accounts belong together
     Postings,
+    /// The same with 64 firms, the busiest of which has an eighth of the postings
+    HotPostings,
     /// Documents under UUIDs that their clients choose, with a queue of jobs
     Documents,
     /// Transfers within circles of accounts, which nothing in the rows reveals. They can drift
@@ -72,7 +74,10 @@ impl Workload {
                 Workload::Market(Running::load(at, Market::new(groups(500), seed)).await?)
             }
             Kind::Postings => {
-                Workload::Postings(Running::load(at, Postings::new(groups(500), seed)).await?)
+                Workload::Postings(Running::load(at, Postings::new(groups(500), 0.5, seed)).await?)
+            }
+            Kind::HotPostings => {
+                Workload::Postings(Running::load(at, Postings::new(groups(64), 1.0, seed)).await?)
             }
             Kind::Documents => {
                 Workload::Documents(Running::load(at, Documents::new(groups(500), seed)).await?)
@@ -103,7 +108,7 @@ impl Workload {
         Ok(())
     }
 
-    pub async fn drive(&self, load: Load, servers: &Processes) -> Result<Figures> {
+    pub async fn drive(&self, load: Load, gauge: Gauge<'_>) -> Result<Stretch> {
         match self {
             Workload::Tpcc(database, ledger, undo) => {
                 let names = if undo.is_some() { Names::Meaningless } else { Names::Specified };
@@ -112,13 +117,13 @@ impl Workload {
                     Terminal::open(database, number, load.seed, manner, ledger.clone())
                 });
                 let terminals = try_join_all(terminals.take(load.clients as usize)).await?;
-                driver::drive(terminals, load, servers).await
+                gauge.drive(terminals, load).await
             }
-            Workload::Tracker(tracker) => tracker.drive(load, servers).await,
-            Workload::Market(market) => market.drive(load, servers).await,
-            Workload::Postings(postings) => postings.drive(load, servers).await,
-            Workload::Documents(documents) => documents.drive(load, servers).await,
-            Workload::Bank(bank) => bank.drive(load, servers).await,
+            Workload::Tracker(tracker) => tracker.drive(load, gauge).await,
+            Workload::Market(market) => market.drive(load, gauge).await,
+            Workload::Postings(postings) => postings.drive(load, gauge).await,
+            Workload::Documents(documents) => documents.drive(load, gauge).await,
+            Workload::Bank(bank) => bank.drive(load, gauge).await,
         }
     }
 

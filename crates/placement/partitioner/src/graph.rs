@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::evidence::{Evidence, RowId, Transaction};
+use crate::judge::work;
 use crate::plan::{Plan, Seat};
 use crate::summary::{GraphSummary, Summing};
 
@@ -68,7 +69,8 @@ impl Graph {
             }
             let tables = evidence.touches(transaction).iter().map(|it| evidence.row(it.row).table);
             let at_home = tables.filter(|&it| plan.seats[it].0 == Seat::Whole).count();
-            let each = transaction.weight / (members.len() + at_home).max(1) as f64;
+            let each = transaction.weight * work(evidence.touches(transaction))
+                / (members.len() + at_home).max(1) as f64;
             home_load += each * at_home as f64;
             for &member in &members {
                 families[member as usize].load += each;
@@ -78,6 +80,8 @@ impl Graph {
             join(&members, &mut edges);
         }
         if let Some(summary) = earlier {
+            let all_work: f64 = transactions.iter().map(|it| work(evidence.touches(it))).sum();
+            let mean_work = all_work.max(1.0) / transactions.len().max(1) as f64;
             let roots = plan.roots(evidence.schema);
             let map_of = |root| roots.iter().position(|it| it.as_ref() == Some(root));
             let maps = Vec::from_iter(summary.roots.iter().map(map_of));
@@ -98,12 +102,19 @@ impl Graph {
                 let [Some(one), Some(other)] = ends.map(|it| known[it as usize]) else { continue };
                 edges.extend([(one, other, weight), (other, one, weight)]);
                 for end in [one, other] {
-                    families[end as usize].load += f64::from(weight) / (2 * EDGE_WEIGHT) as f64;
+                    families[end as usize].load +=
+                        mean_work * f64::from(weight) / (2 * EDGE_WEIGHT) as f64;
                 }
             }
         }
         share_out(evidence, plan, &mut families, &mut home_load);
         Graph { home_load, ..Graph::from_edges(families, edges) }
+    }
+
+    pub fn with_home_load(mut self, home_load: f64) -> Graph {
+        let scale = (1.0 - home_load) / (1.0 - self.home_load).max(f64::MIN_POSITIVE);
+        self.families.iter_mut().for_each(|it| it.load *= scale);
+        Graph { home_load, ..self }
     }
 
     pub fn add_to(&self, summing: &mut Summing, evidence: &Evidence<'_>, plan: &Plan) {

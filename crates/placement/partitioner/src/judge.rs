@@ -60,7 +60,6 @@ struct Footprint {
     reached: Slots,
     searches: bool,
     begins_with_search: bool,
-    statements: u32,
     requests: u32,
 }
 
@@ -123,12 +122,16 @@ impl<'a> CostModel<'a> {
         self.made.extend(rows.into_iter().map(|row| (row, anchor)));
     }
 
-    /// Also lists the slot of each touch that has just one.
-    fn footprint(&self, transaction: &Transaction<'_>, served: &mut Vec<usize>) -> Footprint {
+    /// Also lists the slot of each touch that has just one, and adds each request to the `loads` of both its ends.
+    fn footprint(
+        &self,
+        transaction: &Transaction<'_>,
+        served: &mut Vec<usize>,
+        loads: &mut [f64],
+    ) -> Footprint {
         let (mut it, mut anchor): (_, Slots) = (Footprint::default(), 0);
         let touches = self.evidence.touches(transaction);
-        for statement in touches.chunk_by(|one, next| one.traced.statement == next.traced.statement)
-        {
+        for statement in statements(touches) {
             for touch @ Touch { traced, .. } in statement {
                 let slots = self.reach(touch);
                 let searches = slots != 0 && traced.act != Act::Insert && self.floats(traced.index);
@@ -144,8 +147,9 @@ impl<'a> CostModel<'a> {
             }
             // Those that it does not ask for rows must confirm their locks (H2).
             it.requests += (it.reached & !anchor).count_ones();
-            it.statements += 1;
+            add_round(loads, anchor, it.reached, transaction.weight);
         }
+        add_round(loads, anchor, it.reached, transaction.weight * STATEMENTS_PER_COMMIT);
         it
     }
 
@@ -160,6 +164,17 @@ impl<'a> CostModel<'a> {
     }
 
     pub fn figures(&self, transactions: &[&Transaction<'_>]) -> Figures {
+        self.figures_and_loads(transactions).0
+    }
+
+    /// The share of all work that the home does beyond what each of the others does.
+    pub fn home_surplus(&self, transactions: &[&Transaction<'_>]) -> f64 {
+        let loads = self.figures_and_loads(transactions).1;
+        let all: f64 = loads.iter().sum();
+        ((loads[0] - (all - loads[0]) / (loads.len() - 1) as f64) / all).max(0.0)
+    }
+
+    fn figures_and_loads(&self, transactions: &[&Transaction<'_>]) -> (Figures, Vec<f64>) {
         let mut loads = vec![0.0; self.scheme().partitions.len()];
         let (mut sums, mut total, mut last_slot) = (Figures::default(), 0.0, 0);
         let (mut served, mut held) = (Vec::new(), Held::default());
@@ -167,7 +182,7 @@ impl<'a> CostModel<'a> {
         for (number, transaction) in transactions.iter().enumerate() {
             served.clear();
             let (footprint, weight) =
-                (self.footprint(transaction, &mut served), transaction.weight);
+                (self.footprint(transaction, &mut served, &mut loads), transaction.weight);
             let Footprint { reached, searches, .. } = footprint;
             let touches = self.evidence.touches(transaction);
             let waits = touches.iter().any(|it| held.holds_up(it, number));
@@ -182,13 +197,14 @@ impl<'a> CostModel<'a> {
                     }
                 }
             }
-            statements += weight * (STATEMENTS_PER_COMMIT + f64::from(footprint.statements));
+            let work = weight * work(touches);
+            statements += work;
             requests += weight * f64::from(footprint.requests);
             sums.overhead += weight * CONTENTION_COST * f64::from(waits);
             sums.overhead += weight * DETOUR_COST * f64::from(footprint.begins_with_search);
             // A transaction that could run anywhere runs where its session last was.
             served.extend(served.is_empty().then_some(last_slot));
-            served.iter().for_each(|&slot| loads[slot] += weight / served.len() as f64);
+            served.iter().for_each(|&slot| loads[slot] += work / served.len() as f64);
             last_slot = served[0];
             total += weight;
             sums.cross_partition_share += weight * f64::from(reached.count_ones() > 1);
@@ -196,13 +212,15 @@ impl<'a> CostModel<'a> {
             sums.searching_share += weight * f64::from(searches);
         }
         let total = f64::max(total, 1.0);
-        Figures {
+        let mean_load = loads.iter().sum::<f64>().max(1.0) / loads.len() as f64;
+        let figures = Figures {
             cross_partition_share: sums.cross_partition_share / total,
-            busiest_load: loads.iter().copied().fold(0.0, f64::max) * loads.len() as f64 / total,
+            busiest_load: loads.iter().copied().fold(0.0, f64::max) / mean_load,
             partitions_per_transaction: sums.partitions_per_transaction / total,
             searching_share: sums.searching_share / total,
             overhead: sums.overhead / total + requests / f64::max(statements, 1.0),
-        }
+        };
+        (figures, loads)
     }
 
     /// The share of the rows that `transactions` touch which another scheme has elsewhere.
@@ -293,6 +311,24 @@ impl<'a> CostModel<'a> {
 
     fn anywhere(&self, key: &[u8]) -> usize {
         scrambled(key) % self.scheme().partitions.len()
+    }
+}
+
+fn statements<'t, 'a>(touches: &'t [Touch<'a>]) -> impl Iterator<Item = &'t [Touch<'a>]> {
+    touches.chunk_by(|one, next| one.traced.statement == next.traced.statement)
+}
+
+/// What a transaction costs if it keeps to one partition, in statements.
+pub(crate) fn work(touches: &[Touch<'_>]) -> f64 {
+    STATEMENTS_PER_COMMIT + statements(touches).count() as f64
+}
+
+fn add_round(loads: &mut [f64], anchor: Slots, reached: Slots, work: f64) {
+    let mut others = reached & !anchor;
+    while others != 0 {
+        loads[anchor.trailing_zeros() as usize] += work;
+        loads[others.trailing_zeros() as usize] += work;
+        others &= others - 1;
     }
 }
 

@@ -421,7 +421,8 @@ impl<'a> Search<'a> {
     /// A table that is all at the home loads it, so families leave there.
     fn with_whole(&self, former: &Candidate, table: usize) -> Option<Candidate> {
         let plan = former.plan.with_whole(self.evidence, table)?;
-        let figures = self.judge(&plan, former.maps.clone()).figures(&self.judged);
+        let judge = self.judge(&plan, former.maps.clone());
+        let figures = judge.figures(&self.judged);
         if (Figures { busiest_load: 1.0, ..figures }).cost() >= former.cost {
             return None;
         }
@@ -431,7 +432,8 @@ impl<'a> Search<'a> {
             &plan,
             transactions,
             self.earlier().filter(|_| former.remembers),
-        );
+        )
+        .with_home_load(judge.home_surplus(&self.judged));
         let (present, partitions, maps) =
             (&self.present, self.partitions, former.maps.iter().map(Some).collect());
         let maps = Assigner { present, graph, maps, partitions }.deal(Method::Mend)?;

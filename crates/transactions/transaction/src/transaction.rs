@@ -50,6 +50,8 @@ use crate::{AnchorGuard, CommitRecord, Leader, SoftWait, YieldRequest, sequence}
 
 /// A writer waits this long for a transaction that has only read, which then gives way.
 const WRITER_PATIENCE: Duration = Duration::from_millis(10);
+/// It looks again ever less often, or a long queue would slow the holder that it waits for.
+const WRITER_PATIENCE_MAX: Duration = Duration::from_millis(50);
 /// The same across partitions, where giving way takes a while itself.
 const TETHERED_PATIENCE: Duration = Duration::from_millis(5);
 /// A transaction that has only read waits this long for a writer, and then reads around it. It is
@@ -799,6 +801,9 @@ impl LocalTransaction {
                 (false, true) => WRITER_PATIENCE,
                 (false, false) => READER_PATIENCE.max(self.advice.patience),
             };
+            let backs_off = writing && self.lock_timeout.is_none();
+            let backoff = ((env.now() - began) / 2).min(WRITER_PATIENCE_MAX);
+            let patience = if backs_off { patience.max(backoff) } else { patience };
             if let Ok(verdict) = env.timeout(patience, &mut verdict).await {
                 return verdict.unwrap_or(Err(kv::Error::LeaderLost));
             }

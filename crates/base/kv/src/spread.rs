@@ -79,6 +79,9 @@ pub trait Spread: Send {
     /// Whether that has shown another transaction to have claimed the row during this statement.
     fn is_taken(&self, index: IndexId, key: &[u8], access: Access) -> bool;
 
+    /// Says whether its scans without locks only look for phantoms of an earlier search. A new statement's do not.
+    fn set_validating(&mut self, is_validating: bool);
+
     /// Says that the sequence which is next drawn from or set has a CACHE of so many values.
     fn allow_cache(&mut self, id: SequenceId, values: u32);
 

@@ -36,6 +36,7 @@ mod route_cache;
 mod scram;
 mod session;
 mod settings;
+mod sightings;
 mod startup;
 mod statistics;
 mod status;

@@ -75,8 +75,10 @@ pub struct RemoteTransaction {
     edition: Option<Edition>,
     /// The session has found its login to hold in this edition.
     pub is_login_checked: bool,
-    /// Where the transaction runs. The next one starts there too, unless the atlas knows better.
+    /// Where the transaction runs, or the last one ran.
     anchor: PartitionId,
+    /// The last before that which another node led.
+    last_remote_anchor: Option<PartitionId>,
     /// Where the session's advisory locks are, and so where all its transactions must run.
     locks_at: Option<PartitionId>,
     /// The node that has them.
@@ -126,6 +128,7 @@ impl RemoteTransaction {
         RemoteTransaction {
             gateway,
             anchor: tenant.home,
+            last_remote_anchor: None,
             locks_at: None,
             locks_node: None,
             tenant,
@@ -240,8 +243,11 @@ impl RemoteTransaction {
         let leaves =
             ending == Ending::AsFound && transaction.is_none() && self.backlog.savepoints == 0;
         step.then = if leaves { Then::Leave } else { Then::Stay };
-        let Route { partition, is_guess, layout, .. } =
+        let Route { mut partition, is_guess, unsighted, layout, .. } =
             self.route(&step.work, transaction.is_none());
+        if let Some(row) = unsighted {
+            partition = Box::pin(self.gateway.find_row(*row, partition)).await;
+        }
         let is_sent_once = (transaction.is_none() || !self.replay_log.is_empty())
             && step.works().any(seems_lasting);
         // O1.
@@ -298,12 +304,29 @@ impl RemoteTransaction {
     fn route(&mut self, work: &Work<'_>, begins: bool) -> Route {
         let route = match work {
             Work::Execute(query, _) if begins || !self.replay_log.is_empty() => {
-                self.gateway.route_cache.consult(self.tenant.account.tenant, query, self.anchor)
+                let otherwise = if begins { self.default_anchor() } else { self.anchor };
+                self.gateway.route_cache.consult(self.tenant.account.tenant, query, otherwise)
             }
             _ => Route::towards(self.anchor),
         };
         self.was_routed |= route.names_row;
         route
+    }
+
+    /// For a first statement that does not say where its rows are. A session that keeps to one partition begins
+    /// there. Any other begins on this node if it can, where being wrong costs no round trip.
+    fn default_anchor(&mut self) -> PartitionId {
+        let (cluster, replicas) = (&self.gateway.cluster, &self.tenant.replicas);
+        let is_led_here = |it: &PartitionId| cluster.ready_leader(*it, false).is_some();
+        if replicas.len() == 1
+            || is_led_here(&self.anchor)
+            || self.last_remote_anchor.replace(self.anchor).is_none_or(|it| it == self.anchor)
+        {
+            return self.anchor;
+        }
+        let me = cluster.network().me();
+        let mut near = replicas.iter().filter(|it| it.1.contains(&me)).map(|it| *it.0);
+        near.find(is_led_here).unwrap_or(self.anchor)
     }
 
     /// Begins a transaction that is adrift again at `anchor`, with this step. `None` if that came to
@@ -358,8 +381,10 @@ impl RemoteTransaction {
         let hint = reply.effects.hint.take().map(|it| *it);
         if let Work::Execute(query, _) = step.last_begun(reply)
             && (hint.is_some() || matches!(reply.fate, TxnOutcome::Elsewhere(_)))
+            && let Some((row, partition)) =
+                self.gateway.route_cache.correct(self.tenant.account.tenant, query, hint)
         {
-            self.gateway.route_cache.correct(self.tenant.account.tenant, query, hint);
+            self.gateway.note_row(row, partition);
         }
     }
 

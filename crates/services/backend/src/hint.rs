@@ -27,7 +27,7 @@ pub struct Hint {
     pub recipe: Recipe,
     /// Left out if the gateway said that it has this version.
     pub layout: Option<Arc<Layout>>,
-    /// If the row floats, others of its index that are in the same partition.
+    /// Only builds before format 7 fill it or read it.
     pub neighbours: Vec<KeyHash>,
 }
 

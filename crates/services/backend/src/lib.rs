@@ -131,6 +131,10 @@ impl Backend {
         &self.owners
     }
 
+    pub fn coordinator(&self) -> &Arc<Coordinator> {
+        &self.coordinator
+    }
+
     /// Takes a step for this node's gateway, on its session's task. Dropping it is like a panic in it (B4).
     pub fn step_here<'a>(
         &'a self,

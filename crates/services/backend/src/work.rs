@@ -304,9 +304,8 @@ impl Worker<'_, '_, '_> {
         let (prepared, arguments) = self.bind(query).await.ok()?;
         let recipe =
             Recipe::learn(detour.index, &detour.locator, prepared.parameters(), &arguments)?;
-        let neighbours = self.open.kv.neighbours(&detour).await;
         let layout = Some(detour.layout).filter(|layout| Some(layout.version) != self.known_layout);
-        Some(Box::new(Hint { partition: detour.partition, recipe, layout, neighbours }))
+        Some(Box::new(Hint { partition: detour.partition, recipe, layout, neighbours: Vec::new() }))
     }
 
     async fn bind(&mut self, query: &Query<'_>) -> Result<(Arc<Prepared>, Vec<Value>)> {

@@ -148,6 +148,11 @@ impl Cluster {
         }
     }
 
+    /// Where the partition's leader was last found.
+    pub fn likely_leader(&self, partition: PartitionId) -> Option<NodeId> {
+        self.routes.get(partition)
+    }
+
     /// Whether this node's next call to the partition's leader begins at its own replica.
     pub fn asks_itself_first(&self, partition: PartitionId) -> bool {
         self.routes.get(partition) == Some(self.network.me())

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -108,6 +109,7 @@ impl Branches {
 
     fn member(&mut self, partition: PartitionId) -> &mut Branch {
         let member = self.members.entry(partition).or_insert_with(|| {
+            self.signals.has_remote_branch.store(true, Relaxed);
             let mut member = Branch::new(Place::Unjoined);
             member.queue.extend(std::iter::repeat_n(Op::Mark(Mark::Savepoint), self.savepoints));
             member.queue.extend(self.lock_timeout.map(|it| Op::Mark(Mark::LockTimeout(Some(it)))));

@@ -40,6 +40,8 @@ pub(crate) struct Claims {
     is_open: BTreeMap<GlobalTxnId, bool>,
     /// Those that it has scanned, and so has waited at for the commits from before it.
     pub scanned: BTreeSet<PartitionId>,
+    /// See [`kv::Spread::set_validating`].
+    pub is_validating: bool,
 }
 
 impl Claims {
@@ -105,9 +107,15 @@ impl Router {
         });
         let (answers, mut held) = (branches.call_each(ops.collect()).await?, Vec::new());
         for ((partition, keys), answer) in asked.into_iter().zip(answers) {
-            let Answer::Claimed(sightings, others) = answer else {
+            let Answer::Claimed(sightings, mut others) = answer else {
                 unreachable!("it was asked for")
             };
+            // One that is anchored there has just been seen by its anchor.
+            others.iter_mut().for_each(|it| it.1.retain(|holder| holder.anchor != partition));
+            // Most rows that it has not seen are still being inserted, and are not worth a round.
+            others.retain(|(key, holders)| {
+                holders.is_empty() || self.claims.seen.contains_key(&(index, key[..].into()))
+            });
             held.extend(others);
             for (key, sighting) in keys.into_iter().zip(sightings) {
                 match sighting {
@@ -133,16 +141,23 @@ impl Router {
     }
 
     /// CLAIM-2.
-    async fn ask_after(&mut self, branches: &mut Branches, mut holders: BTreeSet<GlobalTxnId>) {
+    async fn ask_after(&mut self, branches: &mut Branches, holders: BTreeSet<GlobalTxnId>) {
         let (coordinator, is_open) = (&branches.terms.coordinator, &mut self.claims.is_open);
         if is_open.len() >= ROWS_MAX {
             is_open.clear();
         }
-        holders.retain(|it| !is_open.contains_key(it));
-        let ask = |holder: GlobalTxnId| async move {
-            (holder, coordinator.ask(holder.anchor, &Request::IsOpen(holder)).await == Ok(true))
+        let mut by_anchor = BTreeMap::<_, Vec<_>>::new();
+        for holder in holders.into_iter().filter(|it| !is_open.contains_key(it)) {
+            by_anchor.entry(holder.anchor).or_default().push(holder);
+        }
+        let ask = |(anchor, holders): (PartitionId, Vec<GlobalTxnId>)| async move {
+            let answers =
+                coordinator.ask::<Vec<bool>>(anchor, &Request::AreOpen(holders.clone())).await;
+            holders
+                .into_iter()
+                .zip(answers.unwrap_or_default().into_iter().chain(std::iter::repeat(false)))
         };
-        is_open.extend(join_all(holders.into_iter().map(ask)).await);
+        is_open.extend(join_all(by_anchor.into_iter().map(ask)).await.into_iter().flatten());
     }
 }
 

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -97,6 +98,7 @@ impl Coordinator {
     /// For a transaction that is anchored at `leader`, and is about to [take](SerialLock::take) it.
     pub fn serial_lock(self: &Arc<Self>, leader: &Arc<Leader>, owner: GlobalTxnId) -> SerialLock {
         let partition = leader.layout().home();
+        self.anchored_here(owner).inspect(|it| it.signals.has_serial_lock.store(true, Relaxed));
         let home = match partition == leader.partition() {
             true => Home::Here(leader.clone(), self.clone()),
             false => Home::elsewhere(self, partition),

@@ -29,7 +29,9 @@ impl RequestCounts {
             {
                 "confirmation"
             }
-            Request::Work(_) | Request::TimedWork(_) | Request::IsOpen(_) => "rows",
+            Request::Work(_) | Request::TimedWork(_) | Request::IsOpen(_) | Request::AreOpen(_) => {
+                "rows"
+            }
             Request::Prepare(..)
             | Request::PrepareAt(..)
             | Request::Decide(..)

@@ -5,15 +5,21 @@
 //! has that wait breaks it. Locks are held to the end, so waits seen at different moments still make
 //! a true cycle, unless somebody has given up meanwhile; the cost is then one needless retry.
 //!
+//! Most waits need no gathering. A cycle across partitions enters this one by a waiter that has a part elsewhere,
+//! and leaves it by a transaction that waits elsewhere, so the one must lead to the other here (Obermarck,
+//! "Distributed Deadlock Detection Algorithm", 1982). A queue for a hot row seldom has such a path.
+//!
 //! Nor can a lock table see that a session's advisory locks, each a transaction of its own, wait
 //! whenever the session does. A [`AdvisoryWaitEdge`] adds those waits to the graph.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rookery_layout::PartitionId;
 use rookery_transaction::{GlobalTxnId, Leader, Reason, Wait};
 
 use crate::Coordinator;
@@ -23,6 +29,16 @@ use crate::site::CoordinatorState;
 const SUSPICION_AFTER: Duration = Duration::from_millis(15);
 /// A partition that is slower than this to answer is left out of this look.
 const GATHER_MAX: Duration = Duration::from_millis(200);
+
+type Graph = BTreeMap<GlobalTxnId, Vec<Wait>>;
+
+/// The most that a transaction may be doing at other partitions.
+#[derive(PartialEq, PartialOrd)]
+enum Reach {
+    Local,
+    HoldsElsewhere,
+    WaitsElsewhere,
+}
 
 /// While it lives, some transactions are taken to wait for another of their session.
 pub struct AdvisoryWaitEdge(Arc<CoordinatorState>, Vec<(GlobalTxnId, GlobalTxnId)>);
@@ -68,26 +84,50 @@ impl Coordinator {
         AdvisoryWaitEdge(site, pairs)
     }
 
+    fn has_path_through(&self, partition: PartitionId, waits: &[Wait]) -> bool {
+        let graph = by_waiter(waits.iter().copied());
+        let enters = |it: &&Wait| self.reach(partition, it.waiter) >= Reach::HoldsElsewhere;
+        let (mut open, mut seen) = (Vec::from_iter(waits.iter().filter(enters)), BTreeSet::new());
+        while let Some(&Wait { blocker, .. }) = open.pop() {
+            if seen.insert(blocker) {
+                open.extend(graph.get(&blocker).into_iter().flatten());
+            }
+        }
+        seen.into_iter().any(|it| self.reach(partition, it) == Reach::WaitsElsewhere)
+    }
+
+    fn reach(&self, partition: PartitionId, owner: GlobalTxnId) -> Reach {
+        let Some(cell) = self.anchored_here(owner).filter(|_| owner.anchor == partition) else {
+            return Reach::WaitsElsewhere;
+        };
+        if cell.signals.has_serial_lock.load(Relaxed) {
+            Reach::WaitsElsewhere
+        } else if !cell.signals.has_remote_branch.load(Relaxed) {
+            Reach::Local
+        } else if cell.branches.try_lock().is_ok() {
+            Reach::HoldsElsewhere
+        } else {
+            Reach::WaitsElsewhere
+        }
+    }
+
     pub(crate) async fn break_deadlocks(&self, site: &CoordinatorState) {
         let (leader, own) = (&site.leader, site.waits(SUSPICION_AFTER));
         if own.is_empty() {
             return;
         }
-        let others =
-            leader.layout().partitions().into_iter().filter(|&it| it != leader.partition());
+        let may_cross = self.has_path_through(leader.partition(), &own);
+        let mut others = leader.layout().partitions();
+        others.retain(|it| may_cross && *it != leader.partition());
         let gathered =
-            join_all(others.map(|it| {
+            join_all(others.into_iter().map(|it| {
                 self.env.timeout(GATHER_MAX, self.ask::<Vec<Wait>>(it, &Request::Waits))
             }));
-        let mut graph: BTreeMap<GlobalTxnId, Vec<Wait>> = BTreeMap::new();
-        for wait in
-            gathered.await.into_iter().flatten().flatten().flatten().chain(own.iter().copied())
-        {
-            graph.entry(wait.waiter).or_default().push(wait);
-        }
+        let gathered = gathered.await.into_iter().flatten().flatten().flatten();
+        let mut graph = by_waiter(gathered.chain(own.iter().copied()));
         let is_for_lock = |wait: &Wait| wait.reason != Reason::SameSession;
         for wait in own.into_iter().filter(is_for_lock) {
-            let Some(mut cycle) = cycle_through(wait, &graph) else { continue };
+            let Some(mut cycle) = cycle_through(wait, &mut graph) else { continue };
             cycle.retain(is_for_lock);
             // A reader in it will give way by itself, so nobody need be aborted for it.
             let chosen = cycle
@@ -103,16 +143,29 @@ impl Coordinator {
     }
 }
 
-fn cycle_through(first: Wait, graph: &BTreeMap<GlobalTxnId, Vec<Wait>>) -> Option<Vec<Wait>> {
+fn by_waiter(waits: impl Iterator<Item = Wait>) -> Graph {
+    let mut graph = Graph::new();
+    waits.for_each(|wait| graph.entry(wait.waiter).or_default().push(wait));
+    graph
+}
+
+/// It removes the waiters that lead to no cycle at all, so that a long queue is walked once.
+fn cycle_through(first: Wait, graph: &mut Graph) -> Option<Vec<Wait>> {
     let (mut path, mut seen) = (vec![first], BTreeSet::from([first.blocker]));
-    while let Some(last) = path.last() {
+    while let Some(&last) = path.last() {
         if last.blocker == first.waiter {
             return Some(path);
         }
         match graph.get(&last.blocker).into_iter().flatten().find(|next| seen.insert(next.blocker))
         {
             Some(&next) => path.push(next),
-            None => drop(path.pop()),
+            None => {
+                let mut onward = graph.get(&last.blocker).into_iter().flatten();
+                if !onward.any(|it| graph.contains_key(&it.blocker)) {
+                    graph.remove(&last.blocker);
+                }
+                path.pop();
+            }
         }
     }
     None

@@ -29,14 +29,15 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use rookery_kv::{self as kv, Access, IndexId, KeyRange, Sees, Transaction};
 use rookery_layout::{Layout, LayoutVersion};
-use rookery_runtime::Moment;
 use rookery_runtime::panic::Mutex;
+use rookery_runtime::{Moment, SharedEnv};
 use rookery_transaction::{LocalTransaction, Streak};
 use rookery_value::Value;
 use rookery_value::key::{self, Order};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use tokio::sync::Notify;
 
 use crate::branches::Branches;
 use crate::key_map::{KeyMaps, MapGeneration};
@@ -49,6 +50,8 @@ const VOUCHERS_MAX: usize = 4096;
 /// A ceiling that lets nothing pass for this long is surveyed again, since its key may have gone.
 /// Doing so sooner would keep itself going, as the slow claims meanwhile raise the other ceilings.
 const SURVEY_PAUSE: Duration = Duration::from_secs(1);
+/// A survey that is older may have been given up.
+const SURVEY_WAIT_MAX: Duration = Duration::from_millis(250);
 
 /// The values that a transaction has made and not yet used as keys.
 #[derive(Default)]
@@ -75,6 +78,7 @@ impl Origin {
 #[derive(Default)]
 pub(crate) struct Ceilings {
     all: Mutex<BTreeMap<IndexId, Ceiling>>,
+    survey_ended: Notify,
     pub maps: KeyMaps,
 }
 
@@ -208,6 +212,22 @@ impl Ceilings {
         if let Some(ceiling) = self.all.lock().get_mut(&survey.index).filter(is_ours) {
             (ceiling.key, ceiling.is_surveyed) = (last.max(ceiling.key.clone()), true);
         }
+        self.survey_ended.notify_waiters();
+    }
+
+    /// For another's survey. That is two rounds at most, and a slow claim is one for each partition.
+    async fn await_survey(&self, index: IndexId, env: &SharedEnv) {
+        loop {
+            let ended = self.survey_ended.notified();
+            let since = self.all.lock().get(&index).filter(|it| !it.is_surveyed).map(|it| it.since);
+            let Some(left) = since.and_then(|it| SURVEY_WAIT_MAX.checked_sub(env.now() - it))
+            else {
+                return;
+            };
+            if env.timeout(left, ended).await.is_err() {
+                return;
+            }
+        }
     }
 }
 
@@ -270,6 +290,7 @@ impl Branches {
         let (site, coordinator) = (&self.terms.site, &self.terms.coordinator);
         let (Layout { version, scheme, .. }, now) = (&*self.layout, coordinator.env.now());
         if !site.ceilings.open(index, streak, *version, now) {
+            site.ceilings.await_survey(index, &coordinator.env).await;
             return Ok(());
         }
         let (version, under) = (*version, || scheme.under(index).collect());

@@ -19,7 +19,9 @@ use crate::participant::Request;
 use crate::site::CoordinatorState;
 
 const KEYS_PER_REQUEST: usize = 1024;
-/// Reading this many costs about as much as the detour that they come with.
+/// A gateway would forget the keys of a larger index before it met them again.
+const SIGHTED_ROWS_MAX: i64 = 2 << 20;
+/// Reading this many costs about as much as a detour.
 const NEIGHBOURS_MAX: usize = 512;
 /// Longer cells are no keys, and are left out, as is all that follows so many bytes of others.
 const CELL_BYTES_MAX: usize = 64;
@@ -58,6 +60,16 @@ impl Coordinator {
             runs: answers.into_iter().flatten().flatten().flatten().collect(),
             is_partial: false,
         }
+    }
+
+    /// For a gateway: the keys that follow a floating row in its partition.
+    pub async fn neighbours(
+        &self,
+        partition: PartitionId,
+        index: IndexId,
+        key: Vec<u8>,
+    ) -> Vec<KeyHash> {
+        self.ask(partition, &Request::Neighbours(index, key.into())).await.unwrap_or_default()
     }
 
     /// The short cells of each of these rows, or none for one that was not found.
@@ -118,10 +130,13 @@ pub(crate) async fn probe(leader: &Arc<Leader>, index: IndexId, key: &[u8]) -> k
 }
 
 pub(crate) async fn neighbours(
-    leader: &Arc<Leader>,
+    site: &CoordinatorState,
     index: IndexId,
     start: Vec<u8>,
 ) -> kv::Result<Vec<KeyHash>> {
+    if site.size(index).rows > SIGHTED_ROWS_MAX {
+        return Ok(Vec::new());
+    }
     let mut scan = Scan {
         index,
         range: KeyRange { start, end: None },
@@ -130,7 +145,7 @@ pub(crate) async fn neighbours(
         sees: Sees::Everything,
         limit: Some(NEIGHBOURS_MAX),
     };
-    let rows = leader.begin(None)?.scan(&mut scan).await?;
+    let rows = site.leader.begin(None)?.scan(&mut scan).await?;
     Ok(rows.iter().map(|(key, _)| KeyHash::of(key)).collect())
 }
 

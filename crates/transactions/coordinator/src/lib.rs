@@ -63,6 +63,7 @@ use rookery_layout::PartitionId;
 use rookery_runtime::panic::Mutex;
 use rookery_runtime::{NodeId, ServiceId, SharedEnv, format};
 use rookery_transaction::GlobalTxnId;
+use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
@@ -89,7 +90,7 @@ pub struct Coordinator {
     /// By partition and term. Those of former leaders stay for as long as they have readers.
     sites: Mutex<BTreeMap<(PartitionId, u64), Arc<site::CoordinatorState>>>,
     /// The split transactions that are anchored on this node.
-    anchored: Mutex<BTreeMap<GlobalTxnId, Weak<snapshot::SharedBranches>>>,
+    anchored: Mutex<FxHashMap<GlobalTxnId, Weak<snapshot::SharedBranches>>>,
     evaluator: OnceLock<kv::Evaluator>,
     shares: OnceLock<Arc<Shares>>,
     requests: counts::RequestCounts,
@@ -199,6 +200,10 @@ impl Coordinator {
 
     fn notify(&self, node: NodeId, notice: &Notice) {
         self.cluster.network().send(node, ServiceId::Coordinator, format::encode(notice).into());
+    }
+
+    fn anchored_here(&self, owner: GlobalTxnId) -> Option<Arc<snapshot::SharedBranches>> {
+        self.anchored.lock().get(&owner)?.upgrade()
     }
 
     fn me(&self) -> NodeId {

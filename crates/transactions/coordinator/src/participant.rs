@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::fresh::Survey;
-use crate::key_map::MapAsk;
+use crate::key_map::{KeyPlace, MapAsk};
 use crate::op::{Answer, Op};
 use crate::router::lookup;
 use crate::sequence::Draw;
@@ -91,6 +91,8 @@ pub(crate) enum Request {
     ForgetCachedValues(SequenceId),
     /// From format 6: from a former leader, for a transaction that it has carried.
     Forward(Forwarded),
+    /// From format 7: several `IsOpen`s.
+    AreOpen(Vec<GlobalTxnId>),
 }
 
 impl Request {
@@ -150,6 +152,8 @@ pub(crate) enum Notice {
     Forget(PartitionId, GlobalTxnId),
     /// From its anchor, while its client is silent.
     Idle(PartitionId, GlobalTxnId),
+    /// From format 7: to the registrar of these keys. One that is lost costs a search.
+    KeyPlaces(PartitionId, Vec<KeyPlace>),
 }
 
 pub(crate) fn reply(result: kv::Result<impl Serialize>) -> Bytes {
@@ -209,6 +213,7 @@ impl Services {
     #[allow(clippy::too_many_lines, reason = "one arm for each request")]
     async fn serve(&self, site: &Arc<CoordinatorState>, caller: Caller, request: Request) -> Bytes {
         let (coordinator, site, leader) = (&self.0, site.clone(), site.leader.clone());
+        let is_open = |it| coordinator.anchored.lock().contains_key(&it) || leader.has_stand_in(it);
         match request {
             Request::Work(work) => reply(coordinator.work(&site, caller, work).await),
             Request::Prepare(owner, writers) => reply(prepare(&site, owner, writers, None).await),
@@ -223,9 +228,8 @@ impl Services {
                 reply(Box::pin(coordinator.answer_forwarded(&site, &request, &caller)).await)
             }
             Request::Interrupt(owner) => reply(leader.interrupt(owner)),
-            Request::IsOpen(owner) => reply(Ok(
-                coordinator.anchored.lock().contains_key(&owner) || leader.has_stand_in(owner)
-            )),
+            Request::IsOpen(owner) => reply(Ok(is_open(owner))),
+            Request::AreOpen(owners) => reply(Ok(Vec::from_iter(owners.into_iter().map(is_open)))),
             Request::IsWriter(owner) => reply(Ok(leader.is_writer(owner))),
             Request::Inquire(owner) => reply(leader.inquire(owner).await),
             Request::Decide(owner, commits) => reply(leader.decide(owner, commits).await),
@@ -238,7 +242,7 @@ impl Services {
             Request::Survey(survey) => reply(site.answer_survey(survey).await),
             Request::Probe(index, key) => reply(glance::probe(&leader, index, &key).await),
             Request::Neighbours(index, start) => {
-                reply(glance::neighbours(&leader, index, start.into_vec()).await)
+                reply(glance::neighbours(&site, index, start.into_vec()).await)
             }
             Request::Sample(index, runs) => reply(leader.sample(index, runs as usize).await),
             Request::Glance(keys) => reply(glance::rows(&leader, keys).await),
@@ -380,6 +384,11 @@ impl Service for Services {
             Ok(Notice::Idle(partition, owner)) => {
                 self.0.sites_of(partition).iter().for_each(|it| it.leader.note_idle(owner))
             }
+            Ok(Notice::KeyPlaces(partition, places)) => self
+                .0
+                .sites_of(partition)
+                .iter()
+                .for_each(|it| it.ceilings.maps.note_places(&places)),
             Err(error) => tracing::warn!(%from, %error, "dropped a notice from a peer"),
         }
     }

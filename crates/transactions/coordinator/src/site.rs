@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -26,8 +26,6 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// A commit or a guest that has been left alone for this long is looked into.
 const NEGLECT_MAX: Duration = Duration::from_secs(1);
 const CENSUS_INTERVAL: Duration = Duration::from_secs(1);
-/// Registrars hear of new rows this often, many at a time.
-const KEY_MAP_INTERVAL: Duration = Duration::from_millis(100);
 const RECOUNT_MAX: Duration = Duration::from_millis(500);
 const QUIET_MAX: Duration = Duration::from_secs(3);
 /// Unique ids are reserved at the home this many at a time, and again when few are left.
@@ -45,6 +43,8 @@ pub(crate) struct CoordinatorState {
     pub bonds: Mutex<BTreeSet<(GlobalTxnId, GlobalTxnId)>>,
     /// The sizes of the tenant's other partitions, as last heard.
     census: Mutex<BTreeMap<PartitionId, Sizes>>,
+    /// Their sum, without copies.
+    others_bytes: AtomicI64,
     /// A transaction has anchored here since the last census.
     pub anchoring: AtomicBool,
     ids: Mutex<Range<u64>>,
@@ -52,6 +52,8 @@ pub(crate) struct CoordinatorState {
     pub is_folding: AtomicBool,
     pub ceilings: crate::fresh::Ceilings,
     pub draws: crate::sequence::SharedDraws,
+    /// What the next snapshot across partitions is expected to take.
+    pub snapshot_time: Mutex<Duration>,
 }
 
 struct RemoteBranch {
@@ -120,11 +122,7 @@ impl CoordinatorState {
 
     /// The size of the whole tenant, as last heard. Of a copied index only the copy here counts.
     pub fn used_bytes(&self) -> i64 {
-        let (state, layout, census) =
-            (self.leader.state(), self.leader.layout(), self.census.lock());
-        let others = census.values().flatten().filter(|(index, _)| !layout.is_copied(**index));
-        let others: i64 = others.map(|(_, size)| size.bytes).sum();
-        state.used_bytes() as i64 + others
+        self.leader.state().used_bytes() as i64 + self.others_bytes.load(Ordering::Relaxed)
     }
 
     pub fn has_census(&self) -> bool {
@@ -183,6 +181,8 @@ impl Coordinator {
             is_folding: AtomicBool::new(false),
             ceilings,
             draws: Default::default(),
+            snapshot_time: Mutex::default(),
+            others_bytes: AtomicI64::new(0),
         });
         if let Entry::Vacant(place) = sites.entry(key) {
             place.insert(site.clone());
@@ -219,7 +219,6 @@ impl Coordinator {
 
     async fn watch(self: Arc<Self>, site: Arc<CoordinatorState>) {
         let (mut busy_at, mut census_at) = (self.env.now(), Moment::default());
-        let mut key_maps_at = Moment::default();
         loop {
             let now = self.env.now();
             self.settle_neglected(&site);
@@ -229,10 +228,7 @@ impl Coordinator {
                 census_at = now + CENSUS_INTERVAL;
                 self.env.spawn(self.clone().take_census(site.clone()));
             }
-            if now >= key_maps_at {
-                key_maps_at = now + KEY_MAP_INTERVAL;
-                self.tend_key_maps(&site);
-            }
+            self.tend_key_maps(&site);
             self.break_deadlocks(&site).await;
             if !site.leader.is_idle() {
                 busy_at = now;
@@ -291,10 +287,12 @@ impl Coordinator {
         let mut others = site.leader.layout().partitions();
         others.retain(|partition| *partition != site.leader.partition());
         let sizes = join_all(others.iter().map(|&it| self.ask::<Sizes>(it, &Request::Sizes))).await;
-        let mut census = site.census.lock();
+        let (layout, mut census) = (site.leader.layout(), site.census.lock());
         census.retain(|partition, _| others.contains(partition));
         census.extend(
             others.into_iter().zip(sizes).filter_map(|(it, sizes)| Some((it, sizes.ok()?))),
         );
+        let own = census.values().flatten().filter(|(index, _)| !layout.is_copied(**index));
+        site.others_bytes.store(own.map(|(_, size)| size.bytes).sum(), Ordering::Relaxed);
     }
 }

@@ -11,6 +11,9 @@
 //! Even a reader that has touched only one partition takes them all. It may go on to any, and could
 //! then only be aborted, since no earlier rows are kept.
 //!
+//! Most readers end sooner than those rounds would. So a young one first gets a *grace*, as long as the last
+//! snapshot took. As in the ski rental problem, the writer then waits at most twice as long as it had to.
+//!
 //! There are no timestamps before format 6, and a bulk load is too large to lay over a view. If no attempt
 //! succeeds, it closes every gate, waits until they are empty, notes each view, and reopens them. Writers then
 //! pause for about one commit. If the gates were slow to empty, the next attempt may keep them closed
@@ -22,8 +25,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rookery_kv::{self as kv, SchemaVersion};
-use rookery_runtime::NodeId;
 use rookery_runtime::panic::Mutex;
+use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{GlobalTxnId, LocalTransaction, SnapshotStep, Timestamp, YieldRequest};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -33,6 +36,11 @@ use crate::branches::{Branches, Mode};
 use crate::op::{Answer, Op};
 use crate::participant::Notice;
 
+/// The three of a capture, one to join the partitions, and one to free the locks.
+const ROUNDS: u32 = 5;
+const GRACE_MAX: Duration = Duration::from_millis(50);
+/// A reader that is older than so many snapshots take gets no grace.
+const SNAPSHOTS_PER_YOUTH: u32 = 3;
 const CAPTURE_ATTEMPTS: u32 = 4;
 /// How far ahead the first attempt's timestamp lies. Each later one's lies twice as far.
 const LEAD_MIN: Duration = Duration::from_millis(10);
@@ -81,12 +89,27 @@ pub(crate) async fn take_step(
 pub(crate) struct SharedBranches {
     pub branches: tokio::sync::Mutex<Branches>,
     pub signals: Arc<Signals>,
+    pub began: Moment,
+    /// What a snapshot was expected to take then.
+    pub snapshot_time: Duration,
+}
+
+impl SharedBranches {
+    fn grace(&self, now: Moment) -> Duration {
+        (self.snapshot_time * SNAPSHOTS_PER_YOUTH)
+            .saturating_sub(now - self.began)
+            .min(self.snapshot_time)
+    }
 }
 
 /// What can be learned of a party without waiting for it.
 #[derive(Default)]
 pub(crate) struct Signals {
+    is_in_the_way: AtomicBool,
+    /// And its grace is over.
     nudged: AtomicBool,
+    pub has_remote_branch: AtomicBool,
+    pub has_serial_lock: AtomicBool,
     /// The transaction is over, so a nudge must let go of the party.
     pub ended: Notify,
     /// The catalog's version in the snapshot, while there is one.
@@ -113,8 +136,15 @@ impl Coordinator {
         // On a task of its own, since a nudge may come from under a leader's mutex.
         self.env.spawn(async move {
             if let Some(cell) = cell.upgrade()
-                && !cell.signals.nudged.swap(true, Ordering::Relaxed)
+                && !cell.signals.is_in_the_way.swap(true, Ordering::Relaxed)
             {
+                let grace = cell.grace(env.now());
+                if !grace.is_zero()
+                    && env.timeout(grace, cell.signals.ended.notified()).await.is_ok()
+                {
+                    return;
+                }
+                cell.signals.nudged.store(true, Ordering::Relaxed);
                 let mut branches = cell.branches.lock().await;
                 // It will not be nudged again, so if it cannot give way it must go.
                 let given = {
@@ -141,7 +171,10 @@ impl Branches {
         }
         // Leaders are found and woken before any commit waits for them.
         if self.members.len() < self.layout.partitions().len() {
-            self.ask_everywhere(Op::Flush).await?;
+            let began = self.terms.coordinator.env.now();
+            let round = self.ask_everywhere(Op::Flush).await;
+            let expected = (self.terms.coordinator.env.now() - began) * ROUNDS;
+            *self.terms.site.snapshot_time.lock() = round.map(|_| expected.min(GRACE_MAX))?;
         }
         if !(self.terms.is_timed && self.capture().await?) {
             self.note_views_behind_gates().await?;

@@ -12,7 +12,7 @@ use rookery_kv::{
     Sees, SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId,
     TransactionStatus, Wait,
 };
-use rookery_layout::{Destination, KeyHash, Owners, PartitionId, Placement};
+use rookery_layout::{Destination, Owners, PartitionId, Placement};
 use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{CommitRecord, Drawn, GlobalTxnId};
@@ -31,8 +31,6 @@ use crate::size::Growth;
 use crate::snapshot::SharedBranches;
 use crate::{Coordinator, Draws, Redirect};
 
-/// A gateway would forget the keys of a larger index before it met them again.
-const SIGHTED_ROWS_MAX: i64 = 2 << 20;
 const LOCKED_SCAN_ROWS_MAX: i64 = 10_000;
 
 pub(crate) struct SplitTransaction {
@@ -245,17 +243,6 @@ impl SplitTransaction {
         self.router.detour.take()
     }
 
-    /// For a detour to a floating row: the keys that follow it in its partition.
-    pub async fn neighbours(&mut self, detour: &Redirect) -> Vec<KeyHash> {
-        let &Redirect { partition, ref layout, index, ref locator } = detour;
-        if !layout.scheme.placement(index).floats() || self.site.size(index).rows > SIGHTED_ROWS_MAX
-        {
-            return Vec::new();
-        }
-        let request = Request::Neighbours(index, locator.clone().into());
-        self.coordinator.ask(partition, &request).await.unwrap_or_default()
-    }
-
     pub async fn give_back_spares(&mut self) {
         self.spares.give_back(&self.coordinator, self.router.layout.home()).await;
     }
@@ -370,6 +357,11 @@ impl SplitTransaction {
         let is_search = (access, sees) == (Access::UNLOCKED, Sees::EarlierStatements);
         let known = router.merges.iter().position(|merge| merge.continues(scan, fragment));
         if let (&[owner], None, None) = (&owners[..], known, fragment) {
+            if is_search && router.claims.is_validating && owner == router.anchor {
+                let here = branches.here()?;
+                Box::pin(here.await_new_rows(index, &scan.range)).await?;
+                return here.scan(scan).await;
+            }
             let rows;
             (rows, scan.range) = branches.call(owner, Op::Scan(scan.clone())).await?.into_rows();
             if is_search {
@@ -403,7 +395,9 @@ impl Branches {
     pub fn enrol(self) -> Arc<SharedBranches> {
         let (coordinator, owner, signals) =
             (self.terms.coordinator.clone(), self.terms.owner, self.signals.clone());
-        let cell = Arc::new(SharedBranches { branches: self.into(), signals });
+        let (began, snapshot_time) = (self.terms.began, *self.terms.site.snapshot_time.lock());
+        let cell =
+            Arc::new(SharedBranches { branches: self.into(), signals, began, snapshot_time });
         coordinator.anchored.lock().insert(owner, Arc::downgrade(&cell));
         cell
     }
@@ -940,7 +934,7 @@ impl Spread for SplitTransaction {
         keys: &[&[u8]],
         access: Access,
     ) -> kv::Result<()> {
-        if self.coordinator.format() < Format::SIX {
+        if self.coordinator.format() < Format::SEVEN {
             return Ok(());
         }
         let (mut branches, router) = self.enter().await?;
@@ -949,6 +943,10 @@ impl Spread for SplitTransaction {
 
     fn is_taken(&self, index: IndexId, key: &[u8], access: Access) -> bool {
         self.router.claims.is_taken(index, key, access)
+    }
+
+    fn set_validating(&mut self, is_validating: bool) {
+        self.router.claims.is_validating = is_validating;
     }
 
     fn allow_cache(&mut self, id: SequenceId, values: u32) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use rookery_cluster::RouteError;
 use rookery_kv::{self as kv, IndexId, Transaction};
-use rookery_layout::{Account, KeyHash, Layout, PartitionId};
+use rookery_layout::{Account, Layout, PartitionId};
 use rookery_runtime::NodeId;
 use rookery_transaction::{
     AnchorGuard, CommitRecord, Drawn, Forwarded, GlobalTxnId, Leader, LocalTransaction,
@@ -231,12 +231,6 @@ impl TenantTransaction {
     /// If the statement would have been better at another anchor, why.
     pub async fn detour(&mut self) -> Option<Redirect> {
         if let Kind::Split(split) = &mut self.0 { split.detour().await } else { None }
-    }
-
-    /// Other floating rows that are where a detour leads, so that they need none of their own.
-    pub async fn neighbours(&mut self, detour: &Redirect) -> Vec<KeyHash> {
-        let Kind::Split(split) = &mut self.0 else { return Vec::new() };
-        split.neighbours(detour).await
     }
 
     /// A split transaction starts with locks even so: a snapshot asks every partition, and most

@@ -37,6 +37,8 @@ use crate::succession::OpenPart;
 use crate::{CommitRecord, GlobalTxnId, Leader, LocalTransaction};
 
 pub(crate) const PREPARED: IndexId = IndexId(7);
+/// A larger commit is taken to write everywhere.
+const INSPECTED_BYTES_MAX: usize = 4 << 10;
 
 /// A prepared transaction lingers only while one of its partitions is down. Those that wait for it
 /// give up after this long, with an error that they can retry.
@@ -308,6 +310,19 @@ impl Leader {
             return Ok(());
         }
         Box::pin(self.await_decided(|prepared| prepared.changes_schema)).await
+    }
+
+    /// The same, for the commits that may add or change a row in this range.
+    pub(crate) async fn await_new_rows(&self, index: IndexId, range: &KeyRange) -> kv::Result<()> {
+        let is_news = |it: &Write| {
+            it.index == index && !matches!(it.change, Change::Delete) && range.contains(it.key)
+        };
+        let matters = |intent: &Intent| {
+            !intent.ranges.is_empty()
+                || intent.commit.len() > INSPECTED_BYTES_MAX
+                || intent.commit().ok().is_none_or(|it| it.writes.iter().any(is_news))
+        };
+        self.await_decided(|it| it.record.intent.as_ref().is_some_and(matters)).await
     }
 
     async fn await_decided(&self, matters: impl Fn(&Prepared) -> bool) -> kv::Result<()> {

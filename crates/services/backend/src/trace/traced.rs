@@ -176,6 +176,10 @@ impl Spread for Traced {
         self.inner.spread_ref().is_some_and(|spread| spread.is_taken(index, key, access))
     }
 
+    fn set_validating(&mut self, is_validating: bool) {
+        self.inner_spread().set_validating(is_validating);
+    }
+
     fn allow_cache(&mut self, id: SequenceId, values: u32) {
         self.inner_spread().allow_cache(id, values);
     }

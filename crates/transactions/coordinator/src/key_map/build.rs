@@ -32,6 +32,8 @@ const REQUESTS_MIN: i64 = 24;
 const SPARE_KEYS: u64 = 1 << 16;
 /// All maps together may have one part in so many of a node's memory.
 const MEMORY_PARTS: u64 = 16;
+/// A request that comes this soon after its map was made without it. Another build would only end that map.
+const LATE_REQUEST_MAX: Duration = Duration::from_millis(500);
 const WRITERS_WAIT_MAX: Duration = Duration::from_secs(3);
 const WRITERS_POLL: Duration = Duration::from_millis(10);
 const KEYS_PER_BATCH: usize = 4096;
@@ -165,9 +167,14 @@ impl BuildStep {
 impl Coordinator {
     /// A tenant builds one at a time. Whoever is turned away asks again when it has paid again.
     fn begin_key_map(self: &Arc<Self>, home: &Arc<CoordinatorState>, index: IndexId, proves: bool) {
-        if std::mem::replace(&mut home.ceilings.maps.0.lock().is_building, true) {
+        let mut state = home.ceilings.maps.0.lock();
+        let is_answered = state.last_built.is_some_and(|(built, has_proof, at)| {
+            built == index && (has_proof || !proves) && self.env.now() - at < LATE_REQUEST_MAX
+        });
+        if is_answered || std::mem::replace(&mut state.is_building, true) {
             return;
         }
+        drop(state);
         let (coordinator, home) = (self.clone(), home.clone());
         self.env.spawn(async move {
             let partition = home.leader.partition();
@@ -201,7 +208,9 @@ impl Coordinator {
         for scanned in Vec::from_iter([index].into_iter().chain(under)) {
             try_join_all(all.iter().map(|&it| self.have_scanned(it, generation, scanned))).await?;
         }
-        self.step_each(all, || BuildStep::Complete(generation)).await
+        self.step_each(all, || BuildStep::Complete(generation)).await?;
+        home.ceilings.maps.0.lock().last_built = Some((index, proves, self.env.now()));
+        Ok(())
     }
 
     async fn step(&self, partition: PartitionId, step: BuildStep) -> kv::Result<Option<ByteBuf>> {

@@ -28,7 +28,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_kv::{self as kv, Access, IndexId, Sees};
-use rookery_layout::{Layout, LayoutVersion, PartitionId, Slot};
+use rookery_layout::{Layout, LayoutVersion, PartitionId, Scheme, Slot};
+use rookery_runtime::Moment;
+use rookery_runtime::format::Format;
 use rookery_runtime::panic::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -38,7 +40,7 @@ use self::table::{Fingerprint, Table};
 use crate::Coordinator;
 use crate::branches::Branches;
 use crate::op::Lookup;
-use crate::participant::{Request, reply};
+use crate::participant::{Notice, Request, reply};
 use crate::site::CoordinatorState;
 
 /// In a table, in place of a slot.
@@ -67,8 +69,10 @@ struct State {
     rents: BTreeMap<IndexId, Rent>,
     /// For their registrars to hear of.
     unsent: Vec<KeyPlace>,
-    /// At the home.
+    /// At the home, as is the next.
     is_building: bool,
+    /// With whether it proves.
+    last_built: Option<(IndexId, bool, Moment)>,
 }
 
 struct KeyMap {
@@ -184,6 +188,11 @@ impl KeyMaps {
         Some(map.table.get(key).filter(|&it| it < REGISTERED).map(Slot))
     }
 
+    pub fn note_places(&self, places: &[KeyPlace]) {
+        let mut state = self.0.lock();
+        places.iter().for_each(|it| state.set(it.0, it.1, it.2.0));
+    }
+
     /// Has a key's registrar hear, before long, where the key has been put or found.
     pub fn report(&self, layout: &Layout, (index, key): (IndexId, &[u8]), at: PartitionId) {
         let mut state = self.0.lock();
@@ -208,8 +217,7 @@ impl MapAsk {
             MapAsk::Locate(index, key) => reply(Ok(maps.locate(index, key))),
             MapAsk::Register(generation, keys) => reply(Ok(maps.register(generation, &keys))),
             MapAsk::Note(places) => {
-                let mut state = maps.0.lock();
-                places.iter().for_each(|it| state.set(it.0, it.1, it.2.0));
+                maps.note_places(&places);
                 reply(Ok(None::<serde_bytes::ByteBuf>))
             }
             MapAsk::Build(step) => reply(Box::pin(step.take(coordinator, site)).await),
@@ -229,7 +237,25 @@ impl Coordinator {
             shares.entry(partitions[place.1.registrar(partitions.len())]).or_default().push(place);
         }
         drop(state);
-        shares.into_iter().for_each(|(at, places)| self.tell_map(at, MapAsk::Note(places)));
+        for (registrar, places) in shares {
+            match self.cluster.likely_leader(registrar).filter(|_| self.format() >= Format::SEVEN) {
+                Some(node) => self.notify(node, &Notice::KeyPlaces(registrar, places)),
+                None => self.tell_map(registrar, MapAsk::Note(places)),
+            }
+        }
+    }
+
+    /// For a gateway: where a floating row's registrar last saw it. The outer `None` means that it has no map.
+    pub async fn ask_registrar(
+        &self,
+        scheme: &Scheme,
+        index: IndexId,
+        key: &[u8],
+    ) -> Option<Option<PartitionId>> {
+        let (registrar, key) = registrar_to_ask(scheme, index, key)?;
+        let slot: Option<Slot> =
+            self.ask_map::<Option<_>>(registrar, MapAsk::Locate(index, key)).await??;
+        Some(slot.and_then(|it| scheme.partitions.get(usize::from(it.0)).copied()))
     }
 
     async fn ask_map<T: DeserializeOwned>(&self, partition: PartitionId, ask: MapAsk) -> Option<T> {
@@ -245,16 +271,23 @@ impl Coordinator {
     }
 }
 
+fn registrar_to_ask(
+    scheme: &Scheme,
+    index: IndexId,
+    key: &[u8],
+) -> Option<(PartitionId, Fingerprint)> {
+    let (count, key) = (scheme.partitions.len(), Fingerprint::of(key));
+    // With so few, asking all the others costs no more.
+    (count > 3 && scheme.placement(index).can_be_parent())
+        .then(|| (scheme.partitions[key.registrar(count)], key))
+}
+
 impl Branches {
     /// The other partition that is likely to have a floating row which the anchor lacks.
     pub async fn guess_holder(&mut self, index: IndexId, key: &[u8]) -> Option<PartitionId> {
-        let (scheme, key) = (&self.layout.scheme, Fingerprint::of(key));
+        let scheme = &self.layout.scheme;
         let (maps, count) = (&self.terms.site.ceilings.maps, scheme.partitions.len());
-        // With so few, asking all the others costs no more.
-        if count <= 3 || !scheme.placement(index).can_be_parent() {
-            return None;
-        }
-        let registrar = scheme.partitions[key.registrar(count)];
+        let (registrar, key) = registrar_to_ask(scheme, index, key)?;
         let located = match maps.locate(index, key) {
             Some(_) if registrar != self.anchor() => {
                 self.terms.coordinator.ask_map(registrar, MapAsk::Locate(index, key)).await?

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use rookery_kv::{self as kv, Transaction};
 use rookery_layout::PartitionId;
 use rookery_multiraft::{Tally, Timestamp, View};
@@ -51,6 +52,20 @@ impl LocalTransaction {
             // A stand-in waits whenever it is asked to look.
             Err(kv::Error::LeaderMoved) => Ok(()),
             awaited => awaited,
+        }
+    }
+
+    /// The same, before a search is validated. No row that goes, or lies outside its range, can be a phantom.
+    pub async fn await_new_rows(
+        &mut self,
+        index: kv::IndexId,
+        range: &kv::KeyRange,
+    ) -> kv::Result<()> {
+        let is_current = !self.reads_one_view();
+        match OptionFuture::from(is_current.then(|| self.leader.await_new_rows(index, range))).await
+        {
+            None | Some(Err(kv::Error::LeaderMoved)) => Ok(()),
+            Some(awaited) => awaited,
         }
     }
 

@@ -167,8 +167,13 @@ impl Search {
         let number = context.state.searches.own.looks;
         context.state.searches.own.looks += 1;
         let look = Arc::new(Look { number, plan, columns, filter, stretches, seen });
-        let delay = if context.kv.spread().is_some() { EARLY_DELAY } else { Duration::ZERO };
-        look.note_claims(look.ranges(), delay, context).await?;
+        let (index, ranges) = (look.plan.index(), look.ranges());
+        let is_remote = context
+            .kv
+            .spread()
+            .is_some_and(|it| ranges.iter().any(|range| it.is_remote(index, range)));
+        let delay = if is_remote { EARLY_DELAY } else { Duration::ZERO };
+        look.note_claims(ranges, delay, context).await?;
         self.progress.lock().looks.push(look.clone());
         Ok(look)
     }
@@ -189,6 +194,11 @@ impl Search {
             _ => false,
         };
         comes_later && !progress.has_run_out || progress.skipped.contains(&digest(key))
+    }
+
+    /// Such a row is excused whatever it holds, so it need not be fetched or decoded.
+    fn has_skipped(&self, key: &[u8]) -> bool {
+        self.progress.lock().skipped.contains(&digest(key))
     }
 
     /// Without an order, any rows will do if there are enough.
@@ -250,6 +260,7 @@ impl Search {
 
     async fn validate(&self, context: &mut Context<'_>) -> Result<()> {
         for look in self.looks_at_risk(context) {
+            context.kv.spread().into_iter().for_each(|it| it.set_validating(true));
             if self.has_pinned_phantom(&look, context)?
                 || self.finds_phantom(&look, context).await?
             {
@@ -260,6 +271,7 @@ impl Search {
                 return Err(Error::aborted(AbortCause::StaleRead, message));
             }
         }
+        context.kv.spread().into_iter().for_each(|it| it.set_validating(false));
         Ok(())
     }
 
@@ -300,7 +312,7 @@ impl Search {
             }
             context.take_turns(ROW_STEPS).await;
             let key = if plan.reads_entries() { row::pointer(&stored) } else { &entry }.to_vec();
-            if context.state.searches.own.is_pinned(table.rows, &key) {
+            if self.has_skipped(&key) || context.state.searches.own.is_pinned(table.rows, &key) {
                 continue;
             }
             if plan.reads_entries() {

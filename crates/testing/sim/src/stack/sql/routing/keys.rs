@@ -77,6 +77,20 @@ fn a_floating_row_is_found_by_asking_one_partition_even_if_it_is_new() {
     play(0, lookups);
 }
 
+async fn sudden_start(it: Story) {
+    it.float("CREATE TABLE t (id serial PRIMARY KEY, bank int)").await;
+    let clients = join_all((0..20).map(|_| it.connect())).await;
+    let insert = async |bank: usize| {
+        ask(&clients[bank], &format!("INSERT INTO t (bank) VALUES ({bank})")).await.unwrap();
+    };
+    assert_eq!(it.crossing(async { _ = join_all((0..20).map(&insert)).await }).await, 0.0);
+}
+
+#[test]
+fn inserts_that_arrive_during_a_survey_wait_for_it_and_keep_to_one_partition() {
+    play(0, sudden_start);
+}
+
 async fn fail_leaders(it: &Story) {
     let (fleet, dice) = (&it.fleet, it.fleet.dice());
     for _ in 0..4 {

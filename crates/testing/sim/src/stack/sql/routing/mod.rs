@@ -5,6 +5,7 @@ mod made_rows;
 mod queues;
 mod sequences;
 mod variations;
+mod waits;
 
 use std::sync::Arc;
 use std::time::Duration;

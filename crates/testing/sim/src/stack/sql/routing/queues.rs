@@ -1,6 +1,8 @@
 //! SKIP LOCKED on rows that float.
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
+use rookery_control::api::Cut;
+use rookery_layout::{Declaration, DeclaredPlacement, Slot};
 
 use super::{PARTITIONS, Story, ask, play};
 
@@ -55,4 +57,31 @@ async fn workers(it: Story) {
 #[test]
 fn workers_that_race_take_each_job_once() {
     (0..3).for_each(|seed| play(seed, workers));
+}
+
+/// The producer's commit is decided at its own anchor, where the worker waits for it, before it is at the queue.
+async fn late_job(it: Story) {
+    let (worker, producer) = (it.connect().await, it.connect().await);
+    let script =
+        "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE owner (id int PRIMARY KEY, jobs int);
+        INSERT INTO owner SELECT generate_series(1, 20), 0";
+    ask(&worker, script).await.unwrap();
+    let tables = [("t".into(), DeclaredPlacement::Whole(Slot(0)))].into_iter().collect();
+    it.split(Cut::Layout(Declaration { tables, ..Declaration::default() })).await;
+    for id in 1..=20 {
+        assert_eq!(ask(&worker, &format!("BEGIN; {}", take(1))).await, Ok(Vec::new()));
+        let add = format!(
+            "BEGIN; UPDATE owner SET jobs = 1 WHERE id = {id}; INSERT INTO t VALUES ({id})"
+        );
+        ask(&producer, &add).await.unwrap();
+        let read = format!("SELECT jobs FROM owner WHERE id = {id} FOR UPDATE");
+        let (seen, committed) = join(ask(&worker, &read), ask(&producer, "COMMIT")).await;
+        assert_eq!((seen, committed), (Err("40001".into()), Ok(Vec::new())));
+        ask(&worker, "ROLLBACK; DELETE FROM t").await.unwrap();
+    }
+}
+
+#[test]
+fn a_worker_that_found_no_job_does_not_see_what_was_committed_along_with_one() {
+    play(0, late_job);
 }

@@ -1,0 +1,87 @@
+//! What waiting for a lock asks of other partitions.
+
+use futures::future::{join, join_all};
+use rookery_control::api::Cut;
+use tokio_postgres::Client;
+
+use super::{Story, ask, number, play};
+
+async fn begin(it: &Story) -> Client {
+    let client = it.connect().await;
+    let script = "CREATE TABLE t (id int PRIMARY KEY, n int DEFAULT 0);
+        INSERT INTO t SELECT generate_series(0, 19)";
+    ask(&client, script).await.unwrap();
+    it.split(Cut::Hash).await;
+    client
+}
+
+fn update(id: usize) -> String {
+    format!("UPDATE t SET n = n + 1 WHERE id = {id} RETURNING n")
+}
+
+async fn queue(it: Story) {
+    let (holder, waiters) = (begin(&it).await, join_all((0..5).map(|_| it.connect())).await);
+    ask(&holder, "BEGIN; UPDATE t SET n = 1").await.unwrap();
+    let (before, update) = (it.requests(&["deadlock"]), update(0));
+    let release = async {
+        it.wait(500).await;
+        ask(&holder, "COMMIT").await.unwrap();
+    };
+    let counts = join(join_all(waiters.iter().map(|it| number(it, &update))), release).await.0;
+    assert_eq!(counts.into_iter().max(), Some(6));
+    assert_eq!(it.requests(&["deadlock"]), before);
+}
+
+#[test]
+fn a_queue_for_one_row_asks_no_other_partition_about_deadlocks() {
+    play(0, queue);
+}
+
+/// The rows of a ring fall on the partitions in various ways, so some of its transactions keep to their anchor.
+async fn rings(it: Story) {
+    let clients = [begin(&it).await, it.connect().await, it.connect().await];
+    for first in 0..18 {
+        for (place, client) in clients.iter().enumerate() {
+            number(client, &format!("BEGIN; {}", update(first + place))).await;
+        }
+        let close = async |place: usize| {
+            let outcome = ask(&clients[place], &update(first + (place + 1) % 3)).await;
+            ask(&clients[place], "ROLLBACK").await.unwrap();
+            outcome.err()
+        };
+        let errors = join_all((0..3).map(&close)).await;
+        assert_eq!(Vec::from_iter(errors.into_iter().flatten()), ["40P01"]);
+    }
+}
+
+#[test]
+fn a_ring_of_three_writers_is_broken_wherever_its_rows_are() {
+    play(0, rings);
+}
+
+async fn readers(it: Story) {
+    let (reader, writer) = (begin(&it).await, it.connect().await);
+    let (read, update) = ("SELECT n FROM t WHERE id = 0", update(0));
+    // One that stays gives way, the second time after its grace.
+    for turn in 0..2 {
+        assert_eq!(number(&reader, &format!("BEGIN READ ONLY; {read}")).await, turn);
+        assert_eq!(number(&writer, &update).await, turn + 1);
+        assert_eq!(number(&reader, &format!("{read}; COMMIT")).await, turn);
+    }
+    let before = it.requests(&["rows"]);
+    for turn in 2..22 {
+        assert_eq!(number(&reader, &format!("BEGIN READ ONLY; {read}")).await, turn);
+        let end = async {
+            assert_eq!(number(&reader, read).await, turn);
+            ask(&reader, "COMMIT").await.unwrap();
+        };
+        join(number(&writer, &update), end).await;
+    }
+    let requests = it.requests(&["rows"]) - before;
+    assert!(requests < 30, "{requests} requests for snapshots that nobody needed");
+}
+
+#[test]
+fn a_reader_that_is_about_to_end_takes_no_snapshot() {
+    play(0, readers);
+}

@@ -9,6 +9,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A restarted node asks what it promised](old-disks.md)
 - [What a restarted node believes from its own disk](what-a-disk-is-believed-on.md)
 - [Going on by proof](going-on-by-proof.md)
+- [Restarting while a zone is down](restarting-with-proof.md)
 - [What erases a replica, and why forgetting a node is not final](what-erases-a-replica.md)
 - [Going on without a disk](disks-given-up.md)
 - [A cell that is given up stays out](a-cell-that-is-given-up-stays-out.md)

@@ -67,7 +67,7 @@ impl RecordSummary {
     /// `None` unless the replica holds a log.
     pub fn decode(bytes: &[u8]) -> Option<RecordSummary> {
         let record: Record = format::decode(bytes).ok()?;
-        (record.standing == Standing::Member && !record.is_blank()).then(|| RecordSummary {
+        record.is_whole().then(|| RecordSummary {
             last: record.last(),
             committed: record.position(record.digested).filter(|&it| it > Position::BIRTH),
             members: record.members,
@@ -103,6 +103,11 @@ impl Record {
 
     pub fn is_blank(&self) -> bool {
         self.last_index == 0
+    }
+
+    /// Whether it is a member's, and has a log.
+    pub fn is_whole(&self) -> bool {
+        self.standing == Standing::Member && !self.is_blank()
     }
 
     pub fn last(&self) -> Position {

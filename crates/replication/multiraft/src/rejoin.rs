@@ -1,7 +1,7 @@
 //! How a restarted node learns what it once promised (R6).
 //!
 //! Raft is safe only if a replica never forgets a vote or an entry that it acknowledged. A node
-//! that restarts cannot tell whether its disk is the one that it had or an older copy, so it
+//! that restarts may be on the disk that it had or on an older copy, and without proof it
 //! assumes the worst. Every promise was made *to* another replica, which remembers it:
 //!
 //! P1. Until it has heard from every other member, a replica takes no part at all. Less will not
@@ -39,6 +39,12 @@
 //!
 //! P15. A node that holds none of its partitions may be the only one to know that a disk is old, and is not
 //!     waited for. If it speaks when a replica has gone on that P13 would have held, an alert is raised.
+//!
+//! A disk that is proved current has forgotten nothing, so its node may restart while a zone is down:
+//!
+//! P16. A whole replica on such a disk does not wait for members that are away, once it makes a majority with
+//!     voters that have reported and are current. Those would have refused a stale proof (RUN-7). None of that
+//!     majority may ever have been barred, since the member that is away may not know of the lifting (BAR-5).
 //!
 //! The questions for all partitions go to each peer in one message, and are answered from records
 //! without loading a replica. One that turns out to be up to date is never woken.
@@ -152,6 +158,8 @@ pub(crate) struct Rejoin {
     pub sightings: KnownRuns,
     /// Where this run's disk began, if a replica has gone on that would have waited had that been known for old (P15).
     unproved_start: Option<Mark>,
+    /// Whether a replica has gone on in this run without hearing from a member (P16).
+    pub relies_on_proof: bool,
     /// Peers that have yet to list the partitions that they share with us. That finds replicas
     /// which an old disk never held, and those that fell behind while we were cut off.
     pub inventories: BTreeSet<NodeId>,
@@ -174,6 +182,7 @@ impl Rejoin {
             disks,
             sightings,
             unproved_start: None,
+            relies_on_proof: false,
             inventories,
             referrals,
             last_canvassed,
@@ -212,6 +221,15 @@ impl Rejoin {
         let (members, trust) = (&peer_reports.members, |it| self.trust_in(it, peer_reports));
         members.majority(|voter| trust(voter).is_some())
             && members.all().filter_map(trust).all(|it| it == Trust::Current)
+    }
+
+    /// P16.
+    fn has_current_majority(&self, peer_reports: &PeerReports, quarantines: &Quarantines) -> bool {
+        let counts = |node| {
+            self.trust_in(node, peer_reports) == Some(Trust::Current)
+                && !quarantines.has_ever_been_on(node)
+        };
+        counts(self.me) && peer_reports.members.majority(counts)
     }
 
     fn is_old(&self, node: NodeId, peer_reports: &PeerReports) -> bool {
@@ -434,22 +452,36 @@ impl Rejoin {
 
     /// Forgets the reports that were made to a run which has been succeeded (RUN-3).
     pub fn void_all_reports(&mut self) {
+        self.relies_on_proof = false;
         for peer_reports in self.open.values_mut() {
             peer_reports.logs.clear();
             peer_reports.vouched = false;
         }
     }
 
-    /// Takes the partitions that wait for nobody.
-    pub fn take_finished(&mut self, quarantines: &Quarantines) -> Vec<(PartitionId, PeerReports)> {
+    /// Takes the partitions that wait for nobody. `is_dispensable` says whether the replica here is whole,
+    /// and that member away (P16).
+    pub fn take_finished(
+        &mut self,
+        quarantines: &Quarantines,
+        is_dispensable: impl Fn(PartitionId, NodeId) -> bool,
+    ) -> Vec<(PartitionId, PeerReports)> {
         let mut open = std::mem::take(&mut self.open);
-        let finished = open.extract_if(.., |_, it| {
-            self.awaited(it, quarantines).chain(self.doubted(it)).next().is_none()
+        let finished = open.extract_if(.., |&partition, it| {
+            let is_passed_over = |node| {
+                is_dispensable(partition, node)
+                    && quarantines.on(node).is_none()
+                    && self.has_current_majority(it, quarantines)
+            };
+            self.awaited(it, quarantines).all(is_passed_over) && self.doubted(it).next().is_none()
         });
         let finished = Vec::from_iter(finished);
         self.open = open;
-        if self.trust(self.me) == Trust::Unproved
-            && finished.iter().any(|(_, it)| self.may_lack_commits(it))
+        self.relies_on_proof |=
+            finished.iter().any(|(_, it)| self.awaited(it, quarantines).next().is_some());
+        if self.relies_on_proof
+            || self.trust(self.me) == Trust::Unproved
+                && finished.iter().any(|(_, it)| self.may_lack_commits(it))
         {
             self.unproved_start = self.unproved_start.or(Some(self.disk().began));
         }

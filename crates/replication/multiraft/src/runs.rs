@@ -12,6 +12,11 @@
 //! RUN-4. Every write to the log carries a [`Stamp`]. Its [`Mark`] advances only while the disk is current.
 //! RUN-5. The machine keeps the latest stamp off the volume. A disk that agrees with it is current.
 //! RUN-6. A disk is old if its mark is behind that one, or behind one that a peer has heard.
+//! RUN-7. A run without proof begins a new *epoch*: its number is beyond any that runs with proof can reach
+//!        from the same disk. So a proof is stale once a peer knows of a later epoch, and RUN-2 refuses it.
+//!
+//! For example, a node stops in run 5, and starts on another machine, on a copy of its disk, as run 65,536. The
+//! first machine still has its proof. However often the node is started there, as run 6, 7 or 8, it is refused.
 
 use std::collections::BTreeMap;
 
@@ -25,6 +30,14 @@ use crate::survey::STAMP;
 
 /// Far more than a node has peers. Beyond it, disks that have long been silent make room.
 const SIGHTINGS_MAX: usize = 1 << 12;
+
+/// RUN-7. A disk that has used these up starts once without its proof.
+const RUNS_PER_EPOCH: u64 = 1 << 16;
+
+/// The number of a run that follows run `number` without proof (RUN-7).
+pub(crate) fn next_epoch(number: u64) -> u64 {
+    (number | (RUNS_PER_EPOCH - 1)).saturating_add(1)
+}
 
 /// Two runs that start from copies of one disk have the same number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,7 +71,9 @@ impl Stamp {
 
     /// What a disk with this stamp is, if the one that its machine has `kept` tells (RUN-5, RUN-6).
     pub fn judge(self, kept: Stamp) -> Option<DiskOrigin> {
-        if self.is_current && kept.is_current && [self.mark, self.previous].contains(&kept.mark) {
+        let agrees = [self.mark, self.previous].contains(&kept.mark);
+        let stays_in_epoch = self.run.number < next_epoch(kept.run.number) - 1; // RUN-7
+        if self.is_current && kept.is_current && agrees && stays_in_epoch {
             return Some(DiskOrigin::Proved);
         }
         (self.mark < kept.mark).then_some(DiskOrigin::Copy)
@@ -174,5 +189,17 @@ mod tests {
         let [caught_up, ..] = run_on(on_old_disk, 3, true);
         let kept = caught_up.keep_after(kept);
         assert_eq!([caught_up, third].map(|disk| disk.judge(kept)), [proved, old]);
+    }
+
+    #[test]
+    fn a_proof_holds_only_within_its_epoch() {
+        let [.., left] = run_on(Stamp::default(), 1, true);
+        let numbered = |number| Stamp { run: Run { number, ..left.run }, ..left };
+        let last = numbered(RUNS_PER_EPOCH - 1);
+        assert_eq!(last.judge(last), None);
+
+        let [caught_up_elsewhere, ..] = run_on(last, 2, true);
+        assert_eq!(caught_up_elsewhere.previous, left.mark);
+        assert_eq!(caught_up_elsewhere.judge(left), None);
     }
 }

@@ -17,6 +17,9 @@ use crate::{Envelope, Position};
 
 /// A pulse may be lost.
 const NEWS_REPEATED_FOR: Duration = Duration::from_secs(1);
+/// A member is away if it is not in touch this long after the first peer has reported (P16). No single loss
+/// needs the wait. It lets a member that runs speak first, in case both others have gone back or were forgotten.
+const LINKING_MAX: Duration = Duration::from_millis(900);
 const CANVASSED_AT_ONCE_MAX: usize = 4;
 /// A voter that has been in touch all along counts as caught up, unless it lacks more than this.
 const LAG_ENTRIES_MAX: u64 = 1024;
@@ -133,6 +136,7 @@ impl Host {
                     return;
                 }
                 self.rejoin.note_disk(from, disk);
+                self.due.links.get_or_insert(self.out.now + LINKING_MAX);
                 let mut began = false;
                 for (partition, promise) in promises {
                     self.note_lag(partition, from, &promise, inventory);
@@ -331,7 +335,14 @@ impl Host {
     }
 
     pub(super) fn finish_recalls(&mut self) {
-        for (partition, mut peer_reports) in self.rejoin.take_finished(&self.out.quarantines) {
+        let has_waited = self.due.links.is_some_and(|due| self.out.now >= due);
+        let is_dispensable = |partition, node| {
+            has_waited
+                && !self.out.peers.is_alive(node)
+                && self.slots.get(&partition).is_some_and(|slot| slot.record().is_whole())
+        };
+        let finished = self.rejoin.take_finished(&self.out.quarantines, is_dispensable);
+        for (partition, mut peer_reports) in finished {
             let (term, last, known_since) = match self.slots.get(&partition).map(Slot::record) {
                 Some(record) => (record.term, record.last(), record.members.made_at()),
                 None => Default::default(),

@@ -303,6 +303,8 @@ struct Deadlines {
     eviction: Moment,
     comparison: Moment,
     marks: Moment,
+    /// When every peer that runs should be in touch. Unknown until one has reported.
+    links: Option<Moment>,
 }
 
 impl Host {
@@ -351,7 +353,7 @@ impl Host {
             due: Deadlines::default(),
         };
         host.out.log.stamp = survey.stamp;
-        host.begin_run(survey.stamp.run.number + u64::from(origin != DiskOrigin::New), origin);
+        host.begin_run(survey.stamp.run.number, origin);
         for (partition, mut record) in survey.records {
             if record.standing == Standing::Member && record.is_blank() {
                 // It may not know whom to ask, so it waits to be invited again.
@@ -731,6 +733,7 @@ impl Host {
             self.send_pulses(linked);
         }
         if now >= self.due.rejoin {
+            self.finish_recalls();
             self.ask_recall();
         }
         if self.uncompared.is_empty() && is_due(&mut self.due.comparison, now, COMPARISON_INTERVAL)

@@ -12,7 +12,7 @@ use crate::message::Message;
 use crate::record::Standing;
 use crate::rejoin::{Disk, Trust};
 use crate::replica::Replica;
-use crate::runs::{KnownRun, Mark, Run};
+use crate::runs::{KnownRun, Mark, Run, next_epoch};
 use crate::survey::{SIGHTINGS, STAMP};
 use crate::{DiskOrigin, Envelope};
 
@@ -20,8 +20,13 @@ use crate::{DiskOrigin, Envelope};
 const MARKS_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Host {
-    /// RUN-1. A node that made its disk has had no run before, and need not wait.
-    pub(super) fn begin_run(&mut self, number: u64, origin: DiskOrigin) {
+    /// RUN-1, RUN-7. A node that made its disk has had no run before, and need not wait.
+    pub(super) fn begin_run(&mut self, after: u64, origin: DiskOrigin) {
+        let number = match origin {
+            DiskOrigin::New => after,
+            DiskOrigin::Proved => after + 1,
+            DiskOrigin::LastUsed | DiskOrigin::Copy => next_epoch(after),
+        };
         let run = Run { number, incarnation: self.out.incarnation };
         self.out.log.stamp.run = run;
         self.rejoin.sightings.merge(self.out.me, KnownRun::of(run));
@@ -81,6 +86,9 @@ impl Host {
         let is_refuted = || self.rejoin.trust(node) != Trust::Current;
         if node == self.out.me && self.out.log.stamp.is_current && is_refuted() {
             self.set_origin(DiskOrigin::Copy, self.out.log.stamp.mark);
+            if self.rejoin.relies_on_proof {
+                self.outbid(own.number);
+            }
         }
     }
 
@@ -137,7 +145,7 @@ impl Host {
             _ => DiskOrigin::LastUsed,
         };
         self.out.reincarnate();
-        self.begin_run(number.max(self.out.log.stamp.run.number).saturating_add(1), origin);
+        self.begin_run(number.max(self.out.log.stamp.run.number), origin);
         self.newborn = false;
         self.foundings.clear();
         self.questions.clear();

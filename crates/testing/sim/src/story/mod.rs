@@ -484,6 +484,7 @@ stories! {
     leader_dies_mid_commit
     paused_leader
     all_crash
+    restart_while_another_is_down
     empty_disk
     old_disk_remembers_a_forget
     forgotten_node_was_only_paused

@@ -96,6 +96,11 @@ impl ArcWake for Task {
     }
 }
 
+/// `SEED_OFFSET=N` tells every story under other seeds than its own.
+fn seed_offset() -> u64 {
+    std::env::var("SEED_OFFSET").map_or(0, |offset| offset.parse().expect("a number"))
+}
+
 impl World {
     pub fn new(seed: u64) -> Arc<World> {
         World::with_processors(seed, 1)
@@ -104,7 +109,7 @@ impl World {
     pub fn with_processors(seed: u64, processors: u64) -> Arc<World> {
         let (is_punctual, now_micros, serial, schedule) = Default::default();
         Arc::new(World {
-            dice: Dice::new(seed),
+            dice: Dice::new(seed.wrapping_add(seed_offset())),
             processors,
             is_punctual,
             now_micros,

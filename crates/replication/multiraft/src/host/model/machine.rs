@@ -9,6 +9,7 @@ use rookery_storage::{GroupId, Log, MemoryLog, MemoryStore, Store};
 use super::MachineId;
 use crate::host::slots::Slot;
 use crate::job::Work;
+use crate::runs::next_epoch;
 use crate::survey::{BARS, TOLD};
 use crate::{DiskOrigin, Effect, Envelope, Event, Host, Stamp, StartupScan, View};
 
@@ -109,6 +110,17 @@ impl Machine {
         self.host.slots.get(&PARTITION).map_or(0, |slot| slot.record().term)
     }
 
+    /// Whether it may need every other member before it takes part.
+    pub fn is_recovering(&self) -> bool {
+        let Host { out, slots, .. } = &self.host;
+        let was_only_killed = out.log.stamp.is_current
+            && out.quarantines == Default::default()
+            && slots
+                .get(&PARTITION)
+                .is_some_and(|it| it.record().is_whole() && it.debt().is_none());
+        !was_only_killed && !self.host.status().caught_up
+    }
+
     pub fn handle(&mut self, now: Moment, event: Event) -> Vec<Output> {
         // Putting every checkpoint off spares the states that differ only in what was truncated.
         self.host.checkpoints.start(now);
@@ -172,11 +184,13 @@ impl Machine {
         None
     }
 
-    /// Whether it would refuse the next run on `disk`, and whether it would know that disk for old.
-    pub fn knows_more_than(&self, disk: &Disk) -> (bool, bool) {
+    /// Whether it would refuse the next run on `disk`, with proof and without, and whether it would know
+    /// that disk for old.
+    pub fn knows_more_than(&self, disk: &Disk) -> ([bool; 2], bool) {
         let (seen, stamp) =
             (self.host.rejoin.sightings.get(disk.node).unwrap_or_default(), disk.stamp());
-        (seen.run.number > stamp.run.number, seen.mark() > stamp.mark)
+        let next = [stamp.run.number + 1, next_epoch(stamp.run.number)];
+        (next.map(|number| seen.run.number >= number), seen.mark() > stamp.mark)
     }
 
     /// All that the machine knows, but for its timers. Of each peer it matters only whether its

@@ -9,6 +9,7 @@
 //! MODEL-1. A leader that has confirmed its term holds every write that was ever committed.
 //! MODEL-2. When all machines meet, the partition serves, with nobody's help.
 //! MODEL-3. While no disk is lost and no node is recovering, it also serves without any one zone.
+//!          A node that was only killed does not count as recovering.
 //! MODEL-4. No host panics.
 //! MODEL-5. A disk of another cluster keeps its replica. While it runs, MODEL-2 is not asked for.
 //! MODEL-6. A purge at one machine ends no replica on another. MODEL-2 is asked for once its tombstone is cleared.
@@ -60,6 +61,9 @@ enum Step {
     /// Those two change places.
     Thaw,
     CopyDisk(MachineId),
+    /// Its node is killed, and starts elsewhere on a copy of its disk. The disk that it leaves keeps its
+    /// proof, and is the copy that it may restart on.
+    Relocate(MachineId),
     RestartOnCopy(MachineId),
     RestartOnEmptyDisk(MachineId),
     RestartOnFormerDisk(MachineId),
@@ -110,6 +114,7 @@ struct Budget {
     interruptions: u8,
     restarts: u8,
     old_disks: u8,
+    relocations: u8,
     empty_disks: u8,
     former_disks: u8,
     foreign_disks: u8,
@@ -239,6 +244,7 @@ const NONE: Budget = Budget {
     interruptions: 0,
     restarts: 0,
     old_disks: 0,
+    relocations: 0,
     empty_disks: 0,
     former_disks: 0,
     foreign_disks: 0,
@@ -256,6 +262,40 @@ fn model_of_one_old_disk() {
     let small = Bounds { budget: Budget { old_disks: 1, ..NONE }, ..THREE };
     let large = Bounds { terms: 2, budget: Budget { restarts: 1, ..small.budget }, ..small };
     check_with_power_cuts_too(small, large);
+}
+
+#[test]
+fn model_of_kills_while_a_zone_is_down() {
+    let small = Bounds { budget: Budget { restarts: 2, ..NONE }, ..THREE };
+    let budget = Budget { interruptions: 1, ..small.budget };
+    check(small, Bounds { terms: 2, depth: Some(6), budget, ..small });
+}
+
+/// Its proof is stale, and it may restart on it again and again before it meets a peer.
+#[test]
+fn model_of_a_node_that_returns_to_the_disk_that_it_left() {
+    const OPENING: &[Step] = &[
+        Step::Relocate(MachineId(0)),
+        Step::Run { among: Machines::parse("02"), client: None, interrupted_after: None },
+        run("01", 0),
+        Step::RestartOnCopy(MachineId(0)),
+    ];
+    let budget = Budget { relocations: 1, restarts: 2, ..NONE };
+    let large = Bounds { terms: 2, depth: Some(7), budget, ..THREE };
+    check(Bounds { opening: OPENING, depth: Some(4), ..large }, large);
+}
+
+/// Machine 1 sleeps through the lifting of a bar, and a restart must not make machine 0 forget that (BAR-5).
+#[test]
+fn model_of_a_kill_after_a_bar_was_lifted() {
+    const OPENING: &[Step] = &[
+        Step::Forget { gone: MachineId(2), told: Machines::parse("01") },
+        Step::CopyDisk(MachineId(0)),
+        Step::Run { among: Machines::parse("02"), client: None, interrupted_after: None },
+    ];
+    let budget = Budget { forgets: 1, old_disks: 1, restarts: 1, ..NONE };
+    let large = Bounds { opening: OPENING, terms: 2, has_losses_at_once: true, budget, ..THREE };
+    check(Bounds { depth: Some(4), ..large }, large);
 }
 
 #[test]

@@ -200,6 +200,7 @@ impl World {
         self.machines.iter().for_each(|machine| machine.fingerprint(&self.machines, &mut hasher));
         self.frozen.iter().for_each(|(_, frozen)| frozen.fingerprint(&self.machines, &mut hasher));
         for (_, copy) in &self.copies {
+            copy.has_proof.hash(&mut hasher);
             self.machines.iter().for_each(|it| it.knows_more_than(copy).hash(&mut hasher));
         }
         (&self.copies, &self.former_disk, self.goal, self.faulty, self.purged).hash(&mut hasher);
@@ -223,7 +224,7 @@ impl World {
         if self.budget.orders > 0 {
             steps.extend(self.bounds.goals.iter().map(|goal| Step::Order(Machines::parse(goal))));
         }
-        if self.faulty.len() == 0 && self.is_caught_up() {
+        if self.faulty.len() == 0 && !self.machines.iter().any(Machine::is_recovering) {
             steps.extend(['a', 'b', 'c'].map(Step::LoseZone));
         }
         steps
@@ -246,6 +247,7 @@ impl World {
             (self.budget.purges > 0 && is_barred, Step::PurgeAtForgotten(machine)),
             (self.has_tombstone(machine), Step::ClearTombstone(machine)),
             (old_disks > 0 && !has_copy, Step::CopyDisk(machine)),
+            (self.budget.relocations > 0 && !has_copy, Step::Relocate(machine)),
             (may_lose && has_copy, Step::RestartOnCopy(machine)),
             (may_lose && twins > 0, Step::StartBesideFrozen(machine)),
             (
@@ -304,9 +306,9 @@ impl World {
                 if self.bounds.copies_are_detected {
                     copy.origin = DiskOrigin::Copy;
                 }
-                self.copies.push((machine, copy));
-                self.copies.sort_by_key(|it| it.0.0);
+                self.keep_copy(machine, copy);
             }
+            Step::Relocate(machine) => self.relocate(machine),
             Step::RestartOnCopy(machine) => {
                 let (_, copy) = self.copies.extract_if(.., |it| it.0 == machine).next().unwrap();
                 self.change_disk(machine, copy);
@@ -338,6 +340,17 @@ impl World {
             Step::LoseZone(zone) => self.lose_zone(zone),
         }
         self.check_erasures();
+    }
+
+    fn relocate(&mut self, machine: MachineId) {
+        self.budget.relocations -= 1;
+        let left = self.restart(machine, self.machine(machine).disk.after_power_loss());
+        self.keep_copy(machine, left);
+    }
+
+    fn keep_copy(&mut self, machine: MachineId, copy: Disk) {
+        self.copies.push((machine, copy));
+        self.copies.sort_by_key(|it| it.0.0);
     }
 
     /// MODEL-5, MODEL-6.

@@ -1,0 +1,42 @@
+# Restarting while a zone is down
+
+**Problem.** With one of three zones down, a clean restart of any other node stopped its databases until an operator acted. A restarted replica had to hear from
+every member ([old-disks.md](old-disks.md)), even where [its machine proved](going-on-by-proof.md) that it had forgotten nothing.
+
+| option | |
+| --- | --- |
+| a proved disk skips the recall, as in plain Raft | not built. The recall is also how bars, later lists of members and peers' knowledge of runs arrive, and a proof can be stale |
+| **it recalls as before, but passes over members that are away, once it makes a majority with current voters** (P16) | built. It needs that majority to serve in any case, and no message or record changes |
+
+It waits 0.9 s after the first report before it takes anybody for away. One loss never needs that. But two nodes that were forgotten, or that have both gone back to disks which they left,
+would otherwise race a third that runs and knows better.
+
+## What the model found
+MODEL-3 now asks for service without any one zone after mere kills, and failed in two steps before the change. With P16 alone it lost a commit in two ways, both foreseen by reading. Each is now a scenario.
+
+1. **A stale proof caught up by restarting.** A node runs elsewhere on a copy, as run 6, and commits with B. Its first machine still has the proof of run 5. Started there it is refused, as a second run 6.
+   Started there *twice* before it meets a peer, it is run 7, and elects the laggard C. That is what happens to a machine that is cut off, replaced, and then tinkered with.
+   - A list of a disk's own runs would show that run 6 is not among them, but a peer overwrites what it knew of run 6, and keeping it takes a new record and message.
+   - A run that nobody has heard could pass no proof on. Then a kill in mid-start would lose it.
+   - **Built:** a run without proof jumps to the next multiple of 65,536, and one with proof adds one (RUN-7). It costs two bytes in an envelope, and earlier builds read it.
+2. **A restart forgot that a bar's lifting was not yet known to all** (BAR-5), which is kept in memory only, since a restart used to ask all. So a node that was ever barred does not count for P16.
+   That is stricter than needed: it lasts until the node has a new disk.
+
+## What else was thought through
+| case | outcome |
+| --- | --- |
+| the disk is put back, or a copy is swapped in, on a machine that stayed on | it is behind the kept stamp, so it is old |
+| a copy taken while the node was stopped, with no run since | proved, and rightly. Its first write makes the other copy old |
+| it ran meanwhile under another user, or in a container with its own `/dev/shm` | as on another machine: a new epoch |
+| a snapshot from the first write after it caught up elsewhere, on the first machine | its previous mark agreed with the stale stamp. A proof now holds only within its epoch |
+| a kill between a write and its stamp, or a write that was never synced | the disk is one write ahead, nobody was told of that write, and opening the log syncs it |
+| a failed sync | the node exits without keeping the stamp. The disk has that write or lacks it, and both are current |
+| a disk that lied about its syncs | it is behind the stamp, so it is old |
+| a partition that was created while the node ran elsewhere | its third member may never have heard of that run. So only a whole replica passes anybody over |
+| a test that drops unsynced writes and leaves `/dev/shm` | the proof is true. One that removes the file gets the old behaviour |
+| **a virtual machine put back with its memory** | **the proof is false.** A peer that has heard a later mark or run refutes it, and the node then recalls from all and raises the alert. If the only such peer is away, a commit can be lost. Nothing that a process can read tells, so it is a stated limit |
+
+## What it costs
+- The last row. Before, only a process that went on running in such a machine was believed, and one that restarted there was not.
+- Two nodes that both return to disks which they left, or that were both forgotten, now serve if the third is away. Before, they waited for it.
+- A run without proof under an earlier build begins no epoch. So the first hole is open for a disk that was left before the upgrade, if its machine has been on since.

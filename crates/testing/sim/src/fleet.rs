@@ -45,6 +45,8 @@ struct Machine {
     origin: DiskOrigin,
     /// What the machine keeps off the disk, for as long as it has power.
     kept: Stamp,
+    /// What the disk had at the last start. A run that wrote nothing leaves no new proof.
+    found: Stamp,
     /// Since its disk was last seen to be current.
     has_lost_power: bool,
     clock_error_micros: i64,
@@ -94,6 +96,7 @@ impl Fleet {
                 disk,
                 origin,
                 kept,
+                found: kept,
                 has_lost_power: false,
                 clock_error_micros: 0,
                 node: None,
@@ -276,7 +279,10 @@ impl Fleet {
         let log = self.redundancy.watch(id, info.zone.clone(), log);
         let network = self.wires.plug_in(index, info, process.clone());
         let files = std::mem::replace(&mut machine.origin, DiskOrigin::LastUsed);
-        let origin = Stamp::read(&*log).judge(machine.kept).unwrap_or(files);
+        machine.found = Stamp::read(&*log);
+        let origin = machine.found.judge(machine.kept).unwrap_or(files);
+        machine.kept =
+            if origin == DiskOrigin::Proved { machine.found } else { machine.kept.voided() };
         let loaded_replicas_max = self.loaded_replicas_max.get().copied().unwrap_or(0);
         let hardware = Hardware {
             env: process.clone(),
@@ -318,7 +324,10 @@ impl Fleet {
         let Some(node) = machine.node.take() else { return };
         info!(machine = index, "a node crashes");
         machine.disk = machine.disk.image(self.dice());
-        machine.kept = Stamp::read(&*machine.disk.log).keep_after(machine.kept);
+        let last = Stamp::read(&*machine.disk.log);
+        if last != machine.found {
+            machine.kept = last.keep_after(machine.kept);
+        }
         drop(machine);
         node.process.kill();
         if self.dice().one_in(2) {

@@ -162,7 +162,7 @@ fn a_leader_is_not_deposed_for_an_heir_that_lacks_its_log() {
         create(&fleet, BULKY).await;
         let leader = fleet.leader_of(BULKY).unwrap().1;
         fleet.wires.cut(1, 2);
-        fleet.crash(2);
+        fleet.cut_power(2);
         fleet.start(2);
         fleet.outside.sleep(Duration::from_secs(2)).await;
         assert!(!hand_to(&fleet, 2).await && !leader.is_deposed());

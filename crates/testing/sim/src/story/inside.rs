@@ -193,7 +193,7 @@ fn only_a_voter_that_has_seen_no_later_term_is_a_witness() {
 fn a_leader_whose_follower_takes_no_part_does_not_keep_requests_waiting() {
     on_stage(async |fleet| {
         let leader = leader(&fleet).await;
-        fleet.crash(1);
+        fleet.cut_power(1);
         fleet.start(1);
         fleet.wires.cut(2, 1);
         fleet.outside.sleep(Duration::from_secs(2)).await;

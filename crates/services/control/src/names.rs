@@ -10,6 +10,7 @@
 //! Each node gives its own address, and only while it can serve. Nothing here has to be right, since
 //! any node serves any tenant.
 
+mod screening;
 mod spread;
 
 use std::cmp::Reverse;
@@ -29,6 +30,7 @@ use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, Moment, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
+use self::screening::Screening;
 use self::spread::Endpoint;
 use crate::agent::Agent;
 use crate::cells::CellRequest;
@@ -48,7 +50,7 @@ const STEERING_LIFETIME: Duration = Duration::from_millis(500);
 const ANSWERS_MAX: usize = 16_384;
 const FOREIGN_LABELS_MAX: usize = 1 << 17;
 const ADDRESSES_MAX: usize = 4096;
-/// Further labels that are not known to be real get a decoy for which no message is sent.
+/// Further labels that are not known to be real go to `screening`, and if they are not, get a decoy from memory.
 const SEARCHES_PER_SECOND_MAX: u32 = 200;
 const NODE_PATIENCE: Duration = Duration::from_millis(400);
 const CELL_PATIENCE: Duration = Duration::from_millis(1500);
@@ -171,6 +173,7 @@ pub struct Names {
     settings: NameSettings,
     is_withdrawn: AtomicBool,
     cache: Mutex<Cache>,
+    screening: Screening,
 }
 
 #[derive(Default)]
@@ -206,7 +209,13 @@ impl Cache {
 
 impl Names {
     pub(crate) fn new(agent: Arc<Agent>, settings: NameSettings) -> Names {
-        Names { agent, settings, is_withdrawn: false.into(), cache: Mutex::default() }
+        Names {
+            agent,
+            settings,
+            is_withdrawn: false.into(),
+            cache: Mutex::default(),
+            screening: Screening::new(),
+        }
     }
 
     /// The `host:port` of a tenant's URL.
@@ -316,19 +325,19 @@ impl Names {
         if !is_real && self.withholds_decoy(label) {
             return None;
         }
+        if !is_real && !self.cache.lock().admits_search(env.now()) {
+            let Some(cell) = self.screening.cell_of(label, &self.agent).await else {
+                let address = self.remembered_decoy(label);
+                return Some(NameAnswer { address, lifetime: NAME_LIFETIME });
+            };
+            insert_bounded(&mut self.cache.lock().foreign, FOREIGN_LABELS_MAX, label, cell);
+        }
         let cached = {
             let mut cache = self.cache.lock();
             if cache.answers.len() >= ANSWERS_MAX {
                 cache.answers.clear();
             }
-            (is_real || cache.admits_search(env.now()))
-                .then(|| cache.answers.entry(label).or_default().clone())
-        };
-        let Some(cached) = cached else {
-            return Some(NameAnswer {
-                address: self.remembered_decoy(label),
-                lifetime: NAME_LIFETIME,
-            });
+            cache.answers.entry(label).or_default().clone()
         };
         let mut cached = cached.lock().await;
         if cached.as_ref().is_none_or(|(at, _)| env.now() - *at >= ANSWER_LIFETIME) {

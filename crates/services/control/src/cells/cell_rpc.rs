@@ -84,6 +84,8 @@ pub enum CellRequest {
     Candidacies(PartitionId, Vec<PartitionId>),
     /// `()`, from format 6: a client is about to look this label up, and is best served by that node.
     Steer(Label, NodeId),
+    /// `Vec<bool>`, from format 7: whether the cell has a tenant with each of these labels.
+    Screen(Vec<Label>),
 }
 
 pub struct Runner(Arc<Control>);
@@ -128,6 +130,10 @@ impl Service for Runner {
             }
             Ok(CellRequest::Steer(label, to)) => {
                 reply(control.names().map(|it| it.expect(label, to)))
+            }
+            Ok(CellRequest::Screen(labels)) => {
+                let is_here = |label| agent.mirror.labelled(label).is_some();
+                reply(Ok(Vec::from_iter(labels.into_iter().map(is_here))))
             }
             Ok(CellRequest::Endpoints(label)) => {
                 reply(Box::pin(async { control.names()?.resolve_here(label).await }).await)

@@ -1,0 +1,70 @@
+//! Telling the labels of other cells' tenants from made-up ones, however many are asked for.
+//!
+//! Labels are gathered for a moment, and put to each other cell in one message, which a contact answers from
+//! its mirror. So a flood costs each cell a bounded number of messages, and crowds no real name out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use rookery_runtime::CellId;
+use rookery_runtime::format::Format;
+use tokio::sync::{Semaphore, oneshot};
+
+use super::{CELL_PATIENCE, Label};
+use crate::agent::Agent;
+use crate::cells::CellRequest;
+
+const GATHERING: Duration = Duration::from_millis(5);
+/// Half of the queries that a name server has in progress, so that a cell which is down holds up no known name.
+const WAITING_MAX: usize = 1024;
+
+type Batch = Vec<(Label, Option<oneshot::Sender<CellId>>)>;
+
+pub struct Screening {
+    gathered: Arc<Mutex<Batch>>,
+    room: Semaphore,
+}
+
+impl Screening {
+    pub fn new() -> Screening {
+        Screening { gathered: Arc::default(), room: Semaphore::new(WAITING_MAX) }
+    }
+
+    /// The other cell that has a tenant with this label, if any says so.
+    pub async fn cell_of(&self, label: Label, agent: &Arc<Agent>) -> Option<CellId> {
+        if agent.is_alone() || agent.cluster.format() < Format::SEVEN {
+            return None;
+        }
+        let (_place, (sender, found)) = (self.room.try_acquire().ok()?, oneshot::channel());
+        let is_first = {
+            let mut gathered = self.gathered.lock();
+            gathered.push((label, Some(sender)));
+            gathered.len() == 1
+        };
+        if is_first {
+            agent.cluster.env().spawn(screen(self.gathered.clone(), agent.clone()));
+        }
+        found.await.ok()
+    }
+}
+
+async fn screen(gathered: Arc<Mutex<Batch>>, agent: Arc<Agent>) {
+    agent.cluster.env().sleep(GATHERING).await;
+    let mut batch = std::mem::take(&mut *gathered.lock());
+    let (request, agent) = (&CellRequest::Screen(batch.iter().map(|it| it.0).collect()), &agent);
+    let mut answers = FuturesUnordered::new();
+    for cell in agent.other_cells() {
+        answers.push(async move {
+            (cell, agent.ask_cell::<Vec<bool>>(cell, request, CELL_PATIENCE).await)
+        });
+    }
+    while let Some((cell, answer)) = answers.next().await {
+        for ((_, asker), is_there) in batch.iter_mut().zip(answer.unwrap_or_default()) {
+            if let Some(asker) = asker.take_if(|_| is_there) {
+                _ = asker.send(cell);
+            }
+        }
+    }
+}

@@ -26,6 +26,12 @@ pub trait Env: Send + Sync + 'static {
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
 
+    /// For routine work: sleeps for `period`, give or take half, and ends together with other such sleeps.
+    /// So an idle node wakes once for all of them.
+    fn next_tick(&self, period: Duration) -> BoxFuture<'static, ()> {
+        self.sleep(period)
+    }
+
     fn spawn_boxed(&self, task: BoxFuture<'static, ()>);
 
     /// For a task that goes through all tenants without a pause. It holds up only others of its kind.

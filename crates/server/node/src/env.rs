@@ -66,6 +66,10 @@ impl Env for ServerEnv {
         Box::pin(tokio::time::sleep(duration))
     }
 
+    fn next_tick(&self, period: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep_until(self.scheduler.next_multiple_of(period).into()))
+    }
+
     fn spawn_boxed(&self, mut task: BoxFuture<'static, ()>) {
         self.scheduler.spawn(poll_fn(move |context| poll_vital(&mut task, context)));
     }

@@ -3,7 +3,8 @@
 //! Two nodes have one link, which carries everything between them. [`discovery`] finds peers and
 //! keeps dialling them, [`handshake`] proves who is there, [`peer`] runs a link, and [`frame`] packs
 //! whatever is waiting into each write. Every node links to every other of its cell, by a [`detour`]
-//! if it must, and to those that are [`far`] while it has a use for them.
+//! if it must, and to those that are [`far`] while it has a use for them. By [`resumption`] a link
+//! outlives its connection.
 
 mod admission;
 mod detour;
@@ -13,6 +14,8 @@ mod far;
 mod frame;
 mod handshake;
 mod peer;
+mod replay;
+mod resumption;
 mod secure;
 #[cfg(test)]
 mod tests;
@@ -32,10 +35,12 @@ use rookery_runtime::{
     SharedEnv,
 };
 use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
 
 use self::admission::Refusals;
 use self::discovery::AddressBook;
 pub use self::discovery::Addresses;
+use self::failure_detector::FalseAlarms;
 use self::far::Far;
 use self::peer::Peer;
 use crate::cluster_identity::ClusterIdentity;
@@ -59,6 +64,8 @@ pub struct TcpNetwork {
     peers: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
     services: RwLock<BTreeMap<ServiceId, Arc<dyn Service>>>,
     links_lost: AtomicU64,
+    false_alarms: FalseAlarms,
+    detours_opening: Semaphore,
     /// By a peer, since the last tick of the [`failure_detector`].
     is_alerted: AtomicBool,
     /// Never breaks.
@@ -92,6 +99,8 @@ impl TcpNetwork {
             peers: RwLock::default(),
             services: RwLock::default(),
             links_lost: AtomicU64::new(0),
+            false_alarms: FalseAlarms::default(),
+            detours_opening: Semaphore::new(detour::OPENING_MAX),
             is_alerted: AtomicBool::new(false),
             link_to_self: Link::default(),
         })

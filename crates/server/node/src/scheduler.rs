@@ -177,6 +177,12 @@ impl Scheduler {
         self.started.elapsed()
     }
 
+    /// When the steady clock will next show one, that is not too soon.
+    pub fn next_multiple_of(&self, period: Duration) -> Instant {
+        let nanos = (self.now() + period / 2).as_nanos().next_multiple_of(period.as_nanos());
+        self.started + Duration::from_nanos(nanos as u64)
+    }
+
     pub fn hurry(&self) {
         self.batching.hurry(self.now());
     }
@@ -241,6 +247,7 @@ impl Scheduler {
             if !mem::take(&mut crew.has_stirred) && crew.awake == 0 && watchdog.is_idle() {
                 crew.is_watch_asleep = true;
                 self.watch.wait(&mut crew);
+                crew.has_stirred = false;
             }
         }
     }

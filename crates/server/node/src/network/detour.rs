@@ -3,27 +3,27 @@
 //! Both would go on leading, each with a majority of its own, and a transaction that needs the two
 //! would wait for as long as the cut lasted. So a node whose dialling meets silence, or is refused for
 //! a while, asks one of its peers to dial instead, and to pass bytes on. Nothing above the link can tell
-//! the difference. It is severed, and made again, as soon as the direct way is open.
+//! the difference. It is resumed on the direct way as soon as that is open.
 
-use std::convert::Infallible;
 use std::io;
-use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use rookery_auth::PADDING_BYTES;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::TcpNetwork;
 use super::frame::Kind;
 use super::handshake::{HANDSHAKE_TIMEOUT, receive, send};
 use super::secure::Secured;
 
-const DIRECT_TRY_PAUSE: Duration = Duration::from_secs(2);
+/// A detour costs three handshakes. A node that lacks many links is more likely starved, or beside a dead zone.
+pub const OPENING_MAX: usize = 4;
 
 impl TcpNetwork {
     /// A secure stream that leads to `address`, through any one peer.
     pub(super) async fn open_detour(&self, address: &str) -> io::Result<Secured> {
+        let _turn = self.detours_opening.try_acquire().map_err(io::Error::other)?;
         let peers: Vec<_> = self.peers.read().values().map(|it| it.info().address).collect();
         let helper = peers.into_iter().filter(|it| it != address).choose(&mut rand::rng());
         let Secured { mut stream, secret } =
@@ -61,14 +61,5 @@ impl TcpNetwork {
     fn probe_link(&self, address: &str) {
         let peer = self.peers.read().values().find(|it| it.info().address == address).cloned();
         peer.inspect(|peer| peer.tell(Kind::Ping, vec![0; PADDING_BYTES].into()));
-    }
-
-    pub(super) async fn await_direct_way(&self, address: &str) -> io::Result<Infallible> {
-        loop {
-            sleep(DIRECT_TRY_PAUSE).await;
-            if self.open(address).await.is_ok() {
-                return Err(io::Error::other("its detour is no longer needed"));
-            }
-        }
     }
 }

@@ -21,6 +21,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::TcpNetwork;
+use super::failure_detector::TICK;
 use super::handshake::Refusal;
 
 const ADDRESSES_MAX: usize = 4096;
@@ -29,6 +30,8 @@ const REDIAL_PAUSE_MIN: Duration = Duration::from_millis(20);
 pub const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(400);
 /// An address that refuses connections is tried by a detour this often, which costs a peer a handshake.
 const DOUBT_PAUSE: Duration = Duration::from_secs(2);
+/// A peer that is back within this time was probably only late.
+const FALSE_ALARM_MAX: Duration = Duration::from_secs(20);
 /// An address that has been dead this long is forgotten, unless it is a seed.
 const ABSENCE_MAX: Duration = Duration::from_secs(24 * 3600);
 
@@ -162,11 +165,17 @@ impl TcpNetwork {
 
     async fn pursue(self: Arc<Self>, address: String) {
         let (mut pause, mut last_seen, mut last_error) = (REDIAL_PAUSE_MIN, Instant::now(), None);
-        let mut last_doubted = last_seen;
+        let (mut last_doubted, mut was_given_up) = (last_seen, false);
         while last_seen.elapsed() < ABSENCE_MAX || self.book.seeds.contains(&address) {
             let is_doubted = last_seen.max(last_doubted).elapsed() >= DOUBT_PAUSE;
             let refusal = if is_doubted { Refusal::AsCut } else { Refusal::AsAbsence };
-            let dialled = self.dial_taking(&address, refusal).await;
+            // The other end may have been quicker.
+            let linked = self.book.seen.lock().get(&address).copied().flatten();
+            let dialled =
+                match linked.filter(|&it| self.peer(it).is_some_and(|it| !it.link.is_broken())) {
+                    Some(node) => Ok(node),
+                    None => self.dial_taking(&address, refusal).await,
+                };
             if is_doubted {
                 last_doubted = Instant::now();
             }
@@ -177,7 +186,11 @@ impl TcpNetwork {
                         return;
                     }
                     if let Some(peer) = self.peer(node) {
+                        if was_given_up && last_seen.elapsed() < FALSE_ALARM_MAX {
+                            self.false_alarms.note();
+                        }
                         peer.link.broken().await;
+                        was_given_up = peer.was_given_up();
                         if !CellId::are_near(self.cell(), peer.info().cell) {
                             break;
                         }
@@ -190,7 +203,7 @@ impl TcpNetwork {
                     }
                 }
             }
-            sleep(pause).await;
+            sleep(pause + TICK * rand::random_range(0..=self.false_alarms.extra_ticks())).await;
             pause = REDIAL_PAUSE_MAX.min(pause * 2);
         }
         self.book.seen.lock().remove(&address);

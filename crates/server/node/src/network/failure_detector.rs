@@ -9,6 +9,9 @@
 //! all its peers when it gives a link up. So in a large cell a node's death is noticed by those that
 //! have dealings with it, the directory's leader among them, and half a second later by all.
 //!
+//! Starved nodes give up peers that are only late, and alerts and handshakes then starve them further. So with each
+//! of its [`FalseAlarms`] a node waits longer and dials later, as with Lifeguard's local health (Dadgar et al., 2018).
+//!
 //! Silence is counted in ticks that this node lived through, not read off a clock, so a node that
 //! was itself paused does not blame its peers.
 
@@ -17,6 +20,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rookery_runtime::heartbeat_interval;
 
 use super::TcpNetwork;
@@ -31,6 +35,31 @@ const SILENT_TICKS_MAX_WHEN_WARY: u32 = 10;
 const WARY_TICKS: u32 = 100;
 /// Long enough to give up any link.
 const ALERT_TICKS: u32 = SILENT_TICKS_MAX_WHEN_WARY + 2;
+
+/// So many false alarms are what a pause or a short cut leaves. Each further one adds a tick of patience.
+const FALSE_ALARMS_OVERLOOKED: u32 = 3;
+const EXTRA_TICKS_MAX: u32 = 50;
+/// What each tick keeps of them, so they halve in 20 s.
+const FALSE_ALARM_MEMORY: f32 = 0.9965;
+
+/// How many links were lately given up for their silence, and then made again.
+#[derive(Default)]
+pub struct FalseAlarms(Mutex<f32>);
+
+impl FalseAlarms {
+    pub fn note(&self) {
+        let mut count = self.0.lock();
+        *count = (*count + 1.0).min((2 * EXTRA_TICKS_MAX) as f32);
+    }
+
+    fn tick(&self) {
+        *self.0.lock() *= FALSE_ALARM_MEMORY;
+    }
+
+    pub fn extra_ticks(&self) -> u32 {
+        (*self.0.lock() as u32).saturating_sub(FALSE_ALARMS_OVERLOOKED).min(EXTRA_TICKS_MAX)
+    }
+}
 
 #[derive(Default)]
 pub struct FailureDetector {
@@ -57,6 +86,8 @@ pub struct Outlook {
     links_lost: u64,
     /// A link that has been silent for this long is watched.
     unheard_ticks_max: u32,
+    /// For its [`FalseAlarms`].
+    extra_ticks: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,12 +120,22 @@ impl FailureDetector {
             self.silent_ticks += 1;
         }
         let is_wary = self.wary_ticks_left > 0;
+        let patience = if is_wary { SILENT_TICKS_MAX_WHEN_WARY } else { SILENT_TICKS_MAX };
         match self.silent_ticks {
-            SILENT_TICKS_MAX_WHEN_WARY.. => Verdict::GiveUp,
-            SILENT_TICKS_MAX.. if !is_wary => Verdict::GiveUp,
-            QUIET_TICKS_MAX.. => Verdict::Ping,
+            ticks if ticks >= patience + outlook.extra_ticks => Verdict::GiveUp,
+            // Once is enough, since TCP repeats it, and a peer that is late would have to answer each.
+            QUIET_TICKS_MAX => Verdict::Ping,
             _ => Verdict::Wait,
         }
+    }
+
+    pub fn is_faltering(&self) -> bool {
+        self.silent_ticks >= FALTERING_TICKS_MIN
+    }
+
+    /// Whether it is time to try another path. Not for a node that has seen signs of overload.
+    pub fn has_just_faltered(&self, outlook: Outlook) -> bool {
+        self.silent_ticks == FALTERING_TICKS_MIN && self.wary_ticks_left + outlook.extra_ticks == 0
     }
 }
 
@@ -103,14 +144,17 @@ impl TcpNetwork {
     pub(super) async fn watch_links(self: Arc<Self>) {
         let mut alert_ticks_left: u32 = 0;
         loop {
-            tokio::time::sleep(TICK).await;
+            self.env.next_tick(TICK).await;
             let peers = Vec::from_iter(self.peers.read().values().cloned());
-            let is_alerted = self.is_alerted.swap(false, Relaxed);
+            self.false_alarms.tick();
+            let extra_ticks = self.false_alarms.extra_ticks();
+            let is_alerted = self.is_alerted.swap(false, Relaxed) && extra_ticks == 0;
             alert_ticks_left =
                 if is_alerted { ALERT_TICKS } else { alert_ticks_left.saturating_sub(1) };
             let near = peers.iter().filter(|peer| peer.is_near());
             let outlook = Outlook {
                 links_lost: self.links_lost.load(Relaxed),
+                extra_ticks,
                 unheard_ticks_max: match alert_ticks_left {
                     0 => unheard_ticks_max(near.clone().count()),
                     _ => 0,
@@ -119,7 +163,7 @@ impl TcpNetwork {
             let is_lost = |peer: &&Arc<_>| super::Peer::tick(peer, &self, outlook);
             let has_lost = peers.iter().filter(is_lost).filter(|peer| peer.is_near()).count() > 0;
             // Whoever alerted this node has alerted the others too.
-            if has_lost && alert_ticks_left == 0 {
+            if has_lost && alert_ticks_left + extra_ticks == 0 {
                 alert_ticks_left = ALERT_TICKS;
                 near.for_each(|peer| peer.tell(Kind::Alert, Bytes::new()));
             }
@@ -140,7 +184,7 @@ mod tests {
     const AWAITED: Traffic = Traffic { heard: false, ..HEARD };
 
     fn outlook(links_lost: u64, peers: usize) -> Outlook {
-        Outlook { links_lost, unheard_ticks_max: unheard_ticks_max(peers) }
+        Outlook { links_lost, unheard_ticks_max: unheard_ticks_max(peers), extra_ticks: 0 }
     }
 
     /// How many more silent ticks lead to `verdict`.
@@ -170,6 +214,19 @@ mod tests {
         assert_eq!(patience([2, 3, 2]), 7);
         assert_eq!(patience([2, 5, 9, 2]), 10);
         assert_eq!(patience([5].into_iter().chain([0; 100])), 7);
+    }
+
+    #[test]
+    fn many_false_alarms_make_a_node_patient_for_a_while_and_a_few_do_not() {
+        let patience = |count, ticks_since| {
+            let alarms = FalseAlarms::default();
+            (0..count).for_each(|_| alarms.note());
+            (0..ticks_since).for_each(|_| alarms.tick());
+            let outlook = Outlook { extra_ticks: alarms.extra_ticks(), ..outlook(0, 2) };
+            ticks_until(Verdict::GiveUp, &mut FailureDetector::default(), AWAITED, outlook)
+        };
+        assert_eq!([patience(3, 0), patience(23, 0), patience(900, 0)], [7, 27, 57]);
+        assert_eq!(patience(900, 1000), 7);
     }
 
     #[test]

@@ -61,6 +61,8 @@ pub enum Kind {
     Cluster,
     /// The rest of the frame that this lane had begun will not come.
     Withdrawn,
+    /// So many of the link's bytes have arrived. Only on a link that can be resumed.
+    Received(u64),
 }
 
 #[derive(Serialize, Deserialize)]

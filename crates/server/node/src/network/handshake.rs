@@ -5,8 +5,9 @@
 //! 2. Each sends its [`Formats`] and its [`NodeInfo`], always in the first format, and hangs up unless
 //!    both can read what the other requires. A [`Hello`] follows them, which format 1 lacked and passes over.
 //!    Each hangs up if that names another cluster. An empty hello asks for a detour.
+//!    Last comes the link that is to be resumed, if any. Builds before format 7 lack that too.
 //! 3. Both nodes may have dialled, so the one with the lower id decides. If it has no link to the
-//!    other, it takes this connection as the link, and sends one byte to say so. If not, it hangs up.
+//!    other, it takes this connection as the link, and sends a [`Verdict`] to say so. If not, it hangs up.
 
 use std::collections::btree_map::Entry;
 use std::io;
@@ -14,7 +15,7 @@ use std::io::ErrorKind::{ConnectionRefused, Other};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rookery_auth::{PreAuthLimiter, PreAuthSlot, Secret};
+use rookery_auth::{PreAuthLimiter, PreAuthSlot};
 use rookery_runtime::format::Formats;
 use rookery_runtime::{ClusterId, Network, NodeId, NodeInfo, format};
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,7 @@ use tokio::time::timeout;
 use super::TcpNetwork;
 use super::admission::check_formats;
 use super::peer::Peer;
+use super::resumption::{LinkToken, Path};
 use super::secure::{self, Secured, Stream};
 use crate::port;
 
@@ -40,6 +42,16 @@ const HANDSHAKES_MAX: usize = 1024;
 pub(super) enum Refusal {
     AsAbsence,
     AsCut,
+}
+
+pub(super) enum Verdict {
+    /// A new link, with a build that cannot resume one.
+    Linked = 1,
+    /// A new link. Its token follows.
+    Resumable,
+    Resumed,
+    /// The link has gone on to another connection.
+    Late,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,9 +80,12 @@ impl TcpNetwork {
         visit.take_turn().await;
         let mut secured = secure::accept(self.latency.to_node(connection), &self.keyring).await?;
         visit.welcome();
-        match self.exchange_hellos(&mut secured.stream).await? {
+        match self.exchange_hellos(&mut secured.stream, None).await? {
             hello if hello.is_empty() => self.pass_on(secured).await,
-            hello => self.adopt(secured, &hello, None).await.map(drop),
+            hello => {
+                let path = Path { secured, is_detour: false, preface: Vec::new() };
+                self.adopt(path, &hello, None).await.map(drop)
+            }
         }
     }
 
@@ -85,8 +100,8 @@ impl TcpNetwork {
         refusal: Refusal,
     ) -> io::Result<NodeId> {
         self.book.check_dialling(address)?;
-        let (mut secured, detour_to) = match self.open(address).await {
-            Ok(direct) => (direct, None),
+        let (secured, is_detour) = match self.open(address).await {
+            Ok(direct) => (direct, false),
             // Its machine has answered, so the way is clear.
             Err(error) if error.kind() == Other => return Err(error),
             Err(error) if error.kind() == ConnectionRefused && refusal == Refusal::AsAbsence => {
@@ -96,16 +111,22 @@ impl TcpNetwork {
                 let detour = self.open_detour(address).await.or(Err(error))?;
                 // More often than not, a detour opens because the whole cut has just healed.
                 match timeout(SECOND_TRY_TIMEOUT, self.open(address)).await {
-                    Ok(Ok(direct)) => (direct, None),
-                    _ => (detour, Some(address.into())),
+                    Ok(Ok(direct)) => (direct, false),
+                    _ => (detour, true),
                 }
             }
         };
-        let greet = async {
-            let hello = self.exchange_hellos(&mut secured.stream).await?;
-            self.adopt(secured, &hello, detour_to).await
-        };
-        timeout(HANDSHAKE_TIMEOUT, greet).await?
+        timeout(HANDSHAKE_TIMEOUT, self.greet(secured, is_detour, None)).await?
+    }
+
+    pub(super) async fn greet(
+        self: &Arc<Self>,
+        mut secured: Secured,
+        is_detour: bool,
+        resumed: Option<LinkToken>,
+    ) -> io::Result<NodeId> {
+        let hello = self.exchange_hellos(&mut secured.stream, resumed).await?;
+        self.adopt(Path { secured, is_detour, preface: Vec::new() }, &hello, resumed).await
     }
 
     /// The newest secret is tried first, so that the link outlasts the older one.
@@ -119,18 +140,22 @@ impl TcpNetwork {
         Err(io::Error::other("it does not have this cluster's secret"))
     }
 
-    async fn exchange_hellos(&self, stream: &mut Stream) -> io::Result<Vec<u8>> {
+    async fn exchange_hellos(
+        &self,
+        stream: &mut Stream,
+        resumed: Option<LinkToken>,
+    ) -> io::Result<Vec<u8>> {
         let hello = Hello { cluster: self.cluster_identity.cluster().cloned() };
-        let hello = format::encode(&(*self.formats.lock(), &*self.info.read(), hello));
+        let hello = format::encode(&(*self.formats.lock(), &*self.info.read(), hello, resumed));
         send(stream, &hello).await?;
         receive(stream).await
     }
 
     async fn adopt(
         self: &Arc<Self>,
-        mut secured: Secured,
+        mut path: Path,
         hello: &[u8],
-        detour_to: Option<String>,
+        resumed: Option<LinkToken>,
     ) -> io::Result<NodeId> {
         let (theirs, info): (Formats, NodeInfo) =
             format::decode(hello).map_err(io::Error::other)?;
@@ -138,20 +163,35 @@ impl TcpNetwork {
         checked.inspect_err(|reason| self.refusals.note(&info.name, reason))?;
         self.note_company(std::slice::from_ref(&info.address));
         let node = info.id;
-        let peer = Arc::new(Peer::new(info));
-        if self.me() < node {
+        let offer = format::decode::<(Formats, NodeInfo, Hello, Option<LinkToken>)>(hello);
+        let offer = offer.ok().map(|(.., named)| named);
+        if let Some(token) = resumed.or(offer.flatten()) {
+            offer.ok_or(io::ErrorKind::Unsupported)?;
+            self.adopt_resumed(node, token, path).await?;
+        } else if self.me() < node {
+            let token = offer.map(|_| LinkToken(rand::random()));
+            path.preface.push(token.map_or(Verdict::Linked, |_| Verdict::Resumable) as u8);
+            path.preface.extend(token.iter().flat_map(|it| it.0.to_be_bytes()));
+            let peer = Arc::new(Peer::new(info, token));
             if let Entry::Vacant(entry) = self.peers.write().entry(node) {
                 self.state_cluster(entry.insert(peer.clone()));
-                self.env.spawn(self.clone().maintain(peer, secured, detour_to));
+                self.start_link(peer, path);
             }
-        } else if self.me() > node && secured.stream.read_u8().await.is_ok() {
+        } else if self.me() > node
+            && let Ok(verdict) = path.secured.stream.read_u8().await
+        {
+            let token = match verdict == Verdict::Resumable as u8 {
+                true => Some(LinkToken(path.secured.stream.read_u64().await?)),
+                false => None,
+            };
+            let peer = Arc::new(Peer::new(info, token));
             // The other end has already given up any older link.
             let mut peers = self.peers.write();
             self.state_cluster(&peer);
             if let Some(older) = peers.insert(node, peer.clone()) {
                 older.link.sever();
             }
-            self.env.spawn(self.clone().maintain(peer, secured, detour_to));
+            self.start_link(peer, path);
         }
         Ok(node)
     }
@@ -166,44 +206,25 @@ impl TcpNetwork {
         }
     }
 
+    fn start_link(self: &Arc<Self>, peer: Arc<Peer>, path: Path) {
+        self.env.spawn(self.clone().maintain(peer, path));
+    }
+
     /// Runs a link that has been entered in `peers`, and takes it out again at its end.
-    async fn maintain(
-        self: Arc<Self>,
-        peer: Arc<Peer>,
-        secured: Secured,
-        detour_to: Option<String>,
-    ) {
-        let Secured { mut stream, secret } = secured;
-        self.env.spawn(self.clone().sever_when_withdrawn(peer.clone(), secret));
+    async fn maintain(self: Arc<Self>, peer: Arc<Peer>, path: Path) {
         let NodeInfo { id, name, .. } = &peer.info();
         peer.review(&self);
         let is_news = peer.is_near();
         if is_news {
-            tracing::info!(node = %id, name, by_detour = detour_to.is_some(), "linked to a node");
+            tracing::info!(node = %id, name, by_detour = path.is_detour, "linked to a node");
         }
 
-        let verdict = if self.me() < *id { stream.write_u8(1).await } else { Ok(()) };
-        let error = match (verdict, detour_to) {
-            (Ok(()), None) => peer.run(&self, stream).await,
-            (Ok(()), Some(address)) => tokio::select! {
-                error = peer.run(&self, stream) => error,
-                Err(error) = self.await_direct_way(&address) => error,
-            },
-            (Err(error), _) => error,
-        };
+        let error = self.carry(&peer, path).await;
         self.peers.write().retain(|_, entered| !Arc::ptr_eq(entered, &peer));
         peer.close();
         if is_news {
             self.links_lost.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
             tracing::info!(node = %id, name, %error, "lost the link to a node");
-        }
-    }
-
-    /// Whoever is at the other end must then prove to know the secret that took its place.
-    async fn sever_when_withdrawn(self: Arc<Self>, peer: Arc<Peer>, secret: Arc<Secret>) {
-        tokio::select! {
-            () = peer.link.broken() => {}
-            () = self.keyring.withdrawn(&secret) => peer.link.sever(),
         }
     }
 }

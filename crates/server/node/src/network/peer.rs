@@ -10,7 +10,7 @@ use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -29,6 +29,8 @@ use tokio::sync::{Notify, oneshot};
 use super::TcpNetwork;
 use super::failure_detector::{FailureDetector, Outlook, TICK, Traffic, Verdict};
 use super::frame::{CallId, Flow, Inbox, Kind, Outbox, TURN_BYTES_MAX};
+use super::replay::{ACKNOWLEDGED_BYTES_MIN, ReplayBuffer};
+use super::resumption::{LinkToken, Resumption};
 use super::secure::Stream;
 
 /// This bounds the requests that wait to be sent, and the tasks and the replies that they can cause.
@@ -46,7 +48,11 @@ pub struct Peer {
     pub link: Link,
     state: Mutex<State>,
     queued: Notify,
-    given_up: Notify,
+    was_given_up: AtomicBool,
+    is_resumable: bool,
+    pub resumption: Resumption,
+    /// How many bytes the peer is known to have had.
+    acknowledged: AtomicU64,
     heard: AtomicBool,
     spoke: AtomicBool,
     terms: Mutex<Terms>,
@@ -81,12 +87,59 @@ struct State {
     failure_detector: FailureDetector,
 }
 
+/// How far a link has come, whichever connection carries it.
+#[derive(Default)]
+pub struct Progress {
+    has_begun: bool,
+    sent: ReplayBuffer,
+    received: Received,
+}
+
+#[derive(Default)]
+struct Received {
+    inbox: Inbox,
+    input: BytesMut,
+    /// The body of a [`Kind::Cluster`], until this node has joined that.
+    cluster: Option<Bytes>,
+    bytes: u64,
+    acknowledged: u64,
+}
+
+impl Progress {
+    /// Returns what must be sent on a new connection before any new frame.
+    async fn begin(&mut self, stream: &mut Stream, mut preface: Vec<u8>) -> io::Result<Vec<u8>> {
+        if !std::mem::replace(&mut self.has_begun, true) {
+            return Ok(preface);
+        }
+        preface.extend(self.received.bytes.to_be_bytes());
+        stream.write_all(&preface).await?;
+        stream.flush().await?;
+        self.sent.after(stream.read_u64().await?)
+    }
+}
+
 impl Peer {
-    pub fn new(info: NodeInfo) -> Peer {
-        let (link, state, queued, given_up, heard, spoke, is_near) = Default::default();
+    pub fn new(info: NodeInfo, token: Option<LinkToken>) -> Peer {
+        let (is_resumable, resumption) = (token.is_some(), Resumption::new(token));
+        let (link, state, queued, was_given_up, acknowledged, heard, spoke, is_near) =
+            Default::default();
         let theirs = Stance { cell: info.cell, keeps: false, needs: true };
         let terms = Mutex::new(Terms { ours: None, theirs, gossiped: None });
-        Peer { id: info.id, info, link, state, queued, given_up, heard, spoke, terms, is_near }
+        Peer {
+            id: info.id,
+            info,
+            link,
+            state,
+            queued,
+            was_given_up,
+            is_resumable,
+            resumption,
+            acknowledged,
+            heard,
+            spoke,
+            terms,
+            is_near,
+        }
     }
 
     pub fn info(&self) -> NodeInfo {
@@ -189,7 +242,7 @@ impl Peer {
     ) {
         let was_idle = state.outbox.is_empty();
         state.outbox.push(kind, body, flow, budget);
-        if !matches!(kind, Kind::Ping | Kind::Pong | Kind::Stance) {
+        if !matches!(kind, Kind::Ping | Kind::Pong | Kind::Stance | Kind::Received(_)) {
             state.idle = Duration::ZERO;
         }
         if was_idle {
@@ -197,15 +250,41 @@ impl Peer {
         }
     }
 
-    /// Carries frames until the link breaks, and says why it did.
-    pub async fn run(self: &Arc<Self>, network: &Arc<TcpNetwork>, stream: Stream) -> io::Error {
-        let (reader, writer) = tokio::io::split(stream);
+    pub fn is_worth_resuming(&self) -> bool {
+        self.is_resumable && !self.link.is_broken() && (self.is_near() || self.is_in_use())
+    }
+
+    pub fn is_faltering(&self) -> bool {
+        !self.heard.load(Ordering::Relaxed) && self.state.lock().failure_detector.is_faltering()
+    }
+
+    pub fn was_given_up(&self) -> bool {
+        self.was_given_up.load(Ordering::Relaxed)
+    }
+
+    /// Carries frames until the connection or the link breaks, and says why it did.
+    pub async fn run(
+        self: &Arc<Self>,
+        network: &Arc<TcpNetwork>,
+        mut stream: Stream,
+        preface: Vec<u8>,
+        progress: &mut Progress,
+    ) -> io::Error {
+        let traffic = async {
+            let unsent = progress.begin(&mut stream, preface).await?;
+            let (reader, writer) = tokio::io::split(stream);
+            tokio::select! {
+                biased;
+                outcome = self.write(writer, unsent, &mut progress.sent) => outcome,
+                outcome = self.read(network, reader, &mut progress.received) => outcome,
+            }
+        };
         let Err(error) = tokio::select! {
             biased;
-            () = self.link.broken() => Err(io::Error::other("it was severed")),
-            () = self.given_up.notified() => Err(io::Error::other("the peer fell silent")),
-            outcome = self.write(writer) => outcome,
-            outcome = self.read(network, reader) => outcome,
+            () = self.link.broken() => Err(io::Error::other(
+                if self.was_given_up() { "the peer fell silent" } else { "it was severed" }
+            )),
+            outcome = traffic => outcome,
         };
         error
     }
@@ -217,7 +296,16 @@ impl Peer {
         drop(state);
     }
 
-    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
+    async fn write(
+        &self,
+        mut writer: impl AsyncWrite + Unpin,
+        unsent: Vec<u8>,
+        sent: &mut ReplayBuffer,
+    ) -> io::Result<Infallible> {
+        writer.write_all(&unsent).await?;
+        drop(unsent);
+        // That is flushed with the first turn, whose signal the last connection may have taken.
+        self.queued.notify_one();
         let (mut output, mut pause) = (Vec::new(), None);
         loop {
             // Whatever else is ready to run goes first, and may add to this write.
@@ -239,6 +327,9 @@ impl Peer {
                     pause = Some(Box::pin(tokio::time::sleep(HUGE_CALL_PAUSE)));
                 }
             }
+            if self.is_resumable {
+                sent.push(&output, self.acknowledged.load(Ordering::Relaxed));
+            }
             writer.write_all(&output).await?;
             writer.flush().await?;
             output.clear();
@@ -250,19 +341,38 @@ impl Peer {
         self: &Arc<Self>,
         network: &Arc<TcpNetwork>,
         mut reader: impl AsyncRead + Unpin,
+        received: &mut Received,
     ) -> io::Result<Infallible> {
-        let (mut inbox, mut input) = (Inbox::default(), BytesMut::new());
         loop {
-            input.reserve(TURN_BYTES_MAX);
-            if reader.read_buf(&mut input).await? == 0 {
-                return Err(io::Error::other("the peer closed it"));
+            self.digest(network, received).await.inspect_err(|_| self.link.sever())?;
+            received.input.reserve(TURN_BYTES_MAX);
+            match reader.read_buf(&mut received.input).await? {
+                0 => return Err(io::Error::other("the peer closed it")),
+                bytes => received.bytes += bytes as u64,
             }
             self.heard.store(true, Ordering::Relaxed);
-            while let Some((kind, body)) = inbox.next(&mut input)? {
-                match kind {
-                    Kind::Cluster => Box::pin(self.hear_cluster(network, &body)).await?,
-                    _ => self.deliver(network, kind, body),
-                }
+            if self.is_resumable && received.bytes - received.acknowledged >= ACKNOWLEDGED_BYTES_MIN
+            {
+                received.acknowledged = received.bytes;
+                self.tell(Kind::Received(received.bytes), Bytes::new());
+            }
+        }
+    }
+
+    async fn digest(
+        self: &Arc<Self>,
+        network: &Arc<TcpNetwork>,
+        Received { inbox, input, cluster, .. }: &mut Received,
+    ) -> io::Result<()> {
+        loop {
+            if let Some(body) = cluster {
+                Box::pin(self.hear_cluster(network, body)).await?;
+                *cluster = None;
+            }
+            match inbox.next(input)? {
+                Some((Kind::Cluster, body)) => *cluster = Some(body),
+                Some((kind, body)) => self.deliver(network, kind, body),
+                None => return Ok(()),
             }
         }
     }
@@ -295,7 +405,13 @@ impl Peer {
             Verdict::Wait => {}
             Verdict::Ping => self.push(&mut state, Kind::Ping, Bytes::new()),
             Verdict::Speak => self.push(&mut state, Kind::Pong, Bytes::new()),
-            Verdict::GiveUp => self.given_up.notify_one(),
+            Verdict::GiveUp => {
+                self.was_given_up.store(true, Ordering::Relaxed);
+                self.link.sever();
+            }
+        }
+        if self.is_resumable && state.failure_detector.has_just_faltered(outlook) {
+            self.resumption.faltered.notify_waiters();
         }
         if !self.is_near() {
             state.idle += TICK;
@@ -320,6 +436,7 @@ impl Peer {
             Kind::Cluster => unreachable!("the reader waits for it"),
             Kind::Ping => self.tell(Kind::Pong, body),
             Kind::Pong | Kind::Withdrawn => {}
+            Kind::Received(bytes) => self.acknowledged.store(bytes, Ordering::Relaxed),
             Kind::Alert => network.is_alerted.store(true, Ordering::Relaxed),
             Kind::Stance => {
                 let Ok(theirs) = format::decode(&body) else { return self.link.sever() };

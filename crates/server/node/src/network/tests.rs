@@ -216,7 +216,7 @@ fn a_link_that_is_full_still_takes_calls() {
 #[test]
 fn a_link_with_too_many_open_calls_is_severed() {
     let (name, zone, address, cell) = Default::default();
-    let peer = super::Peer::new(NodeInfo { id: NodeId(1), name, zone, address, cell });
+    let peer = super::Peer::new(NodeInfo { id: NodeId(1), name, zone, address, cell }, None);
     let open = Vec::from_iter((0..1 << 16).map(|_| peer.call(Backend, Bytes::new()).unwrap()));
     assert!(!peer.link.is_broken());
     assert!(matches!(peer.call(Backend, Bytes::new()), Err(CallError::NotSent)));
@@ -293,6 +293,57 @@ async fn relay(mut caller: TcpStream, address: String, out_bytes: u64, back_byte
     let out = tokio::io::copy(&mut out, &mut called.1);
     _ = tokio::join!(out, tokio::io::copy(&mut back, &mut caller.1));
     std::future::pending().await
+}
+
+/// Each connection is reset after a megabyte, in mid-frame and with more on its way.
+#[test]
+fn calls_are_answered_once_and_whole_on_a_link_whose_connections_keep_being_reset() {
+    let (one, two) = (Node::start(1, &[]), Node::start(2, &[]));
+    for node in [&one, &two] {
+        let (listener, to) =
+            (node.runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap(), node.address());
+        node.network.info.write().address = listener.local_addr().unwrap().to_string();
+        node.runtime.spawn(async move {
+            while let Ok((mut caller, _)) = listener.accept().await {
+                let mut called = TcpStream::connect(&to).await.unwrap();
+                tokio::spawn(async move {
+                    let (mut caller, mut called) = (caller.split(), called.split());
+                    let (mut out, mut back) = (caller.0.take(1 << 20), called.0.take(1 << 20));
+                    tokio::select! {
+                        _ = tokio::io::copy(&mut out, &mut called.1) => {}
+                        _ = tokio::io::copy(&mut back, &mut caller.1) => {}
+                    }
+                });
+            }
+        });
+    }
+    one.network.learn(vec![two.address()]);
+    let requests = Vec::from_iter(
+        (1..=20).map(|n| Bytes::from_iter((0..n * 20_000).map(|at| (at / n) as u8))),
+    );
+    // A busy machine may take too long to resume. The calls then fail, but never have wrong replies.
+    eventually(|| {
+        let call = |request: &Bytes| one.network.call(NodeId(2), Backend, request.clone());
+        let replies = block_on(join_all(requests.iter().map(call)));
+        assert!(replies.iter().zip(&requests).all(|(it, sent)| it.iter().all(|it| it == sent)));
+        replies.iter().all(Result::is_ok)
+    });
+}
+
+#[test]
+fn a_link_leaves_its_detour_without_breaking() {
+    let ((one, _helper), far) = (pair(), Node::start(3, &[]));
+    // Of another cell, so that no other link is made to it.
+    far.network.settle(CellId(1), &[]);
+    let has_moved_whole = async || {
+        one.network.peer(NodeId(3)).inspect(|peer| peer.link.sever());
+        let detour = one.network.open_detour(&far.address()).await.ok()?;
+        let peer = one.network.peer(one.network.greet(detour, true, None).await.ok()?)?;
+        let first = peer.resumption.token();
+        eventually(|| peer.link.is_broken() || peer.resumption.token() != first);
+        peer.call(Backend, "hello".into()).ok()?.await.ok()?.ok()
+    };
+    eventually(|| one.runtime.block_on(has_moved_whole()).is_some());
 }
 
 #[test]
@@ -374,10 +425,12 @@ fn a_pong_repeats_its_ping() {
                 }
             }
         };
-        let peer = Arc::new(Peer::new(NodeInfo { id: NodeId(2), ..network.info.read().clone() }));
+        let peer =
+            Arc::new(Peer::new(NodeInfo { id: NodeId(2), ..network.info.read().clone() }, None));
+        let mut progress = Default::default();
         tokio::select! {
             answer = ask => assert_eq!(answer, (Kind::Pong, PADDING_BYTES)),
-            error = peer.run(network, called) => panic!("{error}"),
+            error = peer.run(network, called, Vec::new(), &mut progress) => panic!("{error}"),
         }
     });
 }

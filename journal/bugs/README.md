@@ -184,6 +184,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A few faulty statements were accepted, and the catalog misnamed some collations](options-and-collations-unlike-postgresql.md)
 
 ## Waits that did not end, or ended too late
+- [A former root listed a lost cell again, which then never left](former-root-listed-a-lost-cell-again.md)
 - [A salvage forgot a drop](salvage-forgot-a-drop.md)
 - [A split never ended under steady writes, or while a table was reloaded](split-never-ended.md)
 - [A split fell ever further behind steady inserts, and slowed nobody](rounds-grew-under-inserts.md)
@@ -232,6 +233,8 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A shrinking that was taken back undid a later resize](shrinking-undid-a-later-resize.md)
 
 ## Needless or untrue errors, and other promises
+- [The alert that replicas differ was lost in a crash](alert-of-a-difference-was-lost-in-a-crash.md)
+- [Names of other cells' tenants led to decoys](names-of-other-cells.md)
 - [Moving a leader of a split database aborted short readers](drain-aborted-readers.md)
 - [A split aborted transactions that only read](fence-aborted-slow-readers.md)
 - [A reader that was slow to give way was aborted by a split or a move](slow-readers-were-aborted-in-the-end.md)

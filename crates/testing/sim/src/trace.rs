@@ -26,6 +26,19 @@ pub struct Trace {
     pub timestamps: BTreeMap<String, u64>,
 }
 
+/// Prints the lines if a story fails.
+#[cfg(test)]
+pub struct TellOnFailure(pub Arc<Mutex<Trace>>);
+
+#[cfg(test)]
+impl Drop for TellOnFailure {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            println!("{}", self.0.lock().lines.take().unwrap_or_default());
+        }
+    }
+}
+
 struct Recorder {
     world: Arc<World>,
     trace: Arc<Mutex<Trace>>,

@@ -171,7 +171,9 @@ impl Cluster {
         all_suspected.get_or_init(suspect_all).await;
         let (mut differences, suspected) = (Vec::new(), suspects.lock().clone());
         for (partition, id) in suspected {
-            let Ok(checks) = self.read_checks(partition).await else { continue };
+            let disk = self.disk.clone();
+            let read = move || Checks::at_rest(partition, &*disk.log, &*disk.store);
+            let Ok(checks) = self.env.offload(read).await else { continue };
             let mut suspects = suspects.lock();
             if checks.differences.is_empty() && suspects.get(&partition) == Some(&id) {
                 suspects.remove(&partition);

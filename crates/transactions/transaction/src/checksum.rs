@@ -7,10 +7,11 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, Direction, IndexId, KeyRange};
-use rookery_multiraft::{Command, Position, Space, View};
+use rookery_layout::PartitionId;
+use rookery_multiraft::{Command, Position, Space, View, index_at_rest};
 use rookery_runtime::format::{self, Format};
 use rookery_runtime::{NodeId, UnixMicros};
-use rookery_storage::{self as storage, Reach};
+use rookery_storage::{self as storage, Log, Reach, Store};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -55,6 +56,12 @@ impl Checks {
     pub fn read(view: &View) -> kv::Result<Checks> {
         let row = view.get(Space::Committed(CHECKS), &[], Reach::DiskInPassing);
         row.map_err(crate::read::disk_error)?.map_or(Ok(Checks::default()), |row| decode(&row))
+    }
+
+    /// As they will be once the replica's log is applied, since a crash may have set its store back. It blocks.
+    pub fn at_rest(partition: PartitionId, log: &dyn Log, store: &dyn Store) -> kv::Result<Checks> {
+        let rows = index_at_rest(partition, CHECKS, log, store).map_err(crate::read::disk_error)?;
+        rows.first().map_or(Ok(Checks::default()), |row| decode(row))
     }
 
     pub fn note(&mut self, difference: Difference) {

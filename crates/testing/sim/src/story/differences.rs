@@ -92,6 +92,24 @@ fn a_replica_that_differs_is_named_until_it_is_replaced() {
     });
 }
 
+/// Each crash may lose what the store has not flushed, and an idle replica does not apply it again.
+#[test]
+fn the_alert_of_a_difference_outlasts_a_crash() {
+    for seed in 0..6 {
+        once((Workload::Kv, seed), async |fleet| {
+            write(&fleet, b"key", b"original").await;
+            assert_eq!(fleet.verify(HOME).await, []);
+            assert!(tamper(&fleet, 2, "original", "tampered"));
+            let found = fleet.verify(HOME).await;
+            fleet.outside.sleep(Duration::from_secs(1)).await;
+            restart_all(&fleet).await;
+            assert_eq!(alerts(&fleet, 1).await, found);
+            discard(&fleet).await;
+            assert_eq!(fleet.verify(HOME).await, []);
+        });
+    }
+}
+
 /// CHECK-3, CHECK-4. The row that differs lies in the third slice.
 #[test]
 fn a_routine_pass_goes_on_under_the_next_leader_but_only_while_its_tenant_is_used() {

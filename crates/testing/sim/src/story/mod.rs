@@ -43,7 +43,7 @@ use crate::fleet::{Disk, Fleet};
 use crate::run;
 use crate::scenario::{Scenario, Workload};
 use crate::stack::{Cut, Manner, Place};
-use crate::trace::{self, Trace};
+use crate::trace::{self, TellOnFailure};
 use crate::world::{Process, World};
 
 const HOME: PartitionId = PartitionId(1);
@@ -408,16 +408,6 @@ impl Runner {
         self.outside
             .world
             .block_on(&self.outside, async move { stage.lock().await.play(command).await })
-    }
-}
-
-struct TellOnFailure(Arc<parking_lot::Mutex<Trace>>);
-
-impl Drop for TellOnFailure {
-    fn drop(&mut self) {
-        if std::thread::panicking() {
-            println!("{}", self.0.lock().lines.take().unwrap_or_default());
-        }
     }
 }
 

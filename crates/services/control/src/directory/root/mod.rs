@@ -175,8 +175,12 @@ impl DirectoryLeader {
     ) -> Result<Option<News>> {
         let (id, is_root) = (cell.id, cell.id == self.cell());
         if self.agent().mirror.read().cells.get(&cell.id) != Some(&cell) {
+            // HEIR-4. The cell may be missing because an heir's records are being copied. It must not be put back.
+            let _no_copying = self.directory.copying.lock().await;
             let mut rows = Rows::locking(&self.leader).await?;
-            if rows.is_given_up(id).await? {
+            if rows.succession().await?.root != self.cell() {
+                return rows.conclude(Err(Error::former_root())).await;
+            } else if rows.is_given_up(id).await? {
                 return rows.conclude(Err(Error::given_up(id))).await;
             }
             let (subject, change) = (Subject::Cell(cell.id), Change::Cell(cell));

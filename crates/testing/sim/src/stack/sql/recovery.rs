@@ -70,7 +70,8 @@ fn play_on<F: Future<Output = ()> + Send + 'static>(
     act: impl FnOnce(Scene) -> F + Send + 'static,
 ) {
     let world = World::new(seed);
-    let _recording = std::env::var_os("TRACE").map(|_| crate::trace::record(&world, true));
+    let recording = std::env::var_os("TRACE").map(|_| crate::trace::record(&world, true));
+    let _told = recording.as_ref().map(|(trace, _)| crate::trace::TellOnFailure(trace.clone()));
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, machines, Box::new(stack.clone()));
     let scene = Scene { fleet: fleet.clone(), stack };

@@ -126,6 +126,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Pacing compactions, and what else set the tail](pacing-compactions.md)
 - [Guiding the build by a profile](guiding-the-build.md)
 - [Links between nodes: batching, and what TLS costs](links-between-nodes.md)
+- [A link outlives its connection](resuming-links.md)
+- [A client at a node that has fallen silent](silent-nodes.md)
 - [Fewer round trips in a row](fewer-trips.md)
 - [Fewer packets](fewer-packets.md)
 - [Bulk loads](bulk-loads.md)

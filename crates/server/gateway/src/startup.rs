@@ -284,6 +284,10 @@ fn initial_settings(
     if replication.is_some_and(|mode| !["false", "off", "no", "0"].contains(&mode.as_str())) {
         return Err(Error::unsupported("replication"));
     }
+    // Our URLs have these, and drivers that do not know them pass them on.
+    for name in ["connect_timeout", "keepalives_idle", "keepalives_interval"] {
+        parameters.remove(name);
+    }
     let options = parse_options(&parameters.remove("options").unwrap_or_default())?;
     let mut initial: Settings = Settings::default();
     for (name, value) in options.into_iter().chain(parameters) {

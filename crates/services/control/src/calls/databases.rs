@@ -87,8 +87,16 @@ impl Control {
     }
 
     pub(crate) fn url(&self, login: &str, name: &str, record: Option<&TenantRecord>) -> String {
-        let options = if self.urls_require_tls { "?sslmode=require" } else { "" };
         let own = self.names.as_ref().zip(record).map(|(names, record)| names.authority(record));
+        // Some drivers take no option at all, so a URL that can do without any has none. For the choice of
+        // these, and why `tcp_user_timeout` is not among them, see `journal/silent-nodes.md`.
+        let options = match (self.urls_require_tls, &own) {
+            (false, _) => "",
+            (true, None) => "?sslmode=require",
+            (true, Some(_)) => {
+                "?sslmode=require&connect_timeout=10&keepalives_idle=5&keepalives_interval=1"
+            }
+        };
         let authority = own.as_ref().unwrap_or(&self.public_address);
         format!("postgres://{login}@{authority}/{name}{options}")
     }

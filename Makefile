@@ -89,6 +89,11 @@ sim: build
 	scripts/sweep cells $(SIM)
 	scripts/sweep churn $(SIM)
 
+# 1,000 real processes with 200,000 tenants lose a zone, and heal. It needs root. For fewer: NODES=150
+thousand-nodes: build
+	@scripts/install-prerequisites network
+	scripts/thousand-nodes
+
 # Fleets of 100 to 1,000 simulated nodes, with a thousand tenants for each. The largest takes
 # over an hour and about 30 GB. For fewer tenants: make scale SCALE="--tenants-per-node 50"
 scale: build

@@ -120,6 +120,8 @@ struct Pages {
     rewritten: Vec<bool>,
     /// Each with the id that it was given.
     in_doubt: Vec<(i64, Payment)>,
+    /// Payments that have begun, and were not seen to commit.
+    unfinished: usize,
 }
 
 impl Pages {
@@ -138,6 +140,7 @@ impl Books {
             expected,
             rewritten: vec![false; tenant.accounts],
             in_doubt: Vec::new(),
+            unfinished: 0,
         };
         Ok(Books {
             owner: tenant.name.clone(),
@@ -148,6 +151,11 @@ impl Books {
             document_bytes: tenant.document_bytes,
             pages: Mutex::new(pages),
         })
+    }
+
+    /// The payments that failed after their BEGIN was answered, if none is under way.
+    pub fn interrupted(&self) -> usize {
+        self.pages.lock().unfinished
     }
 
     /// Settles what is in doubt, and adds to `wrong` whatever the database has otherwise.
@@ -291,6 +299,7 @@ impl Teller {
             return Ok(Attempt::Done);
         };
         client.batch_execute("BEGIN").await?;
+        books.pages.lock().unfinished += 1;
         let row = client.query_one(&connection.credit, &[&key, &payment.amount]).await?;
         let payments = books.check(&row, floor + 1)?;
         let id =
@@ -306,6 +315,7 @@ impl Teller {
             }
             committed => committed?,
         }
+        books.pages.lock().unfinished -= 1;
         books.pages.lock().enter(payment);
         books.saw(account, payments);
         Ok(Attempt::Done)

@@ -4,6 +4,7 @@
 //! Both sides stand on one [`rig`] and one [`network`]. A [`site`] is a side's cluster with the
 //! tenants in it. The [`search`] chooses trials to run there, and the [`judge`] says which pass.
 
+mod failures;
 mod judge;
 mod network;
 mod postgres;
@@ -45,8 +46,8 @@ const STATUS_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// What to find [default: all]
-    #[arg(long, value_delimiter = ',')]
+    /// What to find.
+    #[arg(long, value_delimiter = ',', default_value = "rate,nodes,autopilot")]
     part: Vec<Part>,
     /// For whom [default: both]
     #[arg(long, value_delimiter = ',')]
@@ -92,6 +93,9 @@ pub struct Options {
     /// The autopilot gets a sixth of --rate until this second, and is judged in windows of 10 s.
     #[arg(long, value_name = "SECOND")]
     surge: Option<u16>,
+    /// The failures, in order [default: all]
+    #[arg(long, value_delimiter = ',')]
+    event: Vec<failures::Event>,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -102,6 +106,8 @@ enum Part {
     Nodes,
     /// The nodes at which the autopilot settles.
     Autopilot,
+    /// What tenants notice of restarts and lost nodes, at --rate on --nodes-min nodes in three zones.
+    Failures,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum, Serialize)]
@@ -126,8 +132,15 @@ pub async fn run(options: Options, format: Format) -> Result<()> {
     let Options { nodes_min, nodes_max, from, seed, tenants, products_mib, .. } = options;
     ensure!(nodes_min <= nodes_max, "--nodes-min is above --nodes-max");
     ensure!(from <= Some(nodes_max), "--from is above --nodes-max");
-    let nodes = if parts == [Part::Rate] { COPIES } else { nodes_max.into() };
-    let Some(rig) = Rig::enter(options.shape.clone(), nodes).await? else { return Ok(()) };
+    let has_zones = parts.contains(&Part::Failures);
+    ensure!(!has_zones || parts.len() == 1, "--part failures goes with no other part");
+    let nodes = match parts {
+        [Part::Rate] => COPIES,
+        [Part::Failures] => nodes_min.into(),
+        _ => nodes_max.into(),
+    };
+    let shape = Shape { has_zones, ..options.shape.clone() };
+    let Some(rig) = Rig::enter(shape, nodes).await? else { return Ok(()) };
     let flags = format!(
         "--tenants {tenants} --shops {PEAK_TPS} --products-mib {products_mib} --seed {seed}"
     );
@@ -143,6 +156,8 @@ pub async fn run(options: Options, format: Format) -> Result<()> {
                 (Part::Nodes, _) => run.fewest_nodes(side).await?,
                 (Part::Autopilot, Side::Rookery) => run.autopilot().await?,
                 (Part::Autopilot, Side::Postgres) => Finding::NoAutopilot,
+                (Part::Failures, Side::Rookery) => run.failures().await?,
+                (Part::Failures, Side::Postgres) => continue,
             };
             eprintln!("{side}: {finding}");
             run.summary.findings.push((side, finding));

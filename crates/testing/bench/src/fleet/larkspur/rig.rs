@@ -42,6 +42,11 @@ pub struct Shape {
     /// The tenants whose connections Rookery may retire. The others keep their nodes in use.
     #[arg(long, default_value = "half")]
     pub retirable: Retirable,
+    /// Nodes first run this earlier `rookery`, for the rolling upgrade of --part failures.
+    #[arg(long, value_name = "PROGRAM")]
+    pub upgrade_from: Option<PathBuf>,
+    #[arg(skip)]
+    pub has_zones: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]

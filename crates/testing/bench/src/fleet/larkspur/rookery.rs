@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 
 use super::network::address_of;
@@ -28,7 +29,7 @@ const POLL_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Cluster {
     dir: PathBuf,
-    program: PathBuf,
+    pub program: PathBuf,
     token: String,
     nodes: Vec<Node>,
     resolver: Arc<Resolver>,
@@ -75,7 +76,8 @@ impl Cluster {
         for (name, text) in [("secret", &secret), ("chain", &rig.certificate), ("key", &rig.key)] {
             fs::write(dir.join(name), text)?;
         }
-        let program = rig.shape.rookery.path()?;
+        let program =
+            rig.shape.upgrade_from.clone().map_or_else(|| rig.shape.rookery.path(), Ok)?;
         let program = program.canonicalize().with_context(|| program.display().to_string())?;
         let resolver = Arc::new(Resolver::new(Vec::new()));
         let mut cluster = Cluster {
@@ -96,12 +98,13 @@ impl Cluster {
     /// Returns once so many are up.
     pub fn grow(&mut self, rig: &Rig, nodes: usize) -> Result<()> {
         (self.nodes.len()..nodes).try_for_each(|_| self.start_node(rig))?;
-        self.delegate();
         self.insist(|it| {
             let up = it.status()?.iter().filter(|node| node.up).count();
             ensure!(up == nodes, "{up} of {nodes} nodes are up");
             Ok(())
-        })
+        })?;
+        self.delegate();
+        Ok(())
     }
 
     /// A real resolver too soon stops asking a name server that is dead.
@@ -112,12 +115,41 @@ impl Cluster {
 
     fn start_node(&mut self, rig: &Rig) -> Result<()> {
         let (index, shape) = (self.nodes.len(), &rig.shape);
-        let (address, home) = (address_of(index), self.dir.join(index.to_string()));
+        let home = self.dir.join(index.to_string());
         fs::create_dir(&home)?;
         let disk = Disk::create(&home, shape.disk)?;
         let logs = shape.logs.as_ref().unwrap_or(&self.dir);
         fs::create_dir_all(logs)?;
         let log = logs.join(format!("node{index}.log"));
+        let process = self.spawn(rig, index, &disk, &log)?;
+        self.nodes.push(Node { process, disk, log, is_killed: false });
+        Ok(())
+    }
+
+    /// Starts the nodes that were killed or stopped, and returns once all are up.
+    pub fn restart_dead(&mut self, rig: &Rig) -> Result<()> {
+        for index in 0..self.nodes.len() {
+            if let Node { disk, log, is_killed: true, .. } = &self.nodes[index] {
+                self.nodes[index].process = self.spawn(rig, index, disk, log)?;
+                self.nodes[index].is_killed = false;
+            }
+        }
+        self.grow(rig, self.nodes.len())
+    }
+
+    /// As a service manager does.
+    pub fn stop(&mut self, index: usize) -> Result<()> {
+        self.nodes[index].is_killed = true;
+        self.delegate();
+        let process = &mut self.nodes[index].process;
+        kill_process(Pid::from_child(process), Signal::TERM)?;
+        let status = process.wait()?;
+        ensure!(status.success(), "node {index} did not stop cleanly ({status})");
+        Ok(())
+    }
+
+    fn spawn(&self, rig: &Rig, index: usize, disk: &Disk, log: &Path) -> Result<Child> {
+        let (address, shape) = (address_of(index), &rig.shape);
         let seeds = [0, 1, 2].map(|node| address_of(node).to_string()).join(",");
         let (api_port, cores, mib) = (API_PORT + index, shape.node_cores, shape.node_mib);
         let words = format!(
@@ -128,11 +160,11 @@ impl Cluster {
         );
         let mut command = pinned(&rig.core_list_of(index), &self.program);
         command.args(words.split_whitespace()).current_dir(&self.dir);
+        command.args(shape.has_zones.then(|| format!("--zone=zone{}", index % super::COPIES)));
         // Nothing in the caller's environment may tune it.
         command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
-        disk.impose_on(command.stderr(File::options().create(true).append(true).open(&log)?));
-        self.nodes.push(Node { process: command.spawn()?, disk, log, is_killed: false });
-        Ok(())
+        disk.impose_on(command.stderr(File::options().create(true).append(true).open(log)?));
+        Ok(command.spawn()?)
     }
 
     fn insist<T>(&mut self, attempt: impl Fn(&Cluster) -> Result<T>) -> Result<T> {
@@ -158,10 +190,12 @@ impl Cluster {
         Ok(())
     }
 
-    fn operate(&self, words: &str) -> Result<Vec<u8>> {
+    pub fn operate(&self, words: &str) -> Result<Vec<u8>> {
         let mut command = Command::new(&self.program);
         command.args(words.split(' ')).current_dir(&self.dir);
-        printed(command.env("ROOKERY_API", API).env("ROOKERY_TOKEN", &self.token))
+        let living = self.nodes.iter().position(|node| !node.is_killed).unwrap_or(0);
+        let api = format!("http://127.0.0.1:{}", API_PORT + living);
+        printed(command.env("ROOKERY_API", api).env("ROOKERY_TOKEN", &self.token))
             .with_context(|| format!("rookery {words}"))
     }
 

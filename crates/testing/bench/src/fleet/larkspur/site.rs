@@ -243,6 +243,11 @@ impl<'a> Site<'a> {
         Ok(())
     }
 
+    /// How many transactions have ever failed after their BEGIN was answered.
+    pub fn interrupted(&self) -> usize {
+        self.shops.iter().map(|(_, books)| books.interrupted()).sum()
+    }
+
     /// Opens pools of the size that the rate calls for, and starts the traffic.
     pub async fn start(&self, trial: Trial) -> Result<Running> {
         let is_lasting = |tenant: &Tenant| matches!(tenant.class, Class::Large | Class::Steady);

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::Side;
+use super::failures::Episode;
 use super::judge::Verdict;
 use super::search::{NodeSearch, RateSearch, rate_at};
 use super::site::Outcome;
@@ -47,6 +48,11 @@ pub enum Finding {
         holds: bool,
     },
     NoAutopilot,
+    Failures {
+        tps: u32,
+        nodes: usize,
+        episodes: Vec<Episode>,
+    },
 }
 
 #[derive(Serialize)]
@@ -106,6 +112,10 @@ impl fmt::Display for Finding {
                 write!(f, "unchanged since second {since_second}; ")?;
                 write!(f, "{windows_over} of {windows} windows were over the limit; ")?;
                 write!(f, "those nodes alone {} it", if *holds { "keep" } else { "MISS" })
+            }
+            Finding::Failures { tps, nodes, episodes } => {
+                write!(f, "at {tps} tps on {nodes} nodes")?;
+                episodes.iter().try_for_each(|episode| write!(f, "\n{:12}{episode}", ""))
             }
             Finding::NoAutopilot => write!(f, "it has no autopilot, and stays on what it is given"),
         }

@@ -75,6 +75,9 @@ const MEMORY_PER_STATISTICS: u64 = 128;
 const SESSIONS_PER_STRANGER: usize = 2;
 /// From a connection's first byte until it is authenticated.
 const STARTUP_LIMIT: Duration = Duration::from_secs(30);
+/// A shutdown ends sessions by turns, since each of their clients logs in again elsewhere.
+const CLOSING_INTERVAL: Duration = Duration::from_millis(4);
+const CLOSING_TURNS_MAX: usize = 500;
 /// How long a shutdown waits for open transactions.
 const SHUTDOWN_LIMIT: Duration = Duration::from_secs(5);
 
@@ -205,7 +208,11 @@ impl Gateway {
     /// Refuses new sessions, ends each of the others with 57P01 as soon as it is between
     /// transactions, and returns when none is left or a few seconds have passed.
     pub async fn shut_down(&self) {
-        self.registry.close();
+        let signals = self.registry.close();
+        for some in signals.chunks(1 + signals.len() / CLOSING_TURNS_MAX) {
+            some.iter().for_each(|signal| signal.close());
+            self.env.sleep(CLOSING_INTERVAL).await;
+        }
         let _ = self.env.timeout(SHUTDOWN_LIMIT, self.registry.emptied()).await;
     }
 }

@@ -201,10 +201,11 @@ impl SessionRegistry {
         true
     }
 
-    pub fn close(&self) {
+    /// Refuses new sessions, and returns the signals of the others.
+    pub fn close(&self) -> Vec<Arc<Signal>> {
         let mut state = self.state.lock();
         state.closed = true;
-        state.signals.values().for_each(|entry| entry.signal.close());
+        state.signals.values().map(|entry| entry.signal.clone()).collect()
     }
 
     pub fn terminate_all_of(&self, tenants: &BTreeSet<TenantId>, cause: &'static str) {

@@ -22,6 +22,7 @@ const CAPACITY_PER_BUSY_PEAK: u64 = 4;
 const BUSY_PERIOD: Duration = Duration::from_secs(2);
 const BUSY_INTERVAL: Duration = Duration::from_millis(10);
 const QUIET_INTERVAL: Duration = Duration::from_millis(100);
+const UNUSED_INTERVAL: Duration = Duration::from_millis(400);
 
 pub fn start(shares: &Arc<Shares>) -> io::Result<()> {
     let (memory, resources) = (shares.memory().clone(), shares.resources());
@@ -42,7 +43,11 @@ pub fn start(shares: &Arc<Shares>) -> io::Result<()> {
             }
             memory.set_capacity(capacity);
             memory.evict_excess();
-            thread::sleep(if now < busy_until { BUSY_INTERVAL } else { QUIET_INTERVAL });
+            thread::sleep(match () {
+                () if now < busy_until => BUSY_INTERVAL,
+                () if peak_bytes + held_bytes == 0 => UNUSED_INTERVAL,
+                () => QUIET_INTERVAL,
+            });
         }
     };
     thread::Builder::new().name("rookery-memory".into()).spawn(watch).map(drop)

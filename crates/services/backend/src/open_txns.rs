@@ -94,7 +94,7 @@ impl OpenTransactions {
 
     async fn sweep(self: Arc<Self>) {
         loop {
-            self.env.sleep(SWEEP_INTERVAL).await;
+            self.env.next_tick(SWEEP_INTERVAL).await;
             // Cleared before looking, so that whatever is put behind our back starts a new sweeper.
             self.sweeping.store(false, Ordering::SeqCst);
             let (mut remaining, now) = (0, self.env.now());

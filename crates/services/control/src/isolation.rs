@@ -63,7 +63,7 @@ pub async fn watch(agent: Arc<Agent>) {
     let mut reviews_in_minority = None;
     agent.isolation.note_review(agent.cluster.env().now(), false);
     loop {
-        agent.cluster.env().sleep(REVIEW_INTERVAL).await;
+        agent.cluster.env().next_tick(REVIEW_INTERVAL).await;
         let now = agent.cluster.env().now();
         agent.calls.look(now);
         reviews_in_minority = match agent.is_in_minority() {
@@ -97,7 +97,7 @@ pub async fn make_up_for_absences(agent: Arc<Agent>, tenants: Arc<Tenants>) {
         let nodes = tenants.sighted_nodes(FAR_NODES_PROBED_MAX);
         isolation.far.lock().retain(|id, _| nodes.iter().any(|node| node.id == *id));
         join_all(nodes.into_iter().map(&probe)).await;
-        env.sleep(REVIEW_INTERVAL).await;
+        env.next_tick(REVIEW_INTERVAL).await;
     };
     let await_majority = async || {
         while agent.is_in_minority() {

@@ -44,7 +44,7 @@ pub struct GivenUp {
 pub async fn watch(agent: Arc<Agent>) {
     let mut log_at = agent.cluster.env().now() + WAIT_LOG_INTERVAL;
     loop {
-        agent.cluster.env().sleep(ROUND_PAUSE).await;
+        agent.cluster.env().next_tick(ROUND_PAUSE).await;
         for former in agent.former_disks() {
             if agent.cluster.durable_bar(former.id).await.is_none() {
                 agent.bar_former_disk(former).await;

@@ -34,7 +34,7 @@ pub async fn run(agent: Arc<Agent>) {
     let mut last_clean = None;
     agent.follow_format().await;
     loop {
-        env.sleep(ROUND_PAUSE).await;
+        env.next_tick(ROUND_PAUSE).await;
         if let Err(error) = agent.remember_returners().await {
             tracing::warn!(%error, "could not record that a forgotten node is back");
         }

@@ -19,7 +19,7 @@ const ROUND_PAUSE: Duration = Duration::from_secs(1);
 
 pub async fn watch(agent: Arc<Agent>) {
     loop {
-        agent.cluster.env().sleep(ROUND_PAUSE).await;
+        agent.cluster.env().next_tick(ROUND_PAUSE).await;
         for former in agent.unrebuilt_disks() {
             if agent.is_rebuilt(former).await {
                 agent.rebuilt.lock().insert(former);

@@ -120,7 +120,7 @@ async fn tick(cluster: Arc<Cluster>) {
                 cluster.call_lost.notified().await;
             }
         };
-        cluster.env.timeout(TICK, change).await.ok();
+        futures::future::select(std::pin::pin!(change), cluster.env.next_tick(TICK)).await;
     }
 }
 

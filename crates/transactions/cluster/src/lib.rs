@@ -52,6 +52,9 @@ const RETIRING_DRAIN_MAX: Duration = Duration::from_secs(1);
 /// Between one handover and the next. Thousands at once would keep the heirs too busy to answer the
 /// transactions that are being waited for.
 const RETIRING_INTERVAL: Duration = Duration::from_micros(250);
+/// A node that is stopping takes about this long over them all, within those bounds.
+const RETIRING_SPAN: Duration = Duration::from_secs(2);
+const RETIRING_INTERVAL_MAX: Duration = Duration::from_millis(4);
 /// For a leader that hands over to give back the values that it has reserved. By then that is in the log, or they are skipped.
 const SEQUENCES_PATIENCE: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -420,20 +423,32 @@ impl Cluster {
 
     /// Lets running transactions finish, hands over every leadership, and seeks no more.
     pub async fn retire(&self) {
-        self.tell(Event::Retire);
         let leaders = self.leaders();
-        let hand_over = async |turn: u32, leader: &Arc<Leader>| {
-            self.env.sleep(RETIRING_INTERVAL * turn).await;
-            let draining = leader.drain();
-            draining.finish(RETIRING_DRAIN_MAX).await;
-            self.carry_and_hand_over(leader, Vec::new()).await;
-        };
-        let turns = (0..).zip(&leaders);
-        futures::future::join_all(turns.map(|(turn, leader)| hand_over(turn, leader))).await;
+        self.give_up_leading(false).await;
         self.await_readers(leaders).await;
         // The heirs need the last entries and the word to campaign before this node goes, and the
         // readers their last answers.
         self.env.sleep(2 * rookery_multiraft::TICK).await;
+    }
+
+    /// Hands every leadership over, and seeks no more. Only a node that goes on running for a while `carries` open transactions.
+    pub async fn give_up_leading(&self, carries: bool) {
+        self.tell(Event::Retire);
+        let (mut leaders, now) = (self.leaders(), self.env.now());
+        // Their pools need the longest to follow.
+        leaders.sort_by_cached_key(|leader| leader.unused_for(now));
+        let interval = (RETIRING_SPAN / leaders.len().max(1) as u32)
+            .clamp(RETIRING_INTERVAL, RETIRING_INTERVAL_MAX);
+        let hand_over = async |turn: u32, leader: &Arc<Leader>| {
+            self.env.sleep(interval * turn).await;
+            let draining = if carries { leader.drain().carrying() } else { leader.drain() };
+            draining.finish(RETIRING_DRAIN_MAX).await;
+            // Voters are in the order of their placement, which spreads the heirs.
+            let heir = leader.voters().into_iter().find(|&it| it != self.network.me());
+            self.carry_and_hand_over(leader, Vec::from_iter(heir)).await;
+        };
+        let turns = (0..).zip(&leaders);
+        futures::future::join_all(turns.map(|(turn, leader)| hand_over(turn, leader))).await;
     }
 
     /// No drain waits for the reader of a view, which needs no leader. But it does need this node,

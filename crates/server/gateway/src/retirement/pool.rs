@@ -152,7 +152,7 @@ impl Pools {
 
     async fn keep_reviewing(self: Arc<Self>) {
         loop {
-            self.env.sleep(REVIEW_INTERVAL).await;
+            self.env.next_tick(REVIEW_INTERVAL).await;
             let now = self.env.now();
             self.surpluses.lock().retain(|_, it| now - it.compared_at < COMPARISON_INTERVAL);
             let pools = Vec::from_iter(self.all.lock().iter().map(|(key, it)| (key.0, it.clone())));

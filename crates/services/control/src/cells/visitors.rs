@@ -35,7 +35,7 @@ impl Agent {
     pub(super) async fn keep_visitors(self: Arc<Self>) {
         let (mut kept, mut rounds_left) = (Nodes::new(), 0_u32);
         loop {
-            self.cluster.env().sleep(ROUND_PAUSE).await;
+            self.cluster.env().next_tick(ROUND_PAUSE).await;
             self.look_for_expulsion();
             if self.is_alone() || self.cell().is_none() || self.mirror.read().members.is_empty() {
                 continue;

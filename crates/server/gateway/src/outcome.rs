@@ -317,16 +317,19 @@ impl RemoteTransaction {
     /// there. Any other begins on this node if it can, where being wrong costs no round trip.
     fn default_anchor(&mut self) -> PartitionId {
         let (cluster, replicas) = (&self.gateway.cluster, &self.tenant.replicas);
-        let is_led_here = |it: &PartitionId| cluster.ready_leader(*it, false).is_some();
+        let is_led_here = |it: &PartitionId| {
+            replicas.contains_key(it) && cluster.ready_leader(*it, false).is_some()
+        };
         if replicas.len() == 1
             || is_led_here(&self.anchor)
             || self.last_remote_anchor.replace(self.anchor).is_none_or(|it| it == self.anchor)
         {
             return self.anchor;
         }
-        let me = cluster.network().me();
-        let mut near = replicas.iter().filter(|it| it.1.contains(&me)).map(|it| *it.0);
-        near.find(is_led_here).unwrap_or(self.anchor)
+        // Not the directory's list, which has partitions that are still being filled, and have no catalog.
+        let layout = self.gateway.route_cache.layout(self.tenant.account.tenant);
+        let mut serving = layout.iter().flat_map(|it| it.partitions());
+        serving.find(is_led_here).unwrap_or(self.anchor)
     }
 
     /// Begins a transaction that is adrift again at `anchor`, with this step. `None` if that came to

@@ -108,6 +108,10 @@ impl RouteCache {
         Some((FloatingRow { tenant, layout: layout.clone(), index, key }, partition))
     }
 
+    pub fn layout(&self, tenant: TenantId) -> Option<Arc<Layout>> {
+        Some(self.tenants.read().get(&tenant)?.layout.clone())
+    }
+
     pub fn forget(&self, tenant: TenantId) {
         self.tenants.write().remove(&tenant);
     }

@@ -1,5 +1,6 @@
 //! What a split tenant's statements ask of other partitions, and that asking less changes no answer.
 
+mod beginnings;
 mod keys;
 mod made_rows;
 mod queues;
@@ -59,7 +60,11 @@ impl Story {
     }
 
     async fn split(&self, by: Cut) {
-        let order = SplitDatabase { partitions: PARTITIONS, by };
+        self.split_into(PARTITIONS, by).await;
+    }
+
+    async fn split_into(&self, partitions: usize, by: Cut) {
+        let order = SplitDatabase { partitions, by };
         let split = self.stack.about(&self.fleet, name(0), |it, name| async move {
             it.split_database(&name, order).await
         });

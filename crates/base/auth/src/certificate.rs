@@ -8,6 +8,7 @@ use ring::digest::{self, SHA256, SHA384, SHA512};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, alg_id};
+use rustls::server::NoServerSessionStorage;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tokio::sync::watch;
 
@@ -38,6 +39,9 @@ impl Certificate {
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(SingleCertAndKey::from(key.clone())));
         sql_server.alpn_protocols = vec![b"postgresql".to_vec()];
+        // Nor does PostgreSQL resume sessions, so no driver counts on that.
+        sql_server.session_storage = Arc::new(NoServerSessionStorage {});
+        sql_server.send_tls13_tickets = 0;
         sql_server.max_fragment_size = Some(SQL_RECORD_BYTES_MAX);
         let binding = binding(key.end_entity_cert()?);
         Ok(Certificate { key, sql_server: Arc::new(sql_server), binding })

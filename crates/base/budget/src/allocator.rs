@@ -11,12 +11,15 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::ptr::null_mut;
 
 use crate::current;
+use crate::prefetch::note_block;
 use crate::slot::Slot;
 
 type Owner = Option<&'static Slot>;
 
 const HEADER_BYTES: usize = 8;
 const INNER_ALIGNMENT: usize = 2 * HEADER_BYTES;
+/// A smaller block is resized by moving it. The inner allocator would first look its size up, in memory that is cold.
+const MOVED_BYTES_MAX: usize = 8 << 10;
 const _: () = assert!(size_of::<Owner>() <= HEADER_BYTES);
 
 pub struct Allocator<A>(pub A);
@@ -74,7 +77,9 @@ impl<A> Allocator<A> {
         let offset = offset(layout, owner.is_some());
         let inner = inner_layout(layout.size(), layout.align(), offset);
         // SAFETY: as `allocate` promises.
-        unsafe { issue(inner.map_or(null_mut(), allocate), layout, offset, owner) }
+        let block = unsafe { issue(inner.map_or(null_mut(), allocate), layout, offset, owner) };
+        note_block(block, Some(layout.size()));
+        block
     }
 }
 
@@ -96,6 +101,7 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Allocator<A> {
 
     #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        note_block(block, None);
         unsafe {
             let (offset, owner) = inspect(block, layout);
             let inner = inner_layout(layout.size(), layout.align(), offset).unwrap_unchecked();
@@ -112,8 +118,9 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Allocator<A> {
             let resized = Layout::from_size_align_unchecked(size, layout.align());
             let (offset, former) = inspect(block, layout);
             let owner = current::slot().or(former);
-            if offset == 0 && owner.is_some() {
-                // It has no room for a header.
+            let lacks_header = offset == 0 && owner.is_some();
+            let is_as_if_new = current::slot().is_some() || former.is_none();
+            if lacks_header || crate::x(7) && size <= MOVED_BYTES_MAX && is_as_if_new {
                 let moved = self.alloc(resized);
                 if !moved.is_null() {
                     moved.copy_from_nonoverlapping(block, size.min(layout.size()));
@@ -123,6 +130,7 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Allocator<A> {
             }
             let old = inner_layout(layout.size(), layout.align(), offset).unwrap_unchecked();
             let Some(new) = inner_layout(size, layout.align(), offset) else { return null_mut() };
+            note_block(block, None);
             let inner = self.0.realloc(block.sub(offset), old, new.size());
             if let Some(former) = former.filter(|_| !inner.is_null()) {
                 current::charge(former, -(layout.size() as i64));

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use crate::prefetch::Lines;
 use crate::slot::{CANCELLED, EVICTED, OVERDUE, Slot, lock};
 use crate::{TenantMemory, current, observer};
 
@@ -58,6 +59,10 @@ impl Budget {
         mut work: Pin<&mut F>,
     ) -> impl Future<Output = F::Output> + Unpin {
         poll_fn(move |context| self.charge(|| work.as_mut().poll(context)))
+    }
+
+    pub fn lines(&self) -> Lines {
+        Lines::of(self.0)
     }
 
     pub fn tenant_id(&self) -> u64 {

@@ -16,6 +16,8 @@
 //! BUDGET-3. In a process that has another global allocator, such as the simulator, only
 //!           reservations are counted, so what is refused does not depend on what is cached.
 //!
+//! Since it sees every block, the allocator can also say which to [`prefetch`].
+//!
 //! This crate knows nothing of SQL, and has no clock and no thread of its own.
 
 mod allocator;
@@ -24,8 +26,11 @@ mod current;
 mod lazy;
 mod limits;
 mod observer;
+pub mod prefetch;
 mod slot;
 
+pub static EXPERIMENT: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(!0); //X
+#[inline] pub fn x(bit: u32) -> bool { EXPERIMENT.load(std::sync::atomic::Ordering::Relaxed) >> bit & 1 == 1 } //X
 pub use allocator::Allocator;
 pub use budget::{Budget, Lease, Stop};
 pub use current::{

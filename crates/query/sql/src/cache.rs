@@ -12,6 +12,7 @@ use rookery_runtime::format::Format;
 use rookery_syntax::plpgsql::Program;
 use rookery_value::Result;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::Prepared;
 use crate::catalog::{Catalog, Oid, Routine};
@@ -53,7 +54,7 @@ type Compiled = (Arc<Routine>, Arc<Program>);
 
 #[derive(Default)]
 struct Plans {
-    by_text: FxHashMap<Arc<str>, Vec<Arc<Prepared>>>,
+    by_text: FxHashMap<Arc<str>, SmallVec<[Arc<Prepared>; 1]>>,
     count: usize,
     text_bytes: usize,
 }
@@ -138,7 +139,7 @@ impl Generation {
 
     pub fn plan(&self, text: &str, suits: impl Fn(&Prepared) -> bool) -> Option<Arc<Prepared>> {
         let plans = self.plans.read();
-        plans.by_text.get(text)?.iter().find(|plan| suits(plan)).cloned()
+        plans.by_text.get(text)?.iter().inspect(|plan| plan.prefetch()).find(|plan| suits(plan)).cloned()
     }
 
     /// A full cache starts afresh: plans are cheap to remake, and a hit then has nothing to record.

@@ -4,6 +4,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use rookery_budget::prefetch::{Lines, PrefetchList, Recording};
 use rookery_kv::{IndexId, QueryId, Transaction};
 use rookery_syntax::Statement;
 use rookery_syntax::ast::NodeEnum;
@@ -28,6 +29,8 @@ const DRIFT_FACTOR: i64 = 4;
 /// among sizes above this, below which any plan will do.
 const DRIFT_ROWS_MIN: i64 = 16;
 const BULK_ROWS_MIN: f64 = 100_000.0;
+const PREFETCHED_BLOCKS_MAX: usize = 48;
+const PREFETCHED_COLUMNS_MAX: usize = 8;
 const USES_BETWEEN_DRIFT_CHECKS: u32 = 32;
 
 /// A statement bound and planned against one catalog. Any transaction of the tenant may run it.
@@ -52,6 +55,7 @@ pub struct Prepared {
     columns: Option<Arc<[OutputColumn]>>,
     action: Action,
     pub(crate) variants: Variants,
+    blocks: PrefetchList<PREFETCHED_BLOCKS_MAX>,
 }
 
 enum Action {
@@ -257,6 +261,23 @@ impl Prepared {
             Action::Query(_) | Action::Configure(_) | Action::Call(_) | Action::Utility => None,
         };
         own.or(self.bound.writes.then_some("SELECT FOR UPDATE"))
+    }
+
+    pub(crate) fn prefetch(self: &Arc<Self>) {
+        if !rookery_budget::x(3) { return; } //X
+        Lines::of_arc(self).prefetch();
+        self.blocks.prefetch();
+    }
+
+    /// Its tables' blocks, and those that were `made` while it was planned.
+    fn list_blocks(&self, made: &Recording) {
+        let tables = tables(&self.catalog, &self.bound).flat_map(|table| {
+            let key = table.indexes.first().map_or(&[][..], |index| &index.parts);
+            let columns = &table.columns[..table.columns.len().min(PREFETCHED_COLUMNS_MAX)];
+            let indexes = table.indexes.get(..1).unwrap_or_default();
+            [Lines::of(table), Lines::of(columns), Lines::of(indexes), Lines::of(key)]
+        });
+        self.blocks.fill(tables.chain(made.lines()));
     }
 
     fn has_drifted(&self, kv: &dyn Transaction) -> bool {
@@ -539,14 +560,16 @@ impl Context<'_> {
         loop {
             let (catalog, mut lookups) = (self.catalog().clone(), Lookups::default());
             let names = Names { lookups: &lookups, ..self.names() };
-            let planned =
-                self.bind(names, statement, declared, variables.clone(), Evidence::default());
+            let (mut made, variables) = (Recording::default(), variables.clone());
+            let planned = made
+                .during(|| self.bind(names, statement, declared, variables, Evidence::default()));
             let mut reads = lookups.take();
             let error = match planned {
                 Ok(prepared) => {
                     reads
                         .entries
                         .retain(|entry| prepared.bound.relations.binary_search(entry).is_err());
+                    prepared.list_blocks(&made);
                     return Ok(Prepared { reads, ..prepared });
                 }
                 Err(error) => error,
@@ -622,6 +645,7 @@ impl Context<'_> {
             columns,
             action,
             variants: Variants::default(),
+            blocks: PrefetchList::default(),
         })
     }
 }

@@ -1,10 +1,14 @@
 //! A session's statements or portals. Nearly every message is about the unnamed one, which needs no look-up.
 
+use rookery_budget::prefetch::Lines;
 use rustc_hash::FxHashMap;
+use smol_str::SmolStr;
+
+const PREFETCHED_NAMES_MAX: usize = 14;
 
 pub struct ByName<T> {
     unnamed: Option<T>,
-    named: FxHashMap<String, T>,
+    named: FxHashMap<SmolStr, T>,
 }
 
 impl<T> Default for ByName<T> {
@@ -16,6 +20,13 @@ impl<T> Default for ByName<T> {
 impl<T> ByName<T> {
     pub fn len(&self) -> usize {
         self.named.len() + usize::from(self.unnamed.is_some())
+    }
+
+    /// Roughly where a small table lies. Its tags come after its entries, and take less room than one more.
+    pub fn lines(&self) -> Option<Lines> {
+        let entries = Some(self.named.capacity()).filter(|&it| it <= PREFETCHED_NAMES_MAX)?;
+        let first = self.named.keys().map(std::ptr::from_ref).min()?;
+        Some(Lines::at(first, (entries + 3) * size_of::<(SmolStr, T)>()))
     }
 
     pub fn get(&self, name: &str) -> Option<&T> {
@@ -30,7 +41,7 @@ impl<T> ByName<T> {
         if name.is_empty() {
             self.unnamed = Some(value)
         } else {
-            drop(self.named.insert(name, value))
+            drop(self.named.insert(name.into(), value))
         }
     }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
 use futures::future::poll_fn;
+use rookery_budget::prefetch::{Lines, Recording};
 use rookery_budget::{Budget, Stop, reserve};
 use rookery_runtime::Env;
 use rookery_value::{Error, Result, SqlState};
@@ -49,6 +50,8 @@ pub struct Frame {
 
 pub struct Client {
     stream: Box<dyn Stream>,
+    /// The stream's further blocks, which are those of TLS.
+    stream_lines: Vec<Lines>,
     input: BytesMut,
     input_grew: bool,
     /// Nothing more will arrive.
@@ -66,6 +69,7 @@ impl Client {
         let (input, output) = (BytesMut::with_capacity(INPUT_BYTES), BytesMut::new());
         Client {
             stream,
+            stream_lines: Vec::new(),
             input,
             input_grew: false,
             hung_up: false,
@@ -74,6 +78,18 @@ impl Client {
             budget: None,
             output,
         }
+    }
+
+    /// For a stream whose blocks were all `made` in its handshake.
+    pub fn secured(stream: Box<dyn Stream>, made: &Recording) -> Client {
+        Client { stream_lines: made.lines().collect(), ..Client::new(stream) }
+    }
+
+    /// What the next exchange will touch.
+    pub fn lines(&self) -> impl Iterator<Item = Lines> {
+        let buffers = [&self.input, &self.output].map(|buffer| Lines::of_buffer(buffer));
+        let stream = [Lines::of(&*self.stream)].into_iter();
+        stream.chain(self.stream_lines.iter().copied()).chain(buffers)
     }
 
     pub fn charge_to(&mut self, budget: Budget) {
@@ -235,12 +251,16 @@ impl Client {
     }
 
     /// Gives back what a large message or result took, once the client has been answered.
+    /// Other buffers are rewound, so that each exchange uses the same few lines of them.
     pub fn shrink(&mut self) {
         if self.input.is_empty() && std::mem::take(&mut self.input_grew) {
             self.input = BytesMut::with_capacity(INPUT_BYTES);
         }
         if self.output.is_empty() && self.output.try_reclaim(IDLE_BYTES_MAX) {
             self.output = BytesMut::new();
+        }
+        for buffer in [&mut self.input, &mut self.output].into_iter().filter(|it| it.is_empty()) {
+            _ = buffer.try_reclaim(buffer.capacity() + 1);
         }
     }
 

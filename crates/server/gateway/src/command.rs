@@ -506,7 +506,7 @@ impl Session {
         let reply = tokio::select! {
             biased;
             reply = self.remote.step(&mut step, ending, watch, client) => reply,
-            never = login.enforce(&self.gateway, signal), if !self.has_parted => match never {},
+            never = login.enforce(&self.gateway, &self.seat.signal), if !self.has_parted => match never {},
         };
         self.drawn = std::mem::take(&mut step.session.drawn);
         if let Ok(Reply { result: Err(error), .. }) = &reply {

@@ -13,6 +13,7 @@ use pgwire::messages::extendedquery::{
 };
 use rookery_backend::protocol::Work;
 use rookery_backend::wire::{Formats, Preface};
+use rookery_budget::prefetch::Lines;
 use rookery_syntax::Class;
 use rookery_value::{Error, Result, Type};
 
@@ -55,7 +56,12 @@ impl Session {
     pub fn bind(&mut self, body: BytesMut) -> Result<()> {
         let bind: Bind = message::decode(body)?;
         let statement = bind.statement_name.unwrap_or_default();
-        let prepared = self.statements.get(&statement)?.clone();
+        let prepared = self.statements.get(&statement)?;
+        if rookery_budget::x(1) { //X
+        Lines::of_arc(prepared).prefetch_to_write();
+        prepared.description().inspect(|it| Lines::of(&it.parameters[..]).prefetch());
+        } //X
+        let prepared = prepared.clone();
         let (given, required) = (bind.parameters.len(), prepared.declared.len());
         let argument_formats = Formats::new(&bind.parameter_format_codes)?;
         argument_formats.check(given, "parameters")?;

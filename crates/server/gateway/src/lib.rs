@@ -47,9 +47,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::poll_fn;
 use rookery_admission::Shares;
 use rookery_auth::{Certificates, Origin, PreAuthLimiter};
 use rookery_backend::Backend;
+use rookery_budget::prefetch::PrefetchList;
 use rookery_cluster::Cluster;
 use rookery_control::{Connections, Control, Strikes, Tenants};
 use rookery_runtime::panic::Panicked;
@@ -81,6 +83,7 @@ const SHUTDOWN_LIMIT: Duration = Duration::from_secs(5);
 /// Completes "terminating connection".
 const SUSPENDED: &str = "because its database has been suspended";
 
+thread_local! { pub static KEYS: std::cell::Cell<Option<u64>> = const { std::cell::Cell::new(None) }; } //X
 pub struct Gateway {
     env: SharedEnv,
     cluster: Arc<Cluster>,
@@ -175,10 +178,21 @@ impl Gateway {
             return;
         };
         let mut session = Session::new(self.clone(), client, admission);
-        let share = session.share.clone();
+        let (share, blocks) = (session.share.clone(), PrefetchList::default());
+        let key = session.remote.last_tenant().account.tenant.0; //X
+        let own = rookery_budget::prefetch::Lines::of(&session); //X
         let ending = {
-            let conversation = pin!(session.converse());
-            self.env.contain(pin!(share.run(conversation))).await
+            let conversation = pin!(session.converse(&blocks));
+            let mut conversation = pin!(share.run(conversation));
+            let conversation = pin!(poll_fn(|context| {
+                if rookery_budget::x(1) { //X
+                blocks.prefetch_to_write();
+                } //X
+                if rookery_budget::x(13) { own.prefetch_to_write(); } //X
+                KEYS.set(Some(key)); //X
+                conversation.as_mut().poll(context)
+            }));
+            self.env.contain(conversation).await
         };
         let reason = match ending {
             Ok(ending) => ending.err(),

@@ -12,6 +12,7 @@ use rookery_backend::protocol::{
 };
 use rookery_backend::settings::Settings;
 use rookery_backend::wire::Column;
+use rookery_budget::prefetch::Lines;
 use rookery_runtime::UnixMicros;
 use rookery_runtime::format::Format;
 use rookery_syntax::{Class, Excerpt, Statement};
@@ -95,6 +96,10 @@ pub struct Statements {
 }
 
 impl Statements {
+    pub fn lines(&self) -> Option<Lines> {
+        self.by_name.lines()
+    }
+
     pub fn get(&self, name: &str) -> Result<&Arc<Prepared>> {
         let missing = |message| Error::new(SqlState::INVALID_SQL_STATEMENT_NAME, message);
         self.by_name.get(name).ok_or_else(|| match name {

@@ -11,6 +11,7 @@ use pgwire::messages::startup::{BackendKeyData, SecretKey};
 use rookery_admission::SessionShare;
 use rookery_backend::pipeline::latest_start;
 use rookery_backend::protocol::{DdlContinuation, Drawn, Reading};
+use rookery_budget::prefetch::{Lines, PrefetchList};
 use rookery_runtime::{Moment, UnixMicros};
 use rookery_syntax::{Class, Piece, parse_script};
 use rookery_value::{Error, Notice, Result, Severity, SqlState};
@@ -36,6 +37,7 @@ const OUTPUT_BYTES_MAX: usize = 64 << 10;
 const LOCKS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A transaction with more exchanges than this has no latency to spare for batches.
 const SHORT_EXCHANGES_MAX: u32 = 6;
+const PREFETCHED_BLOCKS_MAX: usize = 24;
 
 enum Event {
     Frame(Frame),
@@ -81,6 +83,8 @@ pub struct Session {
     pub withholds_rows: bool,
     /// The message in hand is of the extended protocol, where a Sync ends an implicit transaction.
     pub is_extended: bool,
+    /// How often it has said that it is ready. This wraps.
+    answers: u8,
 }
 
 impl Session {
@@ -111,6 +115,7 @@ impl Session {
             statement_deadline: None,
             unvouched_parse: None,
             is_extended: false,
+            answers: 0,
             gateway,
             client,
             seat,
@@ -119,11 +124,12 @@ impl Session {
     }
 
     /// Returns when the client says goodbye, or with the error that ends the connection.
-    pub async fn converse(&mut self) -> Result<()> {
+    /// It keeps `blocks` filled with what each of its polls will touch.
+    pub async fn converse(&mut self, blocks: &PrefetchList<PREFETCHED_BLOCKS_MAX>) -> Result<()> {
         self.settings.report(&mut self.client.output);
         let secret = SecretKey::I32(self.seat.secret);
         self.client.output.send(BackendKeyData::new(self.seat.pid, secret));
-        self.ready().await?;
+        self.ready(blocks).await?;
         // After an error in the extended protocol, everything up to the next Sync is skipped.
         let (mut skipping, mut is_ready) = (false, true);
         let mut exchanges = 0_u32;
@@ -178,7 +184,7 @@ impl Session {
                 if exchanges >= SHORT_EXCHANGES_MAX {
                     self.gateway.env.hurry();
                 }
-                self.ready().await?;
+                self.ready(blocks).await?;
             } else if skipping && !self.client.ahead().any(|(tag, _)| tag == b'S') {
                 self.client.flush().await?;
             } else {
@@ -305,7 +311,7 @@ impl Session {
         })
     }
 
-    async fn ready(&mut self) -> Result<()> {
+    async fn ready(&mut self, blocks: &PrefetchList<PREFETCHED_BLOCKS_MAX>) -> Result<()> {
         self.show_idle();
         self.settings.report(&mut self.client.output);
         let status = self.reported_status();
@@ -314,7 +320,23 @@ impl Session {
         self.client.flush().await?;
         self.remote.may_owe_outcome = false;
         self.client.shrink();
+        // Blocks move as buffers grow, and most of them early.
+        self.answers = self.answers.wrapping_add(1);
+        if self.answers.is_power_of_two() {
+            blocks.fill(self.lines());
+        }
         Ok(())
+    }
+
+    fn lines(&self) -> impl Iterator<Item = Lines> {
+        let Registration { signal, status, .. } = &self.seat;
+        let (budget, settings) = (self.share.budget().lines(), self.settings.current().lines());
+        [budget, Lines::of(&**signal), Lines::of(&**status), settings]
+            .into_iter()
+            .chain(status.query_lines())
+            .chain(self.statements.lines())
+            .chain(self.retirement.iter().flat_map(|it| it.lines()))
+            .chain(self.client.lines())
     }
 
     pub async fn flush_if_full(&mut self) -> Result<()> {

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, BytesMut};
+use futures::FutureExt;
+use futures::future::poll_fn;
 use pgwire::messages::startup::{
     Authentication, NegotiateProtocolVersion, SASLInitialResponse, Startup,
 };
 use rookery_admission::{RequestKind, SessionShare};
 use rookery_auth::{Certificate, Origin, PreAuthSlot, Purpose};
 use rookery_backend::settings::{self, Settings};
+use rookery_budget::prefetch::Recording;
 use rookery_control::Tenant;
 use rookery_value::{Error, Result, SqlState};
 use tokio_rustls::TlsAcceptor;
@@ -52,6 +55,16 @@ pub async fn host(
     Some((client, admission?))
 }
 
+/// Puts the client under TLS, and returns the host that it named.
+async fn shake_hands(client: &mut Client, certificate: &Certificate) -> Option<Option<String>> {
+    let (tls, mut made) = (TlsAcceptor::from(certificate.sql_server.clone()), Recording::default());
+    let mut handshake = tls.accept(client.take_stream()?);
+    let stream = poll_fn(|context| made.during(|| handshake.poll_unpin(context))).await.ok()?;
+    let server_name = stream.get_ref().1.server_name().map(String::from);
+    *client = Client::secured(Box::new(stream), &made);
+    Some(server_name)
+}
+
 struct Unauthenticated<'a> {
     gateway: &'a Gateway,
     origin: Origin,
@@ -82,10 +95,7 @@ impl Unauthenticated<'_> {
                     client.output.put_u8(if self.tls.is_some() { b'S' } else { b'N' });
                     client.flush().await.ok()?;
                     if let Some(certificate) = &self.tls {
-                        let tls = TlsAcceptor::from(certificate.sql_server.clone());
-                        let stream = tls.accept(client.take_stream()?).await.ok()?;
-                        self.server_name = stream.get_ref().1.server_name().map(String::from);
-                        *client = Client::new(Box::new(stream));
+                        self.server_name = shake_hands(client, certificate).await?;
                     }
                 }
                 GSSENC_REQUEST if !std::mem::replace(&mut asked_gss, true) => {

@@ -18,7 +18,8 @@ use rookery_layout::TenantId;
 use rookery_runtime::SharedEnv;
 use rookery_syntax::{COMPARED_BYTES_MAX, Normalized, normalize};
 use rookery_value::{Abort, Error};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxBuildHasher;
+use smallvec::SmallVec;
 
 use crate::status::{QUERY_BYTES_MAX, start_of};
 
@@ -74,19 +75,23 @@ struct Counters {
 pub struct Recorder {
     statistics: Arc<Statistics>,
     tenant: TenantId,
-    by_hash: FxHashMap<u64, Arc<Counters>>,
+    /// In order.
+    by_hash: SmallVec<[(u64, Arc<Counters>); 8]>,
 }
 
 impl Recorder {
     pub fn new(statistics: Arc<Statistics>, tenant: TenantId) -> Recorder {
-        Recorder { statistics, tenant, by_hash: FxHashMap::default() }
+        Recorder { statistics, tenant, by_hash: SmallVec::new() }
     }
 
     /// `text` is as the client `wrote` it, or has had its literals lifted, and so repeats more often.
     pub fn record(&mut self, text: &str, wrote: &str, took: Duration, rows: u64) {
         let hash = FxBuildHasher.hash_one(start_of(text, COMPARED_BYTES_MAX));
-        if let Some(counters) = self.by_hash.get(&hash).filter(|it| !it.is_dropped.load(Relaxed)) {
-            return counters.add(took, rows);
+        if let Ok(place) = self.by_hash.binary_search_by_key(&hash, |it| it.0) {
+            match &self.by_hash[place].1 {
+                counters if !counters.is_dropped.load(Relaxed) => return counters.add(took, rows),
+                _ => drop(self.by_hash.remove(place)),
+            }
         }
         let normalized = normalize(wrote);
         let counters =
@@ -95,7 +100,8 @@ impl Recorder {
         if self.by_hash.len() == SESSION_TEXTS_MAX {
             self.by_hash.clear();
         }
-        self.by_hash.insert(hash, counters);
+        let place = self.by_hash.partition_point(|it| it.0 < hash);
+        self.by_hash.insert(place, (hash, counters));
     }
 
     /// Counts an error once, if it is an abort.

@@ -8,6 +8,7 @@ use std::net::IpAddr;
 use parking_lot::Mutex;
 use pgwire::messages::response::TransactionStatus;
 use rookery_backend::survey::{SessionState, SessionStatus};
+use rookery_budget::prefetch::Lines;
 use rookery_runtime::UnixMicros;
 
 use crate::session::Session;
@@ -37,6 +38,10 @@ impl Status {
         let mut status = self.0.lock().clone()?;
         status.query = start_of(&status.query, query_bytes_max).to_owned();
         Some(status)
+    }
+
+    pub fn query_lines(&self) -> Option<Lines> {
+        self.0.lock().as_ref().map(|status| Lines::of_buffer(status.query.as_bytes()))
     }
 
     pub fn withdraw(&self) {

@@ -13,6 +13,7 @@ use rookery_runtime::{Env, Moment};
 use rookery_value::{Error, Result, SqlState};
 
 use crate::client::Client;
+use crate::login::CheckState;
 
 /// A client may send its last statements and leave without waiting, and still expect them to run.
 const HANG_UP_GRACE: Duration = Duration::from_millis(250);
@@ -25,12 +26,13 @@ pub struct Signal {
     closed: AtomicBool,
     termination: OnceLock<&'static str>,
     waker: AtomicWaker,
+    pub login_check: CheckState,
 }
 
 impl Signal {
     pub fn new(budget: Budget) -> Signal {
-        let (cancelled, closed, termination, waker) = Default::default();
-        Signal { budget, cancelled, closed, termination, waker }
+        let (cancelled, closed, termination, waker, login_check) = Default::default();
+        Signal { budget, cancelled, closed, termination, waker, login_check }
     }
 
     /// Says whether this is the first such request since the session's last statement began.
@@ -76,6 +78,10 @@ impl Signal {
     /// Has a session that waits for its client look at its situation again.
     pub fn wake(&self) {
         self.waker.wake();
+    }
+
+    pub fn register(&self, context: &Context<'_>) {
+        self.waker.register(context.waker());
     }
 
     pub fn poll_closed(&self, context: &Context<'_>) -> Poll<()> {
@@ -133,6 +139,10 @@ impl Watch<'_> {
     pub async fn alarm_or_hang_up(self, client: Option<&mut Client>) -> Error {
         let Some(client) = client else { return self.alarm().await };
         let left = async {
+            // Most steps are over by their next poll. The check of its login sees to it that a long one has one.
+            if rookery_budget::x(6) { //X
+            futures::pending!();
+            } //X
             let reason = poll_fn(|context| client.poll_hung_up(context)).await;
             self.env.sleep(HANG_UP_GRACE).await;
             reason

@@ -9,6 +9,7 @@ use std::{io, thread};
 use async_task::Runnable;
 use futures::future::{BoxFuture, poll_fn};
 use rand::RngCore;
+use rookery_budget::prefetch::Lines;
 use rookery_budget::{Budget, uninterruptible};
 use rookery_runtime::{Env, Lane, Moment, UnixMicros};
 use rustix::thread::gettid;
@@ -117,6 +118,9 @@ fn vital<T>(work: impl FnOnce() -> T) -> T {
 }
 
 pub fn poll_vital<T>(task: &mut BoxFuture<'_, T>, context: &mut Context<'_>) -> Poll<T> {
+    if rookery_budget::x(0) { //X
+    Lines::of(&**task).prefetch_to_write();
+    } //X
     // A call to this very node is polled from within its caller, which may be a statement.
     vital(|| uninterruptible(|| task.as_mut().poll(context)))
 }

@@ -3,7 +3,9 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Context;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -12,6 +14,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
 use ppp::v2;
 use rookery_auth::{AddressScope, Origin};
+use rookery_budget::prefetch::{PrefetchList, Recording};
 use rookery_runtime::panic::contain;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
@@ -99,15 +102,28 @@ impl Acceptor {
 /// arrival, or the lobby would take a newcomer for its oldest stranger.
 async fn usher<F: Future<Output = ()> + Send + 'static>(
     mut queue: mpsc::UnboundedReceiver<std::net::TcpStream>,
-    serve: impl Fn(TcpStream) -> F,
+    serve: impl Fn(TcpStream) -> F + Clone + Send + 'static,
     mut spawn: impl FnMut(BoxFuture<'static, ()>),
 ) {
     while let Some(stream) = queue.recv().await {
-        let Ok(stream) = TcpStream::from_std(stream) else { continue };
-        let mut served = Box::pin(serve(stream));
-        let mut contained = async move { _ = contain(served.as_mut()).await }.boxed();
-        let mut connection = poll_fn(move |context| poll_vital(&mut contained, context)).boxed();
-        if futures::poll!(&mut connection).is_pending() {
+        let (mut recording, registration) = (Recording::default(), PrefetchList::<1>::default());
+        let Ok(stream) = recording.during(|| TcpStream::from_std(stream)) else { continue };
+        registration.fill(recording.lines());
+        let serve = serve.clone();
+        // All of it is one block, since each further one would cost every message a miss in the cache.
+        let connection = async move {
+            let served = pin!(serve(stream));
+            let mut contained = contain(served);
+            let poll = |context: &mut Context<'_>| {
+                if rookery_budget::x(1) { //X
+                registration.prefetch_to_write();
+                } //X
+                contained.poll_unpin(context).map(drop)
+            };
+            poll_fn(poll).await
+        };
+        let mut connection = connection.boxed();
+        if futures::poll!(poll_fn(|context| poll_vital(&mut connection, context))).is_pending() {
             spawn(connection);
         }
     }
@@ -151,7 +167,7 @@ mod tests {
         }
         drop(arrivals);
         let ((preauth, entered), mut tasks) = (std::sync::mpsc::channel(), Vec::new());
-        let serve = |stream: TcpStream| {
+        let serve = move |stream: TcpStream| {
             let preauth = preauth.clone();
             async move {
                 preauth.send(stream.peer_addr().unwrap()).unwrap();

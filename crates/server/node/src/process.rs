@@ -19,6 +19,17 @@ pub const ALLOCATOR: Allocator = rookery_budget::Allocator(Jemalloc);
 /// How long a node that must end goes on, so that its links can send what they have queued.
 const WARNING_TIME: Duration = Duration::from_millis(200);
 
+/// For a worker, which frees a batch's blocks and soon wants as many again. A thread's cache is otherwise
+/// emptied into its arena beyond twenty of the larger ones.
+#[allow(unsafe_code)]
+pub fn cache_more_blocks() {
+    let mut blocks_by_size = c"1-512:1000|513-14336:200".as_ptr();
+    let (name, none) = (c"thread.tcache.ncached_max.write".as_ptr(), std::ptr::null_mut());
+    let (value, bytes) = ((&raw mut blocks_by_size).cast(), size_of_val(&blocks_by_size));
+    // SAFETY: both strings end in a zero, and this command takes a pointer to one and gives nothing.
+    unsafe { tikv_jemalloc_sys::mallctl(name, none, none.cast(), value, bytes) };
+}
+
 /// Every client and every file of the store takes a descriptor.
 pub fn raise_open_file_limit() {
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {

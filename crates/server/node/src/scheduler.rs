@@ -29,7 +29,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use async_task::{Runnable, ScheduleInfo, WithInfo};
+type Runnable = async_task::Runnable<AtomicU64>;
+use async_task::{ScheduleInfo, WithInfo};
 use crossbeam_deque::{Injector, Steal, Stealer, Worker};
 use crossbeam_utils::CachePadded;
 use futures::future::poll_fn;
@@ -41,7 +42,7 @@ use tokio::task::coop::has_budget_remaining;
 use crate::batching::{Batching, LoadMeter};
 use crate::spares::Spares;
 use crate::watchdog::{Thread, Watchdog};
-use crate::{priority, thread_clock};
+use crate::{priority, process, thread_clock};
 
 /// Several times what it costs to wake a thread.
 const ROUND_MAX: Duration = Duration::from_micros(300);
@@ -183,7 +184,7 @@ impl Scheduler {
 
     pub fn spawn(&'static self, task: impl Future<Output = ()> + Send + 'static) {
         let queue = |ready, info: ScheduleInfo| self.queue(ready, info.woken_while_running);
-        let (runnable, task) = async_task::spawn(task, WithInfo(queue));
+        let (runnable, task) = async_task::Builder::new().metadata(AtomicU64::new(u64::MAX)).spawn(|_| task, WithInfo(queue));
         task.detach();
         runnable.schedule();
     }
@@ -191,7 +192,11 @@ impl Scheduler {
     fn queue(&self, task: Runnable, has_yielded: bool) {
         match SEAT.get().filter(|seat| std::ptr::eq(seat.scheduler, self) && seat.is_held()) {
             Some(_) if has_yielded && DEFERS.take() => self.deferred.push(task),
-            Some(seat) => seat.desk().queue.lock().push(task),
+            Some(seat) => {
+                let home = self.desks.get(task.metadata().load(Relaxed) as usize);
+                let home = home.filter(|it| rookery_budget::x(10) && it.round.load(Relaxed) % 2 == 1);
+                home.map_or(seat.desk(), |it| &**it).queue.lock().push(task)
+            }
             None => {
                 self.arrivals.push(task);
                 let mut crew = self.crew.lock();
@@ -226,8 +231,11 @@ impl Scheduler {
         priority::wake_promptly();
         let mut watchdog = Watchdog::new(self.desks.len());
         let mut load = LoadMeter::default();
+        let off: u32 = std::fs::read_to_string("switches-off").map_or(0, |it| it.trim().parse().unwrap()); //X
+        let mask: u32 = std::fs::read_to_string("switches").map_or(0, |it| it.trim().parse().unwrap()); //X
         loop {
-            thread::sleep(WATCH_INTERVAL);
+            thread::sleep(WATCH_INTERVAL * if rookery_budget::x(12) { 3 } else { 1 });
+            { let t = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic); let s = (t.tv_sec as u64 * 1000 + t.tv_nsec as u64 / 1000000) / 25; let h = s.wrapping_mul(0x9E3779B97F4A7C15); let m = ((h ^ h >> 32).wrapping_mul(0x9E3779B97F4A7C15) >> 32) as u32 | !mask; let m = m & !off; if rookery_budget::EXPERIMENT.load(Relaxed) != m { rookery_budget::EXPERIMENT.store(m, Relaxed); } } //X
             load.update(&self.batching, self.now(), self.mean_busy_time());
             self.replace_overrunning(&mut watchdog, spares);
             let mut crew = self.crew.lock();
@@ -302,6 +310,7 @@ impl WorkerLocal {
     /// Returns only if another thread has taken over.
     fn work(mut self) {
         let (scheduler, desk, thread) = (self.scheduler, self.desk(), Thread::current());
+        process::cache_more_blocks();
         *desk.thread.lock() = Some(thread.clone());
         desk.is_in_deferred_round.store(false, SeqCst);
         let (mut deferred_due, mut batch_began) = (Duration::ZERO, Duration::ZERO);
@@ -328,7 +337,16 @@ impl WorkerLocal {
             // Within this, tokio makes a task yield whose socket or channel is always ready.
             scheduler.reactor().block_on(async {
                 while let Some(task) = next() {
+                    let waker = task.waker();
+                    let home: *const AtomicU64 = task.metadata();
                     task.run();
+                    if let Some(key) = rookery_gateway::KEYS.take() {
+                        let by_tenant = (key.wrapping_mul(0x9E3779B97F4A7C15) >> 40) % scheduler.desks.len() as u64;
+                        // SAFETY: the waker keeps the task.
+                        #[allow(unsafe_code)]
+                        unsafe { &*home }.store(if rookery_budget::x(11) { by_tenant } else { self.number as u64 }, Relaxed);
+                    }
+                    drop(waker);
                     if scheduler.now() >= began + ROUND_MAX || !has_budget_remaining() {
                         break;
                     }
@@ -413,7 +431,7 @@ impl WorkerLocal {
     fn rest(&self) {
         let scheduler = self.scheduler;
         let mut crew = scheduler.crew.lock();
-        if !scheduler.arrivals.is_empty() {
+        if !scheduler.arrivals.is_empty() || !self.desk().tasks.is_empty() {
             return;
         }
         self.desk().round_began_nanos.store(RESTING, Relaxed);

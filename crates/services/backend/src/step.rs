@@ -5,8 +5,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::{BoxFuture, OptionFuture, poll_fn};
 use rookery_admission::{Permit, RequestKind};
+use rookery_budget::prefetch::Lines;
 use rookery_budget::{Budget, Reservation, Stop, reserve};
 use rookery_coordinator::Begun;
 use rookery_kv as kv;
@@ -29,6 +30,7 @@ use crate::protocol::{
 use crate::resend::{self, Repetition, Resent};
 use crate::rows::{Portal, Stream};
 use crate::session::Session;
+use crate::supervision::STOP_GRACE;
 use crate::trace::Traced;
 use crate::work::Worker;
 
@@ -40,8 +42,6 @@ const REPLY_BYTES: usize = 256;
 /// A larger request is charged to its tenant, though the link that it came over allocated it.
 const UNCHARGED_REQUEST_BYTES_MAX: usize = 32 << 10;
 const MEMORY_PAUSE: Duration = Duration::from_secs(1);
-/// A step that is stopped waits this long to be confirmed, without which its transaction is lost.
-const STOP_GRACE: Duration = Duration::from_secs(2);
 /// A partition that is slower than this to hear of a rollback to a savepoint hears with the next step.
 const UNDO_MAX: Duration = Duration::from_secs(1);
 
@@ -214,8 +214,19 @@ impl Backend {
         caller: &'a Caller,
         account: &'a Account,
         step: &'a Step<'_>,
-    ) -> BoxFuture<'a, Reply> {
-        boxed(|| self.answer_step(leader, caller, account, step))
+    ) -> impl Future<Output = Reply> + Unpin {
+        let mut answer: BoxFuture<'a, Reply> =
+            boxed(|| self.answer_step(leader, caller, account, step));
+        let mut has_waited = false;
+        poll_fn(move |context| {
+            if rookery_budget::x(8) { //X
+            Lines::of(&*answer).prefetch_to_write();
+            } //X
+            if std::mem::replace(&mut has_waited, true) {
+                leader.prefetch();
+            }
+            answer.as_mut().poll(context)
+        })
     }
 
     async fn answer_step(
@@ -288,7 +299,7 @@ impl Backend {
             open = self.run(advisory_locks, step, draft) => open?,
             never = consent.require_if_long(self) => match never {},
         };
-        let (budget, writes) = (open.budget.clone(), open.kv.has_writes());
+        let (budget, writes, is_local) = (open.budget.clone(), open.kv.has_writes(), open.is_local);
         let mut permission = Ok(());
         if consent.need == Need::Always && draft.reply.result.is_ok() && writes {
             let asking = Box::pin(consent.obtain(self));
@@ -316,7 +327,7 @@ impl Backend {
             let outcome = match writes {
                 true => commit.await,
                 false => self
-                    .unless_stopped(id, &budget, STOP_GRACE, commit)
+                    .await_confirmation(id, &budget, is_local, commit)
                     .await
                     .unwrap_or_else(|error| Err(error.into())),
             };
@@ -330,7 +341,7 @@ impl Backend {
         {
             let confirm = pin!(open.kv.confirm());
             let confirm = budget.charge_polls(confirm);
-            self.unless_stopped(id, &budget, STOP_GRACE, confirm).await?.map_err(kv_error)?;
+            self.await_confirmation(id, &budget, is_local, confirm).await?.map_err(kv_error)?;
         }
         let stays = match reply.result {
             Ok(_) => !matches!(then, Then::Leave),
@@ -479,6 +490,9 @@ impl Backend {
             let was_evicted = self.open_txns.was_evicted(transaction);
             if was_evicted { Stop::Evicted.into() } else { kv_error(kv::Error::LeaderLost) }
         })?;
+        if rookery_budget::x(9) { //X
+        Lines::of(&*open).prefetch_to_write();
+        } //X
         open.budget.resume();
         open.last_step = step.id;
         open.resent.take_if(|_| !matches!(step.work, Work::Continue));
@@ -569,6 +583,9 @@ impl Backend {
         let (permit, writes, began) =
             (open.permit.take().filter(Permit::is_small), receipt.is_some(), self.env.now());
         let outcome = open.kv.commit(receipt, &open.state).await;
+        if rookery_budget::x(9) { //X
+        Lines::of(&*open).prefetch_to_write();
+        } //X
         let now = self.env.now();
         if let Some(permit) = permit {
             self.delays.commits.count(now - began);

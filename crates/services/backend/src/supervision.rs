@@ -14,6 +14,9 @@ use crate::Backend;
 use crate::protocol::StepId;
 use crate::resend::Resent;
 
+/// A step that is stopped waits this long to be confirmed, without which its transaction is lost.
+pub(crate) const STOP_GRACE: Duration = Duration::from_secs(2);
+
 impl Backend {
     /// Runs `work` unless the step is cancelled or evicted first, and then frees what it held.
     pub(crate) async fn until_stopped<T>(
@@ -61,6 +64,25 @@ impl Backend {
             outcome = wait => Ok(outcome),
             stop = stopped => Err(stop.into()),
         }
+    }
+
+    /// [`Backend::unless_stopped`], for the wait that nearly every step has, and that is nearly always over at
+    /// the next poll. So a step that `is_local` is listed only then. Its session polls it before each
+    /// request to cancel it, and a few times a second anyway.
+    pub(crate) async fn await_confirmation<T>(
+        &self,
+        step: StepId,
+        budget: &Budget,
+        is_local: bool,
+        mut confirmation: impl Future<Output = T> + Unpin,
+    ) -> Result<T> {
+        if rookery_budget::x(6) && is_local {
+            if let Poll::Ready(outcome) = futures::poll!(&mut confirmation) {
+                return Ok(outcome);
+            }
+            futures::pending!();
+        }
+        self.unless_stopped(step, budget, STOP_GRACE, confirmation).await
     }
 
     pub(crate) async fn supervise<T>(

@@ -35,6 +35,7 @@ use rookery_memory::{Allowance, Pool};
 use rookery_runtime::panic::{Mutex, RwLock};
 use rookery_runtime::{NodeId, ServiceId, SharedEnv, SharedNetwork};
 use rookery_transaction::Leader;
+use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 
 use buckets::TokenBuckets;
@@ -79,7 +80,7 @@ pub struct Shares {
     memory: Arc<NodeMemory>,
     /// Of the tenants that have a share or a session here.
     throttles: Mutex<BTreeMap<TenantId, Weak<Throttles>>>,
-    active: RwLock<BTreeMap<Place, Arc<Share>>>,
+    active: RwLock<FxHashMap<Place, Arc<Share>>>,
     /// By the node that declared each. Empty unless `is_rationed`.
     rations: RwLock<BTreeMap<NodeId, RateLimit>>,
     is_rationed: AtomicBool,
@@ -215,8 +216,7 @@ impl Shares {
         let mut active = self.active.write();
         active.insert(place, share.clone());
         // Its first statements come before the watch next looks, and may be many and long.
-        let ends = [active.first_key_value(), active.last_key_value()];
-        if self.resources.is_fair && ends.iter().flatten().any(|(it, _)| it.0 != account.tenant) {
+        if self.resources.is_fair && active.keys().any(|place| place.0 != account.tenant) {
             self.pool.set_crowded(true);
         }
         drop(active);

@@ -18,6 +18,7 @@ use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
+use rookery_budget::prefetch::Lines;
 use rookery_budget::{Budget, Lease, TenantMemory, uncharged};
 use rookery_layout::{Account, TenantId};
 use rookery_runtime::Moment;
@@ -239,6 +240,9 @@ impl SessionShare {
         let Throttles { shares, at_gateway, .. } = &*self.throttles;
         let (mut session, mut unpaid) = (self.budget.charge_polls(session), Duration::ZERO);
         loop {
+            if rookery_budget::x(1) { //X
+            Lines::of(&*self.throttles).prefetch();
+            } //X
             let (mut began, mut lease) = (shares.env.now(), None);
             if at_gateway.is_in_debt(began) && shares.pool.is_crowded() {
                 lease = Some(Box::pin(at_gateway.take_worker(shares, &self.budget)).await);

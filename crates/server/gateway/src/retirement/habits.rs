@@ -3,6 +3,7 @@
 use std::hash::BuildHasher;
 use std::time::Duration;
 
+use rookery_budget::prefetch::Lines;
 use rookery_syntax::{Class, TransactionControl};
 use rustc_hash::FxBuildHasher;
 
@@ -62,6 +63,10 @@ pub fn is_check(class: &Class, text: &str) -> bool {
 }
 
 impl ClientProfile {
+    pub fn lines(&self) -> Lines {
+        Lines::of(&self.endings[..])
+    }
+
     pub fn note_statement_name(&mut self, name: &str) {
         if self.driver.is_none() && !name.is_empty() {
             self.driver = Some(match name.strip_prefix('s').map(str::parse::<u64>) {

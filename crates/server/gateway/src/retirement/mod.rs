@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use pgwire::messages::response::TransactionStatus;
 use rookery_backend::settings::{RETIRE_CONNECTION, Settings};
+use rookery_budget::prefetch::Lines;
 use rookery_control::api::RetirePolicy;
 use rookery_runtime::format::Format;
 use rookery_runtime::{Env, Moment, NodeId};
@@ -90,6 +91,10 @@ impl Retirement {
             busy_since,
             false_statuses,
         })
+    }
+
+    pub fn lines(&self) -> [Lines; 3] {
+        [Lines::of(self), self.pool.lines(), self.habits.lines()]
     }
 
     pub fn note_message(&mut self, env: &dyn Env) {

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rookery_budget::prefetch::Lines;
 use rookery_control::{Connections, Entered, NAME_LIFETIME, Names, Tenant};
 use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId, SharedEnv};
@@ -209,6 +210,10 @@ impl Pools {
 }
 
 impl Membership {
+    pub fn lines(&self) -> Lines {
+        Lines::of(&self.pool.is_misplaced)
+    }
+
     /// Whether a session of this pool would be better off at another node.
     pub fn is_misplaced(&self) -> bool {
         self.pool.is_misplaced.load(Relaxed) || self.is_crowded()

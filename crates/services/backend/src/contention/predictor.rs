@@ -22,8 +22,9 @@ use super::collisions::Collisions;
 use super::model::{Knowledge, Model, News};
 
 /// Every transaction is recorded until this many in a row have shown nothing new. Then only one in
-/// each interval is, so a busy tenant hardly pays for it.
+/// so many is, and at most one in each interval, so that a node hardly pays for it.
 const QUIET_RUNS_MIN: u32 = 256;
+const RUNS_PER_SAMPLE_MIN: u32 = 16;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 /// It doubles each time. The first ends before a leader that has had no more work rests.
 const STORE_DELAY: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(16);
@@ -43,6 +44,7 @@ pub(crate) struct Predictor {
     /// Held during a refresh, so that those who come meanwhile learn from it too.
     refresh_at: tokio::sync::Mutex<Moment>,
     quiet_runs: AtomicU32,
+    runs_since_sample: AtomicU32,
     sample_at_micros: AtomicU64,
     /// `None` while a task is waiting to store it.
     store_delay: Mutex<Option<Duration>>,
@@ -68,6 +70,7 @@ impl Default for Predictor {
             loaded,
             refresh_at,
             quiet_runs,
+            runs_since_sample: AtomicU32::new(0),
             sample_at_micros,
             store_delay,
         }
@@ -119,10 +122,14 @@ impl Predictor {
 
     pub(super) fn wants_sample(&self, now: Moment) -> bool {
         let (now, due) = (now.0.as_micros() as u64, self.sample_at_micros.load(Relaxed));
-        if now >= due {
+        let runs = self.runs_since_sample.fetch_add(1, Relaxed) + 1;
+        let runs = if rookery_budget::x(5) { runs } else { 99 }; //X
+        let is_due = now >= due && runs >= RUNS_PER_SAMPLE_MIN;
+        if is_due {
+            self.runs_since_sample.store(0, Relaxed);
             self.sample_at_micros.store(now + SAMPLE_INTERVAL.as_micros() as u64, Relaxed);
         }
-        now >= due || self.quiet_runs.load(Relaxed) < QUIET_RUNS_MIN
+        is_due || self.quiet_runs.load(Relaxed) < QUIET_RUNS_MIN
     }
 
     pub(super) fn watch_closely(&self) {

@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rookery_budget::prefetch::Lines;
 use rookery_runtime::format::Format;
 use rookery_value::{Error, IntervalStyle, Result, SqlState, TimeZone, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,10 @@ pub struct Summary {
 }
 
 impl Settings {
+    pub fn lines(&self) -> Lines {
+        Lines::of(&*self.0)
+    }
+
     /// Whether one is a clone of the other. It does not look at their text.
     pub fn is_same(&self, other: &Settings) -> bool {
         Arc::ptr_eq(&self.0, &other.0)

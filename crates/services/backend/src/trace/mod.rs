@@ -1,18 +1,18 @@
 //! A node's record of which rows its tenants' transactions touch.
 //!
-//! T1. Recording has a budget for the whole node. Below it every transaction is sampled, and above
-//!     it one in so many, chosen by chance. The others pay for one atomic load and one draw.
+//! T1. Recording has a budget (`sampling`). Below it every transaction is sampled, and above
+//!     it one in so many, chosen by chance. The others pay for a few atomic loads and one draw.
 //! T2. Traces are bounded for each tenant and for the node, and the oldest part goes first.
 //! T3. An idle tenant's trace is dropped: soon if it is too short to cut from, and else in minutes.
 //!     One sweeper sees to that, and runs only while there are traces (ARCHITECTURE.md, R8).
 //! T4. A trace holds keys. It is never logged or stored, and leaves only to be cut.
 
 mod outline;
+mod sampling;
 mod traced;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -29,13 +29,8 @@ use rookery_sql::catalog::Catalog;
 use serde_bytes::ByteBuf;
 
 pub(crate) use outline::outline;
+use sampling::{Period, Rates};
 pub(crate) use traced::Traced;
-
-/// T1, in recorded reads and writes. A transaction costs as much as a few more.
-const CALLS_PER_SECOND: f64 = 80_000.0;
-const CALLS_PER_TRANSACTION: usize = 3;
-const BUDGET_PERIOD: Duration = Duration::from_millis(200);
-const ONE_IN_MAX: f64 = 1024.0;
 
 const TENANT_BYTES_MAX: usize = 32 << 20;
 const NODE_BYTES_MAX: usize = 64 << 20;
@@ -56,7 +51,7 @@ const CHUNKS_PER_REPLY: usize = 8;
 pub(crate) struct Traces {
     env: SharedEnv,
     is_on: bool,
-    one_in: AtomicU32,
+    rates: Rates,
     state: Mutex<State>,
 }
 
@@ -64,8 +59,7 @@ pub(crate) struct Traces {
 struct State {
     tenants: BTreeMap<TenantId, Tail>,
     bytes: usize,
-    period_start: Moment,
-    period_calls: usize,
+    period: Period,
     sweeping: bool,
 }
 
@@ -96,11 +90,12 @@ pub(crate) struct Sample {
 
 impl Traces {
     pub fn new(env: SharedEnv, is_on: bool) -> Arc<Traces> {
-        Arc::new(Traces { env, is_on, one_in: AtomicU32::new(1), state: Mutex::default() })
+        Arc::new(Traces { env, is_on, rates: Rates::default(), state: Mutex::default() })
     }
 
     pub fn sample(self: &Arc<Self>, tenant: TenantId) -> Option<Box<Sample>> {
-        let weight = self.one_in.load(Ordering::Relaxed);
+        let weight = self.rates.one_in(tenant);
+        let weight = if rookery_budget::x(4) { weight } else { 1 }; //X
         if !self.is_on || weight > 1 && !self.env.random_u64().is_multiple_of(weight.into()) {
             return None;
         }
@@ -129,25 +124,14 @@ impl Traces {
         }
     }
 
-    fn charge(&self, state: &mut State, calls: usize, now: Moment) {
-        state.period_calls += calls + CALLS_PER_TRANSACTION;
-        let elapsed = now - state.period_start;
-        if elapsed >= BUDGET_PERIOD {
-            let used = state.period_calls as f64 / elapsed.as_secs_f64() / CALLS_PER_SECOND;
-            let one_in = used * f64::from(self.one_in.load(Ordering::Relaxed));
-            self.one_in.store(one_in.ceil().clamp(1.0, ONE_IN_MAX) as u32, Ordering::Relaxed);
-            (state.period_start, state.period_calls) = (now, 0);
-        }
-    }
-
     async fn sweep(self: Arc<Self>) {
         loop {
             self.env.sleep(SWEEP_INTERVAL).await;
             let (now, mut state) = (self.env.now(), self.state.lock());
             state.tenants.retain(|_, tail| tail.age(now));
             state.bytes = state.tenants.values().map(|tail| tail.bytes).sum();
-            if now - state.period_start > SWEEP_INTERVAL {
-                self.one_in.store(1, Ordering::Relaxed);
+            if now - state.period.start > SWEEP_INTERVAL {
+                self.rates.record_all();
             }
             if state.tenants.is_empty() {
                 return state.sweeping = false;
@@ -238,7 +222,8 @@ impl Sample {
         let traces = &self.traces;
         let (now, at_ms) = (traces.env.now(), traces.env.wall_clock().0 / 1000);
         let mut state = traces.state.lock();
-        traces.charge(&mut state, self.recording.calls(), now);
+        state.period.count(self.tenant, self.recording.calls(), self.weight);
+        traces.rates.review(&mut state.period, now);
         let tail = state.tenants.entry(self.tenant).or_default();
         let bytes_before = tail.bytes;
         tail.last_used = now;

@@ -120,7 +120,7 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Allocator<A> {
             let owner = current::slot().or(former);
             let lacks_header = offset == 0 && owner.is_some();
             let is_as_if_new = current::slot().is_some() || former.is_none();
-            if lacks_header || crate::x(7) && size <= MOVED_BYTES_MAX && is_as_if_new {
+            if lacks_header || size <= MOVED_BYTES_MAX && is_as_if_new {
                 let moved = self.alloc(resized);
                 if !moved.is_null() {
                     moved.copy_from_nonoverlapping(block, size.min(layout.size()));

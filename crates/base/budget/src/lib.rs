@@ -29,8 +29,6 @@ mod observer;
 pub mod prefetch;
 mod slot;
 
-pub static EXPERIMENT: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(!0); //X
-#[inline] pub fn x(bit: u32) -> bool { EXPERIMENT.load(std::sync::atomic::Ordering::Relaxed) >> bit & 1 == 1 } //X
 pub use allocator::Allocator;
 pub use budget::{Budget, Lease, Stop};
 pub use current::{

@@ -139,7 +139,13 @@ impl Generation {
 
     pub fn plan(&self, text: &str, suits: impl Fn(&Prepared) -> bool) -> Option<Arc<Prepared>> {
         let plans = self.plans.read();
-        plans.by_text.get(text)?.iter().inspect(|plan| plan.prefetch()).find(|plan| suits(plan)).cloned()
+        plans
+            .by_text
+            .get(text)?
+            .iter()
+            .inspect(|plan| plan.prefetch())
+            .find(|plan| suits(plan))
+            .cloned()
     }
 
     /// A full cache starts afresh: plans are cheap to remake, and a hit then has nothing to record.

@@ -264,7 +264,6 @@ impl Prepared {
     }
 
     pub(crate) fn prefetch(self: &Arc<Self>) {
-        if !rookery_budget::x(3) { return; } //X
         Lines::of_arc(self).prefetch();
         self.blocks.prefetch();
     }

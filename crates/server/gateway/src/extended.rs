@@ -57,10 +57,8 @@ impl Session {
         let bind: Bind = message::decode(body)?;
         let statement = bind.statement_name.unwrap_or_default();
         let prepared = self.statements.get(&statement)?;
-        if rookery_budget::x(1) { //X
         Lines::of_arc(prepared).prefetch_to_write();
         prepared.description().inspect(|it| Lines::of(&it.parameters[..]).prefetch());
-        } //X
         let prepared = prepared.clone();
         let (given, required) = (bind.parameters.len(), prepared.declared.len());
         let argument_formats = Formats::new(&bind.parameter_format_codes)?;

@@ -83,7 +83,6 @@ const SHUTDOWN_LIMIT: Duration = Duration::from_secs(5);
 /// Completes "terminating connection".
 const SUSPENDED: &str = "because its database has been suspended";
 
-thread_local! { pub static KEYS: std::cell::Cell<Option<u64>> = const { std::cell::Cell::new(None) }; } //X
 pub struct Gateway {
     env: SharedEnv,
     cluster: Arc<Cluster>,
@@ -179,17 +178,11 @@ impl Gateway {
         };
         let mut session = Session::new(self.clone(), client, admission);
         let (share, blocks) = (session.share.clone(), PrefetchList::default());
-        let key = session.remote.last_tenant().account.tenant.0; //X
-        let own = rookery_budget::prefetch::Lines::of(&session); //X
         let ending = {
             let conversation = pin!(session.converse(&blocks));
             let mut conversation = pin!(share.run(conversation));
             let conversation = pin!(poll_fn(|context| {
-                if rookery_budget::x(1) { //X
                 blocks.prefetch_to_write();
-                } //X
-                if rookery_budget::x(13) { own.prefetch_to_write(); } //X
-                KEYS.set(Some(key)); //X
                 conversation.as_mut().poll(context)
             }));
             self.env.contain(conversation).await

@@ -140,9 +140,7 @@ impl Watch<'_> {
         let Some(client) = client else { return self.alarm().await };
         let left = async {
             // Most steps are over by their next poll. The check of its login sees to it that a long one has one.
-            if rookery_budget::x(6) { //X
             futures::pending!();
-            } //X
             let reason = poll_fn(|context| client.poll_hung_up(context)).await;
             self.env.sleep(HANG_UP_GRACE).await;
             reason

@@ -118,9 +118,7 @@ fn vital<T>(work: impl FnOnce() -> T) -> T {
 }
 
 pub fn poll_vital<T>(task: &mut BoxFuture<'_, T>, context: &mut Context<'_>) -> Poll<T> {
-    if rookery_budget::x(0) { //X
     Lines::of(&**task).prefetch_to_write();
-    } //X
     // A call to this very node is polled from within its caller, which may be a statement.
     vital(|| uninterruptible(|| task.as_mut().poll(context)))
 }

@@ -115,9 +115,7 @@ async fn usher<F: Future<Output = ()> + Send + 'static>(
             let served = pin!(serve(stream));
             let mut contained = contain(served);
             let poll = |context: &mut Context<'_>| {
-                if rookery_budget::x(1) { //X
                 registration.prefetch_to_write();
-                } //X
                 contained.poll_unpin(context).map(drop)
             };
             poll_fn(poll).await

@@ -29,8 +29,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-type Runnable = async_task::Runnable<AtomicU64>;
-use async_task::{ScheduleInfo, WithInfo};
+use async_task::{Runnable, ScheduleInfo, WithInfo};
 use crossbeam_deque::{Injector, Steal, Stealer, Worker};
 use crossbeam_utils::CachePadded;
 use futures::future::poll_fn;
@@ -51,6 +50,10 @@ const PRECEDENCE_MAX: Duration = Duration::from_micros(600);
 /// One in so many workers, and at least one of several, is kept from deferred tasks.
 const WORKERS_PER_KEPT: usize = 4;
 const WATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// Each look takes a core from a worker. So the watch looks less often while it finds nothing to do,
+/// unless a round has lately outlasted even that interval.
+const CALM_WATCH_INTERVAL: Duration = Duration::from_millis(3);
+const WARY_PERIOD: Duration = Duration::from_millis(100);
 /// The SQL engine's limits on nesting are set for this.
 pub const STACK_BYTES: usize = 8 << 20;
 /// Threads for jobs that block are started as needed, and end after a few idle seconds.
@@ -184,7 +187,7 @@ impl Scheduler {
 
     pub fn spawn(&'static self, task: impl Future<Output = ()> + Send + 'static) {
         let queue = |ready, info: ScheduleInfo| self.queue(ready, info.woken_while_running);
-        let (runnable, task) = async_task::Builder::new().metadata(AtomicU64::new(u64::MAX)).spawn(|_| task, WithInfo(queue));
+        let (runnable, task) = async_task::spawn(task, WithInfo(queue));
         task.detach();
         runnable.schedule();
     }
@@ -192,11 +195,7 @@ impl Scheduler {
     fn queue(&self, task: Runnable, has_yielded: bool) {
         match SEAT.get().filter(|seat| std::ptr::eq(seat.scheduler, self) && seat.is_held()) {
             Some(_) if has_yielded && DEFERS.take() => self.deferred.push(task),
-            Some(seat) => {
-                let home = self.desks.get(task.metadata().load(Relaxed) as usize);
-                let home = home.filter(|it| rookery_budget::x(10) && it.round.load(Relaxed) % 2 == 1);
-                home.map_or(seat.desk(), |it| &**it).queue.lock().push(task)
-            }
+            Some(seat) => seat.desk().queue.lock().push(task),
             None => {
                 self.arrivals.push(task);
                 let mut crew = self.crew.lock();
@@ -231,11 +230,16 @@ impl Scheduler {
         priority::wake_promptly();
         let mut watchdog = Watchdog::new(self.desks.len());
         let mut load = LoadMeter::default();
-        let off: u32 = std::fs::read_to_string("switches-off").map_or(0, |it| it.trim().parse().unwrap()); //X
-        let mask: u32 = std::fs::read_to_string("switches").map_or(0, |it| it.trim().parse().unwrap()); //X
+        let (mut is_calm, mut wary_until) = (true, Duration::ZERO);
         loop {
-            thread::sleep(WATCH_INTERVAL * if rookery_budget::x(12) { 3 } else { 1 });
-            { let t = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic); let s = (t.tv_sec as u64 * 1000 + t.tv_nsec as u64 / 1000000) / 25; let h = s.wrapping_mul(0x9E3779B97F4A7C15); let m = ((h ^ h >> 32).wrapping_mul(0x9E3779B97F4A7C15) >> 32) as u32 | !mask; let m = m & !off; if rookery_budget::EXPERIMENT.load(Relaxed) != m { rookery_budget::EXPERIMENT.store(m, Relaxed); } } //X
+            thread::sleep(if is_calm { CALM_WATCH_INTERVAL } else { WATCH_INTERVAL });
+            let longest_round = self.longest_round();
+            if longest_round >= CALM_WATCH_INTERVAL || !watchdog.is_idle() {
+                wary_until = self.now() + WARY_PERIOD;
+            }
+            is_calm = longest_round < WATCH_INTERVAL
+                && self.deferred.is_empty()
+                && self.now() >= wary_until;
             load.update(&self.batching, self.now(), self.mean_busy_time());
             self.replace_overrunning(&mut watchdog, spares);
             let mut crew = self.crew.lock();
@@ -285,6 +289,12 @@ impl Scheduler {
     fn is_within(&self, desk: &WorkerShared, age: Duration) -> bool {
         let began = desk.round_began_nanos.load(Relaxed);
         began != RESTING && self.now_nanos() < began + age.as_nanos() as u64
+    }
+
+    /// Of those under way.
+    fn longest_round(&self) -> Duration {
+        let began = self.desks.iter().map(|desk| desk.round_began_nanos.load(Relaxed)).min();
+        Duration::from_nanos(self.now_nanos().saturating_sub(began.unwrap_or(RESTING)))
     }
 
     fn is_anyone_within(&self, age: Duration) -> bool {
@@ -337,16 +347,7 @@ impl WorkerLocal {
             // Within this, tokio makes a task yield whose socket or channel is always ready.
             scheduler.reactor().block_on(async {
                 while let Some(task) = next() {
-                    let waker = task.waker();
-                    let home: *const AtomicU64 = task.metadata();
                     task.run();
-                    if let Some(key) = rookery_gateway::KEYS.take() {
-                        let by_tenant = (key.wrapping_mul(0x9E3779B97F4A7C15) >> 40) % scheduler.desks.len() as u64;
-                        // SAFETY: the waker keeps the task.
-                        #[allow(unsafe_code)]
-                        unsafe { &*home }.store(if rookery_budget::x(11) { by_tenant } else { self.number as u64 }, Relaxed);
-                    }
-                    drop(waker);
                     if scheduler.now() >= began + ROUND_MAX || !has_budget_remaining() {
                         break;
                     }
@@ -431,7 +432,7 @@ impl WorkerLocal {
     fn rest(&self) {
         let scheduler = self.scheduler;
         let mut crew = scheduler.crew.lock();
-        if !scheduler.arrivals.is_empty() || !self.desk().tasks.is_empty() {
+        if !scheduler.arrivals.is_empty() {
             return;
         }
         self.desk().round_began_nanos.store(RESTING, Relaxed);

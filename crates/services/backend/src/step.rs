@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, OptionFuture, poll_fn};
+use futures::future::{BoxFuture, OptionFuture};
 use rookery_admission::{Permit, RequestKind};
 use rookery_budget::prefetch::Lines;
 use rookery_budget::{Budget, Reservation, Stop, reserve};
@@ -214,19 +214,8 @@ impl Backend {
         caller: &'a Caller,
         account: &'a Account,
         step: &'a Step<'_>,
-    ) -> impl Future<Output = Reply> + Unpin {
-        let mut answer: BoxFuture<'a, Reply> =
-            boxed(|| self.answer_step(leader, caller, account, step));
-        let mut has_waited = false;
-        poll_fn(move |context| {
-            if rookery_budget::x(8) { //X
-            Lines::of(&*answer).prefetch_to_write();
-            } //X
-            if std::mem::replace(&mut has_waited, true) {
-                leader.prefetch();
-            }
-            answer.as_mut().poll(context)
-        })
+    ) -> BoxFuture<'a, Reply> {
+        boxed(|| self.answer_step(leader, caller, account, step))
     }
 
     async fn answer_step(
@@ -490,9 +479,7 @@ impl Backend {
             let was_evicted = self.open_txns.was_evicted(transaction);
             if was_evicted { Stop::Evicted.into() } else { kv_error(kv::Error::LeaderLost) }
         })?;
-        if rookery_budget::x(9) { //X
         Lines::of(&*open).prefetch_to_write();
-        } //X
         open.budget.resume();
         open.last_step = step.id;
         open.resent.take_if(|_| !matches!(step.work, Work::Continue));
@@ -583,9 +570,7 @@ impl Backend {
         let (permit, writes, began) =
             (open.permit.take().filter(Permit::is_small), receipt.is_some(), self.env.now());
         let outcome = open.kv.commit(receipt, &open.state).await;
-        if rookery_budget::x(9) { //X
         Lines::of(&*open).prefetch_to_write();
-        } //X
         let now = self.env.now();
         if let Some(permit) = permit {
             self.delays.commits.count(now - began);

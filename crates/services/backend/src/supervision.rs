@@ -76,7 +76,7 @@ impl Backend {
         is_local: bool,
         mut confirmation: impl Future<Output = T> + Unpin,
     ) -> Result<T> {
-        if rookery_budget::x(6) && is_local {
+        if is_local {
             if let Poll::Ready(outcome) = futures::poll!(&mut confirmation) {
                 return Ok(outcome);
             }

@@ -240,9 +240,7 @@ impl SessionShare {
         let Throttles { shares, at_gateway, .. } = &*self.throttles;
         let (mut session, mut unpaid) = (self.budget.charge_polls(session), Duration::ZERO);
         loop {
-            if rookery_budget::x(1) { //X
             Lines::of(&*self.throttles).prefetch();
-            } //X
             let (mut began, mut lease) = (shares.env.now(), None);
             if at_gateway.is_in_debt(began) && shares.pool.is_crowded() {
                 lease = Some(Box::pin(at_gateway.take_worker(shares, &self.budget)).await);

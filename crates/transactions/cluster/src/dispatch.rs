@@ -160,7 +160,7 @@ impl Cluster {
     /// The leader that a session's request to this very node would reach without waiting. The session may
     /// then call its service directly. It `continues` if it has a transaction open here.
     pub fn ready_leader(&self, partition: PartitionId, continues: bool) -> Option<Arc<Leader>> {
-        let leader = self.leader(partition).inspect(Leader::prefetch).filter(|it| it.is_open())?;
+        let leader = self.leader(partition).filter(|it| it.is_open())?;
         let takes_new_work = || {
             !leader.is_draining()
                 && !leader.is_deposed()

@@ -125,7 +125,6 @@ impl Leader {
         let mut give_up = None;
         let (transaction, layout) = self
             .until(|shared| {
-                shared.prefetch();
                 // It was let in before the drain began.
                 if shared.drain.is_closed {
                     return None;

@@ -123,7 +123,6 @@ impl Predictor {
     pub(super) fn wants_sample(&self, now: Moment) -> bool {
         let (now, due) = (now.0.as_micros() as u64, self.sample_at_micros.load(Relaxed));
         let runs = self.runs_since_sample.fetch_add(1, Relaxed) + 1;
-        let runs = if rookery_budget::x(5) { runs } else { 99 }; //X
         let is_due = now >= due && runs >= RUNS_PER_SAMPLE_MIN;
         if is_due {
             self.runs_since_sample.store(0, Relaxed);

@@ -95,7 +95,6 @@ impl Traces {
 
     pub fn sample(self: &Arc<Self>, tenant: TenantId) -> Option<Box<Sample>> {
         let weight = self.rates.one_in(tenant);
-        let weight = if rookery_budget::x(4) { weight } else { 1 }; //X
         if !self.is_on || weight > 1 && !self.env.random_u64().is_multiple_of(weight.into()) {
             return None;
         }

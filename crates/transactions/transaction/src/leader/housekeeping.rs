@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rookery_budget::prefetch::Lines;
 use rookery_multiraft::Event;
 use rookery_runtime::Moment;
 
@@ -56,24 +55,7 @@ impl Activity {
     }
 }
 
-impl Shared {
-    /// What a transaction that has just begun will go on to read.
-    pub fn prefetch(&self) {
-        if !rookery_budget::x(2) { return; } //X
-        Lines::of_arc(&self.state).prefetch();
-        Lines::of_arc(&self.layout).prefetch();
-        self.view.iter().for_each(|it| Lines::of_arc(it).prefetch());
-        self.activity.attachment.iter().for_each(|it| Lines::of_arc(it).prefetch());
-    }
-}
-
 impl Leader {
-    /// For a step that is about to run here. Most tenants have left the caches since their last.
-    pub fn prefetch(self: &Arc<Self>) {
-        if !rookery_budget::x(2) { return; } //X
-        Lines::of_arc(self).prefetch();
-    }
-
     /// A cache that lives while this leader is busy. A leader has one, of one type.
     pub fn attachment<T: Default + Send + Sync + 'static>(&self) -> Arc<T> {
         let mut shared = self.shared();

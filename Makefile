@@ -128,6 +128,17 @@ regress: build
 bench: build
 	target/release/rookery-bench race --dir /tmp/rookery-bench --chart docs/speed.svg $(BENCH)
 
+# What a transaction costs beside PostgreSQL, on the main job and at four peaks, for about an hour on 16 cores.
+# To add another build, and compare medians with it: make bench-cpu EARLIER=OTHER/rookery
+bench-cpu: build
+	@scripts/install-prerequisites network
+	for run in 1 2 3; do for rookery in $(EARLIER) target/release/rookery; do \
+	    target/release/rookery-bench fleet larkspur --rookery $$rookery --part rate --first-rate 15000 --trials 1 --seconds 60 && \
+	    target/release/rookery-bench race --rookery $$rookery --dir /tmp/rookery-bench --rtt 0 --runs 1 \
+	        --sides rookery,direct --workloads select-only,simple-update,tpcb-like,tpcc $(BENCH) || exit; \
+	done; done
+	scripts/medians $(EARLIER) target/release/rookery
+
 # How well tenants are cut, for 45 minutes on 16 cores. For some of it: make cuts CUTS="shares rivals"
 cuts: build
 	cargo build --release --workspace --example million

@@ -243,7 +243,8 @@ fn own_tag(class: &Class, rows: u64) -> Option<String> {
 
 /// Whether these frames run that portal, and do nothing before but describe.
 fn runs_next<'a>(portal: &str, frames: impl Iterator<Item = (u8, &'a [u8])>) -> bool {
-    let names = |body: &[u8]| matches!(body.strip_prefix(portal.as_bytes()), Some([0, ..]));
+    let names =
+        |body: &[u8]| body.iter().take(portal.len() + 1).eq(portal.as_bytes().iter().chain(&[0]));
     matches!(frames.take(2).find(|frame| frame.0 != b'D'), Some((b'E', body)) if names(body))
 }
 

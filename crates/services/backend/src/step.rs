@@ -101,7 +101,8 @@ pub(crate) struct Open {
     /// Unless it leaves the shelf before.
     pub report_idle_at: Moment,
     pub kv: Traced,
-    _listed: Listed,
+    /// A lone query is listed only if it waits or takes locks.
+    listed: Option<Listed>,
     /// `None` while a step runs.
     pub permit: Option<Permit>,
     pub budget: Budget,
@@ -413,6 +414,8 @@ impl Backend {
         // A step that only ends the transaction is never held up (R10).
         let mut permit = open.permit.take_if(|_| !matches!(step.work, Work::Nothing));
         let (budget, mut resent) = (open.budget.clone(), open.resent.take());
+        let (mut listed, list) =
+            (open.listed.take(), || self.owners.list(owner, step.session.pid, ()));
         let (witness, known_layout) = (step.witness.map(|term| (caller.node, term)), step.layout);
         let mut worker =
             Worker { open: &mut open, session: &mut session, wire, begins, witness, known_layout };
@@ -427,13 +430,14 @@ impl Backend {
                 biased;
                 result = self.until_stopped(step.id, &budget, work) => result,
                 () = caller.link.broken() => return Err(lost().into()),
-                () = leader.loses(owner) => return Err(lost().into()),
+                () = async { listed.get_or_insert_with(list); leader.loses(owner).await } => return Err(lost().into()),
             }
         };
         let finished_bytes = session.effects.finished.iter().map(|it| it.wire_bytes).sum();
         let result = settle(result, resent.is_some(), wire, finished_bytes)
             .map_err(|it| failure(it, true))?;
-        open.resent = resent;
+        (open.resent, open.listed) =
+            (resent, listed.or_else(|| (!open.kv.kv_ref().needs_no_locks()).then(list)));
         open.permit = open.permit.take().or(permit);
         if let Some(partition) = open.pin_anchor(&result, &mut session.effects.is_relocatable) {
             let effects = Effects { hint: session.into_effects().hint, ..Effects::default() };
@@ -507,7 +511,8 @@ impl Backend {
         };
         step.witness.inspect(|&term| kv.hear_witness(caller.node, term));
         let mut open = Box::new(Open {
-            _listed: self.owners.list(kv.owner(), advisory_locks.pid, ()),
+            listed: (!matches!(step.then, Then::Commit(None)) || kv.is_split())
+                .then(|| self.owners.list(kv.owner(), advisory_locks.pid, ())),
             kv: Traced::new(kv, self.traces.sample(account.tenant)),
             attachment: leader.attachment(),
             leader: leader.clone(),

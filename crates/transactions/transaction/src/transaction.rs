@@ -374,6 +374,10 @@ impl LocalTransaction {
     /// Once is enough. It shows that this leader had every commit acknowledged before the
     /// transaction began, and whatever is read later comes from the same history.
     pub async fn confirm(&mut self) -> kv::Result<()> {
+        // It has no locks that must be seen to stand afterwards, and a busy leader's mutex is scarce.
+        if !self.confirmed && matches!(self.mode, Mode::ReadOnly(_)) {
+            self.confirmed = self.leader.confirm_since(self.began_at_round).await.is_ok();
+        }
         if !self.confirmed
             && unless_moved(self.leader.lock_for(self.owner))?
                 .is_none_or(|it| it.log.confirmed_round <= self.began_at_round)

@@ -11,6 +11,7 @@ use rookery_layout::Layout;
 use rookery_multiraft::{Command, Event, View};
 use rookery_runtime::panic::MutexGuard;
 use rookery_runtime::{NodeId, format};
+use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::{Hold, Leader, Shared};
@@ -36,11 +37,11 @@ pub(crate) enum OnApply {
 }
 
 impl Proposals {
-    fn confirm_through(&mut self, round: u64) {
+    /// Returns those who are to be told.
+    fn confirm_through(&mut self, round: u64) -> impl Iterator<Item = oneshot::Sender<()>> {
         self.confirmed_round = self.confirmed_round.max(round);
-        while let Some((_, waiter)) = self.confirming.pop_front_if(|(asked, _)| *asked <= round) {
-            let _ = waiter.send(());
-        }
+        let count = self.confirming.partition_point(|(asked, _)| *asked <= round);
+        self.confirming.drain(..count).map(|(_, waiter)| waiter)
     }
 
     pub fn last_round(&self) -> u64 {
@@ -96,13 +97,22 @@ impl Leader {
 
     /// Resolves once a majority has said, after this call, that no later leader exists (R1).
     pub async fn confirm(&self) -> kv::Result<()> {
+        self.confirm_since(u64::MAX).await
+    }
+
+    /// The same, but any round after `count` will do.
+    pub(crate) async fn confirm_since(&self, count: u64) -> kv::Result<()> {
         let (sender, confirmed) = oneshot::channel();
-        {
+        let round = {
             let mut shared = self.lock()?;
+            if shared.log.confirmed_round > count {
+                return Ok(());
+            }
             let round = self.next_round();
             shared.log.confirming.push_back((round, sender));
-            self.tell(Event::Confirm { partition: self.partition, term: self.term, round });
-        }
+            round
+        };
+        self.tell(Event::Confirm { partition: self.partition, term: self.term, round });
         confirmed.await.map_err(|_| kv::Error::LeaderLost)
     }
 
@@ -137,7 +147,7 @@ impl Leader {
         for _ in 0..commands {
             let (round, entry, mut sequel, waiter) =
                 shared.log.in_flight.pop_front().expect("only we propose in our term");
-            shared.log.confirm_through(round);
+            shared.log.confirm_through(round).for_each(|waiter| _ = waiter.send(()));
             shared.captures.note_applied(&entry);
             match &mut sequel {
                 OnApply::Nothing => {}
@@ -178,6 +188,7 @@ impl Leader {
     }
 
     pub fn on_confirmed(&self, round: u64) {
-        self.shared().log.confirm_through(round);
+        let waiters: SmallVec<[_; 8]> = self.shared().log.confirm_through(round).collect();
+        waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
     }
 }

@@ -79,7 +79,7 @@ fn a_read_and_a_payment_at_their_leader_allocate_little() {
         });
         let payment = payment.await;
         println!("blocks and bytes: a read {read:?}, a payment {payment:?}");
-        assert!((1..=38).contains(&read.0) && read.1 <= 24 << 10);
-        assert!(payment.0 <= 190 && payment.1 <= 96 << 10);
+        assert!((1..=34).contains(&read.0) && read.1 <= 18 << 10);
+        assert!(payment.0 <= 170 && payment.1 <= 72 << 10);
     });
 }

@@ -36,7 +36,9 @@ impl<T: Footprint> Cache<T> {
 
     pub fn get(&self, text: &str) -> Option<Arc<T>> {
         let kept = self.0.get(text)?;
-        kept.used.store(true, Ordering::Relaxed);
+        if !kept.used.load(Ordering::Relaxed) {
+            kept.used.store(true, Ordering::Relaxed);
+        }
         Some(kept.value.clone())
     }
 

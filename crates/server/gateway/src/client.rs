@@ -50,8 +50,8 @@ pub struct Frame {
 
 pub struct Client {
     stream: Box<dyn Stream>,
-    /// The stream's further blocks, which are those of TLS.
-    stream_lines: Vec<Lines>,
+    /// Blocks that only libraries know of: those of TLS, and the input's reference count.
+    hidden_lines: Vec<Lines>,
     input: BytesMut,
     input_grew: bool,
     /// Nothing more will arrive.
@@ -69,7 +69,7 @@ impl Client {
         let (input, output) = (BytesMut::with_capacity(INPUT_BYTES), BytesMut::new());
         Client {
             stream,
-            stream_lines: Vec::new(),
+            hidden_lines: Vec::new(),
             input,
             input_grew: false,
             hung_up: false,
@@ -82,18 +82,22 @@ impl Client {
 
     /// For a stream whose blocks were all `made` in its handshake.
     pub fn secured(stream: Box<dyn Stream>, made: &Recording) -> Client {
-        Client { stream_lines: made.lines().collect(), ..Client::new(stream) }
+        Client { hidden_lines: made.lines().collect(), ..Client::new(stream) }
     }
 
     /// What the next exchange will touch.
     pub fn lines(&self) -> impl Iterator<Item = Lines> {
         let buffers = [&self.input, &self.output].map(|buffer| Lines::of_buffer(buffer));
         let stream = [Lines::of(&*self.stream)].into_iter();
-        stream.chain(self.stream_lines.iter().copied()).chain(buffers)
+        stream.chain(self.hidden_lines.iter().copied()).chain(buffers)
     }
 
     pub fn charge_to(&mut self, budget: Budget) {
         self.budget = Some(budget);
+        let (mut input, mut made) = (BytesMut::with_capacity(INPUT_BYTES), Recording::default());
+        input.extend_from_slice(&self.input);
+        self.input = made.during(|| input.split_off(0));
+        self.hidden_lines.extend(made.lines());
     }
 
     /// Gives up the stream for a TLS handshake. Bytes that came early could have been injected by

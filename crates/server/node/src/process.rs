@@ -23,7 +23,7 @@ const WARNING_TIME: Duration = Duration::from_millis(200);
 /// emptied into its arena beyond twenty of the larger ones.
 #[allow(unsafe_code)]
 pub fn cache_more_blocks() {
-    let mut blocks_by_size = c"1-512:1000|513-14336:200".as_ptr();
+    let mut blocks_by_size = c"1-512:1000|513-14336:100".as_ptr();
     let (name, none) = (c"thread.tcache.ncached_max.write".as_ptr(), std::ptr::null_mut());
     let (value, bytes) = ((&raw mut blocks_by_size).cast(), size_of_val(&blocks_by_size));
     // SAFETY: both strings end in a zero, and this command takes a pointer to one and gives nothing.

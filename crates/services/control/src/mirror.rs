@@ -40,6 +40,7 @@ const FOLLOW_PAUSE: Duration = Duration::from_millis(50);
 /// How long a change to a tenant may stay unflushed. Every few flushes cause a compaction.
 const FLUSH_DELAY: Duration = Duration::from_secs(5);
 const SURVEY_PAUSE_PER_TENANT: Duration = Duration::from_micros(100);
+const TENANT_GENERATIONS: usize = 64;
 
 pub struct Mirror {
     pub terms: Terms,
@@ -48,6 +49,8 @@ pub struct Mirror {
     owner: Owner,
     state: NestedLock<State>,
     generation: AtomicU64,
+    /// Each is shared by many tenants.
+    tenant_generations: [AtomicU64; TENANT_GENERATIONS],
     has_caught_up: AtomicBool,
     is_following: AtomicBool,
     /// Whether it may still be just what this run found on the disk.
@@ -121,6 +124,12 @@ impl State {
             }
         }
         Some(former)
+    }
+
+    /// The one tenant that `change` is about, if it only replaces that one's record.
+    fn amended_tenant(&self, change: &Change) -> Option<TenantId> {
+        let Change::Tenant(record) = change else { return None };
+        self.tenants.get(&record.name).map(|former| former.id).filter(|&id| id == record.id)
     }
 
     fn own_dropped(&self) -> impl Iterator<Item = PartitionId> {
@@ -223,6 +232,10 @@ impl State {
     }
 }
 
+fn generation_place(tenant: TenantId) -> usize {
+    tenant.0 as usize % TENANT_GENERATIONS
+}
+
 impl Mirror {
     pub fn start(
         cluster: Arc<Cluster>,
@@ -250,6 +263,7 @@ impl Mirror {
             owner,
             state: NestedLock::new(state),
             generation: AtomicU64::new(0),
+            tenant_generations: [const { AtomicU64::new(0) }; TENANT_GENERATIONS],
             has_caught_up: AtomicBool::new(false),
             is_following: AtomicBool::new(false),
             is_unchecked: AtomicBool::new(cursor != Version::default()),
@@ -356,6 +370,11 @@ impl Mirror {
     /// Grows whenever anything in the mirror has changed.
     pub fn generation(&self) -> u64 {
         self.generation.load(Ordering::Acquire)
+    }
+
+    /// The same, but most changes to the records of other tenants leave it as it is.
+    pub fn generation_of(&self, tenant: TenantId) -> u64 {
+        self.tenant_generations[generation_place(tenant)].load(Ordering::Acquire)
     }
 
     /// Whether this process has ever heard from the directory.
@@ -525,13 +544,23 @@ impl Mirror {
         if base == Base::Discarded {
             *state = State::default();
         }
-        changes.into_iter().for_each(|change| state.apply(change, &self.owner));
+        let mut is_affected = [base == Base::Discarded; TENANT_GENERATIONS];
+        for change in changes {
+            match state.amended_tenant(&change) {
+                Some(tenant) => is_affected[generation_place(tenant)] = true,
+                None => is_affected.fill(true),
+            }
+            state.apply(change, &self.owner);
+        }
         state.cursor = cursor;
         if state.fleet_settings.archives_logs() != archived_logs {
             self.cluster.hold_logs(!archived_logs);
         }
         self.cluster.refuse_sessions(state.own_dropped().collect());
         self.generation.fetch_add(1, Ordering::Release);
+        for (generation, _) in self.tenant_generations.iter().zip(is_affected).filter(|it| it.1) {
+            generation.fetch_add(1, Ordering::Release);
+        }
         if suspends {
             self.suspensions.notify_one();
         }

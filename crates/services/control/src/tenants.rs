@@ -48,6 +48,7 @@ pub struct Tenant {
 /// How long what a session knows of its tenant is good for.
 #[derive(Clone, Copy)]
 pub struct Edition {
+    id: TenantId,
     generation: u64,
     /// Only for a tenant of another cell.
     until: Option<Moment>,
@@ -128,7 +129,7 @@ impl Tenants {
 
     /// For a tenant of this cell, it costs a few atomic loads and a look at the clock.
     pub fn is_current(&self, edition: Edition) -> bool {
-        edition.generation == self.agent.mirror.generation()
+        edition.generation == self.agent.mirror.generation_of(edition.id)
             && !self.agent.may_have_missed_news()
             && edition.until.is_none_or(|until| self.agent.cluster.env().now() < until)
     }
@@ -148,10 +149,11 @@ impl Tenants {
 
     /// What has become of a session's tenant. `None` if it has been dropped.
     pub fn follow(self: &Arc<Self>, known: &Tenant) -> Option<(Tenant, Edition)> {
-        let (generation, id) = (self.agent.mirror.generation(), known.account.tenant);
+        let id = known.account.tenant;
+        let generation = self.agent.mirror.generation_of(id);
         let is_dropped = || self.abroad.lock().dropped.get(&id) == Some(&known.name);
         if let Some(tenant) = self.mirrored(&known.name).filter(|it| it.account.tenant == id) {
-            return Some((tenant, Edition { generation, until: None }));
+            return Some((tenant, Edition { id, generation, until: None }));
         } else if self.agent.is_alone() || is_dropped() {
             return None;
         }
@@ -163,7 +165,7 @@ impl Tenants {
         let tenant = seen.and_then(|(_, it)| self.describe_sighted(&it));
         Some((
             tenant.unwrap_or_else(|| known.clone()),
-            Edition { generation, until: Some(now + GLANCE_PAUSE) },
+            Edition { id, generation, until: Some(now + GLANCE_PAUSE) },
         ))
     }
 

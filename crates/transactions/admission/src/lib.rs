@@ -11,10 +11,10 @@
 //! its `buckets` before they begin. Whatever the ration, long statements take `turns`, and a
 //! tenant whose tasks hold threads without pausing meets a `throttle`.
 //!
-//! F1. A tenant within its declared rate never waits to begin.
-//! F2. A commit or a rollback never waits here (R10), but for its turn to free much memory.
-//! F3. A tenant that is alone in its cell is never limited.
-//! F4. A tenant that has been idle for a few seconds has no share, and an idle node no task (R8).
+//! SHARE-1. A tenant within its declared rate never waits to begin.
+//! SHARE-2. A commit or a rollback never waits here (R10), but for its turn to free much memory.
+//! SHARE-3. A tenant that is alone in its cell is never limited.
+//! SHARE-4. A tenant that has been idle for a few seconds has no share, and an idle node no task (R8).
 //!
 //! This crate knows nothing of SQL or connections. No answer depends on it, only when one comes.
 

@@ -68,6 +68,10 @@ pub(crate) async fn run(
             }
         }
         let now = env.now();
+        host.prefetch(batch.iter().filter_map(|event| match event {
+            Event::Propose { partition, .. } | Event::Confirm { partition, .. } => Some(*partition),
+            _ => None,
+        }));
         for event in batch.drain(..) {
             host.step(now, event);
         }

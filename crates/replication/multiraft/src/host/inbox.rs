@@ -43,6 +43,10 @@ impl Host {
         if envelope.to == self.out.incarnation {
             self.out.peers.note_timestamps(from, envelope.timestamps, self.out.now);
             let is_barred = self.is_barred(from);
+            self.prefetch(envelope.messages.iter().filter_map(|message| match message {
+                Message::Replica(partition, _) => Some(*partition),
+                _ => None,
+            }));
             for message in envelope.messages {
                 // A message may make this a new run (RUN-3).
                 let is_heeded = !is_barred || matches!(message, Message::NodeHeartbeat { .. });

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rookery_budget::prefetch::Lines;
 use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -51,6 +52,7 @@ const RECALL_AGAIN_INTERVAL: Duration = Duration::from_secs(3);
 const LOG_STALL_MAX: Duration = Duration::from_secs(4);
 /// A host that has had no event for this long was paused, and may have missed much.
 const PAUSE_MIN: Duration = Duration::from_secs(2);
+const PREFETCHED_REPLICAS_MAX: usize = 64;
 /// Chunks of snapshots that this node has asked for and not yet written.
 const CHUNKS_IN_FLIGHT_MAX: usize = 16;
 /// Routine work on all replicas is done so many at a time, since every commit waits behind it.
@@ -629,6 +631,15 @@ impl Host {
         associates
     }
 
+    /// For replicas that are about to be acted on one by one, so that their cache misses overlap.
+    pub fn prefetch(&self, partitions: impl Iterator<Item = PartitionId>) {
+        for partition in partitions.take(PREFETCHED_REPLICAS_MAX) {
+            if let Some(Slot::Loaded(replica)) = self.slots.get(&partition) {
+                Lines::of(&**replica).prefetch_to_write();
+            }
+        }
+    }
+
     /// Acts on a replica, if it is in memory, and wakes it.
     fn with(
         &mut self,
@@ -668,7 +679,9 @@ impl Host {
     fn done(&mut self, outcome: Outcome) {
         match outcome {
             Outcome::LogWritten => {
-                for partition in self.out.log.finish(self.out.now) {
+                let written = self.out.log.finish(self.out.now);
+                self.prefetch(written.iter().copied());
+                for partition in written {
                     self.with(partition, Replica::log_written);
                 }
                 let durable = self.out.log.durable;

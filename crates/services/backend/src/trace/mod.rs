@@ -1,11 +1,11 @@
 //! A node's record of which rows its tenants' transactions touch.
 //!
-//! T1. Recording has a budget (`sampling`). Below it every transaction is sampled, and above
+//! TRACE-1. Recording has a budget (`sampling`). Below it every transaction is sampled, and above
 //!     it one in so many, chosen by chance. The others pay for a few atomic loads and one draw.
-//! T2. Traces are bounded for each tenant and for the node, and the oldest part goes first.
-//! T3. An idle tenant's trace is dropped: soon if it is too short to cut from, and else in minutes.
+//! TRACE-2. Traces are bounded for each tenant and for the node, and the oldest part goes first.
+//! TRACE-3. An idle tenant's trace is dropped: soon if it is too short to cut from, and else in minutes.
 //!     One sweeper sees to that, and runs only while there are traces (ARCHITECTURE.md, R8).
-//! T4. A trace holds keys. It is never logged or stored, and leaves only to be cut.
+//! TRACE-4. A trace holds keys. It is never logged or stored, and leaves only to be cut.
 
 mod outline;
 mod sampling;

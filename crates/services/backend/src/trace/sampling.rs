@@ -1,4 +1,4 @@
-//! Which transactions are recorded (T1).
+//! Which transactions are recorded (TRACE-1).
 //!
 //! A tenant is cut when it is about to fill its node, and its trace must then grow long within a minute.
 //! So the tenants that each make a third of the node's calls have a large budget. All others share

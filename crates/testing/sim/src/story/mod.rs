@@ -43,7 +43,7 @@ use crate::fleet::{Disk, Fleet};
 use crate::run;
 use crate::scenario::{Scenario, Workload};
 use crate::stack::{Cut, Manner, Place};
-use crate::trace::{self, Trace};
+use crate::trace::{self, TellOnFailure};
 use crate::world::{Process, World};
 
 const HOME: PartitionId = PartitionId(1);
@@ -411,16 +411,6 @@ impl Runner {
     }
 }
 
-struct TellOnFailure(Arc<parking_lot::Mutex<Trace>>);
-
-impl Drop for TellOnFailure {
-    fn drop(&mut self) {
-        if std::thread::panicking() {
-            println!("{}", self.0.lock().lines.take().unwrap_or_default());
-        }
-    }
-}
-
 /// Lets `act` have a fleet that has not started, and then audits and checks all that happened.
 fn with_crowd<T>(
     (workload, seed): Schedule,
@@ -484,6 +474,7 @@ stories! {
     leader_dies_mid_commit
     paused_leader
     all_crash
+    restart_while_another_is_down
     empty_disk
     old_disk_remembers_a_forget
     forgotten_node_was_only_paused

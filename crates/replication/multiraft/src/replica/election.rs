@@ -128,6 +128,13 @@ impl Replica {
                 self.election.campaign_after = out.now;
                 true
             }
+            // The transferee's answer can overtake its request for a vote, and must not set off a rival campaign.
+            MessageType::MsgAppendResponse if message.term > self.term() => {
+                if self.raft.raft.lead_transferee.is_some() {
+                    self.back_off(out);
+                }
+                true
+            }
             MessageType::MsgTimeoutNow => self.may_lead(out),
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
                 self.tell_if_removed(from, out);

@@ -16,7 +16,7 @@ use rookery_memory::Shortage;
 use rookery_runtime::panic::Panicked;
 use rookery_runtime::{Caller, Link, Moment, boxed};
 use rookery_sql::{self as sql, kv_error};
-use rookery_transaction::{CommitRecord, Leader, NOTE_BYTES_MAX};
+use rookery_transaction::{CommitRecord, GlobalTxnId, Leader, NOTE_BYTES_MAX};
 use rookery_value::{Error, Result, SqlState};
 
 use crate::Backend;
@@ -399,7 +399,6 @@ impl Backend {
         if holds_locks {
             advisory_locks.require()?;
         }
-        let lost = || kv_error(kv::Error::LeaderLost);
         let begins = step.transaction.is_none();
         let mut open = match step.transaction {
             Some(transaction) => self.take(transaction, step)?,
@@ -414,8 +413,8 @@ impl Backend {
         // A step that only ends the transaction is never held up (R10).
         let mut permit = open.permit.take_if(|_| !matches!(step.work, Work::Nothing));
         let (budget, mut resent) = (open.budget.clone(), open.resent.take());
-        let (mut listed, list) =
-            (open.listed.take(), || self.owners.list(owner, step.session.pid, ()));
+        let list = || self.owners.list(owner, step.session.pid, ());
+        let mut listed = open.listed.take();
         let (witness, known_layout) = (step.witness.map(|term| (caller.node, term)), step.layout);
         let mut worker =
             Worker { open: &mut open, session: &mut session, wire, begins, witness, known_layout };
@@ -426,19 +425,18 @@ impl Backend {
         };
         let result = {
             let work = pin!(OptionFuture::from(Some(work)));
+            let loss = await_loss(caller, &leader, owner, || _ = listed.get_or_insert_with(list));
             tokio::select! {
                 biased;
                 result = self.until_stopped(step.id, &budget, work) => result,
-                () = caller.link.broken() => return Err(lost().into()),
-                () = async { listed.get_or_insert_with(list); leader.loses(owner).await } => return Err(lost().into()),
+                () = loss => return Err(kv_error(kv::Error::LeaderLost).into()),
             }
         };
         let finished_bytes = session.effects.finished.iter().map(|it| it.wire_bytes).sum();
         let result = settle(result, resent.is_some(), wire, finished_bytes)
             .map_err(|it| failure(it, true))?;
-        (open.resent, open.listed) =
-            (resent, listed.or_else(|| (!open.kv.kv_ref().needs_no_locks()).then(list)));
-        open.permit = open.permit.take().or(permit);
+        open.listed = listed.or_else(|| (!open.kv.kv_ref().needs_no_locks()).then(list));
+        (open.resent, open.permit) = (resent, open.permit.take().or(permit));
         if let Some(partition) = open.pin_anchor(&result, &mut session.effects.is_relocatable) {
             let effects = Effects { hint: session.into_effects().hint, ..Effects::default() };
             return Err(Box::new(Reply { effects, ..Reply::elsewhere(partition) }));
@@ -619,6 +617,16 @@ fn settle(
             *wire = wire[..finished_bytes].to_vec();
             Ok(Err(stop.into()))
         }
+    }
+}
+
+/// B3. It runs beside a step's work, and so calls `on_wait` only if that waits.
+async fn await_loss(caller: &Caller, leader: &Leader, owner: GlobalTxnId, on_wait: impl FnOnce()) {
+    on_wait();
+    tokio::select! {
+        biased;
+        () = caller.link.broken() => {}
+        () = leader.loses(owner) => {}
     }
 }
 

@@ -123,6 +123,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Rows in front of RocksDB](row-cache.md)
 - [When to flush the store](when-to-flush.md)
 - [Cheaper rows, and cheaper confirmations](cheaper-rows.md)
+- [Prefetching, and measuring by switches that flip in time](prefetching.md)
 - [Pacing compactions, and what else set the tail](pacing-compactions.md)
 - [Guiding the build by a profile](guiding-the-build.md)
 - [Links between nodes: batching, and what TLS costs](links-between-nodes.md)

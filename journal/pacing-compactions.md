@@ -34,6 +34,38 @@ Pacing, the lower priorities of the store and the plan, and [a thread for the lo
 **The tail did not measurably improve.** That is what sent us looking for the other causes. The log does turn round a tenth faster. The last three rows of the first table came
 afterwards, and were not measured apart from the rest of that batch: see [the measure](larkspur-measure.md).
 
-## Seen, and left
-- Every change of a tenant's record has each node flush its store within five seconds, so an autopilot that keeps moving leaders causes small flushes and more compactions.
-- On a machine that others were using too, the autopilot took a node for slow and moved 2,500 leaders off it.
+## A low priority gave the background a whole core
+Trials still failed in one or two seconds, with the nodes 51 to 69% busy on average. We guessed at a lock that a demoted thread held, and at the log's rewriting.
+So we logged every round of a worker over 5 ms, and every write of the log over 8. The late transactions came with neither.
+
+Then we sampled each core, idle time included, and listed tenths of a second. These are shares of a node's two cores at 15,210 tps, on the guided build:
+
+| | workers | other threads | idle | late in that tenth |
+| --- | --- | --- | --- | --- |
+| before a flush | 86 | 5 | 8 | 0 |
+| during it | 47, 46 | 52, 52 | 0, 0 | 843, 1,053 |
+| after it | 85 | 3 | 9 | 856 |
+
+A thread of a tenth of the weight had one core, and both workers shared the other. Weights count only within a core. When no core is idle a thread wakes where it last ran,
+and by our reading of Linux, busy cores are balanced only every 16 ms for each core of the machine. The census and the packer did the same every two seconds.
+
+| option | |
+| --- | --- |
+| `SCHED_IDLE`, whose core counts as idle | not tried again: a busy machine would starve the store, and a thread cannot leave that class without a privilege |
+| pinning each worker | not tried: the nodes of a local cluster would be pinned on top of each other |
+| **a worker that finds another on its core moves,** by narrowing its affinity and restoring it | kept. In the listing of a quick build at 11,920 tps, the workers then had 83 to 90% beside a compaction, and transactions were late only where a node had next to no idle time |
+
+## Less to do in the background
+| | before | |
+| --- | --- | --- |
+| a move of a leader flushes no store | a flush every 5 s at every node, so a compaction every 20 s that rewrote 1.5 million rows for 0.3 million new ones | compactions had 3.7% of the nodes' time |
+| the least pace is 8 MiB a second | 16, which took a quarter of a core | |
+| a plan with nothing to do waits six times as long, and the survey for splits skips idle tenants | 5% of the node that leads the directory | |
+| the search for strays asks about 128 replicas at a time | 10 to 16 ms in the task that drives all replicas, every 8 s | |
+| the memtable keeps a hint for each index | its search had 2.4% | |
+
+These were not measured apart, except the last: 756 and 743 µs against 813 and 802, for quick builds on the same cores at once. That is more than its share, so part of it is noise.
+
+**Huge pages, again.** jemalloc's own allocator for them (`hpa`) gained 1% in such a run, and took 110 MiB more. `thp:always` with nothing ever given back gained 5%, and took 200 MiB more. Neither is used.
+
+**The measure's clients** took 200 µs a transaction, nearly as much as the servers, and voided every trial at 17,610 tps on four cores. They now speak the protocol in their own task, and take 40 to 100.

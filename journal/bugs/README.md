@@ -293,3 +293,4 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A dump compared `citext` as `text`](dump-compared-citext-as-text.md)
 - [The last commits before a rewind or a drop could not be restored at once](last-commits-before-a-rewind.md)
 - [Volatile calls were made too seldom, and a notification too often](volatile-calls-and-lost-replies.md)
+- [Idle tenants kept dead log on the disk](dead-log-beside-idle-tenants.md)

@@ -11,6 +11,7 @@ use rookery_storage::{MemoryLog, MemoryStore, Room, Store};
 use super::slots::Slot;
 use crate::group_commit::INTAKE_BYTES_MAX;
 use crate::job::Work;
+use crate::message::ReplicaMessage;
 use crate::tail::NODE_CACHE_BYTES_MAX;
 use crate::{
     Change, Command, Commit, DiskOrigin, Effect, Event, Goal, Host, Job, StartupScan, TICK, Write,
@@ -167,6 +168,24 @@ fn a_leader_and_one_follower_are_no_majority_until_both_have_written() {
     assert_eq!(trio.committed, 0);
     trio.release_log();
     assert_eq!(trio.committed, 1);
+}
+
+#[test]
+fn a_leader_that_hears_of_its_transferees_term_before_its_campaign_does_not_run_against_it() {
+    let mut trio = Trio { held: None, ..Trio::with_held_log() };
+    // Past the pause after its own campaign.
+    (0..5).for_each(|_| trio.tick(0));
+    trio.deaf = vec![NODES[LEADER], NODES[2]];
+    let former_term = trio.term;
+    trio.tell(LEADER, Event::HandOver { partition: PARTITION, transferees: vec![NODES[1]] });
+    trio.deaf.remove(0);
+    // It sends a heartbeat, which the candidate refuses.
+    let host = &mut trio.nodes[LEADER].0;
+    host.with(PARTITION, |replica, out| replica.receive(NODES[1], ReplicaMessage::Wake, out));
+    trio.tell(LEADER, Event::Want { partition: PARTITION });
+    assert_eq!(trio.term, former_term);
+    trio.tell(1, Event::Want { partition: PARTITION });
+    assert!(matches!(&trio.nodes[1].0.slots[&PARTITION], Slot::Loaded(it) if it.is_serving()));
 }
 
 #[test]

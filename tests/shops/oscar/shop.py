@@ -1,12 +1,8 @@
 """Shoppers check out through Oscar's own views, each in a process of its own, as under a forking
 server. Every other one is a guest. Nothing is tried twice. See ../README.md."""
 
-import json
-import multiprocessing
 import os
-import random
 import sys
-import time
 from collections import Counter
 
 import django
@@ -16,13 +12,13 @@ django.setup()
 
 from django.contrib.auth.models import User
 from django.core.management import call_command
-from django.db import connection
 from django.test import Client
 from django.urls import reverse
+from django_shop import PRICES, basket, page, run
 from oscar.core.loading import get_model
 
-PRICES = [10 + n for n in range(50)]
 ADDRESS = dict(first_name="A", last_name="Shopper", line1="1 High Street", line4="York", postcode="YO1 7HH", country="GB")
+Order = get_model("order", "Order")
 StockRecord = get_model("partner", "StockRecord")
 
 
@@ -36,12 +32,6 @@ def open_shop():
     for n, product in enumerate(products):
         StockRecord.objects.create(product=product, partner=partner, partner_sku=n, price=PRICES[n], num_in_stock=1_000_000)
     return [product.pk for product in products]
-
-
-def basket(number):
-    """The same on every run: one to three products, by Zipf's law, in no particular order."""
-    dice = random.Random(number)
-    return {int((len(PRICES) + 1) ** dice.random()) - 1: dice.randint(1, 3) for _ in range(dice.randint(1, 3))}
 
 
 def check_out(number):
@@ -70,11 +60,10 @@ def check_out(number):
         print(f"checkout {number} failed: {error!r}", file=sys.stderr)
 
 
-def audit(placed):
-    """`placed` has the basket of each order that its shopper saw placed."""
+def audit(placed, old_baskets, last_old_id):
     due = {order: sum(PRICES[product] * quantity for product, quantity in lines.items()) for order, lines in placed.items()}
-    stored = dict(get_model("order", "Order").objects.values_list("pk", "total_incl_tax"))
-    sold = sum(map(Counter, placed.values()), Counter())
+    stored = dict(Order.objects.filter(pk__gt=last_old_id).values_list("pk", "total_incl_tax"))
+    sold = sum(map(Counter, [*placed.values(), *old_baskets]), Counter())
     stock = StockRecord.objects.values_list("partner_sku", "num_allocated")
     return {
         "wrong_orders": sum(due.get(order) != stored.get(order) for order in due.keys() | stored.keys()),
@@ -82,14 +71,17 @@ def audit(placed):
     }
 
 
-shoppers, checkouts = map(int, sys.argv[1:])
+def pages(order):
+    staff, number = Client(), Order.objects.get(pk=order).number
+    staff.force_login(User.objects.create_superuser("staff"))
+    return {
+        "the dashboard": page(staff, reverse("dashboard:index")),
+        "the list of orders": page(staff, reverse("dashboard:order-list")),
+        "the list of customers": page(staff, reverse("dashboard:users-index")),
+        "an order's page": page(staff, reverse("dashboard:order-detail", args=[number])),
+    }
+
+
 products = open_shop()
 reverse("checkout:index")  # Loads the views once, for all the processes.
-connection.close()
-with multiprocessing.get_context("fork").Pool(shoppers) as pool:
-    began = time.monotonic()
-    orders = pool.map(check_out, range(checkouts), chunksize=1)
-    seconds = time.monotonic() - began
-failed = [number for number, order in enumerate(orders) if order is None]
-placed = {order: basket(number) for number, order in enumerate(orders) if order is not None}
-print(json.dumps({"failed": failed, "seconds": seconds, **audit(placed)}))
+run(Order, check_out, audit, pages)

@@ -4,6 +4,7 @@
 //! `tests/shops/README.md`. Every run has a new database. PostgreSQL runs at its default level, with
 //! quorum commit, and with the same round trip to its clients and its standbys.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::process::{Command, Stdio};
 
@@ -32,6 +33,9 @@ pub struct Options {
     shoppers: Vec<usize>,
     #[arg(long, default_value_t = 2000)]
     checkouts: usize,
+    /// The orders that a shop has before its shoppers come, if it can make a history.
+    #[arg(long, default_value_t = 50_000)]
+    old_orders: usize,
     #[arg(long, value_delimiter = ',', default_value = "postgres,whole,split")]
     kinds: Vec<Kind>,
 }
@@ -53,6 +57,9 @@ struct Outcome {
     wrong_orders: u64,
     /// In items.
     wrong_stock: u64,
+    /// For a checkout and for some pages, the median time in statements and commits.
+    #[serde(default)]
+    sql_millis: BTreeMap<String, f64>,
 }
 
 #[derive(Serialize)]
@@ -127,6 +134,7 @@ impl Sides {
         let url = self.create(&name, kind).await?;
         let mut program = pinned(&options.stage.client_cores, "sh".as_ref());
         program.args(["-c", &format!("exec {command} {shoppers} {}", options.checkouts)]);
+        program.env("OLD_ORDERS", options.old_orders.to_string());
         let output = program.env("DATABASE_URL", &url).stderr(Stdio::inherit()).output()?;
         ensure!(output.status.success(), "{name} did not run to its end");
         let outcome: Outcome = serde_json::from_slice(&output.stdout)?;
@@ -220,12 +228,17 @@ impl fmt::Display for Report {
                 run.longest_statement_seconds.map_or("-".into(), |it| format!("{it:.1} s"));
             let is_peer =
                 |it: &&Run| (&it.shop, it.shoppers, it.kind) == (shop, *shoppers, Kind::Postgres);
-            let peer = self.runs.iter().find(is_peer).map(|it| it.checkouts_per_second);
-            let share = peer.map_or("-".into(), |peer| format!("{:.0}%", 100.0 * rate / peer));
+            let peer = self.runs.iter().find(is_peer);
+            let share = peer.map_or("-".into(), |it| format!("{:.0}%", 100.0 * rate / it.checkouts_per_second));
             let Outcome { failed, wrong_orders, wrong_stock, .. } = outcome;
             let (kind, failed, early) = (format!("{kind:?}"), failed.len(), outcome.failed_early());
             write!(f, "{shop:<8} {shoppers:>8}  {kind:<8}  {rate:>8.2}  {share:>15}  {failed:>6}")?;
             writeln!(f, "  {early:>16}  {wrong_orders:>12}  {wrong_stock:>11}  {longest:>17}")?;
+            for (name, millis) in &outcome.sql_millis {
+                let theirs = peer.and_then(|it| it.outcome.sql_millis.get(name));
+                let ratio = theirs.map(|it| format!(", {:.2} times PostgreSQL's", millis / it));
+                writeln!(f, "    {name}: {millis:.0} ms in SQL{}", ratio.unwrap_or_default())?;
+            }
             aborts.iter().try_for_each(|abort| writeln!(f, "    {abort}"))?;
         }
         Ok(())

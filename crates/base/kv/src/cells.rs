@@ -24,13 +24,45 @@ pub fn push_header(row: &mut Vec<u8>, column: ColumnId, length: Option<usize>) {
 
 /// The cells of a row that [`push`] built. The store's checksums vouch for the bytes.
 pub fn iter(mut row: &[u8]) -> impl Iterator<Item = Cell<'_>> + Clone {
-    std::iter::from_fn(move || {
-        let column = ColumnId(take_varint(&mut row)? as u16);
-        match take_varint(&mut row)?.checked_sub(1) {
-            None => Some((column, None)),
-            Some(length) => Some((column, Some(row.split_off(..length)?))),
+    std::iter::from_fn(move || take_cell(&mut row))
+}
+
+#[inline(always)]
+fn take_cell<'a>(row: &mut &'a [u8]) -> Option<Cell<'a>> {
+    let (column, length) = match **row {
+        [column @ ..0x80, length @ ..0x80, ref rest @ ..] => {
+            *row = rest;
+            (column.into(), length.into())
         }
-    })
+        _ => (take_varint(row)?, take_varint(row)?),
+    };
+    match length.checked_sub(1) {
+        None => Some((ColumnId(column as u16), None)),
+        Some(length) => Some((ColumnId(column as u16), Some(row.split_off(..length)?))),
+    }
+}
+
+/// Finds some of a row's cells, in ascending order, and reads no further than it must.
+pub struct Finder<'a>(&'a [u8]);
+
+impl<'a> Finder<'a> {
+    #[inline]
+    pub fn new(row: &'a [u8]) -> Finder<'a> {
+        Finder(row)
+    }
+
+    /// `None` if the row has no such cell.
+    #[inline]
+    pub fn find(&mut self, column: ColumnId) -> Option<Option<&'a [u8]>> {
+        loop {
+            let mut rest = self.0;
+            let cell = take_cell(&mut rest).filter(|cell| cell.0 <= column)?;
+            self.0 = rest;
+            if cell.0 == column {
+                return Some(cell.1);
+            }
+        }
+    }
 }
 
 /// Lays `patch` over `base`, which may itself be a patch.

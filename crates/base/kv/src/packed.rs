@@ -15,6 +15,7 @@ pub struct PackedRows {
 }
 
 impl PackedRows {
+    #[inline]
     pub fn push(&mut self, key: &[u8], row: &[u8]) {
         let start = self.bytes.len();
         self.bytes.extend_from_slice(key);
@@ -25,6 +26,11 @@ impl PackedRows {
     /// Keys and rows, in the order in which they came.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         self.places.iter().map(|&[key, row, end]| (&self.bytes[key..row], &self.bytes[row..end]))
+    }
+
+    /// The key of the row that came after `count` others.
+    pub fn key(&self, count: usize) -> Option<&[u8]> {
+        self.places.get(count).map(|&[key, row, _]| &self.bytes[key..row])
     }
 
     /// In the order of their keys, unless two have the same.
@@ -38,6 +44,7 @@ impl PackedRows {
         ascend(&rows).then_some(rows)
     }
 
+    #[inline]
     pub fn size(&self) -> crate::IndexSize {
         crate::IndexSize { rows: self.places.len() as i64, bytes: self.bytes.len() as i64 }
     }

@@ -66,6 +66,7 @@ pub trait Spread: Send {
 
     /// The same for the start of scans of one index, which only read. It may wait for their locks. If they are of
     /// entries, their `rows` are read too where those lie beside them, and the other entries are returned. It needs format 6.
+    /// One that sees the statement's own writes must be of all the keys with some prefix.
     async fn prefetch_scans(
         &mut self,
         scans: Vec<Scan>,
@@ -85,12 +86,12 @@ pub trait Spread: Send {
     /// Like [`Transaction::scan`], for a fragment that answers with some of the rows, in order.
     async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>>;
 
-    /// One answer from each partition that has more to read, in no order, and none once all are
+    /// Some answers from each partition that has more to read, in no order, and none once all are
     /// done. Every row is in exactly one. `rests` starts empty, and keeps how far each has got.
     async fn fold(
         &mut self,
         scan: &Scan,
         fragment: &[u8],
-        rests: &mut Vec<KeyRange>,
+        rests: &mut Vec<(u64, KeyRange)>,
     ) -> Result<Vec<Pair>>;
 }

@@ -69,7 +69,12 @@ pub fn encode(value: &Value, out: &mut Vec<u8>) {
 
 #[inline]
 pub fn decode(bytes: &[u8], ty: Type) -> Result<Value> {
-    read(bytes, ty).ok_or_else(|| corrupt(ty))
+    match ty {
+        // The commonest, without a call.
+        Type::Int2 | Type::Int4 | Type::Int8 => read_i64(bytes).map(Value::Int),
+        _ => read(bytes, ty),
+    }
+    .ok_or_else(|| corrupt(ty))
 }
 
 #[cold]
@@ -138,11 +143,13 @@ fn push_integer(integer: i128, out: &mut Vec<u8>) {
     out.extend_from_slice(&integer.to_le_bytes()[..length as usize]);
 }
 
+#[inline]
 fn read_i128(bytes: &[u8]) -> i128 {
     let Some((top, rest)) = bytes.split_last() else { return 0 };
     rest.iter().rfold(top.cast_signed().into(), |sum, &byte| sum << 8 | i128::from(byte))
 }
 
+#[inline]
 fn read_i64(bytes: &[u8]) -> Option<i64> {
-    read_i128(bytes).try_into().ok()
+    (bytes.len() <= size_of::<i64>()).then(|| read_i128(bytes) as i64)
 }

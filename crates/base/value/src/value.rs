@@ -277,7 +277,10 @@ impl PartialOrd for Value {
 impl PartialEq for Value {
     #[inline]
     fn eq(&self, other: &Value) -> bool {
-        self.cmp(other).is_eq()
+        match (self, other) {
+            (Value::Int(a), Value::Int(b)) => a == b,
+            _ => self.cmp(other).is_eq(),
+        }
     }
 }
 

@@ -97,7 +97,7 @@ impl Explain {
             }
         };
         let mut lines = description.lines.clone();
-        if self.verbose && bound.doubts.may_matter() {
+        if self.verbose && bound.doubts.may_matter(&bound.feedback) {
             let names = bound.doubts.tables.iter().map(|&oid| &*context.catalog().table(oid).name);
             lines.push(format!("Depends on samples of: {}", Vec::from_iter(names).join(", ")));
         }

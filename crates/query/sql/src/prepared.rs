@@ -394,7 +394,7 @@ impl Context<'_> {
             return done.map(Outcome::Done).map_err(|error| self.polish(error, prepared.text()));
         }
         self.add_literals(prepared, &mut parameters)?;
-        let is_in_doubt = prepared.doubts().may_matter();
+        let is_in_doubt = prepared.doubts().may_matter(prepared.feedback());
         let variant =
             if is_in_doubt { Box::pin(self.variant(prepared, &parameters)).await } else { None };
         let prepared = variant.as_ref().unwrap_or(prepared);

@@ -1,7 +1,7 @@
 //! The plans of one statement, for parameters that leave different numbers of rows.
 //!
 //! A statement is first planned with no value known. If no choice in that plan was in doubt, as in
-//! most, it serves every run and nothing here happens. Otherwise each run answers the planner's
+//! most, it serves every run, until a range proves long. Otherwise each run answers the planner's
 //! questions from the statistics, and uses the plan that was made for answers of about that size.
 
 use std::sync::Arc;
@@ -42,7 +42,7 @@ impl Context<'_> {
             spread.recount().await;
         }
         let (mut tables, mut sizes) = (SmallVec::<[_; 4]>::new(), Sizes::new());
-        for table in doubts.tables.iter().map(|&oid| general.table(oid)) {
+        for table in doubts.tables.union(&doubts.presumed).map(|&oid| general.table(oid)) {
             let statistics = self.statistics(table, may_travel).await;
             let rows = if statistics.is_empty() { 0 } else { self.kv.size(table.rows).rows };
             sizes.push(size_class(rows as f64) + u8::from(rows > 0));

@@ -229,7 +229,8 @@ impl fmt::Display for Report {
             let is_peer =
                 |it: &&Run| (&it.shop, it.shoppers, it.kind) == (shop, *shoppers, Kind::Postgres);
             let peer = self.runs.iter().find(is_peer);
-            let share = peer.map_or("-".into(), |it| format!("{:.0}%", 100.0 * rate / it.checkouts_per_second));
+            let share = peer
+                .map_or("-".into(), |it| format!("{:.0}%", 100.0 * rate / it.checkouts_per_second));
             let Outcome { failed, wrong_orders, wrong_stock, .. } = outcome;
             let (kind, failed, early) = (format!("{kind:?}"), failed.len(), outcome.failed_early());
             write!(f, "{shop:<8} {shoppers:>8}  {kind:<8}  {rate:>8.2}  {share:>15}  {failed:>6}")?;

@@ -32,6 +32,8 @@ pub(crate) struct Prefetch {
     seen: FxHashMap<IndexId, FxHashMap<Vec<u8>, Seen>>,
     /// Scans that have been started, by the start of their range.
     scans: FxHashMap<IndexId, FxHashMap<Vec<u8>, Merge>>,
+    /// Those that see the statement's own writes are each of the keys with one prefix. These are its lengths.
+    prefix_lengths: Vec<(IndexId, usize)>,
     bytes: usize,
 }
 
@@ -77,16 +79,26 @@ impl Prefetch {
         self.scan_of(scan.index, &scan.range).filter(|merge| merge.continues(scan, None))
     }
 
-    /// It must see only earlier statements, so that no write makes it stale.
     pub fn note_scan(&mut self, merge: Merge) {
         let Scan { index, range, sees, .. } = merge.scan();
-        assert!(*sees == Sees::EarlierStatements);
+        if *sees == Sees::Everything {
+            assert!(*range == KeyRange::prefixed(&range.start), "no write would make it stale");
+            if !self.prefix_lengths.contains(&(*index, range.start.len())) {
+                self.prefix_lengths.push((*index, range.start.len()));
+            }
+        }
         self.bytes += 2 * SEEN_OVERHEAD_BYTES + 4 * range.start.len() + merge.bytes();
         self.scans.entry(*index).or_default().insert(range.start.clone(), merge);
     }
 
+    /// Must precede every write.
     pub fn forget(&mut self, index: IndexId, key: &[u8]) {
         self.seen.get_mut(&index).map(|keys| keys.remove(key));
+        for &(_, length) in self.prefix_lengths.iter().filter(|it| it.0 == index) {
+            if let Some((scans, prefix)) = self.scans.get_mut(&index).zip(key.get(..length)) {
+                scans.remove(prefix);
+            }
+        }
     }
 
     pub fn make_room(&mut self) {

@@ -963,19 +963,21 @@ impl Spread for SplitTransaction {
         &mut self,
         scan: &Scan,
         fragment: &[u8],
-        rests: &mut Vec<KeyRange>,
+        rests: &mut Vec<(u64, KeyRange)>,
     ) -> kv::Result<Vec<Pair>> {
         // The first call locks the whole range at each partition, so no row can move from one that
         // has counted it to one that has not.
         assert!(scan.limit.is_none() && scan.access.writes().is_empty());
         self.give_way_before(scan).await?;
         let (mut branches, router) = self.enter().await?;
-        let (index, how) = (scan.index, (scan.access, scan.sees));
-        let owners = router.owners_of_range(&mut branches, index, &scan.range, how).await?;
-        router.route_key(&owners, scan.index, &scan.range.start)?;
-        rests.resize(owners.len(), scan.range.clone());
-        let open: Vec<_> =
-            owners.into_iter().zip(rests).filter(|(_, rest)| !rest.is_empty()).collect();
+        if rests.is_empty() {
+            let (index, how) = (scan.index, (scan.access, scan.sees));
+            let owners = router.owners_of_range(&mut branches, index, &scan.range, how).await?;
+            router.route_key(&owners, scan.index, &scan.range.start)?;
+            rests.extend(owners.iter().map(|owner| (owner.0, scan.range.clone())));
+        }
+        let open = rests.iter_mut().filter(|(_, rest)| !rest.is_empty());
+        let open = Vec::from_iter(open.map(|(owner, rest)| (PartitionId(*owner), rest)));
         let ops = open.iter().map(|(partition, rest)| {
             let scan = Scan { range: KeyRange::clone(rest), ..scan.clone() };
             (*partition, Op::Evaluate(scan, fragment.to_vec().into()))

@@ -107,7 +107,7 @@ impl Numeric {
     }
 
     #[inline]
-    pub(crate) fn small(&self) -> Option<(i128, u16)> {
+    pub fn small(&self) -> Option<(i128, u16)> {
         let Repr::Small { low, high, scale } = self.0 else { return None };
         Some((i128::from(high) << 64 | i128::from(low), scale))
     }

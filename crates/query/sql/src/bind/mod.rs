@@ -189,6 +189,12 @@ impl Bound {
 /// The FROM of an UPDATE, or the USING of a DELETE.
 pub struct Sources(Option<Relation>);
 
+impl Sources {
+    pub fn is_volatile(&self) -> bool {
+        self.0.as_ref().is_some_and(Relation::is_volatile)
+    }
+}
+
 impl<'a> Binder<'a> {
     pub fn note_default_sequence(&mut self, sequence: Oid) {
         if !self.default_sequences.contains(&sequence) {

@@ -20,14 +20,12 @@ const KEPT_BYTES_MAX: usize = 1 << 20;
 
 /// Decodes the `wanted` columns of a stored row into their places in `values`.
 pub fn decode(table: &Table, stored: &[u8], wanted: ColumnSet, values: &mut [Value]) -> Result<()> {
-    let mut cells = cells::iter(stored).peekable();
+    let mut cells = cells::Finder::new(stored);
     for (column, value) in table.columns.iter().zip(values) {
         if !wanted.overlaps(ColumnSet::of(column.id)) {
             continue;
         }
-        while cells.next_if(|cell| cell.0 < column.id).is_some() {}
-        let own = cells.next_if(|cell| cell.0 == column.id);
-        *value = match own.map_or(column.missing.as_deref(), |cell| cell.1) {
+        *value = match cells.find(column.id).unwrap_or(column.missing.as_deref()) {
             Some(bytes) => cell::decode(bytes, column.ty)?,
             None => Value::Null,
         };

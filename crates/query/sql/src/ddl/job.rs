@@ -77,9 +77,14 @@ impl Job {
                 for link in writer.parents.iter().filter(|link| link.key.oid == oid) {
                     let mut rows = Rows::of(table, table.rows, link.child_columns);
                     let mut known = KnownParents::default();
-                    let check =
-                        |context: &mut Context<'_>, row: &[Value]| link.check_for(context, row);
-                    while rows.next_with(context, check).await?.is_some() {
+                    let unknown = |context: &Context<'_>, row: &[Value], known: &KnownParents| {
+                        link.check_for(context, row).filter(|read| !known.has(&read.key))
+                    };
+                    while rows
+                        .next_with(context, |it, row| unknown(it, row, &known))
+                        .await?
+                        .is_some()
+                    {
                         link.verify(context, &rows.values, &mut known).await?;
                     }
                 }

@@ -1,26 +1,34 @@
 //! The part of a query that runs at each partition of a split tenant. `pushdown` makes it.
 //!
 //! Sifting only saves sending rows: the query tests and sorts whatever arrives, so a fragment may
-//! always let a row through, and does if it meets an error. Folding is exact, and reports its errors.
+//! always let a row through, and does if it meets an error. Where their order does not matter,
+//! the rows are sent as morsels instead, tested and perhaps grouped (`pipeline`).
 
 use std::pin::pin;
 
 use futures::future::BoxFuture;
 use rookery_budget::interruptible_polls;
-use rookery_function::{Accumulator, Call};
-use rookery_kv::{self as kv, ColumnId, ColumnSet, KeyRange, Pair, Scan, Transaction, cells};
+use rookery_kv::{
+    self as kv, ColumnId, ColumnSet, IndexSize, KeyRange, PackedRows, Pair, Scan, Transaction,
+    cells,
+};
 use rookery_runtime::format;
 use rookery_value::key::Order;
-use rookery_value::{Error, Result, Settings, Type, Value, cell};
+use rookery_value::{Error, Result, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use super::key_table::KeyTable;
+use super::pipeline::{FoldCall, Morsel, Pipeline, Reduction, Until};
 use super::sort::Ranked;
-use crate::expr::{Expr, NoSession, Portable, by_name};
+use crate::expr::{Expr, NoSession, Portable};
+use crate::plan::Covered;
 
+/// A fragment goes with every request of its scan.
+const FRAGMENT_BYTES_MAX: usize = 64 << 10;
 /// What one call reads before it answers. The transaction cannot give way to a writer meanwhile.
 const CALL_ROWS_MAX: usize = 4096;
 const CALL_BYTES_MAX: usize = 1 << 20;
+/// Morsels are so much quicker to make that a call reads this many times as much, in as many turns.
+const CALL_TURNS_MAX: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Fragment {
@@ -36,16 +44,10 @@ pub(super) enum Task {
     Sift(ColumnSet),
     /// The same, but of no more rows than can be among the first `count` in an order.
     Best { shown: ColumnSet, order: Vec<(Portable, Order)>, count: usize },
-    /// Sends a `Result<Vec<Partial>>`, as one row.
+    /// Sends `Result<Vec<Partial>>`s, each as one row. Only releases of format 6 and before ask for it.
     Fold { keys: Vec<Portable>, calls: Vec<FoldCall> },
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct FoldCall {
-    #[serde(with = "by_name")]
-    pub aggregate: Call,
-    pub arguments: Vec<Portable>,
-    pub filter: Option<Portable>,
+    /// Sends `Result<Morsel>`s, each as one row. From format 7 on.
+    Morsels { covered: Covered, reduction: Option<Reduction>, groups: bool },
 }
 
 /// One group, as far as one call saw it.
@@ -54,6 +56,13 @@ pub(super) struct Partial<S = Value> {
     /// The columns of its first row.
     pub row: Vec<Value>,
     pub states: Vec<S>,
+}
+
+impl Fragment {
+    /// Its bytes, unless they are too many.
+    pub fn pack(&self) -> Option<Vec<u8>> {
+        Some(format::encode(self)).filter(|bytes| bytes.len() <= FRAGMENT_BYTES_MAX)
+    }
 }
 
 /// Runs a fragment: it is the [`kv::Evaluator`].
@@ -66,23 +75,25 @@ pub fn evaluate_fragment<'a>(
         // Only a newer node could have sent what this one cannot read, and this one is next to be upgraded.
         let unknown = |_| kv::Error::Overloaded("a node is being upgraded".into());
         let Fragment { columns, filter, task } = format::decode(fragment).map_err(unknown)?;
-        let reader = Reader {
-            columns,
-            filter: exprs(filter),
-            rows: 0,
-            bytes: 0,
-            session: NoSession::default(),
-            range: scan.range.clone(),
-        };
+        let pipeline = |covered, reduction| Pipeline::new((columns, covered), filter, reduction);
         match task {
-            Task::Sift(shown) => sift(reader, shown, None, kv, scan).await,
+            Task::Sift(shown) => {
+                sift(pipeline(Covered::default(), None), shown, None, kv, scan).await
+            }
             Task::Best { shown, order, count } => {
                 let order = order.into_iter().map(|(key, order)| (key.into(), order)).collect();
-                sift(reader, shown, Some((order, count)), kv, scan).await
+                sift(pipeline(Covered::default(), None), shown, Some((order, count)), kv, scan)
+                    .await
             }
             Task::Fold { keys, calls } => {
-                let partials = fold(reader, Folder::new(keys, calls), kv, scan).await?;
-                Ok(vec![(Vec::new(), format::encode(&partials))])
+                let pipeline = pipeline(Covered::default(), Some(Reduction::Group { keys, calls }));
+                let run = |entries: &_| pipeline.attempt(entries, true, Until::TurnEnds);
+                morsels(run, |morsel| format::encode(&morsel.map(partials)), kv, scan).await
+            }
+            Task::Morsels { covered, reduction, groups } => {
+                let pipeline = pipeline(covered, reduction);
+                let run = |entries: &_| pipeline.run(entries, groups, Until::TurnEnds);
+                morsels(run, |morsel| format::encode(&morsel), kv, scan).await
             }
         }
     };
@@ -93,22 +104,67 @@ pub fn evaluate_fragment<'a>(
     })
 }
 
-fn exprs(portables: impl IntoIterator<Item = Portable>) -> Vec<Expr> {
-    portables.into_iter().map(Expr::from).collect()
+fn partials(Morsel { rows, values, state_count, .. }: Morsel) -> Vec<Partial> {
+    let (width, mut values) = (values.len() / rows.max(1) - state_count, values.into_iter());
+    let mut take = |count| Vec::from_iter(values.by_ref().take(count));
+    (0..rows).map(|_| Partial { row: take(width), states: take(state_count) }).collect()
 }
 
-pub(super) fn all_hold(tests: &[Expr], session: &mut NoSession, row: &[Value]) -> Result<bool> {
-    for test in tests {
-        if test.eval_alone(session, row)?.as_bool() != Some(true) {
-            return Ok(false);
+async fn morsels(
+    run: impl Fn(&PackedRows) -> Result<Morsel>,
+    encode: impl Fn(Result<Morsel>) -> Vec<u8>,
+    kv: &mut dyn Transaction,
+    scan: &mut Scan,
+) -> kv::Result<Vec<Pair>> {
+    let (mut answers, mut rows, mut bytes) = (Vec::new(), 0, 0);
+    while !scan.range.is_empty()
+        && rows < CALL_TURNS_MAX * CALL_ROWS_MAX
+        && bytes < CALL_TURNS_MAX * CALL_BYTES_MAX
+    {
+        // Also before the first, so that an anchor's requests to the other partitions go out.
+        kv.yield_now().await;
+        let mut unread = scan.range.clone();
+        let entries = read_packed(kv, scan).await?;
+        let morsel = run(&entries);
+        let rows_read = morsel.as_ref().map_or(0, |it| it.rows_read);
+        let answer = encode(morsel);
+        rows += rows_read;
+        bytes += (entries.size().bytes as usize).max(CALL_TURNS_MAX * answer.len());
+        answers.push((Vec::new(), answer));
+        if entries.key(rows_read).is_some() {
+            let last = rows_read.checked_sub(1).and_then(|at| entries.key(at));
+            last.map(|key| unread.take_through(key, scan.direction));
+            scan.range = unread;
+            break;
         }
     }
-    Ok(true)
+    Ok(answers)
+}
+
+/// The next rows of a scan, for one turn.
+async fn read_packed(kv: &mut dyn Transaction, scan: &mut Scan) -> kv::Result<PackedRows> {
+    let size_max = IndexSize { rows: CALL_ROWS_MAX as i64, bytes: CALL_BYTES_MAX as i64 };
+    if scan.direction == kv::Direction::Forward
+        && let Some(reader) = kv.share(scan).await?
+    {
+        let (entries, next) = reader.read(&scan.range, size_max, false)?;
+        if next.as_ref() != Some(&scan.range.start) {
+            scan.range = next
+                .map_or(KeyRange::EMPTY, |start| KeyRange { start, end: scan.range.end.take() });
+            return Ok(entries);
+        }
+    }
+    let mut entries = PackedRows::default();
+    while !scan.range.is_empty()
+        && entries.size().rows < size_max.rows
+        && entries.size().bytes < size_max.bytes
+    {
+        kv.scan(scan).await?.into_iter().for_each(|(key, row)| entries.push(&key, &row));
+    }
+    Ok(entries)
 }
 
 struct Reader {
-    columns: Vec<(ColumnId, Type, Option<Vec<u8>>)>,
-    filter: Vec<Expr>,
     rows: usize,
     bytes: usize,
     session: NoSession,
@@ -133,19 +189,6 @@ impl Reader {
         Ok(Some(batch).filter(|batch| !batch.is_empty()))
     }
 
-    /// Decodes a row into `row`, and says whether it passes the filter.
-    fn admit(&mut self, stored: &[u8], row: &mut Vec<Value>) -> Result<bool> {
-        row.clear();
-        let mut cells = cells::iter(stored).peekable();
-        for (id, ty, missing) in &self.columns {
-            while cells.next_if(|cell| cell.0 < *id).is_some() {}
-            let bytes =
-                cells.next_if(|cell| cell.0 == *id).map_or(missing.as_deref(), |cell| cell.1);
-            row.push(bytes.map(|bytes| cell::decode(bytes, *ty)).transpose()?.into());
-        }
-        all_hold(&self.filter, &mut self.session, row)
-    }
-
     fn is_tired(&self) -> bool {
         self.session.effort.is_turn_over()
     }
@@ -161,7 +204,7 @@ impl Reader {
 }
 
 async fn sift(
-    mut reader: Reader,
+    pipeline: Pipeline,
     shown: ColumnSet,
     best: Option<(Vec<(Expr, Order)>, usize)>,
     kv: &mut dyn Transaction,
@@ -172,15 +215,21 @@ async fn sift(
         order.iter().map(|(key, order)| Ok(Ranked(key.eval_alone(session, row)?, *order))).collect()
     };
     // A row that met an error has no rank, so it comes first, and the query meets the error too.
-    let (mut kept, mut rejected, mut row) = (Vec::new(), None, Vec::new());
+    let (mut kept, mut rejected, mut row) = (Vec::new(), None, pipeline.new_row());
+    let mut reader =
+        Reader { rows: 0, bytes: 0, session: NoSession::default(), range: scan.range.clone() };
     let wanted = scan.limit.unwrap_or(usize::MAX).max(1);
     while kept.len() < wanted
         && let Some(batch) = reader.batch(kv, scan).await?
     {
         for pair in batch {
-            let ranked = match reader.admit(&pair.1, &mut row) {
+            let ranked = match pipeline.admit((&pair.0, &pair.1), &mut row, &mut reader.session) {
                 Ok(false) => None,
-                admitted => Some(admitted.and_then(|_| rank(&mut reader.session, &row)).ok()),
+                Ok(true) if order.is_empty() => Some(Some(Vec::new())),
+                admitted => {
+                    let completed = admitted.and_then(|_| pipeline.complete(&pair.1, &mut row));
+                    Some(completed.and_then(|()| rank(&mut reader.session, &row)).ok())
+                }
             };
             let stops = reader.stops_at(&pair.0, scan);
             match ranked {
@@ -206,86 +255,4 @@ async fn sift(
         (key, stripped)
     };
     Ok(kept.into_iter().map(|(.., pair)| pair).chain(placeholder).map(strip).collect())
-}
-
-#[derive(Default)]
-pub(super) struct Folder {
-    keys: Vec<Expr>,
-    /// Each aggregate, with its arguments and its filter.
-    calls: Vec<(Call, Vec<Expr>, Vec<Expr>)>,
-    positions: KeyTable,
-    groups: Vec<Partial<Box<dyn Accumulator>>>,
-    scratch: Vec<Value>,
-    settings: Settings,
-}
-
-async fn fold(
-    mut reader: Reader,
-    mut folder: Folder,
-    kv: &mut dyn Transaction,
-    scan: &mut Scan,
-) -> kv::Result<Result<Vec<Partial>>> {
-    let mut row = Vec::new();
-    while let Some(batch) = reader.batch(kv, scan).await? {
-        for (key, stored) in batch {
-            let admitted = reader.admit(&stored, &mut row);
-            if let Err(error) = admitted.and_then(|passes| {
-                if passes { folder.add(&mut reader.session, &row) } else { Ok(()) }
-            }) {
-                return Ok(Err(error));
-            }
-            if reader.stops_at(&key, scan) {
-                break;
-            }
-        }
-    }
-    Ok(Ok(folder.partials().collect()))
-}
-
-impl Folder {
-    pub fn new(keys: Vec<Portable>, calls: Vec<FoldCall>) -> Folder {
-        let calls =
-            calls.into_iter().map(|it| (it.aggregate, exprs(it.arguments), exprs(it.filter)));
-        Folder { keys: exprs(keys), calls: calls.collect(), ..Folder::default() }
-    }
-
-    /// Another that has no groups yet.
-    pub fn anew(&self) -> Folder {
-        Folder { keys: self.keys.clone(), calls: self.calls.clone(), ..Folder::default() }
-    }
-
-    /// In the order that their first rows came in.
-    pub fn partials(self) -> impl Iterator<Item = Partial> {
-        self.groups.into_iter().map(|Partial { row, states }| Partial {
-            row,
-            states: states.iter().map(|state| state.partial()).collect(),
-        })
-    }
-
-    pub fn add(&mut self, session: &mut NoSession, row: &[Value]) -> Result<()> {
-        let refill = |values: &mut Vec<Value>, exprs: &[Expr], session: &mut NoSession| {
-            values.clear();
-            exprs
-                .iter()
-                .try_for_each(|expr| expr.eval_alone(session, row).map(|value| values.push(value)))
-        };
-        refill(&mut self.scratch, &self.keys, session)?;
-        let position = match self.positions.find(&self.scratch) {
-            Ok(position) => position,
-            Err(vacancy) => {
-                let states = self.calls.iter().map(|(call, ..)| call.accumulator());
-                self.groups
-                    .push(Partial { row: row.to_vec(), states: states.collect::<Result<_>>()? });
-                self.positions.insert(vacancy, &self.scratch)
-            }
-        };
-        let group = &mut self.groups[position];
-        for (state, (_, arguments, filter)) in group.states.iter_mut().zip(&self.calls) {
-            if all_hold(filter, session, row)? {
-                refill(&mut self.scratch, arguments, session)?;
-                state.add(&self.scratch, &self.settings)?;
-            }
-        }
-        Ok(())
-    }
 }

@@ -177,9 +177,9 @@ impl Frame {
     }
 
     #[inline]
-    pub(super) fn count_row(&mut self, step: usize) {
+    pub(super) fn count_rows(&mut self, step: usize, rows: u64) {
         if let Some(counts) = &mut self.counts {
-            *counts.entry(step).or_default() += 1;
+            *counts.entry(step).or_default() += rows;
         }
     }
 
@@ -200,7 +200,7 @@ impl Frame {
         Value::Int(self.rounds)
     }
 
-    pub(super) fn save(&self, slots: &[Slot]) -> Vec<Value> {
+    pub(crate) fn save(&self, slots: &[Slot]) -> Vec<Value> {
         self.copies(slots).collect()
     }
 
@@ -208,7 +208,7 @@ impl Frame {
         slots.iter().map(|&slot| self[slot].clone())
     }
 
-    pub(super) fn fill(&mut self, slots: &[Slot], values: impl IntoIterator<Item = Value>) {
+    pub(crate) fn fill(&mut self, slots: &[Slot], values: impl IntoIterator<Item = Value>) {
         slots.iter().zip(values).for_each(|(&slot, value)| self[slot] = value);
     }
 

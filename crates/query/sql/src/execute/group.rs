@@ -9,29 +9,22 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use rookery_function::Accumulator;
-use rookery_runtime::format;
-use rookery_value::{Error, Result, Value};
+use rookery_value::{Result, Value};
 
-use super::fragment::Partial;
 use super::frame::Charge;
 use super::key_table::KeyTable;
-use super::pushdown::Packer;
-use super::scan::Scanning;
 use super::sort::Sorter;
 use super::ties::Ties;
 use super::{Appetite, Frame, Operator, refill};
 use crate::context::Context;
-use crate::error::KvResult;
 use crate::expr::{Slot, SlotSet};
-use crate::plan::{AggregateCall, Aggregation, Over, Scan, Step};
+use crate::plan::{AggregateCall, Aggregation, Over};
 
 pub(super) struct Grouper {
     plan: Arc<Over<Aggregation>>,
     appetite: Appetite,
     /// Opened for the first group, unless it is being read.
     input: Option<Ties>,
-    /// Partitions have grouped some of the rows, so these have come in no order.
-    has_folded: bool,
     groups: usize,
     /// Of one group after another.
     first_rows: VecDeque<Value>,
@@ -69,13 +62,12 @@ struct Held {
 impl Grouper {
     pub fn new(plan: &Arc<Over<Aggregation>>, appetite: Appetite) -> Grouper {
         let appetite = if plan.task.keeps_order { appetite.and_one_more() } else { Appetite::All };
-        let (input, has_folded, groups, first_rows, tallies) = Default::default();
+        let (input, groups, first_rows, tallies) = Default::default();
         let (plan, (positions, scratch, charge, rest)) = (plan.clone(), Default::default());
         Grouper {
             plan,
             appetite,
             input,
-            has_folded,
             groups,
             first_rows,
             tallies,
@@ -86,18 +78,11 @@ impl Grouper {
         }
     }
 
-    async fn open(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Ties> {
-        let plan = self.plan.clone();
-        if plan.task.grouping.keys.is_empty() {
+    fn open(&mut self, frame: &mut Frame) -> Result<Ties> {
+        if self.plan.task.grouping.keys.is_empty() {
             self.add_group(frame)?;
         }
-        Ok(Ties::new(match &plan.input.step {
-            Step::Scan(scan) if context.kv.spread().is_some() && !plan.task.keeps_order => {
-                let rest = Box::pin(self.gather_elsewhere(scan, context, frame)).await?;
-                plan.input.cursor(Box::new(rest))
-            }
-            _ => plan.input.open_for(self.appetite),
-        }))
+        Ok(Ties::new(self.plan.input.open_for(self.appetite)))
     }
 
     /// Reads the next run of the input.
@@ -106,53 +91,16 @@ impl Grouper {
         (self.charge, self.rest) = Default::default();
         let mut input = match self.input.take() {
             Some(input) => input,
-            None => self.open(context, frame).await?,
+            None => self.open(frame)?,
         };
         let plan = self.plan.clone();
-        let presorted = if self.has_folded { &[] } else { &plan.task.presorted[..] };
+        let is_shuffled = plan.task.takes_any_order && context.kv.spread().is_some();
+        let presorted = if is_shuffled { &[] } else { &plan.task.presorted[..] };
         while input.next((presorted, &plan.carried), context, frame).await? {
             self.add(input.states(), context, frame).await?;
         }
         self.input = Some(input);
         Ok(())
-    }
-
-    /// Has the partitions group their own rows, if they can. Returns what is still to be read.
-    async fn gather_elsewhere(
-        &mut self,
-        scan: &Arc<Scan>,
-        context: &mut Context<'_>,
-        frame: &mut Frame,
-    ) -> Result<Scanning> {
-        let mut scanning = Scanning::new(scan, Appetite::All);
-        if !scanning.start(context, frame).await? {
-            return Ok(scanning);
-        }
-        let mut packer = Packer::new(scan, context, frame);
-        let (Some(fragment), columns) = (packer.fold(&self.plan.task.grouping), packer.columns)
-        else {
-            scanning.push_down(context, frame);
-            return Ok(scanning);
-        };
-        self.has_folded = true;
-        for scan in scanning.take_ranges() {
-            let mut rests = Vec::new();
-            while let Some(spread) = context.kv.spread()
-                && let answers = spread.fold(&scan, &fragment, &mut rests).await.sql()?
-                && !answers.is_empty()
-            {
-                for (_, answer) in answers {
-                    let partials: Result<Vec<Partial>> = format::decode(&answer)
-                        .map_err(|error| Error::internal(error.to_string()))?;
-                    for Partial { row, states } in partials? {
-                        frame.fill(&columns, row);
-                        frame.take_turns(context).await;
-                        self.add(&states, context, frame).await?;
-                    }
-                }
-            }
-        }
-        Ok(scanning)
     }
 
     /// Adds the frame's present row to its group, or if there are any, the `states` that a

@@ -28,10 +28,13 @@ impl KeyTable {
     pub fn find(&self, key: &[Value]) -> Result<usize, Vacancy> {
         let hash = FxBuildHasher.hash_one(key);
         let hash = (hash ^ hash >> 32) as u32;
-        let is_same = |it: &(u32, u32)| {
-            it.0 == hash && self.values[it.1 as usize * key.len()..][..key.len()] == *key
-        };
+        let is_same = |it: &(u32, u32)| it.0 == hash && self.is_at(it.1 as usize, key);
         self.numbers.find(spread(hash), is_same).map(|it| it.1 as usize).ok_or(Vacancy(hash))
+    }
+
+    #[inline]
+    pub fn is_at(&self, number: usize, key: &[Value]) -> bool {
+        self.values[number * key.len()..][..key.len()] == *key
     }
 
     pub fn insert(&mut self, Vacancy(hash): Vacancy, key: &[Value]) -> usize {

@@ -10,8 +10,8 @@
 //! Steps stream unless they must hold rows back. Those that do charge the frame for the memory,
 //! and most of them `spill` to disk when it runs short. What a recursion has seen and
 //! subqueries' sets do not, and fail with 53200 at the limit. Every step counts its rows towards
-//! giving other tenants a turn. In a split tenant a scan sends its filter, and the sort or the
-//! grouping just above it, to the partitions that have the rows (`pushdown`, `fragment`).
+//! giving other tenants a turn. A long scan hands its filter, and the sort or the
+//! grouping above it, to other threads or to the partitions that have the rows (`morsels`, `pipeline`).
 
 mod byte_sort;
 mod explain;
@@ -22,8 +22,10 @@ mod hash;
 mod join;
 mod key_table;
 mod lock;
+mod morsels;
 mod pages;
 mod parallel;
+mod pipeline;
 mod postings;
 mod pushdown;
 mod range;
@@ -188,7 +190,7 @@ impl Cursor {
     #[inline]
     fn note(&mut self, found: bool, frame: &mut Frame) -> bool {
         match found {
-            true => frame.count_row(self.step),
+            true => frame.count_rows(self.step, 1),
             false => self.has_ended = true,
         }
         found

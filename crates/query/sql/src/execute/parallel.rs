@@ -1,30 +1,24 @@
 //! A long scan on several threads, in *morsels* (Leis et al., "Morsel-driven parallelism").
 //!
-//! Each job reads a stretch of keys, decodes and filters its rows, and groups them if a grouping is to
-//! follow. The statement takes their results in order. Nothing knows where the keys lie, so each morsel is
+//! Each job reads a stretch of keys, and puts its rows through the scan's pipeline.
+//! The statement takes their results in order. Nothing knows where the keys lie, so each morsel is
 //! as wide as the last one suggests. One that proves too wide leaves the rest, and one that is empty says where the next key is.
 //!
 //! Among neighbours the statement does each job itself, within its turns, and only waits for the disk elsewhere.
 //!
-//! A job stops short at a row that fails or is costly, and the scan then goes on row by row.
+//! A job stops short at rows that are costly, and the scan then goes on row by row.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use rookery_function::Effort;
 use rookery_kv::sample::log_distance;
 use rookery_kv::{self as kv, IndexSize, KeyRange, PackedRows, RangeReader};
-use rookery_value::{Result, Value};
+use rookery_value::Result;
 
-use super::Frame;
-use super::fragment::{Folder, Partial, all_hold};
-use super::pushdown::Packer;
-use crate::catalog::row;
+use super::pipeline::{Morsel, Pipeline, Until};
 use crate::context::Context;
 use crate::error::KvResult;
-use crate::expr::{Expr, NoSession};
-use crate::plan::Scan;
 
 /// A morsel is meant to have half of these.
 const MORSEL_ROWS_MAX: usize = 8192;
@@ -35,120 +29,73 @@ const THREADS: usize = 4;
 /// Beyond these, of one scan or of its tenant, only the morsel that is awaited is started.
 const STARTED_MAX: usize = 2 * THREADS;
 const TENANT_JOBS_MAX: usize = 2 * THREADS;
-/// Rows are costly if so few of them take a whole turn.
-const COSTLY_ROWS: usize = 64;
 
 pub(super) struct Parallel {
-    work: Arc<Work>,
+    work: Work,
     /// Of all that is left to read, in order.
     parts: VecDeque<(KeyRange, Option<Job>)>,
     /// The binary logarithm of a morsel's width, as [`log_distance`] has it.
     width: f64,
-    folds: bool,
-    rows: usize,
-    values: std::vec::IntoIter<Value>,
-    /// Of the row that was given last, if it stands for a group.
-    pub states: Vec<Value>,
-    state_count: usize,
 }
 
-type Job = BoxFuture<'static, kv::Result<Morsel>>;
+type Job = BoxFuture<'static, Result<Done>>;
 
+#[derive(Clone)]
 struct Work {
-    plan: Arc<Scan>,
-    /// The positions of the columns that are decoded.
-    columns: Vec<usize>,
-    /// The first of the scan's tests.
-    filter: Vec<Expr>,
-    folder: Option<Folder>,
+    pipeline: Arc<Pipeline>,
+    groups: bool,
     size_max: IndexSize,
 }
 
-#[derive(Default)]
-struct Morsel {
-    rows_read: usize,
-    rows: usize,
-    /// For one row after another, its columns and then its states.
-    values: Vec<Value>,
-    state_count: usize,
+struct Done {
+    morsel: Morsel,
     /// The first key that it has not dealt with, unless the scan has no more.
     next: Option<Vec<u8>>,
-    is_stuck: bool,
+    is_costly: bool,
     /// The least and the most that it suggests for the next.
     widths: [f64; 2],
 }
 
 impl Parallel {
-    pub fn new(
-        plan: &Arc<Scan>,
-        range: KeyRange,
-        context: &mut Context<'_>,
-        frame: &Frame,
-    ) -> Parallel {
-        let all = 0..plan.row.table.columns.len();
-        let columns = Vec::from_iter(all.clone().filter(|&position| plan.fills(position)));
-        let mut packer = Packer::new(plan, context, frame);
-        packer.columns = all.map(|position| plan.row.slot(position)).collect();
-        let filter =
-            Vec::from_iter(plan.filter.iter().map_while(|test| packer.expr(test)).map(Expr::from));
-        let grouping = plan
-            .grouping
-            .as_deref()
-            .filter(|_| filter.len() == plan.filter.len())
-            .and_then(|it| packer.grouping(it));
-        let folder = grouping.map(|(keys, calls)| Folder::new(keys, calls));
-        let rows = (MORSEL_VALUES_MAX / columns.len().max(1))
-            .min(plan.morsel_rows.unwrap_or(MORSEL_ROWS_MAX)) as i64;
+    pub fn new(pipeline: Arc<Pipeline>, range: KeyRange, rows_max: Option<usize>) -> Parallel {
+        let rows = (MORSEL_VALUES_MAX / pipeline.new_row().len().max(1))
+            .min(rows_max.unwrap_or(MORSEL_ROWS_MAX)) as i64;
         let size_max = IndexSize { rows, bytes: MORSEL_BYTES_MAX };
-        let (rows, values, states, state_count) = Default::default();
-        let (folds, parts) = (folder.is_some(), [(range, None)].into());
-        let work = Arc::new(Work { plan: plan.clone(), columns, filter, folder, size_max });
-        Parallel { work, parts, width: 0.0, folds, rows, values, states, state_count }
+        let work = Work { pipeline, groups: true, size_max };
+        Parallel { work, parts: [(range, None)].into(), width: 0.0 }
     }
 
-    /// Puts the present morsel's next row in the frame, and says how many of the scan's tests it has passed.
-    #[inline]
-    pub fn give(&mut self, frame: &mut Frame) -> Option<usize> {
-        self.rows = self.rows.checked_sub(1)?;
-        let row = frame.row_mut(&self.work.plan.row);
-        self.work.columns.iter().zip(&mut self.values).for_each(|(&at, value)| row[at] = value);
-        self.states.clear();
-        self.states.extend(self.values.by_ref().take(self.state_count));
-        Some(self.work.filter.len())
-    }
-
-    /// Takes the next morsel and moves `scan` past it. Says how many rows that has read, or `None` if there will be no more morsels.
-    pub async fn advance(
+    /// Takes the next morsel and moves `scan` past it, unless there will be no more morsels.
+    pub async fn next(
         &mut self,
         scan: &mut kv::Scan,
+        groups: bool,
         context: &mut Context<'_>,
-    ) -> Result<Option<usize>> {
+    ) -> Result<Option<Morsel>> {
         let is_over = self.parts.is_empty() || scan.range.is_empty();
         if is_over || context.state.nesting.never_waits || rookery_budget::is_memory_tight() {
             return Ok(None);
         }
         let Some(reader) = context.kv.share(scan).await.sql()? else { return Ok(None) };
+        self.work.groups = groups;
         self.start_jobs(&reader, context);
-        let morsel = match self.parts[0].1.take() {
-            Some(job) => job.await.sql()?,
+        let Done { morsel, next, is_costly, widths } = match self.parts[0].1.take() {
+            Some(job) => job.await?,
             None => {
                 let part = self.parts[0].0.clone();
-                self.work.run_here(&reader, part, self.folds, context).await?
+                self.work.run_here(&reader, part, context).await?
             }
         };
-        self.width = self.width.max(morsel.widths[0]).min(morsel.widths[1]);
-        self.folds &= 4 * morsel.rows < morsel.rows_read + COSTLY_ROWS;
-        (self.rows, self.values, self.state_count) =
-            (morsel.rows, morsel.values.into_iter(), morsel.state_count);
-        match morsel.next {
+        self.width = self.width.max(widths[0]).min(widths[1]);
+        match next {
             Some(next) => self.skip_to(next, scan),
             None => scan.range = KeyRange::EMPTY,
         }
-        match morsel.is_stuck || scan.range.is_empty() {
+        match is_costly || scan.range.is_empty() {
             true => self.parts.clear(),
             false => self.start_jobs(&reader, context),
         }
-        Ok(Some(morsel.rows_read))
+        Ok(Some(morsel))
     }
 
     fn skip_to(&mut self, key: Vec<u8>, scan: &mut kv::Scan) {
@@ -167,12 +114,9 @@ impl Parallel {
             };
             let cut = beyond(&part.start, self.width).filter(|cut| part.contains(cut));
             let rest = cut.map(|cut| KeyRange { end: part.end.replace(cut.clone()), start: cut });
-            let (work, reader, part, folds) =
-                (self.work.clone(), reader.clone(), part.clone(), self.folds);
+            let (work, reader, part) = (self.work.clone(), reader.clone(), part.clone());
             let running = context.cache.scan_jobs.clone();
-            *job = Some(Box::pin(
-                context.aside(move || (work.run(&*reader, &part, folds), running).0),
-            ));
+            *job = Some(Box::pin(context.aside(move || (work.run(&*reader, &part), running).0)));
             rest.into_iter().for_each(|rest| self.parts.insert(at + 1, (rest, None)));
         }
     }
@@ -196,9 +140,8 @@ impl Work {
         &self,
         reader: &Arc<dyn RangeReader>,
         part: KeyRange,
-        folds: bool,
         context: &mut Context<'_>,
-    ) -> Result<Morsel> {
+    ) -> Result<Done> {
         let size_max =
             IndexSize { rows: self.size_max.rows.min(TURN_ROWS_MAX), bytes: MORSEL_BYTES_MAX / 4 };
         let (mut entries, mut next) = reader.read(&part, size_max, false).sql()?;
@@ -207,17 +150,13 @@ impl Work {
             (entries, next) =
                 context.aside(move || reader.read(&part, size_max, true)).await.sql()?;
         }
-        let morsel = self.evaluate(
-            &entries,
-            Morsel { next, widths: [f64::MIN, 0.0], ..Morsel::default() },
-            (folds, true),
-        );
+        let done = self.evaluate(&entries, next, Until::TurnEnds);
         context.kv.yield_now().await;
-        Ok(morsel)
+        done
     }
 
-    fn run(&self, reader: &dyn RangeReader, part: &KeyRange, folds: bool) -> kv::Result<Morsel> {
-        let (entries, next) = reader.read(part, self.size_max, true)?;
+    fn run(&self, reader: &dyn RangeReader, part: &KeyRange) -> Result<Done> {
+        let (entries, next) = reader.read(part, self.size_max, true).sql()?;
         let (size, most) = (entries.size(), self.size_max);
         let fullness =
             (size.rows as f64 / most.rows as f64).max(size.bytes as f64 / most.bytes as f64);
@@ -229,57 +168,14 @@ impl Work {
             }
             (_, None) => [f64::MIN, 0.0],
         };
-        Ok(self.evaluate(&entries, Morsel { next, widths, ..Morsel::default() }, (folds, false)))
+        Ok(Done { widths, ..self.evaluate(&entries, next, Until::RowsAreCostly)? })
     }
 
-    fn evaluate(
-        &self,
-        entries: &PackedRows,
-        mut morsel: Morsel,
-        (folds, has_one_turn): (bool, bool),
-    ) -> Morsel {
-        let mut folder = self.folder.as_ref().filter(|_| folds).map(Folder::anew);
-        let (plan, mut session, mut turn_began) = (&*self.plan, NoSession::default(), 0);
-        let (mut row, reads_entries) =
-            (vec![Value::Null; plan.row.table.columns.len()], plan.reads_entries());
-        for (key, stored) in entries.iter() {
-            if morsel.is_stuck || has_one_turn && turn_began > 0 {
-                morsel.next = Some(key.to_vec());
-                break;
-            }
-            let row_key =
-                if reads_entries && !self.columns.is_empty() { row::pointer(stored) } else { key };
-            let mut take = || -> Result<()> {
-                plan.decode_into(key, (row_key, stored), &mut row)?;
-                match (all_hold(&self.filter, &mut session, &row)?, &mut folder) {
-                    (true, Some(folder)) => folder.add(&mut session, &row)?,
-                    (true, None) => self.send(&mut row, Vec::new(), &mut morsel),
-                    (false, _) => {}
-                }
-                Ok(())
-            };
-            // Its groups may have taken a part of the row, so the scan must read the whole morsel again.
-            if take().is_err() {
-                let next = entries.iter().next().map(|it| it.0.to_vec());
-                return Morsel { next, is_stuck: true, ..Morsel::default() };
-            }
-            morsel.rows_read += 1;
-            if session.effort.is_turn_over() {
-                morsel.is_stuck = morsel.rows_read - turn_began < COSTLY_ROWS;
-                (session.effort, turn_began) = (Effort::default(), morsel.rows_read);
-            }
-        }
-        for Partial { mut row, states } in folder.into_iter().flat_map(Folder::partials) {
-            self.send(&mut row, states, &mut morsel);
-        }
-        morsel
-    }
-
-    #[inline]
-    fn send(&self, row: &mut [Value], states: Vec<Value>, morsel: &mut Morsel) {
-        (morsel.rows, morsel.state_count) = (morsel.rows + 1, states.len());
-        morsel.values.extend(self.columns.iter().map(|&at| std::mem::take(&mut row[at])));
-        morsel.values.extend(states);
+    fn evaluate(&self, entries: &PackedRows, next: Option<Vec<u8>>, until: Until) -> Result<Done> {
+        let morsel = self.pipeline.run(entries, self.groups, until)?;
+        let left = entries.key(morsel.rows_read).map(<[u8]>::to_vec);
+        let is_costly = left.is_some() && until == Until::RowsAreCostly;
+        Ok(Done { morsel, next: left.or(next), is_costly, widths: [f64::MIN, 0.0] })
     }
 }
 

@@ -3,20 +3,14 @@
 //! This is done as the scan runs, not as it is planned: one plan then serves every layout, and what
 //! does not depend on the row, such as a parameter or `now()`, can be sent as its value.
 
-use rookery_kv::{Access, ColumnSet};
-use rookery_runtime::format;
+use rookery_kv::ColumnSet;
 
 use super::Frame;
-use super::fragment::{FoldCall, Fragment, Task};
+use super::fragment::{Fragment, Task};
+use super::pipeline::{FoldCall, Reduction, StoredColumn};
 use crate::context::Context;
 use crate::expr::{Expr, Portable, Slot, by_name};
-use crate::plan::{AggregateCall, Grouping, Scan, SortKey};
-
-/// A fragment goes with every request of its scan.
-const FRAGMENT_BYTES_MAX: usize = 64 << 10;
-/// Their results do not depend on the order of the rows, beyond the rounding of floats.
-const FOLDED: &str = "count sum avg min max bool_and bool_or every bit_and bit_or \
-    stddev stddev_pop stddev_samp variance var_pop var_samp";
+use crate::plan::{AggregateCall, Covered, Grouping, Scan, SortKey};
 
 pub(super) struct Packer<'a, 'c> {
     scan: &'a Scan,
@@ -28,9 +22,8 @@ pub(super) struct Packer<'a, 'c> {
 
 impl<'a, 'c> Packer<'a, 'c> {
     pub fn new(scan: &'a Scan, context: &'a mut Context<'c>, frame: &'a Frame) -> Packer<'a, 'c> {
-        let all = scan.row.table.columns.iter().enumerate();
-        let decoded = all.filter(|(_, column)| scan.decoded.overlaps(ColumnSet::of(column.id)));
-        let columns = decoded.map(|(position, _)| scan.row.slot(position)).collect();
+        let filled = (0..scan.row.table.columns.len()).filter(|&position| scan.fills(position));
+        let columns = filled.map(|position| scan.row.slot(position)).collect();
         Packer { scan, columns, context, frame }
     }
 
@@ -48,39 +41,45 @@ impl<'a, 'c> Packer<'a, 'c> {
             Some(Task::Best { shown, order: order.collect::<Option<_>>()?, count: count.max(1) })
         });
         let task = best.or((is_long || !filter.is_empty()).then_some(Task::Sift(shown)))?;
-        self.pack(filter, task)
+        Fragment { columns: self.decoding().0, filter, task }.pack()
     }
 
-    /// A fragment that groups the rows, if all of the scan and of `grouping` can be sent.
-    pub fn fold(&mut self, grouping: &Grouping) -> Option<Vec<u8>> {
-        // Entries can be counted, but have none of their rows' columns.
-        let has_columns = self.scan.access != Access::EXISTS || !self.scan.covered.is_empty();
-        if self.scan.reads_entries() && has_columns || self.scan.keeps_key {
-            return None;
-        }
-        let (filter, (keys, calls)) = (self.exprs(&self.scan.filter)?, self.grouping(grouping)?);
-        self.pack(filter, Task::Fold { keys, calls })
+    /// For a pipeline: the first of the scan's tests, and if those are all, what it can do for the step above.
+    pub fn work(
+        &mut self,
+        best: Option<(&[SortKey], usize)>,
+    ) -> (Vec<Portable>, Option<Reduction>) {
+        let scan = self.scan;
+        let filter = Vec::from_iter(scan.filter.iter().map_while(|test| self.expr(test)));
+        let reduction = match (&scan.grouping, best) {
+            _ if filter.len() < scan.filter.len() => None,
+            (Some(grouping), _) => self.grouping(grouping),
+            (_, Some((keys @ [first, ..], count)))
+                if !keys.iter().any(|it| it.expr.is_volatile()) =>
+            {
+                self.expr(&first.expr).map(|key| Reduction::Best { key, order: first.order, count })
+            }
+            _ => None,
+        };
+        (filter, reduction)
     }
 
-    pub fn grouping(&mut self, grouping: &Grouping) -> Option<(Vec<Portable>, Vec<FoldCall>)> {
+    fn grouping(&mut self, grouping: &Grouping) -> Option<Reduction> {
         let calls =
             grouping.calls.iter().map(|(_, call)| self.call(call)).collect::<Option<_>>()?;
-        Some((self.exprs(&grouping.keys)?, calls))
+        Some(Reduction::Group { keys: self.exprs(&grouping.keys)?, calls })
     }
 
     fn call(&mut self, call: &AggregateCall) -> Option<FoldCall> {
-        let AggregateCall { aggregate, arguments, distinct: false, filter, order } = call else {
-            return None;
-        };
-        let is_folded = FOLDED.split(' ').any(|name| name == aggregate.name());
-        if !is_folded || !order.is_empty() || !by_name::finds(aggregate) {
+        let AggregateCall { aggregate, arguments, filter, .. } = call;
+        if !call.can_be_merged() || !by_name::finds(aggregate) {
             return None;
         }
         let (arguments, filter) = (self.exprs(arguments)?, self.exprs(filter.as_slice())?.pop());
         Some(FoldCall { aggregate: aggregate.clone(), arguments, filter })
     }
 
-    pub fn expr(&mut self, expr: &Expr) -> Option<Portable> {
+    fn expr(&mut self, expr: &Expr) -> Option<Portable> {
         if expr.reads_any(&[self.scan.row.key()].into()) {
             return None;
         }
@@ -91,13 +90,12 @@ impl<'a, 'c> Packer<'a, 'c> {
         exprs.iter().map(|expr| self.expr(expr)).collect()
     }
 
-    fn pack(&self, filter: Vec<Portable>, task: Task) -> Option<Vec<u8>> {
+    /// How to decode its columns.
+    pub fn decoding(&self) -> (Vec<StoredColumn>, Covered) {
         let row = &self.scan.row;
-        let columns =
-            self.columns.iter().filter_map(|&slot| Some(&row.table.columns[row.position(slot)?]));
-        let columns =
-            columns.map(|column| (column.id, column.ty, column.missing.clone())).collect();
-        Some(format::encode(&Fragment { columns, filter, task }))
-            .filter(|bytes| bytes.len() <= FRAGMENT_BYTES_MAX)
+        let positions = Vec::from_iter(self.columns.iter().filter_map(|&slot| row.position(slot)));
+        let columns = positions.iter().map(|&position| &row.table.columns[position]);
+        let columns = columns.map(|column| (column.id, column.ty, column.missing.clone()));
+        (columns.collect(), self.scan.covered.among(&positions))
     }
 }

@@ -29,6 +29,9 @@ pub(super) struct ReadingAhead {
     rows: usize,
     /// Their carried values, one row after another, and then once more those that the input goes on from.
     values: VecDeque<Value>,
+    /// The states of those rows, and of the one that was given last.
+    states_ahead: VecDeque<Vec<Value>>,
+    states: Vec<Value>,
     /// What came after those rows. The reader may not go that far.
     error: Option<Error>,
 }
@@ -47,6 +50,8 @@ impl ReadingAhead {
             batch_rows,
             rows: 0,
             values: VecDeque::new(),
+            states_ahead: VecDeque::new(),
+            states: Vec::new(),
             error: None,
         }
     }
@@ -72,6 +77,9 @@ impl ReadingAhead {
             }
             self.values
                 .extend(frame.copies(carried).inspect(|value| bytes += value.memory_bytes()));
+            let states = self.input.operator.states();
+            bytes += states.iter().map(Value::memory_bytes).sum::<usize>();
+            self.states_ahead.push_back(states.to_vec());
             for (lookup, stretches) in lookups.iter().zip(&mut stretches) {
                 // The lookup itself will meet the error.
                 let own = range::stretches(&lookup.scan, context, frame).await.unwrap_or_default();
@@ -165,9 +173,8 @@ impl Operator for ReadingAhead {
         }
     }
 
-    /// Only a whole tenant's scans have any, and there no row is held back.
     fn states(&self) -> &[Value] {
-        self.input.operator.states()
+        if self.batch_rows == 0 { self.input.operator.states() } else { &self.states }
     }
 
     fn ready(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<bool>> {
@@ -175,7 +182,7 @@ impl Operator for ReadingAhead {
             return self.input.ready(context, frame);
         }
         let Some(rows) = self.rows.checked_sub(1) else { return Ok(None) };
-        self.rows = rows;
+        (self.rows, self.states) = (rows, self.states_ahead.pop_front().unwrap_or_default());
         frame.fill(&self.plan.carried, self.values.drain(..self.plan.carried.len()));
         Ok(Some(true))
     }

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use rookery_kv::{self as kv, Access, IndexId, KeyRange, Pair, Read, Sees, Stretch, Wait};
 use rookery_value::{Error, Result, SqlState, Value};
 
-use super::parallel::Parallel;
+use super::morsels::Morsels;
 use super::postings::Postings;
 use super::pushdown::Packer;
 use super::range::{self, Stretches};
@@ -15,7 +15,7 @@ use super::{Appetite, Frame, Operator, Snapshot, Tested, all_hold, test_now};
 use crate::catalog::{Table, row};
 use crate::context::Context;
 use crate::error::KvResult;
-use crate::plan::{Over, Scan, Sort};
+use crate::plan::{Consumer, Over, Scan, Sort};
 use crate::tree;
 
 /// A reader that has come back for this many rows is given the rest without a limit.
@@ -23,7 +23,7 @@ const LIMITED_BATCH_ROWS_MAX: usize = 4096;
 const POINTS_ANNOUNCED_MAX: usize = 512;
 /// After this many rows, other partitions are asked for more at once, and for fewer of their columns.
 const LONG_SCAN_ROWS: u64 = 256;
-const PARALLEL_AFTER_ROWS: u64 = 1024;
+const MORSELS_AFTER_ROWS: u64 = 1024;
 
 pub(super) struct Scanning {
     plan: Arc<Scan>,
@@ -46,9 +46,11 @@ pub(super) struct Scanning {
     /// The sort that its rows go straight to, and how many of them will be read from there.
     pub best: Option<(Arc<Over<Sort>>, usize)>,
     /// It reads the open range for as long as it can.
-    parallel: Option<Box<Parallel>>,
+    morsels: Option<Box<Morsels>>,
     /// The count of rows read at which that is tried for the open range.
-    parallel_from: Option<u64>,
+    morsels_from: Option<u64>,
+    /// The open range is new, and other partitions might group its rows from the first.
+    folds_at_once: bool,
     /// What other partitions sift their rows with.
     fragment: Option<Vec<u8>>,
     /// Where it notes what it has seen, if it takes no locks.
@@ -71,8 +73,9 @@ impl Scanning {
             stretches,
             open,
             postings: None,
-            parallel: None,
-            parallel_from: None,
+            morsels: None,
+            morsels_from: None,
+            folds_at_once: false,
             batch,
             rows: Default::default(),
             passed: None,
@@ -116,7 +119,7 @@ impl Scanning {
     }
 
     /// Works out what to read, and says whether a range of it may be sifted at another partition.
-    pub async fn start(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
+    async fn start(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
         self.snapshot.clone_from(&frame.snapshot);
         let is_ahead_of_fetches = frame.rows_to_fetch.is_some() && !self.is_fetched;
         if let Some(access) = self.plan.cursor_access.filter(|_| is_ahead_of_fetches) {
@@ -143,24 +146,11 @@ impl Scanning {
             .any(|it| matches!(it, Stretch::Range(range) if spread.is_remote(index, range))))
     }
 
-    pub fn push_down(&mut self, context: &mut Context<'_>, frame: &Frame) {
+    fn push_down(&mut self, context: &mut Context<'_>, frame: &Frame) {
         let best = self.best.as_ref().map(|(sort, count)| (&sort.task.keys[..], *count));
         let is_long = self.rows_read >= LONG_SCAN_ROWS;
         self.fragment = Packer::new(&self.plan, context, frame).sift(best, is_long);
         self.may_sift = self.fragment.is_none() && !is_long && self.plan.is_plain;
-    }
-
-    /// Leaves the ranges for the caller to read, and keeps only the points.
-    pub fn take_ranges(&mut self) -> Vec<kv::Scan> {
-        let (mut points, mut scans) = (Stretches::new(), Vec::new());
-        for stretch in self.stretches.take().unwrap_or_default() {
-            match stretch {
-                Stretch::Range(range) => scans.push(self.kv_scan(range)),
-                point => points.push(point),
-            }
-        }
-        self.stretches = Some(points);
-        scans
     }
 
     /// The rows that the present batch of entries points to. A reader that may stop early must not
@@ -218,38 +208,47 @@ impl Scanning {
     }
 
     /// False if the rest of the open range is not to be read so.
-    async fn next_in_parallel(
+    async fn next_of_morsels(
         &mut self,
         context: &mut Context<'_>,
         frame: &mut Frame,
     ) -> Result<bool> {
-        while let Some(scan) = self.open.as_mut().filter(|_| context.kv.spread().is_none()) {
-            let new = || Box::new(Parallel::new(&self.plan, scan.range.clone(), context, frame));
-            let parallel = self.parallel.get_or_insert_with(new);
-            while let Some(passed) = parallel.give(frame) {
+        if let (Some(scan), None) = (&self.open, &self.morsels)
+            && !scan.range.is_empty()
+        {
+            let best = self.best.as_ref().map(|(sort, count)| (&sort.task.keys[..], *count));
+            let is_long = self.morsels_from.is_some_and(|it| self.rows_read >= it);
+            self.morsels = Morsels::open(&self.plan, &scan.range, (best, is_long), context, frame);
+            if std::mem::take(&mut self.folds_at_once) && self.morsels.is_none() {
+                return Ok(false);
+            }
+        }
+        while let (Some(scan), Some(morsels)) = (&mut self.open, &mut self.morsels) {
+            while let Some(passed) = morsels.give(frame) {
                 if all_hold(&self.plan.filter[passed..], context, frame).await? {
                     return Ok(true);
                 }
                 frame.take_turns(context).await;
             }
-            let Some(rows) = parallel.advance(scan, context).await? else { break };
-            (0..rows).for_each(|_| self.count_entry(context, frame));
+            let Some(rows) = morsels.advance(scan, context).await? else { break };
+            self.count_entries(rows as u64, context, frame);
         }
-        (self.parallel, self.parallel_from) = (None, None);
+        self.folds_at_once = false;
+        (self.morsels, self.morsels_from) = (None, None);
         Ok(false)
     }
 
     /// Puts the next row in the frame if it is at hand, and says how many tests it has passed.
     #[inline]
     fn load(&mut self, context: &Context<'_>, frame: &mut Frame) -> Result<Option<usize>> {
-        if let Some(parallel) = &mut self.parallel {
-            return Ok(parallel.give(frame));
+        if let Some(morsels) = &mut self.morsels {
+            return Ok(morsels.give(frame));
         }
         while self.is_plain()
             && (self.rows.len() > 0 || !self.follows_entries())
             && let Some((entry_key, entry)) = self.batch.next()
         {
-            self.count_entry(context, frame);
+            self.count_entries(1, context, frame);
             let key = if self.plan.reads_entries() { row::pointer(&entry) } else { &entry_key };
             if let Some(stored) = self.rows.next().as_ref().map_or(Some(&entry), Option::as_ref) {
                 return self.plan.decode(&entry_key, (key, stored), frame).map(|()| Some(0));
@@ -258,11 +257,12 @@ impl Scanning {
         Ok(None)
     }
 
-    fn count_entry(&mut self, context: &Context<'_>, frame: &mut Frame) {
-        self.rows_read += 1;
-        frame.count_row(Arc::as_ptr(&self.plan).addr());
+    #[inline]
+    fn count_entries(&mut self, count: u64, context: &Context<'_>, frame: &mut Frame) {
+        self.rows_read += count;
+        frame.count_rows(Arc::as_ptr(&self.plan).addr(), count);
         if let Some(watch) = &self.plan.watch {
-            watch.note(self.rows_read, context.cache);
+            watch.note(count, self.rows_read, context.cache);
         }
     }
 
@@ -292,6 +292,7 @@ impl Scanning {
         if locks { keys.map(read).collect() } else { Vec::new() }
     }
 
+    /// `None` at the end, and also for a scan under an aggregate that has come to a range which it can fold.
     pub async fn next_entry(&mut self, context: &mut Context<'_>) -> Result<Option<Pair>> {
         let (index, access) = self.index();
         loop {
@@ -299,7 +300,7 @@ impl Scanning {
                 return Ok(Some(entry));
             }
             if let Some(scan) = self.open.as_mut().filter(|scan| !scan.range.is_empty()) {
-                let is_first = self.parallel_from == Some(self.rows_read + 1);
+                let is_first = self.morsels_from == Some(self.rows_read + 1);
                 scan.limit =
                     self.batch_rows.or(self.plan.morsel_rows.filter(|_| is_first).map(|_| 1));
                 let batch = match self.fragment.as_ref().zip(context.kv.spread()) {
@@ -345,21 +346,35 @@ impl Scanning {
                         return Ok(Some((key, entry)));
                     }
                 }
-                Some(Stretch::Range(range)) => {
-                    let may_overreach = self.may_overreach(&range, context);
-                    let mut scan = self.kv_scan(range);
-                    if self.plan.impatient || may_overreach {
-                        Box::pin(self.narrow(&mut scan, context)).await?;
-                    }
-                    let may_share = self.is_plain()
-                        && !(self.plan.keeps_key || self.follows_entries())
-                        && scan.direction == kv::Direction::Forward;
-                    let serial_rows = self.plan.morsel_rows.map_or(PARALLEL_AFTER_ROWS, |_| 1);
-                    self.parallel_from = may_share.then_some(self.rows_read + serial_rows);
-                    self.open = Some(scan);
-                }
+                Some(Stretch::Range(range)) => self.open_range(range, context).await?,
+            }
+            if self.folds_at_once {
+                return Ok(None);
             }
         }
+    }
+
+    async fn open_range(&mut self, range: KeyRange, context: &mut Context<'_>) -> Result<()> {
+        let may_overreach = self.may_overreach(&range, context);
+        let mut scan = self.kv_scan(range);
+        if self.plan.impatient || may_overreach {
+            Box::pin(self.narrow(&mut scan, context)).await?;
+        }
+        let may_share = self.is_plain()
+            && !(self.plan.keeps_key || self.follows_entries())
+            && scan.direction == kv::Direction::Forward;
+        let serial_rows = self.plan.morsel_rows.map_or(MORSELS_AFTER_ROWS, |_| 1);
+        self.morsels_from = may_share.then_some(self.rows_read + serial_rows);
+        let is_remote = self.is_plain()
+            && context.kv.spread().is_some_and(|it| it.is_remote(scan.index, &scan.range));
+        self.folds_at_once = may_share && is_remote && self.plan.consumer == Consumer::Aggregate;
+        if is_remote && self.follows_entries() {
+            // Each partition then follows its own entries, which saves asking where their rows are.
+            let range = vec![Stretch::Range(scan.range.clone())];
+            Box::pin(self.plan.announce(range, self.batch_rows, context)).await?;
+        }
+        self.open = Some(scan);
+        Ok(())
     }
 
     /// A row that was claimed ahead, and then not asked for, would be skipped by SKIP LOCKED.
@@ -432,15 +447,19 @@ impl Operator for Scanning {
                 }
             }
             let is_long = self.batch_rows.is_none()
-                && self.parallel_from.is_some_and(|it| self.rows_read >= it);
-            if is_long && Box::pin(self.next_in_parallel(context, frame)).await? {
+                && self.morsels_from.is_some_and(|it| self.rows_read >= it);
+            if (is_long || self.folds_at_once || self.morsels.is_some())
+                && Box::pin(self.next_of_morsels(context, frame)).await?
+            {
                 return Ok(true);
             }
             if self.may_sift && self.rows_read >= LONG_SCAN_ROWS {
                 self.push_down(context, frame);
             }
-            let Some((entry_key, entry)) = self.next_entry(context).await? else { break };
-            self.count_entry(context, frame);
+            let Some((entry_key, entry)) = self.next_entry(context).await? else {
+                if self.folds_at_once { continue } else { break }
+            };
+            self.count_entries(1, context, frame);
             let plan = &*self.plan;
             let (table, mut key, mut stored) = (&plan.row.table, &entry_key[..], &entry[..]);
             let fetched;
@@ -495,7 +514,7 @@ impl Operator for Scanning {
     }
 
     fn states(&self) -> &[Value] {
-        self.parallel.as_ref().map_or(&[], |parallel| &parallel.states)
+        self.morsels.as_ref().map_or(&[], |morsels| &morsels.states)
     }
 }
 

@@ -4,6 +4,7 @@
 
 use rookery_value::key::{self, Order};
 use rookery_value::{Result, Type, Value};
+use serde::{Deserialize, Serialize};
 
 use super::{Path, TableSource};
 use crate::catalog::{Index, Table, row};
@@ -13,7 +14,7 @@ use crate::expr::SlotSet;
 type Field = (Type, Order, usize);
 
 /// The first parts of the entry's key and of the row's, as far as any is needed.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Covered([Vec<Field>; 2]);
 
 impl Covered {
@@ -31,6 +32,18 @@ impl Covered {
         missing.is_empty().then_some(Covered(fields))
     }
 
+    /// The same for a row that has only the columns at `positions`, which ascend and include its own.
+    pub fn among(&self, positions: &[usize]) -> Covered {
+        let mut dense = self.clone();
+        dense
+            .0
+            .iter_mut()
+            .flatten()
+            .for_each(|it| it.2 = positions.partition_point(|&at| at < it.2));
+        dense
+    }
+
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.iter().all(Vec::is_empty)
     }

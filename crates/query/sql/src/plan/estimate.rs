@@ -8,7 +8,7 @@ use rookery_kv::IndexId;
 use super::feedback::PathId;
 use super::path::{self, Candidate, EQUAL_SHARE, InterestingOrder};
 use super::selectivity::{Selectivity, UNKNOWN_SHARE};
-use super::{Covered, Grouping, JoinKind, Planner, Relation, Stage, TableSource, Watch};
+use super::{Covered, Grouping, JoinKind, Path, Planner, Relation, Stage, TableSource, Watch};
 use crate::expr::{Comparison, Expr, Op, SlotSet};
 
 /// A smaller table may be one that has yet to be filled.
@@ -24,6 +24,13 @@ const GET_COST: f64 = 8.0;
 const WEIGHED_ROWS_MIN: f64 = 64.0;
 /// Reading a whole table locks it whole, however small it is.
 const WHOLE_TABLE_COST: f64 = 2000.0;
+/// Reading a row takes as long as reading this many more bytes of it.
+const ROW_OVERHEAD_BYTES: f64 = 200.0;
+/// A whole table is read by an index only if it is this large, and that saves this much.
+const NARROWED_ROWS_MIN: i64 = 5000;
+const NARROWED_COST_MAX: f64 = 0.75;
+/// What a range is presumed to have at most, if no other index competes.
+const PRESUMED_ROWS_MAX: f64 = 1000.0;
 pub(super) const SORT_COST: f64 = 1.0;
 const ESTIMATE_EFFORT: usize = 30;
 const KEYS_WEIGHED_MAX: usize = 4;
@@ -120,7 +127,8 @@ impl Planner<'_> {
         // Only a range can be locked without waiting, or be validated later.
         candidates.retain(|it| it.path.terms.is_empty() || self.may_wait(source));
         let mut best = path::likeliest(&candidates, wish);
-        let is_sampled = self.is_deciding.get() || self.is_in_doubt(source);
+        let is_sampled =
+            self.is_deciding.get() || self.is_in_doubt(source) || !self.evidence.answers.is_empty();
         let is_open = candidates[best].is_in_doubt_among(&candidates, wish)
             || is_sampled && !candidates[best].pointed;
         if is_open && !self.is_spent() {
@@ -133,7 +141,37 @@ impl Planner<'_> {
                 best = (0..costs.len()).fold(best, |a, b| if costs[b] < costs[a] { b } else { a });
             }
         }
-        candidates.swap_remove(self.dice.roll(candidates.len()).unwrap_or(best))
+        let mut chosen = candidates.swap_remove(self.dice.roll(candidates.len()).unwrap_or(best));
+        if chosen.path.index.is_none() {
+            chosen.path.index = self.narrowest_cover(source, &chosen.path);
+            chosen.is_secondary = chosen.path.index.is_some();
+        }
+        chosen
+    }
+
+    /// An index that has all that is read of a whole table, and is quicker to read than it.
+    fn narrowest_cover(&self, source: &TableSource, whole: &Path) -> Option<usize> {
+        let is_large = self.rows(source.row.table.rows) >= NARROWED_ROWS_MIN;
+        let complete = source.indexes.iter().filter(|shape| {
+            shape.predicate.is_empty() && !source.row.table.indexes[shape.position].has_terms
+        });
+        let costs = complete.filter(|_| self.dice.or(is_large)).filter_map(|shape| {
+            let path = Path { index: Some(shape.position), ..whole.clone() };
+            Some((self.covered_row_cost(source, &path)?, shape.position))
+        });
+        let best = costs.min_by(|a, b| a.0.total_cmp(&b.0));
+        best.filter(|it| self.dice.or(it.0 < NARROWED_COST_MAX)).map(|it| it.1)
+    }
+
+    /// What an entry costs, if it has all that is read of its row.
+    fn covered_row_cost(&self, source: &TableSource, path: &Path) -> Option<f64> {
+        Covered::of(source, path, &self.read).filter(|_| self.claim_on(source).is_none())?;
+        let width = |index| {
+            let size = self.knowledge.map(|(kv, _)| kv.size(index)).unwrap_or_default();
+            ROW_OVERHEAD_BYTES + size.bytes.max(0) as f64 / size.rows.max(1) as f64
+        };
+        let table = &source.row.table;
+        Some(width(table.indexes[path.index?].entries) / width(table.rows))
     }
 
     pub(super) fn rows(&self, index: IndexId) -> i64 {
@@ -184,11 +222,12 @@ impl Planner<'_> {
         rows_passed(entries, share, wanted).max(self.overrun(source, candidate)).min(entries)
     }
 
-    /// What it costs to go from an entry to its row.
-    fn fetch_cost(&self, source: &TableSource, candidate: &Candidate) -> f64 {
-        let is_fetched =
-            candidate.is_secondary && Covered::of(source, &candidate.path, &self.read).is_none();
-        if is_fetched { GET_COST } else { 0.0 }
+    /// What a row on a path costs, with going from its entry to it.
+    fn row_cost(&self, source: &TableSource, candidate: &Candidate) -> f64 {
+        match candidate.is_secondary {
+            true => self.covered_row_cost(source, &candidate.path).unwrap_or(1.0 + GET_COST),
+            false => 1.0,
+        }
     }
 
     fn weigh(
@@ -208,14 +247,14 @@ impl Planner<'_> {
         };
         Estimate {
             rows: entries * share,
-            cost: start + read * (1.0 + self.fetch_cost(source, candidate)),
+            cost: start + read * self.row_cost(source, candidate),
             ordered: candidate.ordered,
             is_single: false,
             share_overrun: self.overrun(source, candidate) / entries,
         }
     }
 
-    /// Notes a path that the plan takes. If its table is in doubt, its runs are to be checked.
+    /// Notes a path that the plan takes. Unless there is no other way, its runs are to be checked.
     pub(super) fn watch(
         &self,
         source: &TableSource,
@@ -229,6 +268,16 @@ impl Planner<'_> {
             doubts.reads_everything |= chosen.reads_everything();
             doubts.tables.contains(&source.row.table.oid)
         };
+        let is_presumed = !(is_in_doubt || chosen.pointed || chosen.reads_everything())
+            && (chosen.is_secondary || source.indexes.len() > 1);
+        if is_presumed {
+            self.doubts.borrow_mut().presumed.insert(source.row.table.oid);
+            // This puts the questions that will matter if it proves long.
+            let mut selectivity = self.selectivity(source, false);
+            selectivity.is_decisive = true;
+            self.measure(source, &selectivity, chosen, conditions);
+            return Some(Watch::new(&self.feedback, source, &chosen.path, PRESUMED_ROWS_MAX));
+        }
         (is_in_doubt && !chosen.pointed).then(|| {
             let measured =
                 self.measure(source, &self.selectivity(source, false), chosen, conditions);
@@ -256,7 +305,7 @@ impl Planner<'_> {
         };
         let keys = chosen.path.stretches();
         let read = self.rows_read(source, chosen, (keys, share), wish);
-        let cost = read * (GET_COST + self.fetch_cost(source, chosen));
+        let cost = read * (GET_COST + self.row_cost(source, chosen).max(1.0) - 1.0);
         Estimate { rows: keys * share, cost, ordered: chosen.ordered, ..Estimate::of_rows(keys) }
     }
 

@@ -47,7 +47,7 @@ pub struct Feedback {
     rows_read: AtomicU64,
 }
 
-/// A scan has one if its path was in doubt.
+/// A scan has one if its path was in doubt, or was presumed to be short.
 #[derive(Clone)]
 pub struct Watch {
     feedback: Arc<Feedback>,
@@ -85,9 +85,13 @@ impl Feedback {
         Feedback { overruns: Mutex::new(overruns.clone()), patience, ..Feedback::default() }
     }
 
+    pub fn has_overrun(&self) -> bool {
+        self.has_overrun.load(Ordering::Relaxed)
+    }
+
     /// What to make the plan again from, if it is time for that.
     pub fn revision(&self) -> Option<Overruns> {
-        if self.has_overrun.load(Ordering::Relaxed) {
+        if self.has_overrun() {
             return Some(self.overruns.lock().clone());
         }
         let is_due = self.patience.is_some_and(|it| self.rows_read.load(Ordering::Relaxed) > it);
@@ -107,20 +111,21 @@ impl Watch {
         Watch { feedback: feedback.clone(), path, table, rows_max }
     }
 
-    /// Call it for each row, with how many this run of the scan has read.
-    pub fn note(&self, rows: u64, cache: &Cache) {
+    /// Call it for each `count` rows, with how many this run of the scan has then read.
+    #[inline]
+    pub fn note(&self, count: u64, rows: u64, cache: &Cache) {
         let feedback = &*self.feedback;
         if feedback.patience.is_some() {
-            feedback.rows_read.fetch_add(1, Ordering::Relaxed);
+            feedback.rows_read.fetch_add(count, Ordering::Relaxed);
         }
-        if rows > self.rows_max && rows.is_multiple_of(ROWS_BETWEEN_REPORTS) {
+        if rows > self.rows_max && rows % ROWS_BETWEEN_REPORTS < count {
             let mut overruns = feedback.overruns.lock();
             let most = overruns.entry(self.path).or_default();
             *most = rows.max(*most);
             feedback.has_overrun.store(true, Ordering::Relaxed);
             cache
                 .statistics(self.table)
-                .inspect(|it| it.count_uses(ROWS_BETWEEN_REPORTS * USES_PER_ROW));
+                .inspect(|it| it.count_uses(count.max(ROWS_BETWEEN_REPORTS) * USES_PER_ROW));
         }
     }
 }

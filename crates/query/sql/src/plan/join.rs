@@ -6,7 +6,7 @@ use super::estimate::{Estimate, SEVERAL, without};
 use super::join_order::Members;
 use super::path::InterestingOrder;
 use super::planner::{Demand, Planned, Repeat};
-use super::{CacheId, FullJoin, Hashed, Join, Pairing, Plan, Planner, Relation, Step};
+use super::{CacheId, Consumer, FullJoin, Hashed, Join, Pairing, Plan, Planner, Relation, Step};
 use crate::expr::{Comparison, Expr, Op, SlotSet};
 
 /// What it costs to put a row in a hash table, and in one that goes to disk.
@@ -200,7 +200,12 @@ impl Planner<'_> {
         let mut reads = relation.free();
         fixed.iter().chain(&keys).for_each(|expr| expr.add_slots(&mut reads));
         let free = reads.difference(&defines).copied().collect();
-        let input = self.meet(relation, Demand { conditions: fixed, needed, ..Demand::default() });
+        let is_order_fixed = relation.is_order_fixed();
+        let mut input =
+            self.meet(relation, Demand { conditions: fixed, needed, ..Demand::default() });
+        if let Some(scan) = input.plan.first_scan().filter(|_| !is_order_fixed) {
+            scan.consumer = Consumer::Unordered;
+        }
         let cache = self.new_cache();
         let kept_rows_max = self.dice.roll(60).unwrap_or(usize::MAX);
         (

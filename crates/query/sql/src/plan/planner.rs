@@ -11,8 +11,8 @@ use rookery_value::key::Order;
 use super::path::InterestingOrder;
 use super::scan::OpenClaim;
 use super::{
-    Aggregation, Append, CacheId, Computed, Dice, Doubts, Evidence, Feedback, Grouping, JoinKind,
-    Limit, Lookup, Over, Plan, Query, Relation, Sort, SortKey, Stage, Step,
+    Aggregation, Append, CacheId, Computed, Consumer, Dice, Doubts, Evidence, Feedback, Grouping,
+    JoinKind, Limit, Lookup, Over, Plan, Query, Relation, Sort, SortKey, Stage, Step,
 };
 use crate::Cache;
 use crate::expr::{Comparison, Expr, Op, Slot, SlotSet};
@@ -146,6 +146,13 @@ impl<'a> Planner<'a> {
     }
 
     fn stage(&mut self, input: Relation, mut stage: Stage, above: Demand) -> Planned {
+        if let Stage::Distinct(keys) = &stage
+            && (above.wish.order.is_empty() && above.wish.limit.is_none() && self.claims.is_empty())
+            && !(keys.is_empty() || keys.iter().any(Expr::is_volatile) || input.is_order_fixed())
+        {
+            // Threads and partitions can do a part of that.
+            stage = Stage::Group(Grouping { keys: keys.clone(), calls: Vec::new() });
+        }
         let defined = input.defines();
         let (early, late): (Vec<_>, Vec<_>) =
             above.conditions.into_iter().partition(|test| stage.lets_through(test, &defined));
@@ -179,7 +186,7 @@ impl<'a> Planner<'a> {
             Stage::Lock(claims) => self.lock(input, claims, below),
             Stage::Group(grouping) => {
                 let mut planned = self.group_input(input, grouping, below);
-                grouping.offer_to(&mut planned.plan, read);
+                grouping.offer_to(&mut planned.plan, read, !wish.order.is_empty());
                 planned
             }
             _ => self.meet(input, below),
@@ -225,7 +232,7 @@ impl<'a> Planner<'a> {
 
 impl Stage {
     /// `presorted` has the keys of the order that was wished of `input`, if that is met.
-    fn over(self, input: Plan, carried: Vec<Slot>, presorted: Vec<Expr>) -> Step {
+    fn over(self, mut input: Plan, carried: Vec<Slot>, presorted: Vec<Expr>) -> Step {
         match self {
             Stage::Lock(_) => input.step,
             Stage::Sort(keys) if presorted.len() == keys.len() => input.step,
@@ -235,7 +242,9 @@ impl Stage {
             Stage::Group(grouping) => {
                 let keeps_order = !presorted.is_empty();
                 let presorted = if keeps_order { presorted } else { grouping.presorted_in(&input) };
-                let task = Aggregation { grouping, presorted, keeps_order };
+                let takes_any_order =
+                    input.first_scan().is_some_and(|it| it.consumer != Consumer::Ordered);
+                let task = Aggregation { grouping, presorted, keeps_order, takes_any_order };
                 Step::Group(Arc::new(Over { input, task, carried }))
             }
             Stage::Window(task) => Step::Window(Arc::new(Over { input, task: *task, carried })),

@@ -162,6 +162,15 @@ impl Relation {
         if reads.is_empty() { reads } else { &reads - &self.defines() }
     }
 
+    /// Whether the query may have asked for some of its rows in an order, or could tell in which they are read.
+    pub(super) fn is_order_fixed(&self) -> bool {
+        let mut is_sorted = false;
+        self.walk(&mut |part| {
+            is_sorted |= matches!(part, Relation::Stage(_, Stage::Sort(_)) | Relation::Source(_))
+        });
+        is_sorted || self.is_volatile()
+    }
+
     /// Whether running it twice could give other rows.
     pub fn is_volatile(&self) -> bool {
         let mut volatile = false;

@@ -28,8 +28,8 @@ use super::path::Candidate;
 use super::planner::{Demand, Planned};
 use super::step::cheap_first;
 use super::{
-    Claim, Contention, Covered, Locks, Over, Plan, Planner, Relation, RowLock, Scan, SearchOrder,
-    SortKey, Stage, Step, TableSource,
+    Claim, Consumer, Contention, Covered, Locks, Over, Plan, Planner, Relation, RowLock, Scan,
+    SearchOrder, SortKey, Stage, Step, TableSource,
 };
 use crate::catalog::Index;
 use crate::catalog::row::POINTER;
@@ -52,7 +52,7 @@ enum Aim {
 }
 
 impl Planner<'_> {
-    fn claim_on(&self, source: &TableSource) -> Option<&RowLock> {
+    pub(super) fn claim_on(&self, source: &TableSource) -> Option<&RowLock> {
         self.claims.iter().map(|open| &open.lock).rfind(|lock| lock.row.first == source.row.first)
     }
 
@@ -110,6 +110,7 @@ impl Planner<'_> {
             search: None,
             watch,
             grouping: None,
+            consumer: Consumer::Ordered,
             morsel_rows: self.dice.roll(40).filter(|&rows| is_plain && (1..20).contains(&rows)),
         };
         if let Some(claim) = self.claims.iter_mut().rfind(|open| open.lock.row.first == row.first) {

@@ -13,7 +13,7 @@ use rookery_value::Value;
 use super::path::{
     self, Choice, EDGE_SHARES, EQUAL_ROWS_MAX, EQUAL_SHARE, LIST_ITEMS, Restriction,
 };
-use super::{Edge, IndexShape, Limit, Path, Planner, Span, TableSource};
+use super::{Edge, Feedback, IndexShape, Limit, Path, Planner, Span, TableSource};
 use crate::catalog::Oid;
 use crate::expr::{Comparison, Expr, Op, SlotSet};
 use crate::statistics::{Distribution, Statistics};
@@ -56,6 +56,8 @@ pub enum Test {
 #[derive(Default)]
 pub struct Doubts {
     pub tables: BTreeSet<Oid>,
+    /// Those of which a range is presumed to be short, and which are not worth a sample until one has proved long.
+    pub presumed: BTreeSet<Oid>,
     pub questions: Vec<Question>,
     /// Whether some scan does more than look up whole keys, and whether one reads a whole index.
     pub reads_range: bool,
@@ -69,12 +71,12 @@ pub(super) struct Selectivity<'a> {
     pub statistics: Option<Arc<Statistics>>,
     pub rows: f64,
     /// Whether a choice depends on the answers.
-    is_decisive: bool,
+    pub is_decisive: bool,
 }
 
 impl Doubts {
-    pub fn may_matter(&self) -> bool {
-        self.reads_range && !self.tables.is_empty()
+    pub fn may_matter(&self, feedback: &Feedback) -> bool {
+        self.reads_range && (!self.tables.is_empty() || feedback.has_overrun())
     }
 }
 

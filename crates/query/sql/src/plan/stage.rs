@@ -149,6 +149,15 @@ pub enum Contention {
 }
 
 impl AggregateCall {
+    /// Whether states of it can be merged in any order, which changes no more than the rounding of floats.
+    pub fn can_be_merged(&self) -> bool {
+        const NAMES: &str = "count sum avg min max bool_and bool_or every bit_and bit_or \
+            stddev stddev_pop stddev_samp variance var_pop var_samp";
+        !self.distinct
+            && self.order.is_empty()
+            && NAMES.split(' ').any(|it| it == self.aggregate.name())
+    }
+
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
         self.arguments.iter().chain(&self.filter).chain(self.order.iter().map(|key| &key.expr))
     }

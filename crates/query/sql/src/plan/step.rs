@@ -51,6 +51,8 @@ pub struct Aggregation {
     pub presorted: Vec<Expr>,
     /// The groups must go out in the order that their rows come in.
     pub keeps_order: bool,
+    /// In a split tenant its rows may come in any order, whatever `presorted` says.
+    pub takes_any_order: bool,
 }
 
 pub struct Sort {
@@ -120,6 +122,18 @@ pub struct Scan {
     pub morsel_rows: Option<usize>,
     /// It may give one row for several that agree in these keys, with the states of these aggregates.
     pub grouping: Option<Arc<Grouping>>,
+    pub consumer: Consumer,
+}
+
+/// What a scan knows of the step that its rows go to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Consumer {
+    /// It may depend on their order.
+    Ordered,
+    /// It takes them all before it gives any, and their order changes nothing that was promised.
+    Unordered,
+    /// The same, and it is a grouping with no step in between.
+    Aggregate,
 }
 
 /// Locks the rows that scans have found, and reads the rest of their columns.

@@ -1,13 +1,16 @@
-//! New rows that wait together, so that a split tenant checks all their keys in a round or two.
+//! Rows that wait together, so that a split tenant checks or finds all their keys in a round or two.
 
-use rookery_kv::{Access, Read, Sees};
+use rookery_kv::{Access, ColumnSet, Read, Sees, Stretch};
 use rookery_value::{Error, Result, SqlState, Value};
 
 use super::{IndexWriter, TableWriter, Uniqueness};
 use crate::Context;
 
 pub(super) const ROWS_MAX: usize = 256;
-const BYTES_MAX: usize = 1 << 20;
+/// Fewer old rows than this are not worth a round of their own.
+pub(super) const ROWS_MIN: usize = 8;
+pub(super) const READS_MAX: usize = 1024;
+pub(super) const BYTES_MAX: usize = 1 << 20;
 
 /// Rows that were completed.
 #[derive(Default)]
@@ -49,6 +52,34 @@ pub fn is_conflict(error: &Error) -> bool {
 }
 
 impl TableWriter {
+    /// Adds the reads that will find where a row lies, and those of its entries that depend on the `written` columns.
+    pub(super) fn list_places(
+        &self,
+        context: &mut Context<'_>,
+        (row_key, values): (&[u8], &[Value]),
+        written: ColumnSet,
+        reads: &mut Vec<Read>,
+    ) {
+        let mut keys = vec![(self.table.rows, row_key.to_vec())];
+        for index in self.secondary.iter().filter(|index| index.inputs.overlaps(written)) {
+            let mut key = Vec::new();
+            // An error is left for the write to meet.
+            if let Ok(Some(_)) = index.entry(context, values, row_key, &mut key) {
+                keys.push((index.index.entries, key));
+            }
+        }
+        let (access, sees) = (Access::EXISTS, Sees::Everything);
+        let Some(spread) = context.kv.spread() else { return };
+        keys.retain(|it| spread.partitions_for(it.0, &Stretch::Point(it.1.clone())).len() > 1);
+        reads.extend(keys.into_iter().map(|(index, key)| Read {
+            index,
+            key,
+            access,
+            sees,
+            expects_row: true,
+        }));
+    }
+
     /// Adds the reads that inserting a row will make.
     pub(super) fn list_checks(
         &self,

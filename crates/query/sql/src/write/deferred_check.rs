@@ -5,12 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rookery_runtime::format::Format;
 use rookery_value::{Error, Result, Value};
 use serde::{Deserialize, Serialize};
 
-use super::WRITE_STEPS;
 use super::queue::Queue;
 use super::trigger::Operation;
+use super::{WRITE_STEPS, batch};
 use crate::Context;
 use crate::catalog::{Oid, Timing, TriggerEvent};
 use crate::routine::Firing;
@@ -31,6 +32,8 @@ pub enum DeferredCheck {
 #[derive(Clone, Default)]
 pub struct Due {
     checks: Queue,
+    /// The reads of the first so many have been announced.
+    announced: usize,
     pub(super) operations: Vec<Operation>,
 }
 
@@ -76,7 +79,41 @@ impl Context<'_> {
     pub(crate) async fn settle(&mut self) -> Result<()> {
         while !self.state.duties.due.is_empty() {
             Box::pin(self.discharge_next()).await?;
+            match self.state.duties.due.announced.checked_sub(1).filter(|&left| left > 0) {
+                Some(left) => self.state.duties.due.announced = left,
+                None if self.kv.spread().is_some() => Box::pin(self.announce_due()).await?,
+                None => {}
+            }
             self.take_turns(WRITE_STEPS).await;
+        }
+        Ok(())
+    }
+
+    /// In a split tenant, finds the children of the next parents that have gone in a few rounds.
+    async fn announce_due(&mut self) -> Result<()> {
+        let next = self.state.duties.due.checks.peek::<DeferredCheck>(batch::ROWS_MAX)?;
+        self.state.duties.due.announced = next.len();
+        if next.len() < batch::ROWS_MIN || self.session.format() < Format::SIX {
+            return Ok(());
+        }
+        let mut by_constraint = BTreeMap::<_, Vec<_>>::new();
+        for check in &next {
+            if let DeferredCheck::ParentGone { table, constraint, old, new } = check {
+                by_constraint.entry((*table, *constraint)).or_default().push((old, new));
+            }
+        }
+        for ((table, constraint), mut gone) in by_constraint.into_iter().filter(|it| it.1.len() > 1)
+        {
+            self.rely_on(&[table]).await?;
+            if self.catalog().entry(table).is_none() {
+                continue;
+            }
+            let writer = self.generation().writer(table)?;
+            for link in writer.parents.iter().filter(|link| link.key.oid == constraint) {
+                gone.retain(|it| !self.state.duties.defers(constraint, link.timing_for(it.1)));
+                let gone = Vec::from_iter(gone.iter().map(|it| (&it.0[..], it.1.is_some())));
+                link.announce_children(self, &writer, &gone).await?;
+            }
         }
         Ok(())
     }

@@ -4,6 +4,7 @@
 //! parent's other columns. Children are found through the index that leaves the fewest rows,
 //! or else by reading the whole table, as PostgreSQL does.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rookery_kv::{Access, ColumnSet, Direction, KeyRange, Pair, Read, Scan, Sees};
@@ -13,7 +14,7 @@ use rustc_hash::FxHashSet;
 
 use super::deferred_check::DeferredCheck;
 use super::writer::Found;
-use super::{Buffers, TableWriter, default_of, violation};
+use super::{Buffers, TableWriter, batch, default_of, violation};
 use crate::Context;
 use crate::catalog::{Action, Catalog, ForeignKey, Index, IndexPart, Table, Timing, row};
 use crate::error::KvResult;
@@ -38,6 +39,10 @@ pub struct KnownParents {
 }
 
 impl KnownParents {
+    pub fn has(&self, key: &[u8]) -> bool {
+        self.keys.contains(key)
+    }
+
     fn remember(&mut self) {
         if self.bytes >= KNOWN_PARENTS_BYTES_MAX {
             self.keys.clear();
@@ -151,10 +156,14 @@ impl Link {
 
     /// The read that will look for a child's parent. An error is left for the check to meet.
     pub fn check_for(&self, context: &Context<'_>, values: &[Value]) -> Option<Read> {
-        let (parent, mut key) = (self.needed_parent(context, values).ok()??, Vec::new());
-        self.to_parent.encode(&parent, &mut key);
+        Some(self.read_of_parent(&self.needed_parent(context, values).ok()??, true))
+    }
+
+    fn read_of_parent(&self, parent: &[Value], expects_row: bool) -> Read {
+        let mut key = Vec::new();
+        self.to_parent.encode(parent, &mut key);
         let (index, access, sees) = (self.to_parent.entries, Access::REFERENCE, Sees::Everything);
-        Some(Read { index, key, access, sees, expects_row: true })
+        Read { index, key, access, sees, expects_row }
     }
 
     /// `new` is `None` for a deletion.
@@ -184,7 +193,7 @@ impl Link {
     ) -> Result<()> {
         let Some(key) = self.needed_parent(context, values)? else { return Ok(()) };
         self.to_parent.encode(&key, &mut known.buffer);
-        if known.keys.contains(&known.buffer[..]) {
+        if known.has(&known.buffer) {
             return Ok(());
         }
         if !self.parent_exists(context, &key, &mut known.buffer).await? {
@@ -220,6 +229,58 @@ impl Link {
             return Err(self.orphan_error(context, key));
         }
         Ok(())
+    }
+
+    /// Announces what [`Link::settle_bereaved`] will read for each of these keys, and whether it was updated.
+    pub(super) async fn announce_children(
+        &self,
+        context: &mut Context<'_>,
+        writer: &TableWriter,
+        gone: &[(&[Value], bool)],
+    ) -> Result<()> {
+        let (mut scans, mut reads) = (BTreeMap::<_, Vec<Scan>>::new(), Vec::new());
+        for &(key, is_update) in gone {
+            let (scan, action) = (self.scan_children(context, key).await, self.action(is_update));
+            reads.extend((action == Action::Refuse).then(|| self.read_of_parent(key, false)));
+            if scan.range != KeyRange::ALL {
+                let route = self.route_to_children(context, key).await;
+                let is_exact =
+                    (0..self.pairs.len()).all(|at| route.parts.iter().any(|it| it.0 == at));
+                let deletes = is_exact && !is_update && action == Action::Cascade;
+                scans.entry((scan.index, deletes)).or_default().push(scan);
+            }
+        }
+        let (rows, mut values) = (self.child.rows, vec![Value::Null; self.child.columns.len()]);
+        for ((index, deletes), scans) in scans {
+            let access = if deletes { Access::EXCLUSIVE } else { scans[0].access };
+            let Some(spread) = context.kv.spread() else { break };
+            let follow = (index != rows).then_some((rows, access));
+            spread.prefetch_scans(scans.clone(), follow).await.sql()?;
+            let (mut keys, sees) = (Vec::new(), Sees::Everything);
+            for mut scan in scans {
+                if !deletes || keys.len() >= batch::READS_MAX {
+                    break;
+                }
+                let row_key = |(key, entry): Pair| {
+                    if index == rows { key } else { row::pointer(&entry).to_vec() }
+                };
+                keys.extend(context.kv.scan(&mut scan).await.sql()?.into_iter().map(row_key));
+            }
+            let claim = |key| Read { index: rows, key, access, sees, expects_row: true };
+            context.prefetch_reads(keys.iter().cloned().map(claim).collect()).await?;
+            for key in &keys {
+                let stored = context.kv.get(rows, key, access, sees).await.sql()?;
+                row::decode(
+                    &self.child,
+                    &stored.unwrap_or_default(),
+                    writer.delete_inputs(),
+                    &mut values,
+                )?;
+                writer.list_places(context, (key, &values), ColumnSet::ALL, &mut reads);
+                context.take_turns(CHILD_STEPS).await;
+            }
+        }
+        context.prefetch_reads(reads).await
     }
 
     pub(super) async fn settle_bereaved(

@@ -1,17 +1,20 @@
 //! UPDATE and DELETE. The planner finds the rows, and locks each for writing as it first reads it.
 
+use std::collections::VecDeque;
+
 use rookery_kv::ColumnSet;
 use rookery_syntax::ast::{self, Node, NodeEnum};
-use rookery_value::{Error, Result};
+use rookery_value::{Error, Result, Value};
 
 use super::assignment::Assignments;
 use super::rival::Trial;
 use super::trigger::DELETE;
 use super::writer::Found;
-use super::{Buffers, TableWriter, Tally, bind_returning, need};
+use super::{Buffers, TableWriter, Tally, batch, bind_returning, need};
 use crate::Context;
 use crate::bind::{Binder, Clause};
-use crate::execute::Frame;
+use crate::execute::{Cursor, Frame};
+use crate::expr::{Expr, Slot};
 use crate::plan::{Output, Plan, TableRow};
 use crate::tree;
 
@@ -23,6 +26,8 @@ pub struct Modify {
     assignments: Option<Assignments>,
     pub(super) returning: Vec<Output>,
     trial: Option<Trial>,
+    /// What it needs of each row, if it removes index entries and could not tell that its rows are read ahead.
+    carried: Option<Vec<Slot>>,
 }
 
 /// What the two statements have in common.
@@ -84,10 +89,16 @@ impl Modify {
             None => (writer.delete_inputs(), ColumnSet::ALL),
         };
         need(&mut needed, &target, reads);
+        let is_steady = !sources.is_volatile()
+            && !filter.as_ref().is_some_and(Expr::is_volatile)
+            && !writer.has_triggers();
+        let removes_entries = writer.secondary.iter().any(|index| index.inputs.overlaps(writes));
+        let carried =
+            (is_steady && removes_entries).then(|| Vec::from_iter(&needed | &target.slots()));
         let plan = binder.plan_target(&target, sources, filter, &needed, writes)?;
         let trial =
             assignments.as_ref().and_then(|set| Trial::new(&plan, &writer, set, &returning));
-        Ok(Modify { writer, target, plan, assignments, returning, trial })
+        Ok(Modify { writer, target, plan, assignments, returning, trial, carried })
     }
 
     pub fn command(&self) -> &'static str {
@@ -105,7 +116,17 @@ impl Modify {
         let is_shared = frame.changed.is_shared(table);
         let event = self.assignments.as_ref().map_or(DELETE, |set| set.change.event());
         self.writer.begin(context, event).await?;
-        while cursor.next(context, frame).await? {
+        let (mut ahead, mut rows) = (VecDeque::new(), 0);
+        while match self.carried.as_ref().filter(|_| rows >= batch::ROWS_MIN) {
+            Some(carried) if context.kv.spread().is_some() => {
+                if ahead.is_empty() {
+                    ahead = Box::pin(self.read_ahead(&mut cursor, carried, context, frame)).await?;
+                }
+                ahead.pop_front().map(|row| frame.fill(carried, row)).is_some()
+            }
+            _ => cursor.next(context, frame).await?,
+        } {
+            rows += 1;
             if is_shared {
                 if frame.changed.contains(table, frame.key(&self.target)) {
                     continue;
@@ -135,6 +156,29 @@ impl Modify {
             }
         }
         Ok(())
+    }
+
+    /// The next rows, having found in a round or two which partitions have their entries.
+    async fn read_ahead(
+        &self,
+        cursor: &mut Cursor,
+        carried: &[Slot],
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<VecDeque<Vec<Value>>> {
+        let written = self.assignments.as_ref().map_or(ColumnSet::ALL, |it| it.change.written);
+        let (mut rows, mut reads, mut bytes) = (VecDeque::new(), Vec::new(), 0);
+        while rows.len() < batch::ROWS_MAX
+            && reads.len() < batch::READS_MAX
+            && bytes < batch::BYTES_MAX
+            && cursor.next(context, frame).await?
+        {
+            let (Found { key, values, .. }, row) = (self.found(frame), frame.save(carried));
+            self.writer.list_places(context, (key, values), written, &mut reads);
+            bytes += row.iter().map(Value::memory_bytes).sum::<usize>();
+            rows.push_back(row);
+        }
+        context.prefetch_reads(reads).await.map(|()| rows)
     }
 
     fn found<'a>(&self, frame: &'a Frame) -> Found<'a> {

@@ -62,6 +62,11 @@ impl Queue {
         self.head.pop_front().map(|item| decode(&item)).transpose()
     }
 
+    /// Some of the next items, as far as they are at hand.
+    pub fn peek<T: DeserializeOwned>(&self, count_max: usize) -> Result<Vec<T>> {
+        self.head.iter().take(count_max).map(|item| decode(item)).collect()
+    }
+
     fn take_tail(&mut self) -> VecDeque<Vec<u8>> {
         self.tail_bytes = 0;
         std::mem::take(&mut self.tail)

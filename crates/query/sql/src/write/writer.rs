@@ -50,7 +50,7 @@ struct Derived {
 pub struct Change {
     /// The columns that are set, generated ones too, in order.
     pub(super) positions: Vec<usize>,
-    written: ColumnSet,
+    pub(super) written: ColumnSet,
     /// What to lock. Every column that it reads must be given in the old and the new row.
     pub access: Access,
     may_move: bool,

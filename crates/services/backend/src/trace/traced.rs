@@ -191,7 +191,7 @@ impl Spread for Traced {
         &mut self,
         scan: &Scan,
         fragment: &[u8],
-        rests: &mut Vec<KeyRange>,
+        rests: &mut Vec<(u64, KeyRange)>,
     ) -> Result<Vec<Pair>> {
         self.note_scan(scan);
         self.inner_spread().fold(scan, fragment, rests).await

@@ -146,8 +146,8 @@ impl Sum {
             (_, Value::Null) => return Ok(()),
             (Total::Integer(total), &Value::Int(int)) => *total += i128::from(int),
             (Total::Integer(total), Value::Numeric(partial)) => {
-                *total +=
-                    partial.parts().and_then(|p| i128::try_from(p.0).ok()).ok_or_else(mistyped)?;
+                let wide = || i128::try_from(partial.parts()?.0).ok();
+                *total += partial.small().map(|it| it.0).or_else(wide).ok_or_else(mistyped)?;
             }
             (Total::Numeric(total), Value::Numeric(numeric)) => *total = total.add(numeric)?,
             (Total::Float(total), &Value::Float(float)) => {

@@ -305,16 +305,21 @@ pub async fn get_each(
     Ok(rows)
 }
 
+/// The first rows of a range, and the key at which it goes on.
+pub type RangeStart = (PackedRows, Option<Vec<u8>>);
+
 /// See [`Transaction::share`].
 pub trait RangeReader: Send + Sync {
     /// The first rows of a part of the range, and where all of it goes on, unless it has ended. Unless it
     /// `may_block` it stops at the first row that is not in memory.
-    fn read(
-        &self,
-        part: &KeyRange,
+    fn read(&self, part: &KeyRange, size_max: IndexSize, may_block: bool) -> Result<RangeStart>;
+
+    /// A read that may block, on a thread that may.
+    fn read_aside(
+        self: Arc<Self>,
+        part: KeyRange,
         size_max: IndexSize,
-        may_block: bool,
-    ) -> Result<(PackedRows, Option<Vec<u8>>)>;
+    ) -> futures::future::BoxFuture<'static, Result<RangeStart>>;
 
     /// Among neighbours a statement keeps to its own turns.
     fn is_among_neighbours(&self) -> bool;

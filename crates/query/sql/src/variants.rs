@@ -3,6 +3,8 @@
 //! A statement is first planned with no value known. If no choice in that plan was in doubt, as in
 //! most, it serves every run, until a range proves long. Otherwise each run answers the planner's
 //! questions from the statistics, and uses the plan that was made for answers of about that size.
+//!
+//! Conditions on parameters alone come before that. There is a plan for each way that they come out, which has variants of its own.
 
 use std::sync::Arc;
 
@@ -10,6 +12,7 @@ use parking_lot::RwLock;
 use rookery_value::Value;
 use smallvec::SmallVec;
 
+use crate::expr::Expr;
 use crate::plan::{Evidence, Question, Subject};
 use crate::{Context, Prepared};
 
@@ -17,12 +20,18 @@ const VARIANTS_MAX: usize = 16;
 /// Numbers of rows below this are all alike, and others if they lie between two powers of four.
 const FEW_ROWS: u64 = 4;
 
-/// The size of each table that is in doubt, and then of each answer.
+/// The size of each table that is in doubt, and then of each answer. Or else each truth.
 type Sizes = SmallVec<[u8; 16]>;
 
 /// The oldest is first.
 #[derive(Default)]
 pub(crate) struct Variants(RwLock<Vec<(Sizes, Arc<Prepared>)>>);
+
+impl Variants {
+    fn get(&self, sizes: &Sizes) -> Option<Arc<Prepared>> {
+        self.0.read().iter().find(|it| it.0 == *sizes).map(|it| it.1.clone())
+    }
+}
 
 fn size_class(rows: f64) -> u8 {
     (rows as u64).max(FEW_ROWS).ilog(4) as u8
@@ -31,6 +40,34 @@ fn size_class(rows: f64) -> u8 {
 impl Context<'_> {
     /// The plan for these values, if it is another than `general`. Both rely on the same entries of the catalog.
     pub(crate) async fn variant(
+        &mut self,
+        general: &Prepared,
+        parameters: &[Value],
+    ) -> Option<Arc<Prepared>> {
+        let tests = &general.doubts().truths;
+        if tests.is_empty() {
+            return self.variant_by_sizes(general, parameters).await;
+        }
+        // An error is left for the run to meet.
+        let holds =
+            |test: &Expr| Some(test.eval_given(self, parameters).ok()?.as_bool() == Some(true));
+        let truths: SmallVec<[_; 16]> = tests.iter().map(holds).collect();
+        let sizes = truths.iter().map(|truth| truth.map_or(u8::MAX, u8::from)).collect();
+        let special = general.variants.get(&sizes).or_else(|| {
+            let truths = tests.iter().zip(truths).filter_map(|it| Some((it.0.clone(), it.1?)));
+            self.add_variant(
+                general,
+                sizes,
+                Evidence { truths: Some(truths.collect()), ..Evidence::default() },
+            )
+        })?;
+        if !special.doubts().may_matter(special.feedback()) {
+            return Some(special);
+        }
+        self.variant_by_sizes(&special, parameters).await.or(Some(special))
+    }
+
+    async fn variant_by_sizes(
         &mut self,
         general: &Prepared,
         parameters: &[Value],
@@ -72,17 +109,29 @@ impl Context<'_> {
             answers.push(answer.map(|(answer, _)| answer));
         }
 
-        let variants = &general.variants.0;
-        let known = variants.read().iter().find(|it| it.0 == sizes).map(|it| it.1.clone());
+        let known = general.variants.get(&sizes);
         let overruns = match known.as_ref().map(|known| known.feedback().revision()) {
             Some(None) => return known,
             revision => revision.flatten().unwrap_or_default(),
         };
         let answers = doubts.questions.iter().zip(answers);
         let answers = answers.filter_map(|(it, answer)| Some((it.clone(), answer?))).collect();
-        let plan = Arc::new(self.plan_again(general, Evidence { answers, overruns })?);
+        self.add_variant(
+            general,
+            sizes,
+            Evidence { truths: doubts.assumed.clone(), answers, overruns },
+        )
+    }
+
+    fn add_variant(
+        &self,
+        general: &Prepared,
+        sizes: Sizes,
+        evidence: Evidence,
+    ) -> Option<Arc<Prepared>> {
+        let plan = Arc::new(self.plan_again(general, evidence)?);
         let is_more = {
-            let mut variants = variants.write();
+            let mut variants = general.variants.0.write();
             let before = variants.len();
             variants.retain(|it| it.0 != sizes);
             if variants.len() == VARIANTS_MAX {

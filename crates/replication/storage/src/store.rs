@@ -126,6 +126,8 @@ pub enum Reach {
     Disk,
     /// To the disk, leaving nothing in the cache.
     DiskInPassing,
+    /// To the disk, for a query's scan, which may fill the cache at any rate until that is half full.
+    DiskEagerly,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -90,12 +90,21 @@ impl RangeReader for SharedRange {
         is_crowded(&self.leader)
     }
 
+    fn read_aside(
+        self: Arc<Self>,
+        part: KeyRange,
+        size_max: IndexSize,
+    ) -> futures::future::BoxFuture<'static, kv::Result<kv::RangeStart>> {
+        let env = self.leader.env.clone();
+        Box::pin(async move { env.offload(move || self.read(&part, size_max, true)).await })
+    }
+
     fn read(
         &self,
         part: &KeyRange,
         size_max: IndexSize,
         may_block: bool,
-    ) -> kv::Result<(PackedRows, Option<Vec<u8>>)> {
+    ) -> kv::Result<kv::RangeStart> {
         let range = KeyRange { start: part.start.clone(), end: self.end.clone() };
         let (space, mut rows, mut next) =
             (Space::Committed(self.index), PackedRows::default(), None);
@@ -111,8 +120,8 @@ impl RangeReader for SharedRange {
         let reader = Reader::committed(&self.leader, &self.view);
         let reach = match (may_block, self.is_among_neighbours()) {
             (false, _) => Reach::Memory,
-            (true, false) => Reach::Disk,
-            (true, true) => reader.reach_after_a_miss(),
+            (true, true) if reader.reach_after_a_miss() != Reach::Disk => Reach::DiskInPassing,
+            (true, _) => Reach::DiskEagerly,
         };
         match self.view.visit(space, &range, Direction::Forward, reach, take) {
             Err(storage::Error::NotInMemory) => {

@@ -13,6 +13,8 @@ use crate::expr::{Expr, Slot, SlotSet};
 use crate::plan::{Append, Combine, Output, Plan, Query, Relation, Source, Stage, Step, Values};
 use crate::tree::{self, each};
 
+const REPLANNED_ARMS_MAX: usize = 32;
+
 impl Binder<'_> {
     pub(super) fn values(&mut self, lists: &[Node]) -> Result<Select> {
         let (mut columns, mut free, volatiles) =
@@ -61,10 +63,18 @@ impl Binder<'_> {
         if !all || op != SetOperation::SetopUnion {
             outputs.iter().try_for_each(|output| comparable(output.expr.clone()).map(drop))?;
         }
+        let is_open = op == SetOperation::SetopUnion
+            && arms.len() <= REPLANNED_ARMS_MAX
+            && self.volatiles == volatiles
+            && !arms.iter().any(|arm| arm.relation.is_volatile());
+        let meanings = arms.iter().filter(|_| is_open);
+        let meanings = meanings.map(|arm| (arm.relation.clone(), arm.outputs.clone())).collect();
         let (mut arms, free) = self.plan_arms(arms);
         let rows = arms.iter().map(|arm| arm.plan.rows).sum();
         let step = |slots| match op {
-            SetOperation::SetopUnion => Step::Append(Arc::new(Append { arms, slots })),
+            SetOperation::SetopUnion => {
+                Step::Append(Arc::new(Append { arms, slots, order: Vec::new() }))
+            }
             _ => {
                 let (right, left) = (arms.remove(1), arms.remove(0));
                 let intersect = op == SetOperation::SetopIntersect;
@@ -72,6 +82,9 @@ impl Binder<'_> {
             }
         };
         let mut combined = self.source(outputs, rows, free, self.volatiles > volatiles, step);
+        if let Relation::Source(source) = &mut combined.relation {
+            Arc::get_mut(source).expect("it was just made").arms = meanings;
+        }
         if op == SetOperation::SetopUnion && !all {
             let keys = combined.outputs.iter().map(|output| output.expr.clone()).collect();
             combined.relation = combined.relation.then(Stage::Distinct(keys));
@@ -119,7 +132,13 @@ impl Binder<'_> {
             .zip(&slots)
             .for_each(|(output, &slot)| output.expr = output.expr.in_slot(slot));
         let defines = slots.iter().copied().collect();
-        let source = Source { plan: Plan { step: step(slots), rows }, defines, free, volatile };
+        let source = Source {
+            plan: Plan { step: step(slots), rows },
+            defines,
+            free,
+            volatile,
+            arms: Vec::new(),
+        };
         Select {
             relation: Relation::Source(Arc::new(source)),
             outputs,

@@ -142,6 +142,7 @@ fn parts(step: &Step) -> (String, Vec<&Plan>, Vec<&Expr>) {
         Step::Values(values) if values.slots.is_empty() => ("Result", Vec::new()),
         Step::Values(_) => ("Values Scan", Vec::new()),
         Step::Recursion(plan) => ("Recursive Union", plans([&plan.initial, &plan.step])),
+        Step::Append(plan) if !plan.order.is_empty() => ("Merge Append", plans(&plan.arms)),
         Step::Append(plan) => ("Append", plans(&plan.arms)),
         Step::Combine(plan) if plan.intersect => ("Intersect", plans([&plan.left, &plan.right])),
         Step::Combine(plan) => ("Except", plans([&plan.left, &plan.right])),
@@ -185,8 +186,7 @@ fn scan_title(scan: &Scan) -> String {
     };
     let backward = if scan.path.direction == Direction::Backward { " Backward" } else { "" };
     let span = |span: &Span| {
-        let has_range = span.lower.is_some() || span.upper.is_some();
-        format!("{} equal{}", span.equal.len(), if has_range { ", range" } else { "" })
+        format!("{} equal{}", span.equal.len(), if span.has_range() { ", range" } else { "" })
     };
     let spans = match &scan.path.spans[..] {
         [] => "terms".to_owned(),

@@ -147,12 +147,13 @@ async fn read_packed(kv: &mut dyn Transaction, scan: &mut Scan) -> kv::Result<Pa
     if scan.direction == kv::Direction::Forward
         && let Some(reader) = kv.share(scan).await?
     {
-        let (entries, next) = reader.read(&scan.range, size_max, false)?;
-        if next.as_ref() != Some(&scan.range.start) {
-            scan.range = next
-                .map_or(KeyRange::EMPTY, |start| KeyRange { start, end: scan.range.end.take() });
-            return Ok(entries);
+        let (mut entries, mut next) = reader.read(&scan.range, size_max, false)?;
+        if next.as_ref() == Some(&scan.range.start) {
+            (entries, next) = reader.read_aside(scan.range.clone(), size_max).await?;
         }
+        scan.range =
+            next.map_or(KeyRange::EMPTY, |start| KeyRange { start, end: scan.range.end.take() });
+        return Ok(entries);
     }
     let mut entries = PackedRows::default();
     while !scan.range.is_empty()

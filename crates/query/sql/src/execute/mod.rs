@@ -141,6 +141,9 @@ impl Plan {
             Step::Computed(plan) => Box::new(source::Computing::new(plan)),
             Step::Replay(plan) => Box::new(source::Replaying::new(plan)),
             Step::Recursion(plan) => Box::new(set::Recursing::new(plan)),
+            Step::Append(plan) if !plan.order.is_empty() => {
+                Box::new(set::Merging::new(plan, appetite))
+            }
             Step::Append(plan) => Box::new(set::Appending::new(plan, appetite)),
             Step::Combine(plan) => Box::new(set::Combining::new(plan)),
             Step::Join(plan) => Box::new(join::Joining::new(plan, appetite)),
@@ -152,7 +155,7 @@ impl Plan {
             Step::Distinct(plan) => Box::new(stream::Deduplicating::new(plan, appetite)),
             Step::Limit(plan) => Box::new(stream::Limiting::new(plan, appetite)),
             Step::Group(plan) => Box::new(group::Grouper::new(plan, appetite)),
-            Step::Window(plan) => Box::new(window::Windowing::new(plan)),
+            Step::Window(plan) => Box::new(window::Windowing::new(plan, appetite)),
             Step::Sort(plan) => Box::new(sort::Sorting::new(plan, appetite)),
             Step::ReadAhead(plan) => Box::new(read_ahead::ReadingAhead::new(plan, appetite)),
             Step::Lock(plan) => Box::new(lock::Locking::new(plan, appetite)),

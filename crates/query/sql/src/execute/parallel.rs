@@ -146,9 +146,7 @@ impl Work {
             IndexSize { rows: self.size_max.rows.min(TURN_ROWS_MAX), bytes: MORSEL_BYTES_MAX / 4 };
         let (mut entries, mut next) = reader.read(&part, size_max, false).sql()?;
         if next.as_ref() == Some(&part.start) {
-            let reader = reader.clone();
-            (entries, next) =
-                context.aside(move || reader.read(&part, size_max, true)).await.sql()?;
+            (entries, next) = reader.clone().read_aside(part, size_max).await.sql()?;
         }
         let done = self.evaluate(&entries, next, Until::TurnEnds);
         context.kv.yield_now().await;

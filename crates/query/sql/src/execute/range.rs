@@ -46,16 +46,17 @@ async fn add_span(
     context: &mut Context<'_>,
     frame: &mut Frame,
 ) -> Result<()> {
-    // The parts before the list, the list, and the parts after it.
-    let (mut head, mut list, mut tail) = (Vec::with_capacity(KEY_BYTES_USUAL), None, Vec::new());
+    // The parts before any list, and each list with the parts after it.
+    let (mut head, mut lists) =
+        (Vec::with_capacity(KEY_BYTES_USUAL), Vec::<(_, _, Vec<u8>)>::new());
     for (choice, part) in span.equal.iter().zip(&index.parts) {
-        let key = if list.is_none() { &mut head } else { &mut tail };
+        let key = lists.last_mut().map_or(&mut head, |it| &mut it.2);
         match choice {
             Choice::Null => push_part(key, part, &Value::Null),
             Choice::One(expr) | Choice::Any(expr) => {
                 match (choice, expr.value(context, frame).await?) {
                     (_, Value::Null) => return Ok(()),
-                    (Choice::Any(_), Value::Array(array)) => list = Some((part, array)),
+                    (Choice::Any(_), Value::Array(array)) => lists.push((part, array, Vec::new())),
                     (_, value) => push_part(key, part, &value),
                 }
             }
@@ -70,23 +71,24 @@ async fn add_span(
     let stretch = |prefix: Vec<u8>| match index.parts.get(span.equal.len()) {
         _ if span.is_point(index) => Stretch::Point(prefix),
         Some(part) if let Some(pattern) = pattern => Stretch::Range(like(prefix, part, pattern)),
-        Some(part) if lower.is_some() || upper.is_some() => {
+        Some(part) if span.has_range() => {
             Stretch::Range(between(&prefix, part, lower.as_ref(), upper.as_ref()))
         }
         _ => Stretch::Range(KeyRange::prefixed(&prefix)),
     };
-    let Some((part, list)) = list else {
-        stretches.push(stretch(head));
-        return Ok(());
-    };
-    let mut charge = Charge::default();
-    for item in list.items.iter().filter(|item| !item.is_null()) {
-        let mut key = head.clone();
-        push_part(&mut key, part, item);
-        key.extend_from_slice(&tail);
-        charge.add(frame, size_of::<Stretch>() + 2 * key.capacity())?;
-        stretches.push(stretch(key));
+    let (mut keys, mut charge): (SmallVec<[_; 1]>, _) = (smallvec![head], Charge::default());
+    for (part, list, tail) in lists {
+        for head in std::mem::take(&mut keys) {
+            for item in list.items.iter().filter(|item| !item.is_null()) {
+                let mut key = head.clone();
+                push_part(&mut key, part, item);
+                key.extend_from_slice(&tail);
+                charge.add(frame, size_of::<Stretch>() + 2 * key.capacity())?;
+                keys.push(key);
+            }
+        }
     }
+    stretches.extend(keys.into_iter().map(stretch));
     Ok(())
 }
 

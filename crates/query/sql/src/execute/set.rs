@@ -1,5 +1,8 @@
 //! UNION, INTERSECT, EXCEPT and recursion.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -7,7 +10,7 @@ use rookery_value::{Result, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::frame::Charge;
-use super::sort::Sorter;
+use super::sort::{Ranked, Sorter};
 use super::source::Kept;
 use super::{Appetite, Cursor, Frame, Operator};
 use crate::context::Context;
@@ -38,6 +41,45 @@ impl Operator for Appending {
             (self.arm, self.cursor) = (self.arm + 1, None);
         }
         Ok(false)
+    }
+}
+
+pub(super) struct Merging {
+    plan: Arc<Append>,
+    cursors: Vec<Cursor>,
+    /// The next row of each arm, but for those that are `due` to be read.
+    heads: BinaryHeap<Reverse<Head>>,
+    due: Range<usize>,
+}
+
+/// A row's keys, its arm, and its values.
+type Head = (Vec<Ranked>, usize, Vec<Value>);
+
+impl Merging {
+    pub fn new(plan: &Arc<Append>, appetite: Appetite) -> Merging {
+        let cursors = plan.arms.iter().map(|arm| arm.plan.open_for(appetite)).collect();
+        Merging { plan: plan.clone(), cursors, heads: BinaryHeap::new(), due: 0..plan.arms.len() }
+    }
+}
+
+#[async_trait]
+impl Operator for Merging {
+    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
+        let Append { arms, slots, order } = &*self.plan;
+        for arm in self.due.clone() {
+            let Some(row) = arms[arm].next_row(&mut self.cursors[arm], context, frame).await?
+            else {
+                continue;
+            };
+            frame.fill(slots, row.iter().cloned());
+            let keys =
+                order.iter().map(|key| Ok(Ranked(key.expr.eval(context, frame)?, key.order)));
+            self.heads.push(Reverse((keys.collect::<Result<_>>()?, arm, row)));
+        }
+        let Some(Reverse((_, arm, row))) = self.heads.pop() else { return Ok(false) };
+        self.due = arm..arm + 1;
+        frame.fill(slots, row);
+        Ok(true)
     }
 }
 

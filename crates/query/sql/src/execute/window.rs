@@ -1,4 +1,5 @@
 //! Window functions. The input is sorted, and one partition at a time is held and computed.
+//! Under a LIMIT, a window that never looks ahead reads only as far as the present row's peers.
 
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::frame::Charge;
 use super::pages::Pages;
 use super::sort::compare;
-use super::{Cursor, Frame, Operator, all_hold, values};
+use super::{Appetite, Cursor, Frame, Operator, all_hold, values};
 use crate::context::Context;
 use crate::plan::{Exclusion, FrameEdge, FrameUnit, Over, Window, WindowCall, WindowFunction};
 
@@ -24,6 +25,9 @@ pub(super) struct Windowing {
     /// The row that was read to find the partition's end, with its partition's key.
     ahead: Option<(Vec<Value>, Row)>,
     position: usize,
+    streams: bool,
+    /// The key of the partition, while its last group of peers may have more rows.
+    unfinished: Option<Vec<Value>>,
 }
 
 #[derive(Default)]
@@ -51,9 +55,19 @@ struct Row {
 }
 
 impl Windowing {
-    pub fn new(plan: &Arc<Over<Window>>) -> Windowing {
-        let (input, partition) = (plan.input.open(), Partition::default());
-        Windowing { plan: plan.clone(), input, partition, ahead: None, position: 0 }
+    pub fn new(plan: &Arc<Over<Window>>, appetite: Appetite) -> Windowing {
+        let appetite = if plan.task.can_stream() { appetite.and_one_more() } else { Appetite::All };
+        let (input, partition) = (plan.input.open_for(appetite), Partition::default());
+        let streams = !matches!(appetite, Appetite::All);
+        Windowing {
+            plan: plan.clone(),
+            input,
+            partition,
+            ahead: None,
+            position: 0,
+            streams,
+            unfinished: None,
+        }
     }
 
     async fn read(
@@ -92,15 +106,28 @@ impl Windowing {
         };
         let Some((key, row)) = first else { return Ok(()) };
         self.partition.push(row, context, frame).await?;
+        self.partition.running.resize_with(self.plan.task.calls.len(), || None);
+        self.load_more(key, context, frame).await
+    }
+
+    async fn load_more(
+        &mut self,
+        key: Vec<Value>,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<()> {
         while let Some(next) = self.read(context, frame).await? {
             if next.0 != key {
                 self.ahead = Some(next);
                 break;
             }
             self.partition.push(next.1, context, frame).await?;
+            if self.streams && self.partition.starts.last() > Some(&self.position) {
+                self.unfinished = Some(key);
+                return Ok(());
+            }
         }
         self.partition.starts.push(self.partition.rows.len());
-        self.partition.running.resize_with(self.plan.task.calls.len(), || None);
         Ok(())
     }
 }
@@ -110,6 +137,12 @@ impl Operator for Windowing {
     async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
         if self.position == self.partition.rows.len() {
             self.load(context, frame).await?;
+        } else if let Some(key) =
+            self.unfinished.take_if(|_| self.partition.starts.last() == Some(&self.position))
+        {
+            let last = self.partition.rows.get(self.position).await?;
+            frame.fill(&self.plan.carried, last.carried.iter().cloned());
+            self.load_more(key, context, frame).await?;
         }
         let (partition, at, window) = (&mut self.partition, self.position, &self.plan.task);
         if at == partition.rows.len() {

@@ -123,7 +123,8 @@ impl Planner<'_> {
         wish: InterestingOrder,
     ) -> Candidate {
         let rows = (self.rows(source.row.table.rows) as f64).max(TABLE_ROWS_MIN);
-        let mut candidates = path::candidates(source, rows, conditions, wish.order);
+        let is_implied = |term: &Expr| self.follows_from_value(term, conditions);
+        let mut candidates = path::candidates(source, rows, conditions, is_implied, wish.order);
         // Only a range can be locked without waiting, or be validated later.
         candidates.retain(|it| it.path.terms.is_empty() || self.may_wait(source));
         let mut best = path::likeliest(&candidates, wish);
@@ -326,6 +327,11 @@ impl Planner<'_> {
                     None => self.estimate_path(source, &path, conditions, wish),
                 }
             }
+            Relation::Source(source)
+                if let Some(arms) = self.estimate_arms(source, conditions, wish) =>
+            {
+                arms
+            }
             Relation::Source(source) => {
                 let rows = filtered(source.plan.rows, conditions);
                 Estimate { rows, ..Estimate::of_rows(source.plan.rows) }
@@ -361,7 +367,7 @@ impl Planner<'_> {
         Estimate {
             rows: filtered(rows, &late),
             cost: below.cost + read,
-            ordered: keeps_order && below.ordered,
+            ordered: keeps_order && below.ordered || stage.gives_order(wish.order),
             is_single: rows <= 1.0,
             ..below
         }

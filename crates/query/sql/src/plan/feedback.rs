@@ -9,7 +9,7 @@ use rookery_kv::IndexId;
 
 use super::{Path, Question, TableSource};
 use crate::Cache;
-use crate::expr::Slot;
+use crate::expr::{Expr, Slot};
 
 /// A scan has overrun once it has read this many times the rows that were expected, and some more.
 const OVERRUN_FACTOR: f64 = 4.0;
@@ -32,6 +32,7 @@ pub type Overruns = BTreeMap<PathId, u64>;
 /// What is known of the runs that a plan is made for.
 #[derive(Default)]
 pub struct Evidence {
+    pub truths: Option<Vec<(Expr, bool)>>,
     pub answers: Vec<(Question, f64)>,
     pub overruns: Overruns,
 }
@@ -70,8 +71,7 @@ impl PathId {
         };
         self.0 == source.row.first
             && other.predicate.is_empty()
-            && span.lower.is_none()
-            && span.upper.is_none()
+            && !span.has_range()
             && other.parts[..span.equal.len()]
                 .iter()
                 .all(|part| own.parts.iter().take(self.2).any(|it| it == part))

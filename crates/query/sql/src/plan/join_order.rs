@@ -6,8 +6,9 @@
 use super::estimate::{Estimate, SEVERAL, rows_passed, without};
 use super::path::InterestingOrder;
 use super::planner::Repeat;
+use super::simplify::rejects_padding;
 use super::{JoinKind, Planner, Relation};
-use crate::expr::{Expr, Op, SlotSet};
+use crate::expr::{Expr, SlotSet};
 
 /// Up to this many relations are each tried as the first of the join.
 const STARTS_TRIED_MAX: usize = 8;
@@ -263,15 +264,4 @@ impl InterestingOrder<'_> {
     pub(super) fn unless_it_reads(self, slots: &SlotSet) -> Option<Self> {
         (!self.order.iter().any(|key| key.expr.reads_any(slots))).then_some(self)
     }
-}
-
-/// Whether the rows that a left join pads with NULLs would all fail one of `conditions`.
-fn rejects_padding(conditions: &[Expr], right: &Relation) -> bool {
-    let slots = right.defines();
-    let is_padded = |expr: &Expr| expr.as_slot().is_some_and(|slot| slots.contains(&slot));
-    conditions.iter().any(|condition| match condition.as_apply() {
-        Some((Op::Compare(_) | Op::IsNotNull, sides)) => sides.iter().any(is_padded),
-        Some((op, [tested, ..])) if *op == Op::In || op.is_membership() => is_padded(tested),
-        _ => false,
-    })
 }

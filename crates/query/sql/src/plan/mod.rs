@@ -7,7 +7,7 @@
 //! the nested loop. It is an index join when the inner side is a scan whose key reads the outer
 //! slots, and a hash join when the inner side is [`Hashed`].
 //!
-//! The planner walks down the relation once (`planner`), taking along the conditions that may be
+//! Conditions are first rewritten (`simplify`). The planner then walks down the relation once (`planner`), taking along the conditions that may be
 //! tested early, the slots that are needed above, and the order that would save a sort. `path`
 //! chooses among a table's indexes, `scan` decides what to lock, `join_order` and `join` plan
 //! the joins, and `semi_join` the subqueries among the conditions.
@@ -15,6 +15,7 @@
 //! A plan is right for any parameters, but may be made for some. `selectivity` estimates from the
 //! size of each table and a sample of it (`crate::statistics`), and `feedback` checks the estimates.
 
+mod append;
 mod covered;
 mod dice;
 mod eager;
@@ -30,6 +31,7 @@ mod relation;
 mod scan;
 mod selectivity;
 mod semi_join;
+mod simplify;
 mod stage;
 mod step;
 mod union;

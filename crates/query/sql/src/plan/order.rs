@@ -27,6 +27,9 @@ impl Planner<'_> {
             Stage::Sort(order) => {
                 self.sort_wish(input, conditions, InterestingOrder { order, ..above })
             }
+            Stage::Window(window) if window.can_stream() && stage.gives_order(above.order) => {
+                InterestingOrder { order: &[], ..above }
+            }
             Stage::Limit(limit) => InterestingOrder {
                 order: &[],
                 limit: limit.count.as_ref().map(|_| self.wanted(limit)),

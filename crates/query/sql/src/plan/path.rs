@@ -50,13 +50,15 @@ pub struct Span {
     pub equal: Vec<Choice>,
     pub lower: Option<Edge>,
     pub upper: Option<Edge>,
+    /// In place of edges, the next part is anything but NULL.
+    pub is_not_null: bool,
 }
 
 #[derive(Clone, PartialEq)]
 pub enum Choice {
     One(Expr),
     Null,
-    /// Any item of an array. A span has one of these at most.
+    /// Any item of an array. A span has several of these only if they are short lists.
     Any(Expr),
 }
 
@@ -132,7 +134,26 @@ impl Span {
     }
 
     pub(super) fn is_everything(&self) -> bool {
-        self.equal.is_empty() && self.lower.is_none() && self.upper.is_none()
+        self.equal.is_empty() && !self.has_range()
+    }
+
+    pub fn has_range(&self) -> bool {
+        self.lower.is_some() || self.upper.is_some() || self.is_not_null
+    }
+
+    /// Whether it could have one more list, each item of which is combined with all of the others'.
+    fn has_room_for(&self, list: &Expr) -> bool {
+        let length = |list: &Expr| match list.as_apply() {
+            Some((Op::Array(_), items)) => items.len(),
+            _ => usize::MAX,
+        };
+        let lists = self
+            .equal
+            .iter()
+            .filter_map(|it| if let Choice::Any(list) = it { Some(length(list)) } else { None });
+        lists
+            .reduce(usize::saturating_mul)
+            .is_none_or(|it| it.saturating_mul(length(list)) <= SPANS_MAX)
     }
 
     fn keys(&self) -> f64 {
@@ -188,12 +209,21 @@ pub(super) fn likeliest(candidates: &[Candidate], wish: InterestingOrder<'_>) ->
 }
 
 /// The ways to the rows, of `table_rows` in all, that meet all of `conditions`. There is at least one.
+/// `also_holds` knows of more that follows from them.
 pub(super) fn candidates(
     source: &TableSource,
     table_rows: f64,
     conditions: &[Expr],
+    also_holds: impl Fn(&Expr) -> bool,
     order: &[SortKey],
 ) -> Vec<Candidate> {
+    let own = source.row.slots();
+    let varies = |key: &&SortKey| {
+        let mut known = conditions.iter().filter_map(|it| restriction(it, &key.expr, &own));
+        key.expr.is_volatile()
+            || !known.any(|it| matches!(it, Restriction::Equal(Choice::One(_) | Choice::Null)))
+    };
+    let order = &Vec::from_iter(order.iter().filter(varies).cloned())[..];
     let mut all = vec![Candidate {
         path: Path {
             index: None,
@@ -209,10 +239,9 @@ pub(super) fn candidates(
         rows: table_rows,
         is_secondary: false,
     }];
-    let own = source.row.slots();
     let implied: Vec<_> = conditions.iter().flat_map(|test| implied_by(test, &own)).collect();
     for shape in &source.indexes {
-        if !shape.predicate.iter().all(|term| is_implied(term, conditions)) {
+        if !shape.predicate.iter().all(|term| is_implied(term, conditions) || also_holds(term)) {
             continue;
         }
         let matcher = Matcher { source, shape, own: &own, table_rows };
@@ -379,7 +408,7 @@ impl Matcher<'_> {
             let (mut equal, mut lower, mut upper, mut like) = (None, None, None, None);
             for (position, condition) in conditions.clone().enumerate() {
                 match restriction(condition, part, self.own) {
-                    Some(Restriction::Equal(Choice::Any(_))) if span.keys() > 1.0 => {}
+                    Some(Restriction::Equal(Choice::Any(list))) if !span.has_room_for(&list) => {}
                     Some(Restriction::Equal(choice)) => {
                         if matches!(equal, None | Some((_, Choice::Any(_)))) {
                             equal = Some((position, choice));
@@ -398,6 +427,13 @@ impl Matcher<'_> {
                 if let (None, None, Some((position, edge))) = (&span.lower, &span.upper, like) {
                     settled.push(position);
                     (span.lower, span.upper) = (Some(edge.clone()), Some(edge));
+                }
+                let is_presence = |it: &Expr| matches!(it.as_apply(), Some((Op::IsNotNull, [tested])) if tested == part);
+                if let Some(position) =
+                    conditions.clone().position(is_presence).filter(|_| !span.has_range())
+                {
+                    settled.push(position);
+                    span.is_not_null = true;
                 }
                 break;
             };
@@ -477,7 +513,7 @@ impl Span {
     fn excludes_null(&self, part: usize) -> bool {
         match self.equal.get(part) {
             Some(choice) => *choice != Choice::Null,
-            None => part == self.equal.len() && (self.lower.is_some() || self.upper.is_some()),
+            None => part == self.equal.len() && self.has_range(),
         }
     }
 }

@@ -10,15 +10,19 @@ use rookery_value::key::Order;
 
 use super::path::InterestingOrder;
 use super::scan::OpenClaim;
+use super::simplify::is_never;
 use super::{
     Aggregation, Append, CacheId, Computed, Consumer, Dice, Doubts, Evidence, Feedback, Grouping,
-    JoinKind, Limit, Lookup, Over, Plan, Query, Relation, Sort, SortKey, Stage, Step,
+    JoinKind, Limit, Lookup, Over, Plan, Query, Relation, Sort, SortKey, Stage, Step, Values,
 };
 use crate::Cache;
 use crate::expr::{Comparison, Expr, Op, Slot, SlotSet};
 
 /// The guess at how often a correlated subquery, or the step of a recursion, will run.
 pub(super) const CORRELATED_RUNS: f64 = 10.0;
+
+/// Distinct values of so few keys are taken to be few, and so cheap to sort.
+const SORTED_DISTINCT_KEYS_MAX: usize = 2;
 
 pub struct Planner<'a> {
     pub(super) knowledge: Option<(&'a dyn Transaction, &'a Cache)>,
@@ -96,7 +100,8 @@ impl<'a> Planner<'a> {
         }
     }
 
-    pub fn given(self, evidence: Evidence, dice: Dice) -> Planner<'a> {
+    pub fn given(self, mut evidence: Evidence, dice: Dice) -> Planner<'a> {
+        self.doubts.borrow_mut().assumed = evidence.truths.take();
         Planner { feedback: Arc::new(Feedback::after(&evidence.overruns)), evidence, dice, ..self }
     }
 
@@ -107,6 +112,14 @@ impl<'a> Planner<'a> {
 
     /// A plan that fills the `needed` slots. `limited` says that only its first rows matter.
     pub fn plan(&mut self, relation: Relation, needed: SlotSet, limited: bool) -> Plan {
+        let mut relation = self.simplified(relation);
+        // As in an EXISTS.
+        if let Relation::Stage(input, Stage::Sort(_)) = &relation
+            && needed.is_empty()
+            && !relation.is_volatile()
+        {
+            relation = Relation::clone(input);
+        }
         self.read.extend(super::scan::slots_read(&relation).iter().chain(&needed));
         let varying = relation.free();
         let runs = if varying.is_empty() { 1.0 } else { CORRELATED_RUNS };
@@ -124,9 +137,16 @@ impl<'a> Planner<'a> {
                 self.choose_semi_joins(&input, count, &mut demand);
                 self.meet(*input, demand)
             }
+            _ if self.claims.is_empty() && demand.conditions.iter().any(is_never) => {
+                let step = Step::Values(Arc::new(Values { rows: Vec::new(), slots: Vec::new() }));
+                Planned { plan: Plan { step, rows: 1.0 }, ordered: true }
+            }
             _ if self.is_worth_hashing(&relation, &demand) => self.hash(relation, demand).0,
             Relation::Table(source) => self.table(&source, demand),
             Relation::Source(source) => {
+                if let Some(planned) = self.meet_in_arms(&source, &demand) {
+                    return planned;
+                }
                 let ordered = source.plan.rows <= 1.0;
                 let mut plan = source.plan.clone();
                 if let Step::Computed(computed) = &mut plan.step {
@@ -147,7 +167,8 @@ impl<'a> Planner<'a> {
 
     fn stage(&mut self, input: Relation, mut stage: Stage, above: Demand) -> Planned {
         if let Stage::Distinct(keys) = &stage
-            && (above.wish.order.is_empty() && above.wish.limit.is_none() && self.claims.is_empty())
+            && (above.wish.order.is_empty() || keys.len() <= SORTED_DISTINCT_KEYS_MAX)
+            && (above.wish.limit.is_none() && self.claims.is_empty())
             && !(keys.is_empty() || keys.iter().any(Expr::is_volatile) || input.is_order_fixed())
         {
             // Threads and partitions can do a part of that.
@@ -196,8 +217,9 @@ impl<'a> Planner<'a> {
         let presorted =
             Vec::from_iter(wish.order.iter().filter(|_| ordered).map(|key| key.expr.clone()));
         let rows = stage.rows_from(input.rows, rows_left);
+        let is_sorted = stage.gives_order(above.wish.order);
         let step = stage.over(input, carried, presorted);
-        let ordered = rows <= 1.0 || (keeps_order && ordered);
+        let ordered = rows <= 1.0 || is_sorted || (keeps_order && ordered);
         Planned { plan: Plan { step, rows }.filter(late), ordered }
     }
 
@@ -225,7 +247,7 @@ impl<'a> Planner<'a> {
         };
         let arms: Vec<_> = ends.into_iter().map(arm).collect();
         let rows = arms.len() as f64;
-        let step = Step::Append(Arc::new(Append { arms, slots: Vec::new() }));
+        let step = Step::Append(Arc::new(Append { arms, slots: Vec::new(), order: Vec::new() }));
         Planned { plan: Plan { step, rows }, ordered: false }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rookery_kv::ColumnSet;
 
-use super::{Plan, Stage, Step, Values};
+use super::{Output, Plan, Stage, Step, Values};
 use crate::catalog::Table;
 use crate::expr::{Expr, Slot, SlotSet};
 
@@ -45,13 +45,15 @@ pub struct IndexShape {
     pub predicate: Vec<Expr>,
 }
 
-/// Rows that are already planned, so that no condition can be pushed into them.
+/// Rows that are already planned, so that no condition can be pushed into them, unless they have `arms`.
 pub struct Source {
     pub plan: Plan,
     pub defines: SlotSet,
     /// The slots from outside that it reads.
     pub free: SlotSet,
     pub volatile: bool,
+    /// What the arms of a UNION mean, if they may be planned again.
+    pub arms: Vec<(Relation, Vec<Output>)>,
 }
 
 impl TableRow {
@@ -97,7 +99,13 @@ impl Relation {
         let values = Values { rows: vec![Vec::new()], slots: Vec::new() };
         let plan = Plan { step: Step::Values(Arc::new(values)), rows: 1.0 };
         let (defines, free) = Default::default();
-        Relation::Source(Arc::new(Source { plan, defines, free, volatile: false }))
+        Relation::Source(Arc::new(Source {
+            plan,
+            defines,
+            free,
+            volatile: false,
+            arms: Vec::new(),
+        }))
     }
 
     pub fn join(self, kind: JoinKind, right: Relation, on: Vec<Expr>) -> Relation {

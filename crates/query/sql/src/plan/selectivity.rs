@@ -59,6 +59,10 @@ pub struct Doubts {
     /// Those of which a range is presumed to be short, and which are not worth a sample until one has proved long.
     pub presumed: BTreeSet<Oid>,
     pub questions: Vec<Question>,
+    /// Conditions on parameters alone, of which it would help to know whether they hold.
+    pub truths: Vec<Expr>,
+    /// In place of those, the answers. The plan is right only for runs that have the same.
+    pub assumed: Option<Vec<(Expr, bool)>>,
     /// Whether some scan does more than look up whole keys, and whether one reads a whole index.
     pub reads_range: bool,
     pub reads_everything: bool,
@@ -76,7 +80,8 @@ pub(super) struct Selectivity<'a> {
 
 impl Doubts {
     pub fn may_matter(&self, feedback: &Feedback) -> bool {
-        self.reads_range && (!self.tables.is_empty() || feedback.has_overrun())
+        self.reads_range
+            && (!self.tables.is_empty() || !self.truths.is_empty() || feedback.has_overrun())
     }
 }
 
@@ -217,7 +222,10 @@ impl Selectivity<'_> {
         };
         let of_span = |span: &Span| {
             let next = shape.parts.get(span.equal.len());
-            let edges = next.map(|it| self.of_edges(it, span.lower.as_ref(), span.upper.as_ref()));
+            let edges = next.map(|it| match span.is_not_null {
+                true => 1.0 - self.of_choice(it, &Choice::Null),
+                false => self.of_edges(it, span.lower.as_ref(), span.upper.as_ref()),
+            });
             span.equal.iter().zip(&shape.parts).map(of_equal).chain(edges).product::<f64>()
         };
         let entries = match shape.predicate.is_empty() {

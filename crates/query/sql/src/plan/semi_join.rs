@@ -29,7 +29,7 @@ struct Set {
     is_exact: bool,
 }
 
-fn equal(left: &Expr, right: &Expr) -> Expr {
+pub(super) fn equal(left: &Expr, right: &Expr) -> Expr {
     Expr::apply(Op::Compare(Comparison::Equal), vec![left.clone(), right.clone()], Type::Bool)
 }
 
@@ -188,7 +188,7 @@ impl Planner<'_> {
     }
 
     /// Plans a subquery, which has no part in the claims of the query around it.
-    fn apart<T>(&mut self, plan: impl FnOnce(&mut Self) -> T) -> T {
+    pub(super) fn apart<T>(&mut self, plan: impl FnOnce(&mut Self) -> T) -> T {
         let claims = std::mem::take(&mut self.claims);
         let planned = plan(self);
         self.claims = claims;

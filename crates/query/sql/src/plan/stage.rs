@@ -174,6 +174,17 @@ impl FrameEdge {
 }
 
 impl Window {
+    /// Whether a row's values depend on no row beyond its peers.
+    pub fn can_stream(&self) -> bool {
+        use WindowFunction::*;
+        let looks_ahead =
+            |it: &WindowCall| matches!(it.function, PercentRank | CumeDist | Ntile | Lead);
+        self.end == FrameEdge::Current
+            && !matches!(self.start, FrameEdge::Key { .. })
+            && !self.order.is_empty()
+            && !self.calls.iter().any(looks_ahead)
+    }
+
     pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
         let edges = [&mut self.start, &mut self.end].into_iter().filter_map(|edge| {
             if let FrameEdge::Key { edge, .. } = edge { Some(edge) } else { None }
@@ -250,6 +261,14 @@ impl Stage {
         );
         let defines = self.defines();
         streams && !order.iter().any(|key| key.expr.reads_any(&defines))
+    }
+
+    /// Whether its rows go out sorted by `order` in any case.
+    pub(super) fn gives_order(&self, order: &[SortKey]) -> bool {
+        let Stage::Window(window) = self else { return false };
+        let partition = window.partition.iter().map(|expr| (expr, Order::ASCENDING));
+        let mut sorted_by = partition.chain(window.order.iter().map(|key| (&key.expr, key.order)));
+        order.iter().all(|key| sorted_by.next() == Some((&key.expr, key.order)))
     }
 
     /// Drops what it would compute for nobody, as when a query uses part of a view.

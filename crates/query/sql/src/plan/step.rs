@@ -238,6 +238,8 @@ pub struct Recursion {
 
 /// The rows of each arm in turn.
 pub struct Append {
+    /// If there is one, each arm's rows come in it, and they are merged.
+    pub order: Vec<SortKey>,
     pub arms: Vec<Query>,
     pub slots: Vec<Slot>,
 }

@@ -72,7 +72,10 @@ impl Planner<'_> {
         };
         let (arms, rows) =
             (union.arms.into_iter().map(arm).collect(), union.estimate.planned_rows());
-        let input = Plan { step: Step::Append(Arc::new(Append { arms, slots: Vec::new() })), rows };
+        let input = Plan {
+            step: Step::Append(Arc::new(Append { arms, slots: Vec::new(), order: Vec::new() })),
+            rows,
+        };
         let task = vec![Expr::slot(source.row.key(), Type::Bytea)];
         let carried = needed.intersection(&source.row.slots()).copied().collect();
         let step = Step::Distinct(Arc::new(Over { input, task, carried }));

@@ -105,6 +105,8 @@ struct Shared {
     db: DB,
     rows: RowCache,
     admission: Mutex<Admission>,
+    blocks: Cache,
+    block_bytes: usize,
     damage: SyncSender<Error>,
     known_damage: OnceLock<String>,
     reclaimer: Reclaimer,
@@ -158,7 +160,9 @@ impl DurableStore {
         if !create && !directory.join("CURRENT").try_exists()? {
             return damaged("the store is missing");
         }
-        let mut tuning = tuning(options)?;
+        let block_bytes = (cache_bytes(options) - row_cache_bytes(options)) as usize;
+        let blocks = Cache::new_hyper_clock_cache(block_bytes, 0);
+        let mut tuning = tuning(options, &blocks)?;
         tuning.create_if_missing(create);
         let pacer = Pacer::new(Instant::now());
         tuning.set_compaction_filter_factory(pacer.clone());
@@ -190,6 +194,8 @@ impl DurableStore {
                 db,
                 rows,
                 admission,
+                blocks,
+                block_bytes,
                 damage,
                 known_damage,
                 reclaimer: Reclaimer::default(),
@@ -312,11 +318,10 @@ fn table_format() -> BlockBasedOptions {
     table
 }
 
-fn tuning(options: &StorageOptions) -> Result<Options> {
+fn tuning(options: &StorageOptions, blocks: &Cache) -> Result<Options> {
     let share = |percent| options.memory_bytes / 100 * percent;
     let mut table = table_format();
-    let block_bytes = cache_bytes(options) - row_cache_bytes(options);
-    table.set_block_cache(&Cache::new_hyper_clock_cache(block_bytes as usize, 0));
+    table.set_block_cache(blocks);
     table.set_cache_index_and_filter_blocks(true);
     table.set_pin_l0_filter_and_index_blocks_in_cache(true);
 
@@ -550,7 +555,7 @@ self_cell::self_cell! {
 
 struct View<'a> {
     /// By reach, each made on first use.
-    gets: [OnceLock<ReadOptions>; 3],
+    gets: [OnceLock<ReadOptions>; 4],
     holds: WriteNumber,
     snapshot: rocksdb::Snapshot<'a>,
 }
@@ -629,8 +634,12 @@ impl Snapshot for DurableSnapshot {
             options.fill_cache(fill_cache);
             shared.db.raw_iterator_opt(options)
         };
-        let mut admitted = reach == Reach::Disk && shared.admission.lock().has_room();
-        let mut rows = open(admitted);
+        let is_free =
+            reach == Reach::DiskEagerly && shared.blocks.get_usage() < shared.block_bytes / 2;
+        let mut admitted = matches!(reach, Reach::Disk | Reach::DiskEagerly)
+            && !is_free
+            && shared.admission.lock().has_room();
+        let mut rows = open(is_free || admitted);
         match order {
             Order::Ascending => rows.seek(start),
             Order::Descending => rows.seek_to_last(),

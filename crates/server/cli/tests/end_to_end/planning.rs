@@ -107,6 +107,85 @@ fn joins_groups_and_subqueries_read_little_more_than_they_give() {
     });
 }
 
+const BOTH: &str = "(select id, buyer as n from sale union all select id, sale from line) u";
+
+#[test]
+fn conditions_reach_indexes_however_they_are_written() {
+    on_both(|url| {
+        sql(url, SHOP);
+        sql(url, "create table pair (a int, b int, c int, primary key (a, b)); create index on pair (c);
+            insert into pair select n % 2, n, case when n < 4 then n end from generate_series(1, 3000) n;
+            create index on pair (b) where a <> 0");
+        let joined = "select * from line l left join sale s on s.id = l.sale where";
+        for (statement, rows_max) in [
+            (&*format!("select * from {BOTH} where n = 70"), 6),
+            (&format!("select * from {BOTH} order by n desc limit 3"), 4),
+            (&format!("select * from sale s join {BOTH} on n = s.id where at = 700"), 7),
+            (&format!("{joined} s.code like 'c777%'"), 3),
+            (&format!("{joined} s.code = 'c777' or s.at = 50"), 6),
+            (&format!("{joined} s.id = 5 and l.shop = 1 or s.id = 6 and l.shop = 2"), 6),
+            (
+                "select * from line l, sale s where s.id = sale and at = 50 or s.id = sale and at = 60",
+                6,
+            ),
+            ("select * from line l full join sale s on s.id = l.sale where s.id = 5", 3),
+            (
+                "select * from sale where (null::int is null or shop = 2) and (7 is null or id = 7)",
+                1,
+            ),
+            ("select * from sale where 1 = 0", 0),
+            ("select * from sale where id > 5 and id > 5998", 2),
+            ("select id, sum(at) over (order by id) from sale order by id limit 5", 6),
+            ("select exists (select from line order by id % 7)", 1),
+            ("select * from pair where c is not null", 3),
+            ("select * from pair where a in (0, 1) and b in (7, 8)", 2),
+            ("delete from pair where (a, b) in (values (1, 7), (0, 8))", 2),
+        ] {
+            let read = rows_read(url, statement);
+            assert!(read <= rows_max, "{statement} read {read} rows");
+        }
+    });
+}
+
+#[test]
+fn a_range_that_proves_to_be_the_whole_table_is_given_up() {
+    on_both(|url| {
+        sql(url, SHOP);
+        let query = "explain (analyze) select * from sale where shop = 1 and length(code) = 9";
+        assert!(sql(url, query).contains("Index Scan"));
+        assert!(sql(url, query).contains("Seq Scan"));
+    });
+}
+
+#[test]
+fn cascades_in_batches_see_what_the_statement_has_written() {
+    on_both(|url| {
+        sql(url, "create table p (id int primary key);
+            create table c (id int primary key, a int references p on delete cascade,
+                b int default 40 references p on delete set default, up int references c on delete cascade);
+            create index on c (a); create index on c (b); create index on c (up);
+            insert into p select generate_series(1, 700);
+            insert into c select n, n, n % 600 + 1 from generate_series(1, 600) n;
+            insert into c select -n, 700, null, n from generate_series(1, 600) n;
+            insert into c values (0, 700, 20)");
+        // The last row comes to refer to 40 after the children of 40 were first looked for.
+        let error =
+            try_sql(url, "update c set b = null where id > 0; delete from p where id <= 60")
+                .unwrap_err();
+        assert_eq!(error.code().unwrap().code(), "23503");
+        sql(
+            url,
+            "delete from c where id = 0; alter table c alter b set default 700; delete from p where id <= 590",
+        );
+        for index in ["a", "up"] {
+            let count =
+                sql(url, &format!("select count(*) from c where {index} between 1 and 600"));
+            assert_eq!(count, "10");
+        }
+        assert_eq!(sql(url, "select count(*), count(*) filter (where b = 700) from c"), "20|1");
+    });
+}
+
 #[test]
 fn a_plan_follows_the_data() {
     on_both(|url| {
@@ -222,6 +301,9 @@ fn assert_guarded(url: &str, query: &str, phantoms: &[impl AsRef<str>], other: &
 fn unions_semi_joins_and_terms_keep_out_phantoms_and_let_other_rows_in() {
     on_both(|url| {
         sql(url, &format!("{SHOP}; {DOCUMENTS}; create table mark (n int)"));
+        sql(url, "create table wide (id int primary key, a int, b int, pad text); create index on wide (a, b);
+            insert into wide select n, n, n, repeat('x', 200) from generate_series(1, 9000) n");
+        assert!(sql(url, "explain select count(*) from wide").contains("wide_a_b_idx"));
         for (query, phantoms, other) in [
             (
                 "select id, buyer from sale where buyer between 70 and 71",
@@ -264,6 +346,47 @@ fn unions_semi_joins_and_terms_keep_out_phantoms_and_let_other_rows_in() {
                 "select s.id, sum(l.shop) from sale s join line l on l.sale = s.id group by 1 order by 1 limit 3",
                 ["insert into line values (0, 1, 3)", "update line set shop = 2 where id = 4"],
                 "insert into line values (0, 1, 900)",
+            ),
+            (
+                "select * from sale where code is not null order by code desc limit 2",
+                [
+                    "insert into sale (id, code) values (0, 'd')",
+                    "update sale set code = null where id = 999",
+                ],
+                "insert into sale (id) values (0)",
+            ),
+            (
+                "select * from (select at from sale union all select -id from line) u order by at desc limit 2",
+                ["insert into sale (id, at) values (0, 70000)", "insert into line values (-70000)"],
+                "insert into doc values (0)",
+            ),
+            (
+                &format!("select * from {BOTH} order by id limit 3"),
+                ["insert into sale values (0)", "insert into line values (0)"],
+                "insert into sale values (9000); insert into line values (9000)",
+            ),
+            (
+                "select count(*) over (order by sale) from line order by sale limit 2",
+                ["insert into line values (9000, 1, 1)", "delete from line where id = 3"],
+                "insert into line values (9000, 1, 900)",
+            ),
+            (
+                "select * from wide where a in (1, 2) and b in (3, 4)",
+                ["insert into wide values (0, 2, 3)", "insert into wide values (0, 1, 4)"],
+                "insert into wide values (0, 1, 5)",
+            ),
+            (
+                "select count(*) from wide",
+                ["insert into wide values (0)", "delete from wide where id = 77"],
+                "update wide set pad = '' where id = 77",
+            ),
+            (
+                "select status, sum(l.shop) from line l join sale s on s.id = l.sale group by 1",
+                [
+                    "insert into line values (9000, 1, 5)",
+                    "update sale set status = '' where id = 2900",
+                ],
+                "update sale set code = '' where id = 2900",
             ),
             (
                 "select * from doc where tags && array[20, -1]",

@@ -236,9 +236,13 @@ impl Probing {
     #[inline]
     fn advance_in_memory(&mut self, frame: &mut Frame) -> Option<usize> {
         let table = self.table.as_deref()?;
-        let first = || table.keys.find(&self.key).map_or(NO_ROW, |number| table.chains[number].0);
-        let position = *self.ahead.get_or_insert_with(first) as usize;
-        self.ahead = Some(*table.next.get(position)?);
+        // Then a row's position is its key's number, which saves two cache misses.
+        let is_unique = table.chains.len() == table.next.len();
+        let first = |number: usize| if is_unique { number as u32 } else { table.chains[number].0 };
+        let position =
+            *self.ahead.get_or_insert_with(|| table.keys.find(&self.key).map_or(NO_ROW, first));
+        let position = Some(position).filter(|&it| it != NO_ROW)? as usize;
+        self.ahead = Some(if is_unique { NO_ROW } else { table.next[position] });
         table.restore_kept(&self.plan, position, frame);
         Some(position)
     }

@@ -117,7 +117,11 @@ impl Operator for Joining {
     }
 
     fn states(&self) -> &[Value] {
-        if self.sorted.is_some() { &self.states } else { self.left.operator.states() }
+        match self.right.as_ref().filter(|_| self.is_matching).map(|it| it.operator.states()) {
+            Some(states @ [_, ..]) => states,
+            _ if self.sorted.is_some() => &self.states,
+            _ => self.left.operator.states(),
+        }
     }
 
     fn ready(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<bool>> {

@@ -80,6 +80,11 @@ trait Operator: Send {
         &[]
     }
 
+    /// Passes over the first of `count` rows as far as it can do so without making them, and says how many.
+    async fn skip(&mut self, _count: usize, _: &mut Context<'_>, _: &mut Frame) -> Result<usize> {
+        Ok(0)
+    }
+
     /// Makes it as good as new, if that is cheaper than opening another.
     fn rewind(&mut self) -> bool {
         false

@@ -120,6 +120,7 @@ impl Partitions {
             if let Task::Morsels { groups, .. } = &mut self.fragment.task {
                 *groups = may_group;
             }
+            scan.limit = None;
             let fragment = format::encode(&self.fragment);
             self.answers = spread.fold(scan, &fragment, &mut self.rests).await.sql()?.into();
         }

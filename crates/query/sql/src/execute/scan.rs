@@ -56,6 +56,8 @@ pub(super) struct Scanning {
     /// Where it notes what it has seen, if it takes no locks.
     look: Option<Arc<Look>>,
     rows_read: u64,
+    /// So many of the next rows will not be looked at.
+    to_skip: usize,
 }
 
 impl Scanning {
@@ -88,6 +90,7 @@ impl Scanning {
             fragment,
             look: None,
             rows_read: 0,
+            to_skip: 0,
         }
     }
 
@@ -311,7 +314,7 @@ impl Scanning {
                     },
                 };
                 self.batch = batch?.into_iter();
-                if self.batch.len() > 1
+                if self.batch.len() > self.to_skip.max(1)
                     && self.plan.reads_entries()
                     && context.kv.spread().is_some()
                 {
@@ -368,7 +371,7 @@ impl Scanning {
         let is_remote = self.is_plain()
             && context.kv.spread().is_some_and(|it| it.is_remote(scan.index, &scan.range));
         self.folds_at_once = may_share && is_remote && self.plan.consumer == Consumer::Aggregate;
-        if is_remote && self.follows_entries() {
+        if is_remote && self.follows_entries() && self.to_skip == 0 {
             // Each partition then follows its own entries, which saves asking where their rows are.
             let range = vec![Stretch::Range(scan.range.clone())];
             Box::pin(self.plan.announce(range, self.batch_rows, context)).await?;
@@ -511,6 +514,37 @@ impl Operator for Scanning {
             && self.open.as_ref().is_none_or(|scan| scan.range.is_empty())
             && self.stretches.as_ref().is_some_and(Stretches::is_empty);
         Ok(has_ended.then_some(false))
+    }
+
+    /// An entry's lock is enough to vouch that its row exists, so no row is fetched.
+    async fn skip(
+        &mut self,
+        count: usize,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<usize> {
+        if !self.plan.is_plain
+            || !self.plan.filter.is_empty()
+            || self.stretches.is_some()
+            || self.is_fetched
+        {
+            return Ok(0);
+        }
+        if self.start(context, frame).await? {
+            self.push_down(context, frame);
+        }
+        let mut skipped = 0;
+        while skipped < count && self.is_plain() {
+            self.to_skip = count - skipped;
+            if self.next_entry(context).await?.is_none() {
+                break;
+            }
+            skipped += 1;
+            frame.take_turns(context).await;
+        }
+        self.to_skip = 0;
+        self.count_entries(skipped as u64, context, frame);
+        Ok(skipped)
     }
 
     fn states(&self) -> &[Value] {

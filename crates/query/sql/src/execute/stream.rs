@@ -289,6 +289,11 @@ impl Operator for Limiting {
                 input.next(context, frame).await? && values(ties, context, frame).await? == *last
             );
         }
+        if self.to_skip > 0 {
+            let skipped = input.operator.skip(self.to_skip, context, frame).await?;
+            frame.count_rows(input.step, skipped as u64);
+            self.to_skip -= skipped;
+        }
         while self.to_skip > 0 && input.next(context, frame).await? {
             self.to_skip -= 1;
         }

@@ -1,6 +1,6 @@
 //! Eager aggregation (Yan and Larson): threads or partitions group a scan's rows before they are joined.
 //!
-//! If the aggregates read only a join's first table, its rows that agree in all else that is read of them go through
+//! If the aggregates read only one table of a join, its rows that agree in all else that is read of them go through
 //! the join as one, with the states of their aggregates. `sum(m.minutes)` of messages joined to their accounts then looks up each account once a morsel.
 //! If all the aggregates are DISTINCT they have no states, and repeated rows are left out.
 
@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use rookery_value::key;
 
-use super::{Consumer, Grouping, Plan, Scan, Step};
+use super::{Consumer, Grouping, Join, Plan, Scan, Step};
 use crate::expr::{Expr, SlotSet};
 
 impl Grouping {
@@ -17,10 +17,15 @@ impl Grouping {
         let is_direct = matches!(input.step, Step::Scan(_));
         let calls = || self.calls.iter().map(|(_, call)| call);
         let exprs = || self.keys.iter().chain(calls().flat_map(|call| call.exprs()));
-        let (Some(scan), Some(read)) = (input.first_scan(), read) else { return };
-        if exprs().any(Expr::is_volatile) {
-            return;
+        let Some(read) = read.filter(|_| !exprs().any(Expr::is_volatile)) else { return };
+        if !keeps_order
+            && calls().all(|call| call.distinct || call.can_be_merged())
+            && let Some(scan) = input.first_scan()
+        {
+            scan.consumer = if is_direct { Consumer::Aggregate } else { Consumer::Unordered };
         }
+        let aggregated = calls().flat_map(|call| call.exprs()).flat_map(Expr::slots).collect();
+        let Some(scan) = input.scan_for(&aggregated) else { return };
         let offered = match calls().all(|call| call.distinct) {
             true => Grouping { keys: exprs().cloned().collect(), calls: Vec::new() },
             false => self.clone(),
@@ -31,9 +36,6 @@ impl Grouping {
                 offered.eager_keys(scan, read).map(|keys| Arc::new(Grouping { keys, ..offered }))
             }
         };
-        if !keeps_order && calls().all(|call| call.distinct || call.can_be_merged()) {
-            scan.consumer = if is_direct { Consumer::Aggregate } else { Consumer::Unordered };
-        }
     }
 
     fn eager_keys(&self, scan: &Scan, mut read: SlotSet) -> Option<Vec<Expr>> {
@@ -54,13 +56,21 @@ impl Grouping {
 }
 
 impl Plan {
-    /// Through the steps that pass a row's states on.
     pub(super) fn first_scan(&mut self) -> Option<&mut Scan> {
+        self.scan_for(&SlotSet::new())
+    }
+
+    /// The lookup that fills some of `slots`, or else the first scan, through the steps that pass a row's states on.
+    fn scan_for(&mut self, slots: &SlotSet) -> Option<&mut Scan> {
         match &mut self.step {
-            Step::Scan(scan) => Arc::get_mut(scan),
-            Step::Join(join) => Arc::get_mut(join)?.left.first_scan(),
-            Step::Filter(over) => Arc::get_mut(over)?.input.first_scan(),
-            Step::ReadAhead(over) => Arc::get_mut(over)?.input.first_scan(),
+            Step::Scan(scan) => Some(Arc::make_mut(scan)),
+            Step::Join(join) => {
+                let Join { left, right, .. } = Arc::get_mut(join)?;
+                let fills = matches!(&right.step, Step::Scan(it) if it.row.columns_in(slots).next().is_some());
+                if fills { right } else { left }.scan_for(slots)
+            }
+            Step::Filter(over) => Arc::get_mut(over)?.input.scan_for(slots),
+            Step::ReadAhead(over) => Arc::get_mut(over)?.input.scan_for(slots),
             _ => None,
         }
     }

@@ -7,7 +7,7 @@ use rookery_value::{Type, Value};
 
 use super::{IndexShape, SortKey, TableSource};
 use crate::catalog::{Index, IndexPart};
-use crate::expr::{Comparison, Expr, Op, SlotSet};
+use crate::expr::{Comparison, Expr, Kind, Op, SlotSet};
 use crate::terms::{self, TermClass};
 
 /// The share of an index that one more equal part leaves, and that one or two edges leave.
@@ -109,12 +109,19 @@ impl Path {
     }
 }
 
+fn known_length(list: &Expr) -> Option<usize> {
+    match (&list.kind, list.as_apply()) {
+        (Kind::Constant(Value::Array(array)), _) => Some(array.items.len()),
+        (_, Some((Op::Array(_), items))) => Some(items.len()),
+        _ => None,
+    }
+}
+
 /// A guess at the length of a list. It is never one, which would be taken for certain.
 pub(super) fn items(list: &Expr) -> f64 {
     let items = match list.as_apply() {
-        Some((Op::Array(_), items)) => items.len() as f64,
         Some((Op::Subquery(subquery), _)) => subquery.plan.rows,
-        _ => LIST_ITEMS,
+        _ => known_length(list).map_or(LIST_ITEMS, |length| length as f64),
     };
     items.max(super::estimate::SEVERAL)
 }
@@ -143,10 +150,7 @@ impl Span {
 
     /// Whether it could have one more list, each item of which is combined with all of the others'.
     fn has_room_for(&self, list: &Expr) -> bool {
-        let length = |list: &Expr| match list.as_apply() {
-            Some((Op::Array(_), items)) => items.len(),
-            _ => usize::MAX,
-        };
+        let length = |list: &Expr| known_length(list).unwrap_or(usize::MAX);
         let lists = self
             .equal
             .iter()

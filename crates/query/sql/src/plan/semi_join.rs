@@ -19,6 +19,7 @@ use crate::expr::{Comparison, Expr, Op, SlotSet, Subquery, Yield};
 const SETS_TRIED_MAX: usize = 4;
 /// For each item. It is sorted, and unlike a hash table it cannot go to disk.
 const SET_COST: f64 = 6.0;
+const SET_ROWS_MAX: f64 = 200_000.0;
 
 /// `tested IN (SELECT item FROM relation)`.
 struct Set {
@@ -41,6 +42,17 @@ fn sides(condition: &Expr) -> Vec<(&Expr, &Expr)> {
             vec![(a, b), (b, a)]
         }
         _ => Vec::new(),
+    }
+}
+
+fn is_never_null(column: &Expr, relation: &Relation) -> bool {
+    match relation {
+        Relation::Filter(input, _) => is_never_null(column, input),
+        Relation::Table(source) => {
+            let position = column.as_slot().and_then(|slot| source.row.position(slot));
+            position.is_some_and(|at| source.row.table.columns[at].not_null)
+        }
+        _ => false,
     }
 }
 
@@ -144,6 +156,11 @@ impl Planner<'_> {
     ) {
         for at in 0..count {
             let condition = demand.conditions[at].clone();
+            if let Some(mut tests) = self.as_anti_join(outer, &condition) {
+                demand.conditions[at] = tests.remove(0);
+                demand.conditions.append(&mut tests);
+                continue;
+            }
             let Some((probe, subquery)) = probe_of(&condition).filter(|_| !self.is_spent()) else {
                 continue;
             };
@@ -171,20 +188,45 @@ impl Planner<'_> {
                 Some(membership) if is_exact => demand.conditions[at] = membership,
                 Some(membership) => demand.conditions.push(membership),
                 None if is_probe => {}
-                None => {
-                    let plan =
-                        self.apart(|planner| planner.plan(probe.clone(), SlotSet::new(), true));
-                    let exists = Subquery::steady(
-                        plan,
-                        Yield::Exists,
-                        probe.free(),
-                        self.new_cache(),
-                        Some(probe),
-                    );
-                    demand.conditions[at] = exists.into_expr(Type::Bool);
-                }
+                None => demand.conditions[at] = self.exists(probe),
             }
         }
+    }
+
+    fn exists(&mut self, relation: Relation) -> Expr {
+        let plan = self.apart(|planner| planner.plan(relation.clone(), SlotSet::new(), true));
+        Subquery::steady(plan, Yield::Exists, relation.free(), self.new_cache(), Some(relation))
+            .into_expr(Type::Bool)
+    }
+
+    /// `x NOT IN (SELECT y ...)` holds if no `y` equals `x`, none is NULL, and `x` is not NULL unless there is none at all.
+    /// That can use an index, and can spill. It reads the subquery twice if `y` may be NULL, so then only a large one is.
+    fn as_anti_join(&mut self, outer: &Relation, condition: &Expr) -> Option<Vec<Expr>> {
+        let (Op::Not, [membership]) = condition.as_apply()? else { return None };
+        let (Op::InSorted { row: false }, [tested, _]) = membership.as_apply()? else {
+            return None;
+        };
+        let (probe, subquery) = probe_of(membership).filter(|_| !self.is_spent())?;
+        let Subquery { yields: Yield::Set { item, .. }, relation: Some(rows), .. } = subquery
+        else {
+            return None;
+        };
+        let may_be_null = !is_never_null(item, rows);
+        let is_better = !may_be_null || subquery.plan.rows > SET_ROWS_MAX;
+        if !(tested.reads_any(&outer.defines()) && item.is_pure() && self.dice.or(is_better)) {
+            return None;
+        }
+        let test = |op, expr: &Expr| Expr::apply(op, vec![expr.clone()], Type::Bool);
+        let nulls = may_be_null.then(|| rows.clone().filter(Some(test(Op::IsNull, item))));
+        let mut absent = |relation| self.exists(relation).negated_if(true);
+        let mut tests = Vec::from_iter([probe].into_iter().chain(nulls).map(&mut absent));
+        if !is_never_null(tested, outer) {
+            tests.push(Expr::junction(
+                Op::Or,
+                vec![test(Op::IsNotNull, tested), absent(rows.clone())],
+            ));
+        }
+        Some(tests)
     }
 
     /// Plans a subquery, which has no part in the claims of the query around it.
@@ -223,7 +265,8 @@ impl Planner<'_> {
             let driven = self.estimate(outer, &conditions, *wish);
             share = share.min(driven.rows / all.rows);
             let tested = if set.is_exact { 0.0 } else { probes(driven.rows) };
-            once.cost + once.rows * SET_COST + driven.cost_in_order() + tested
+            let item_cost = if once.rows > SET_ROWS_MAX { f64::INFINITY } else { SET_COST };
+            once.cost + once.rows * item_cost + driven.cost_in_order() + tested
         }));
         let limit = wish.limit.map(|limit| rows_passed(all.rows.max(1.0), share, limit));
         let first = self.estimate(outer, others, InterestingOrder { limit, ..*wish });

@@ -302,7 +302,7 @@ fn unions_semi_joins_and_terms_keep_out_phantoms_and_let_other_rows_in() {
     on_both(|url| {
         sql(url, &format!("{SHOP}; {DOCUMENTS}; create table mark (n int)"));
         sql(url, "create table wide (id int primary key, a int, b int, pad text); create index on wide (a, b);
-            insert into wide select n, n, n, repeat('x', 200) from generate_series(1, 9000) n");
+            insert into wide select n, n, n, repeat('x', 200) from generate_series(1, 18000) n");
         assert!(sql(url, "explain select count(*) from wide").contains("wide_a_b_idx"));
         for (query, phantoms, other) in [
             (

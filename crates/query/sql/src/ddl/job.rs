@@ -18,9 +18,7 @@ use crate::error::KvResult;
 use crate::execute::{ByteSorter, Frame, Shape};
 use crate::expr::Expr;
 use crate::plan::TableRow;
-use crate::write::{
-    IndexWriter, KnownParents, TableWriter, Uniqueness, WRITE_STEPS, describe_key, on_table,
-};
+use crate::write::{IndexWriter, TableWriter, Uniqueness, WRITE_STEPS, describe_key, on_table};
 
 /// Fewer rows than this are not worth a log entry of their own.
 const ASCENDING_ROWS_MIN: i64 = 16;
@@ -75,18 +73,7 @@ impl Job {
             Task::Check(oid) => verify_check(context, table, oid).await?,
             Task::ForeignKey(oid) => {
                 for link in writer.parents.iter().filter(|link| link.key.oid == oid) {
-                    let mut rows = Rows::of(table, table.rows, link.child_columns);
-                    let mut known = KnownParents::default();
-                    let unknown = |context: &Context<'_>, row: &[Value], known: &KnownParents| {
-                        link.check_for(context, row).filter(|read| !known.has(&read.key))
-                    };
-                    while rows
-                        .next_with(context, |it, row| unknown(it, row, &known))
-                        .await?
-                        .is_some()
-                    {
-                        link.verify(context, &rows.values, &mut known).await?;
-                    }
+                    link.verify(context).await?;
                 }
             }
         }

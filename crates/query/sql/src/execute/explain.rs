@@ -182,7 +182,8 @@ fn scan_title(scan: &Scan) -> String {
     let table = &scan.row.table;
     let filter = if scan.filter.is_empty() { "" } else { " with filter" };
     let Some(position) = scan.path.index else {
-        return format!("Seq Scan on {}{filter}", table.name);
+        let kind = if scan.path.spans[0].equal.is_empty() { "Seq" } else { "Tid" };
+        return format!("{kind} Scan on {}{filter}", table.name);
     };
     let backward = if scan.path.direction == Direction::Backward { " Backward" } else { "" };
     let span = |span: &Span| {

@@ -44,7 +44,7 @@ pub(super) enum Task {
     Sift(ColumnSet),
     /// The same, but of no more rows than can be among the first `count` in an order.
     Best { shown: ColumnSet, order: Vec<(Portable, Order)>, count: usize },
-    /// Sends `Result<Vec<Partial>>`s, each as one row. Only releases of format 6 and before ask for it.
+    /// Sends `Result<Vec<Partial>>`s, each as one row. It reports every error, and is asked for only before format 7.
     Fold { keys: Vec<Portable>, calls: Vec<FoldCall> },
     /// Sends `Result<Morsel>`s, each as one row. From format 7 on.
     Morsels { covered: Covered, reduction: Option<Reduction>, groups: bool },
@@ -62,6 +62,22 @@ impl Fragment {
     /// Its bytes, unless they are too many.
     pub fn pack(&self) -> Option<Vec<u8>> {
         Some(format::encode(self)).filter(|bytes| bytes.len() <= FRAGMENT_BYTES_MAX)
+    }
+
+    pub fn read_answer(&self, answer: &[u8]) -> Result<Morsel> {
+        if let Task::Morsels { .. } = self.task {
+            let morsel: Result<Morsel> =
+                format::decode(answer).map_err(|error| Error::internal(error.to_string()))?;
+            return morsel;
+        }
+        let partials: Result<Vec<Partial>> =
+            format::decode(answer).map_err(|error| Error::internal(error.to_string()))?;
+        let mut morsel = Morsel { passed: self.filter.len(), ..Morsel::default() };
+        for Partial { row, states } in partials? {
+            (morsel.rows, morsel.state_count) = (morsel.rows + 1, states.len());
+            morsel.values.extend(row.into_iter().chain(states));
+        }
+        Ok(morsel)
     }
 }
 

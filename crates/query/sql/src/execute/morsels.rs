@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rookery_kv::{self as kv, KeyRange, Stretch};
 use rookery_runtime::format::{self, Format};
-use rookery_value::{Error, Result, Value};
+use rookery_value::{Result, Value};
 
 use super::Frame;
 use super::fragment::{Fragment, Task};
@@ -55,7 +55,6 @@ impl Morsels {
         let is_split = context.kv.spread().is_some();
         if let Some(spread) = context.kv.spread()
             && (plan.consumer == Consumer::Ordered
-                || format < Format::SEVEN
                 || spread.partitions_for(plan.index(), &stretch).is_empty())
         {
             return None;
@@ -67,7 +66,12 @@ impl Morsels {
             return None;
         }
         let source = if is_split {
-            let task = Task::Morsels { covered, reduction, groups: true };
+            let is_exact = plan.consumer == Consumer::Aggregate && covered.is_empty();
+            let task = match reduction {
+                _ if format >= Format::SEVEN => Task::Morsels { covered, reduction, groups: true },
+                Some(Reduction::Group { keys, calls }) if is_exact => Task::Fold { keys, calls },
+                _ => return None,
+            };
             let fragment =
                 Some(Fragment { columns, filter, task }).filter(|it| it.pack().is_some())?;
             Source::Partitions(Partitions { fragment, rests: Vec::new(), answers: VecDeque::new() })
@@ -128,8 +132,6 @@ impl Partitions {
             scan.range = KeyRange::EMPTY;
             return Ok(None);
         };
-        let morsel: Result<Morsel> =
-            format::decode(&answer).map_err(|error| Error::internal(error.to_string()))?;
-        morsel.map(Some)
+        self.fragment.read_answer(&answer).map(Some)
     }
 }

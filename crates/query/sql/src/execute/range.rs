@@ -22,13 +22,16 @@ pub(super) async fn stretches(
     context: &mut Context<'_>,
     frame: &mut Frame,
 ) -> Result<Stretches> {
-    let Some(position) = scan.path.index else {
-        return Ok(smallvec![Stretch::Range(KeyRange::ALL)]);
-    };
-    let index = &scan.row.table.indexes[position];
     let mut stretches = Stretches::new();
     for span in &scan.path.spans {
-        add_span(span, index, &mut stretches, context, frame).await?;
+        let first = span.exprs().next();
+        match (scan.path.index, first) {
+            (Some(at), _) => {
+                add_span(span, &scan.row.table.indexes[at], &mut stretches, context, frame).await?
+            }
+            (None, Some(ctids)) => add_ctids(&ctids.value(context, frame).await?, &mut stretches),
+            (None, None) => stretches.push(Stretch::Range(KeyRange::ALL)),
+        }
     }
     if stretches.len() > 1 {
         stretches = merged(stretches);
@@ -37,6 +40,17 @@ pub(super) async fn stretches(
         }
     }
     Ok(stretches)
+}
+
+fn add_ctids(ctids: &Value, stretches: &mut Stretches) {
+    match ctids {
+        Value::Array(list) => list.items.iter().for_each(|ctid| add_ctids(ctid, stretches)),
+        Value::Bytea(key) if key.len() <= rookery_kv::KEY_BYTES_MAX => {
+            stretches.push(Stretch::Point(key.to_vec()))
+        }
+        _ => {}
+    }
+    rookery_budget::checkpoint();
 }
 
 async fn add_span(

@@ -12,6 +12,11 @@ impl Expr {
     pub fn is_equivalent(&self, other: &Expr) -> bool {
         self.ty == other.ty && normal(self) == normal(other)
     }
+
+    /// Its negation, with the NOT moved inward.
+    pub fn opposite(&self) -> Expr {
+        negated(self)
+    }
 }
 
 fn normal(expr: &Expr) -> Expr {
@@ -43,6 +48,8 @@ fn negated(expr: &Expr) -> Expr {
         Some((Op::Not, [only])) => only.clone(),
         Some((Op::And, terms)) => junction(Op::Or, terms.iter().map(negated).collect()),
         Some((Op::Or, terms)) => junction(Op::And, terms.iter().map(negated).collect()),
+        Some((Op::IsNull, tested)) => Expr::apply(Op::IsNotNull, tested.to_vec(), Type::Bool),
+        Some((Op::IsNotNull, tested)) => Expr::apply(Op::IsNull, tested.to_vec(), Type::Bool),
         Some((Op::Compare(comparison), sides)) => {
             let opposite = match comparison {
                 Equal => NotEqual,

@@ -123,7 +123,7 @@ impl Planner<'_> {
         wish: InterestingOrder,
     ) -> Candidate {
         let rows = (self.rows(source.row.table.rows) as f64).max(TABLE_ROWS_MIN);
-        let is_implied = |term: &Expr| self.follows_from_value(term, conditions);
+        let is_implied = |term: &Expr| self.follows(term, conditions);
         let mut candidates = path::candidates(source, rows, conditions, is_implied, wish.order);
         // Only a range can be locked without waiting, or be validated later.
         candidates.retain(|it| it.path.terms.is_empty() || self.may_wait(source));
@@ -143,7 +143,7 @@ impl Planner<'_> {
             }
         }
         let mut chosen = candidates.swap_remove(self.dice.roll(candidates.len()).unwrap_or(best));
-        if chosen.path.index.is_none() {
+        if chosen.path.index.is_none() && !chosen.pointed {
             chosen.path.index = self.narrowest_cover(source, &chosen.path);
             chosen.is_secondary = chosen.path.index.is_some();
         }
@@ -358,8 +358,10 @@ impl Planner<'_> {
         wish: InterestingOrder,
     ) -> Estimate {
         let defined = self.defines(input);
-        let (early, late): (Vec<_>, Vec<_>) =
-            conditions.iter().cloned().partition(|test| stage.lets_through(test, &defined));
+        let (early, late): (Vec<_>, Vec<_>) = conditions
+            .iter()
+            .map(|test| stage.expose_indexed(test, input))
+            .partition(|test| stage.lets_through(test, &defined));
         let (wish_below, keeps_order) = self.wish_below(input, stage, &early, wish);
         let below = self.estimate(input, &early, wish_below);
         let rows = stage.rows_from(below.planned_rows(), self.rows_left(input, stage));

@@ -135,9 +135,16 @@ impl Planner<'_> {
     }
 
     pub(super) fn is_worth_hashing(&self, relation: &Relation, demand: &Demand) -> bool {
-        demand.repeat.runs > 1.0
-            && !relation.is_volatile()
-            && self.repeated(relation, &demand.conditions, &demand.repeat).1
+        let Demand { conditions, wish, repeat, .. } = demand;
+        if repeat.runs <= 1.0 || relation.is_volatile() {
+            return false;
+        }
+        let (all, is_hashed) = self.repeated(relation, conditions, repeat);
+        let stops_soon = || {
+            let first = self.deciding(|| self.estimate(relation, conditions, *wish));
+            first.ordered && first.cost * repeat.runs < all.cost
+        };
+        is_hashed && !(wish.limit.is_some() && !wish.order.is_empty() && stops_soon())
     }
 
     /// Plans what a join runs for each of several rows, which fill some of `joined`. Unless it is

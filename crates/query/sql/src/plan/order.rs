@@ -67,7 +67,7 @@ impl Planner<'_> {
         wish: InterestingOrder<'w>,
         widened: impl Fn(f64, f64) -> f64,
     ) -> Option<InterestingOrder<'w>> {
-        if !may_come_in_order(input, &wish.order[0]) {
+        if !input.has_index_on(&wish.order[0].expr) {
             return None;
         }
         self.deciding(|| {
@@ -79,17 +79,6 @@ impl Planner<'_> {
             (first.ordered && first.cost <= all.cost + all.rows).then_some(wish)
         })
     }
-}
-
-/// Whether some index has `key`.
-fn may_come_in_order(relation: &Relation, key: &SortKey) -> bool {
-    let mut is_indexed = false;
-    relation.walk(&mut |part| {
-        if let Relation::Table(source) = part {
-            is_indexed |= source.indexes.iter().any(|index| index.parts.contains(&key.expr));
-        }
-    });
-    is_indexed
 }
 
 impl Grouping {

@@ -213,12 +213,12 @@ pub(super) fn likeliest(candidates: &[Candidate], wish: InterestingOrder<'_>) ->
 }
 
 /// The ways to the rows, of `table_rows` in all, that meet all of `conditions`. There is at least one.
-/// `also_holds` knows of more that follows from them.
+/// `follows` says whether a term of a predicate follows from them.
 pub(super) fn candidates(
     source: &TableSource,
     table_rows: f64,
     conditions: &[Expr],
-    also_holds: impl Fn(&Expr) -> bool,
+    follows: impl Fn(&Expr) -> bool,
     order: &[SortKey],
 ) -> Vec<Candidate> {
     let own = source.row.slots();
@@ -243,9 +243,10 @@ pub(super) fn candidates(
         rows: table_rows,
         is_secondary: false,
     }];
+    all.extend(by_ctid(source, conditions, order));
     let implied: Vec<_> = conditions.iter().flat_map(|test| implied_by(test, &own)).collect();
     for shape in &source.indexes {
-        if !shape.predicate.iter().all(|term| is_implied(term, conditions) || also_holds(term)) {
+        if !shape.predicate.iter().all(&follows) {
             continue;
         }
         let matcher = Matcher { source, shape, own: &own, table_rows };
@@ -268,6 +269,34 @@ pub(super) fn candidates(
         }
     }
     all
+}
+
+/// A row's `ctid` is its key.
+fn by_ctid(source: &TableSource, conditions: &[Expr], order: &[SortKey]) -> Option<Candidate> {
+    let (ctid, own) = (Expr::slot(source.row.key(), Type::Bytea), source.row.slots());
+    conditions.iter().enumerate().find_map(|(at, condition)| {
+        let Restriction::Equal(choice @ (Choice::One(_) | Choice::Any(_))) =
+            restriction(condition, &ctid, &own)?
+        else {
+            return None;
+        };
+        let span = Span { equal: vec![choice], ..Span::default() };
+        Some(Candidate {
+            rows: span.keys(),
+            path: Path {
+                index: None,
+                spans: vec![span],
+                terms: Vec::new(),
+                direction: Direction::Forward,
+            },
+            settled: vec![at],
+            narrowing: vec![at],
+            is_irregular: false,
+            ordered: order.is_empty(),
+            pointed: true,
+            is_secondary: false,
+        })
+    })
 }
 
 /// What every text that is LIKE `pattern` begins with.
@@ -308,7 +337,7 @@ fn implied_by(condition: &Expr, own: &SlotSet) -> Vec<Expr> {
     bounds.iter().map(bound).collect()
 }
 
-fn is_implied(term: &Expr, conditions: &[Expr]) -> bool {
+pub(super) fn is_implied(term: &Expr, conditions: &[Expr]) -> bool {
     conditions.iter().any(|condition| match (term.as_apply(), condition.as_apply()) {
         (Some((Op::IsNotNull, [tested])), Some((Op::Compare(_), sides))) => sides.contains(tested),
         _ => term == condition || term.is_equivalent(condition),

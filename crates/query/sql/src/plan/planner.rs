@@ -137,7 +137,7 @@ impl<'a> Planner<'a> {
                 self.choose_semi_joins(&input, count, &mut demand);
                 self.meet(*input, demand)
             }
-            _ if self.claims.is_empty() && demand.conditions.iter().any(is_never) => {
+            _ if self.searched.is_empty() && demand.conditions.iter().any(is_never) => {
                 let step = Step::Values(Arc::new(Values { rows: Vec::new(), slots: Vec::new() }));
                 Planned { plan: Plan { step, rows: 1.0 }, ordered: true }
             }
@@ -175,8 +175,11 @@ impl<'a> Planner<'a> {
             stage = Stage::Group(Grouping { keys: keys.clone(), calls: Vec::new() });
         }
         let defined = input.defines();
-        let (early, late): (Vec<_>, Vec<_>) =
-            above.conditions.into_iter().partition(|test| stage.lets_through(test, &defined));
+        let (early, late): (Vec<_>, Vec<_>) = above
+            .conditions
+            .iter()
+            .map(|test| stage.expose_indexed(test, &input))
+            .partition(|test| stage.lets_through(test, &defined));
         let mut needed = above.needed;
         late.iter().for_each(|condition| condition.add_slots(&mut needed));
         stage.prune(&needed);

@@ -170,6 +170,17 @@ impl Relation {
         if reads.is_empty() { reads } else { &reads - &self.defines() }
     }
 
+    /// Whether some index of its tables has `key`.
+    pub(super) fn has_index_on(&self, key: &Expr) -> bool {
+        let mut is_indexed = false;
+        self.walk(&mut |part| {
+            if let Relation::Table(source) = part {
+                is_indexed |= source.indexes.iter().any(|index| index.parts.contains(key));
+            }
+        });
+        is_indexed
+    }
+
     /// Whether the query may have asked for some of its rows in an order, or could tell in which they are read.
     pub(super) fn is_order_fixed(&self) -> bool {
         let mut is_sorted = false;

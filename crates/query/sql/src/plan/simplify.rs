@@ -5,11 +5,11 @@
 //! - What all arms of an OR say is also said outside it, as in PostgreSQL's `prepqual.c` and `orclauses.c`.
 //! - A full join whose padded rows could not pass becomes a left join, and a row's IN becomes a join.
 //!
-//! Among conditions NULL is as good as false, so none of this is done beneath a NOT.
+//! Among conditions NULL is as good as false, so a NOT is moved inward, and none of this is done beneath one.
 
 use rookery_value::{Type, Value, key};
 
-use super::path::{Choice, Restriction, restriction};
+use super::path::{Choice, Restriction, is_implied, restriction};
 use super::{Grouping, JoinKind, Planner, Relation, Stage};
 use crate::expr::{Comparison, Expr, Kind, Op, SlotSet, Subquery, Volatility, Yield};
 
@@ -39,8 +39,20 @@ impl Planner<'_> {
         None
     }
 
+    /// Whether a term of a partial index's predicate follows from `conditions`, which have been rewritten.
+    pub(super) fn follows(&self, term: &Expr, conditions: &[Expr]) -> bool {
+        let is_within =
+            |term: &Expr| conditions.iter().any(|it| self.is_tighter(it, term) == Some(true));
+        let holds = |term: &Expr| {
+            is_implied(term, conditions)
+                || self.follows_from_value(term, conditions)
+                || is_within(term)
+        };
+        is_implied(term, conditions) || self.terms(term).iter().all(holds)
+    }
+
     /// Whether `term` holds for the value that one of `conditions` gives its only column.
-    pub(super) fn follows_from_value(&self, term: &Expr, conditions: &[Expr]) -> bool {
+    fn follows_from_value(&self, term: &Expr, conditions: &[Expr]) -> bool {
         let own = term.slots();
         let holds = |condition: &Expr| {
             let is_column = |it: &&Expr| it.as_slot().is_some_and(|slot| own.contains(&slot));
@@ -59,6 +71,13 @@ impl Planner<'_> {
         let within = |input: Box<Relation>| Box::new(self.simplified(*input));
         match relation {
             Relation::Table(_) | Relation::Source(_) => relation,
+            Relation::Stage(input, Stage::Sort(mut keys)) => {
+                if let Relation::Stage(beneath, stage) = &*input {
+                    keys.iter_mut()
+                        .for_each(|key| key.expr = stage.expose_indexed(&key.expr, beneath));
+                }
+                Relation::Stage(within(input), Stage::Sort(keys))
+            }
             Relation::Stage(input, stage) => Relation::Stage(within(input), stage),
             Relation::Join { kind, left, right, on } => {
                 let on = self.conditions(&on, &[&left, &right]);
@@ -94,6 +113,19 @@ impl Planner<'_> {
             (Some(false), _) => vec![never()],
             _ if condition.is_volatile() => vec![condition.clone()],
             (_, Some((Op::And, terms))) => terms.iter().flat_map(|it| self.terms(it)).collect(),
+            (_, Some((Op::Not, [test])))
+                if let opposite = test.opposite()
+                    && opposite != *condition =>
+            {
+                self.terms(&opposite)
+            }
+            (_, Some((Op::Compare(Comparison::Equal), [test, value])))
+                if test.ty == Type::Bool
+                    && test.as_apply().is_some()
+                    && self.truth(value) == Some(true) =>
+            {
+                self.terms(test)
+            }
             (_, Some((Op::Or, arms))) if condition.size() <= FACTORED_SIZE_MAX => {
                 factored(arms.iter().map(|arm| self.terms(arm)).collect())
             }
@@ -119,6 +151,18 @@ impl Planner<'_> {
             _ => return None,
         };
         self.truth(&Expr::apply(Op::Compare(Comparison::Less), vec![less, greater], Type::Bool))
+    }
+}
+
+impl Stage {
+    /// `expr`, computing for itself those of the stage's values that an index beneath has.
+    pub(super) fn expose_indexed(&self, expr: &Expr, input: &Relation) -> Expr {
+        let (Stage::Compute(values), true) = (self, expr.is_pure()) else { return expr.clone() };
+        let (read, mut pairs) = (expr.slots(), Vec::new());
+        for (slot, value) in values.iter().filter(|it| read.contains(&it.0)) {
+            pairs.extend(input.has_index_on(value).then(|| (value.in_slot(*slot), value.clone())));
+        }
+        if pairs.is_empty() { expr.clone() } else { expr.replacing(&pairs) }
     }
 }
 

@@ -265,7 +265,9 @@ impl Stage {
 
     /// Whether its rows go out sorted by `order` in any case.
     pub(super) fn gives_order(&self, order: &[SortKey]) -> bool {
-        let Stage::Window(window) = self else { return false };
+        let Stage::Window(window) = self else {
+            return matches!(self, Stage::Sort(keys) if keys.starts_with(order));
+        };
         let partition = window.partition.iter().map(|expr| (expr, Order::ASCENDING));
         let mut sorted_by = partition.chain(window.order.iter().map(|key| (&key.expr, key.order)));
         order.iter().all(|key| sorted_by.next() == Some((&key.expr, key.order)))

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use rookery_kv::{Access, ColumnSet, Direction, KeyRange, Pair, Read, Scan, Sees};
 use rookery_value::cast::{self, CastContext};
 use rookery_value::{Error, Result, SqlState, Type, Value};
-use rustc_hash::FxHashSet;
 
 use super::deferred_check::DeferredCheck;
 use super::writer::Found;
@@ -19,39 +18,13 @@ use crate::Context;
 use crate::catalog::{Action, Catalog, ForeignKey, Index, IndexPart, Table, Timing, row};
 use crate::error::KvResult;
 use crate::execute::Frame;
-use crate::expr::is_identical;
+use crate::expr::{Expr, is_identical};
+use crate::plan::{Grouping, Planner, Relation, Stage, TableSource};
 
 const CHILDREN_PER_READ: usize = 256;
 const CHILD_STEPS: usize = 512;
-const KNOWN_PARENTS_BYTES_MAX: usize = 16 << 20;
-/// What remembering a key costs beyond its bytes.
-const KNOWN_PARENT_OVERHEAD_BYTES: usize = 48;
 
 type Key = smallvec::SmallVec<[Value; 4]>;
-
-/// Parents that one pass over a table has found and locked. Most have many children.
-#[derive(Default)]
-pub struct KnownParents {
-    keys: FxHashSet<smallvec::SmallVec<[u8; 16]>>,
-    bytes: usize,
-    /// The key that is being checked.
-    buffer: Vec<u8>,
-}
-
-impl KnownParents {
-    pub fn has(&self, key: &[u8]) -> bool {
-        self.keys.contains(key)
-    }
-
-    fn remember(&mut self) {
-        if self.bytes >= KNOWN_PARENTS_BYTES_MAX {
-            self.keys.clear();
-            self.bytes = 0;
-        }
-        self.bytes += self.buffer.len() + KNOWN_PARENT_OVERHEAD_BYTES;
-        self.keys.insert(self.buffer[..].into());
-    }
-}
 
 pub struct Link {
     pub key: ForeignKey,
@@ -184,23 +157,41 @@ impl Link {
         context.owe(DeferredCheck::ParentGone { table, constraint, old, new }).await
     }
 
-    /// Checks a row that is older than the constraint.
-    pub async fn verify(
-        &self,
-        context: &mut Context<'_>,
-        values: &[Value],
-        known: &mut KnownParents,
-    ) -> Result<()> {
-        let Some(key) = self.needed_parent(context, values)? else { return Ok(()) };
-        self.to_parent.encode(&key, &mut known.buffer);
-        if known.has(&known.buffer) {
-            return Ok(());
+    /// Checks the rows that are older than the constraint. A query finds their distinct keys, so each is looked up once.
+    pub async fn verify(&self, context: &mut Context<'_>) -> Result<()> {
+        let (row, shape) = {
+            let mut binder = context.formula_binder();
+            (binder.add_table(&self.child, None), binder.finish()?.shape)
+        };
+        let column = |&(at, _): &(usize, _)| Expr::slot(row.slot(at), self.child.columns[at].ty);
+        let keys = Vec::from_iter(self.pairs.iter().map(column));
+        let needed = keys.iter().flat_map(Expr::slots).collect();
+        // The statement may have rewritten the table, and may have yet to build its indexes.
+        context.kv.begin_statement();
+        let table =
+            Relation::Table(Arc::new(TableSource { row: row.clone(), indexes: Vec::new() }));
+        let distinct = table.then(Stage::Group(Grouping { keys, calls: Vec::new() }));
+        let mut cursor = Planner::new(None).plan(distinct, needed, false).open();
+        let (mut frame, mut buffer) =
+            (Frame::new(&shape, Vec::new()).counted_in(context), Vec::new());
+        loop {
+            let mut keys = Vec::new();
+            while keys.len() < batch::READS_MAX && cursor.next(context, &mut frame).await? {
+                keys.extend(self.needed_parent(context, frame.row(&row))?);
+            }
+            if keys.is_empty() {
+                return Ok(());
+            }
+            context
+                .prefetch_reads(keys.iter().map(|key| self.read_of_parent(key, true)).collect())
+                .await?;
+            for key in keys {
+                context.take_turns(CHILD_STEPS).await;
+                if !self.parent_exists(context, &key, &mut buffer).await? {
+                    return Err(self.orphan_error(context, &key));
+                }
+            }
         }
-        if !self.parent_exists(context, &key, &mut known.buffer).await? {
-            return Err(self.orphan_error(context, &key));
-        }
-        known.remember();
-        Ok(())
     }
 
     /// Only NO ACTION can be deferred.

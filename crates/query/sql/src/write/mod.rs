@@ -35,7 +35,7 @@ pub use bulk::Bulk;
 pub use changed::ChangedRows;
 pub use deferred_check::{DeferredChecks, Due};
 pub use entry::{IndexWriter, Uniqueness};
-pub use link::{KnownParents, Link};
+pub use link::Link;
 pub use trigger::{INSERT, TRUNCATE};
 pub use violation::{describe_key, on_table};
 pub use writer::{Buffers, TableWriter};

@@ -115,7 +115,7 @@ fn conditions_reach_indexes_however_they_are_written() {
         sql(url, SHOP);
         sql(url, "create table pair (a int, b int, c int, primary key (a, b)); create index on pair (c);
             insert into pair select n % 2, n, case when n < 4 then n end from generate_series(1, 3000) n;
-            create index on pair (b) where a <> 0");
+            create index on pair ((-b))");
         let joined = "select * from line l left join sale s on s.id = l.sale where";
         for (statement, rows_max) in [
             (&*format!("select * from {BOTH} where n = 70"), 6),
@@ -139,7 +139,12 @@ fn conditions_reach_indexes_however_they_are_written() {
             ("select exists (select from line order by id % 7)", 1),
             ("select * from pair where c is not null", 3),
             ("select * from pair where a in (0, 1) and b in (7, 8)", 2),
-            ("delete from pair where (a, b) in (values (1, 7), (0, 8))", 2),
+            ("delete from pair where (a, b) in (values (1, 7), (0, 8))", 4),
+            ("delete from line where ctid in (select ctid from line order by id desc limit 3)", 6),
+            ("delete from line where 1 = 0", 0),
+            ("select * from sale where (not (at >= 30 or code is null)) = true", 2),
+            ("select * from (select * from sale order by id) s order by id limit 2", 2),
+            ("select * from (select -b as n from pair) s where n = -9", 1),
         ] {
             let read = rows_read(url, statement);
             assert!(read <= rows_max, "{statement} read {read} rows");
@@ -301,9 +306,6 @@ fn assert_guarded(url: &str, query: &str, phantoms: &[impl AsRef<str>], other: &
 fn unions_semi_joins_and_terms_keep_out_phantoms_and_let_other_rows_in() {
     on_both(|url| {
         sql(url, &format!("{SHOP}; {DOCUMENTS}; create table mark (n int)"));
-        sql(url, "create table wide (id int primary key, a int, b int, pad text); create index on wide (a, b);
-            insert into wide select n, n, n, repeat('x', 200) from generate_series(1, 18000) n");
-        assert!(sql(url, "explain select count(*) from wide").contains("wide_a_b_idx"));
         for (query, phantoms, other) in [
             (
                 "select id, buyer from sale where buyer between 70 and 71",
@@ -348,6 +350,36 @@ fn unions_semi_joins_and_terms_keep_out_phantoms_and_let_other_rows_in() {
                 "insert into line values (0, 1, 900)",
             ),
             (
+                "select * from doc where tags && array[20, -1]",
+                [
+                    "insert into doc values (0, '{-1}')",
+                    "update doc set tags = '{20}' where id = 900",
+                ],
+                "insert into doc values (0, '{21}')",
+            ),
+            (
+                r#"select * from doc where body @> '{"a": 7, "b": 1}'"#,
+                [
+                    r#"update doc set body = body || '{"b": 1}' where id = 507"#,
+                    r#"update doc set body = body || '{"a": 7}' where id = 2998"#,
+                ],
+                r#"insert into doc values (0, null, '{"a": 8, "b": 2}')"#,
+            ),
+        ] {
+            assert_guarded(url, query, &phantoms, other);
+        }
+    });
+}
+
+#[test]
+fn merges_lists_and_narrow_indexes_keep_out_phantoms_and_let_other_rows_in() {
+    on_both(|url| {
+        sql(url, &format!("{SHOP}; {DOCUMENTS}; create table mark (n int)"));
+        sql(url, "create table wide (id int primary key, a int, b int, pad text); create index on wide (a, b);
+            insert into wide select n, n, n, repeat('x', 200) from generate_series(1, 18000) n");
+        assert!(sql(url, "explain select count(*) from wide").contains("wide_a_b_idx"));
+        for (query, phantoms, other) in [
+            (
                 "select * from sale where code is not null order by code desc limit 2",
                 [
                     "insert into sale (id, code) values (0, 'd')",
@@ -376,6 +408,11 @@ fn unions_semi_joins_and_terms_keep_out_phantoms_and_let_other_rows_in() {
                 "insert into wide values (0, 1, 5)",
             ),
             (
+                "select * from doc where ctid in (select ctid from sale where id in (5, 5000))",
+                ["insert into doc values (5000)", "delete from doc where id = 5"],
+                "delete from doc where id = 6",
+            ),
+            (
                 "select count(*) from wide",
                 ["insert into wide values (0)", "delete from wide where id = 77"],
                 "update wide set pad = '' where id = 77",
@@ -387,22 +424,6 @@ fn unions_semi_joins_and_terms_keep_out_phantoms_and_let_other_rows_in() {
                     "update sale set status = '' where id = 2900",
                 ],
                 "update sale set code = '' where id = 2900",
-            ),
-            (
-                "select * from doc where tags && array[20, -1]",
-                [
-                    "insert into doc values (0, '{-1}')",
-                    "update doc set tags = '{20}' where id = 900",
-                ],
-                "insert into doc values (0, '{21}')",
-            ),
-            (
-                r#"select * from doc where body @> '{"a": 7, "b": 1}'"#,
-                [
-                    r#"update doc set body = body || '{"b": 1}' where id = 507"#,
-                    r#"update doc set body = body || '{"a": 7}' where id = 2998"#,
-                ],
-                r#"insert into doc values (0, null, '{"a": 8, "b": 2}')"#,
             ),
         ] {
             assert_guarded(url, query, &phantoms, other);

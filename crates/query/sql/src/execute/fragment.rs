@@ -17,6 +17,7 @@ use rookery_value::key::Order;
 use rookery_value::{Error, Result, Type, Value};
 use serde::{Deserialize, Serialize};
 
+use super::parallel::read_start;
 use super::pipeline::{FoldCall, Morsel, Pipeline, Reduction, Until};
 use super::sort::Ranked;
 use crate::expr::{Expr, NoSession, Portable};
@@ -163,10 +164,7 @@ async fn read_packed(kv: &mut dyn Transaction, scan: &mut Scan) -> kv::Result<Pa
     if scan.direction == kv::Direction::Forward
         && let Some(reader) = kv.share(scan).await?
     {
-        let (mut entries, mut next) = reader.read(&scan.range, size_max, false)?;
-        if next.as_ref() == Some(&scan.range.start) {
-            (entries, next) = reader.read_aside(scan.range.clone(), size_max).await?;
-        }
+        let (entries, next) = read_start(&reader, scan.range.clone(), size_max).await?;
         scan.range =
             next.map_or(KeyRange::EMPTY, |start| KeyRange { start, end: scan.range.end.take() });
         return Ok(entries);

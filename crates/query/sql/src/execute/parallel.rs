@@ -122,6 +122,18 @@ impl Parallel {
     }
 }
 
+/// The first rows of `part`, from memory, or else from the disk on another thread.
+pub(super) async fn read_start(
+    reader: &Arc<dyn RangeReader>,
+    part: KeyRange,
+    size_max: IndexSize,
+) -> kv::Result<kv::RangeStart> {
+    match reader.read(&part, size_max, false)? {
+        (_, Some(next)) if next == part.start => reader.clone().read_aside(part, size_max).await,
+        start => Ok(start),
+    }
+}
+
 /// The key that lies about so far beyond another, and always some way, unless that is beyond all keys.
 fn beyond(key: &[u8], log_distance: f64) -> Option<Vec<u8>> {
     let bytes = (-log_distance / 8.0).ceil().max(0.0) as usize + 1;
@@ -144,10 +156,7 @@ impl Work {
     ) -> Result<Done> {
         let size_max =
             IndexSize { rows: self.size_max.rows.min(TURN_ROWS_MAX), bytes: MORSEL_BYTES_MAX / 4 };
-        let (mut entries, mut next) = reader.read(&part, size_max, false).sql()?;
-        if next.as_ref() == Some(&part.start) {
-            (entries, next) = reader.clone().read_aside(part, size_max).await.sql()?;
-        }
+        let (entries, next) = read_start(reader, part, size_max).await.sql()?;
         let done = self.evaluate(&entries, next, Until::TurnEnds);
         context.kv.yield_now().await;
         done

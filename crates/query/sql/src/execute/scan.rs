@@ -7,6 +7,7 @@ use rookery_kv::{self as kv, Access, IndexId, KeyRange, Pair, Read, Sees, Stretc
 use rookery_value::{Error, Result, SqlState, Value};
 
 use super::morsels::Morsels;
+use super::parallel::read_start;
 use super::postings::Postings;
 use super::pushdown::Packer;
 use super::range::{self, Stretches};
@@ -20,6 +21,7 @@ use crate::tree;
 
 /// A reader that has come back for this many rows is given the rest without a limit.
 const LIMITED_BATCH_ROWS_MAX: usize = 4096;
+const SKIPPED_BYTES_MAX: i64 = 1 << 20;
 const POINTS_ANNOUNCED_MAX: usize = 512;
 /// After this many rows, other partitions are asked for more at once, and for fewer of their columns.
 const LONG_SCAN_ROWS: u64 = 256;
@@ -239,6 +241,28 @@ impl Scanning {
         self.folds_at_once = false;
         (self.morsels, self.morsels_from) = (None, None);
         Ok(false)
+    }
+
+    /// Passes over a turn's rows of the open range without copying each, if many are to be skipped.
+    async fn skip_many(&mut self, context: &mut Context<'_>) -> Result<Option<usize>> {
+        let is_due = self.batch_rows.is_none()
+            && self.batch.len() == 0
+            && !context.state.nesting.never_waits;
+        let is_open =
+            |it: &&mut kv::Scan| it.direction == kv::Direction::Forward && !it.range.is_empty();
+        let Some(scan) = self.open.as_mut().filter(|it| is_due && is_open(it)) else {
+            return Ok(None);
+        };
+        let Some(reader) = context.kv.share(scan).await.sql()? else { return Ok(None) };
+        let size_max = kv::IndexSize {
+            rows: self.to_skip.min(LIMITED_BATCH_ROWS_MAX) as i64,
+            bytes: SKIPPED_BYTES_MAX,
+        };
+        let (entries, next) = read_start(&reader, scan.range.clone(), size_max).await.sql()?;
+        scan.range =
+            next.map_or(KeyRange::EMPTY, |start| KeyRange { start, end: scan.range.end.take() });
+        context.kv.yield_now().await;
+        Ok(Some(entries.size().rows as usize))
     }
 
     /// Puts the next row in the frame if it is at hand, and says how many tests it has passed.
@@ -536,10 +560,11 @@ impl Operator for Scanning {
         let mut skipped = 0;
         while skipped < count && self.is_plain() {
             self.to_skip = count - skipped;
-            if self.next_entry(context).await?.is_none() {
-                break;
-            }
-            skipped += 1;
+            skipped += match self.skip_many(context).await? {
+                Some(rows) => rows,
+                None if self.next_entry(context).await?.is_some() => 1,
+                None => break,
+            };
             frame.take_turns(context).await;
         }
         self.to_skip = 0;

@@ -272,6 +272,8 @@ fn a_long_scan_shows_every_row_and_caches_only_its_first() {
         assert!(outcome.is_ok() && rows.iter().map(|(key, _)| key).eq(&keys));
         assert!(snapshot.get(&keys[100], Reach::Memory).is_ok());
         assert_eq!(snapshot.get(&keys[2000], Reach::Memory), Err(Error::NotInMemory));
+        assert!(scan(&*snapshot, b""..b"\xff", (order, Reach::DiskEagerly, usize::MAX)).1.is_ok());
+        assert!(snapshot.get(&keys[2000], Reach::Memory).is_ok());
     }
 }
 

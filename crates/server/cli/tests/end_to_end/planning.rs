@@ -446,6 +446,10 @@ fn a_long_scan_gives_each_row_once_and_in_order_however_its_keys_lie() {
         for query in [
             "select md5(string_agg(c::text, '')) from (select c from # where v <> 3 order by a, b, c) s",
             "select v, count(*), sum(c), max(b) from # where c % 11 > 0 group by 1 order by 1",
+            "select c, w from # order by a, b, c limit 3 offset 30000",
+            "select c, w from # order by v, a, b, c limit 3 offset 2500",
+            "select count(distinct v), sum(distinct c % 9) filter (where v > 1) from #",
+            "select g, count(*), sum(c) from generate_series(0, 2) g left join # on a = g * 30 group by 1 order by 1",
             "select count(w), sum(w) from # where v between 2 and 4",
             "select g % 2, count(*), sum(c) from # left join generate_series(1, 9) g on g / 2 = v group by 1 order by 1",
             "select count(*), max(w) from # left join generate_series(1, 9) g on g = a where g is null or g > v",

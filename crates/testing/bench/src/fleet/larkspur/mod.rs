@@ -4,6 +4,7 @@
 //! Both sides stand on one [`rig`] and one [`network`]. A [`site`] is a side's cluster with the
 //! tenants in it. The [`search`] chooses trials to run there, and the [`judge`] says which pass.
 
+mod failures;
 mod judge;
 mod network;
 mod postgres;
@@ -14,16 +15,19 @@ mod site;
 mod summary;
 
 use std::fmt;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use self::judge::Verdict;
 use self::rig::{Retirable, Rig, Shape};
-use self::search::{NodeSearch, RateSearch, rate_at};
+use self::search::{NodeSearch, RateSearch, rate_at, step_near};
 use self::site::{Cluster, Outcome, Site, Trial};
 use self::summary::{Finding, Highest, Summary};
 use super::roll::{Class, Roll, Tenant};
@@ -45,8 +49,8 @@ const STATUS_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// What to find [default: all]
-    #[arg(long, value_delimiter = ',')]
+    /// What to find.
+    #[arg(long, value_delimiter = ',', default_value = "rate,nodes,autopilot")]
     part: Vec<Part>,
     /// For whom [default: both]
     #[arg(long, value_delimiter = ',')]
@@ -71,6 +75,9 @@ pub struct Options {
     /// It stops after so many trials, whether they counted or not.
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     trials: u32,
+    /// It tries the rates on the lines of this file instead, as for profiling. A pipe will do.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["first_rate", "trials"])]
+    rates_from: Option<PathBuf>,
     /// The rate for which the fewest nodes are sought, and at which the autopilot flies.
     #[arg(long, default_value_t = 40_000, value_name = "TPS", value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
@@ -92,6 +99,9 @@ pub struct Options {
     /// The autopilot gets a sixth of --rate until this second, and is judged in windows of 10 s.
     #[arg(long, value_name = "SECOND")]
     surge: Option<u16>,
+    /// The failures, in order [default: all]
+    #[arg(long, value_delimiter = ',')]
+    event: Vec<failures::Event>,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -102,6 +112,8 @@ enum Part {
     Nodes,
     /// The nodes at which the autopilot settles.
     Autopilot,
+    /// What tenants notice of restarts and lost nodes, at --rate on --nodes-min nodes in three zones.
+    Failures,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum, Serialize)]
@@ -126,8 +138,15 @@ pub async fn run(options: Options, format: Format) -> Result<()> {
     let Options { nodes_min, nodes_max, from, seed, tenants, products_mib, .. } = options;
     ensure!(nodes_min <= nodes_max, "--nodes-min is above --nodes-max");
     ensure!(from <= Some(nodes_max), "--from is above --nodes-max");
-    let nodes = if parts == [Part::Rate] { COPIES } else { nodes_max.into() };
-    let Some(rig) = Rig::enter(options.shape.clone(), nodes).await? else { return Ok(()) };
+    let has_zones = parts.contains(&Part::Failures);
+    ensure!(!has_zones || parts.len() == 1, "--part failures goes with no other part");
+    let nodes = match parts {
+        [Part::Rate] => COPIES,
+        [Part::Failures] => nodes_min.into(),
+        _ => nodes_max.into(),
+    };
+    let shape = Shape { has_zones, ..options.shape.clone() };
+    let Some(rig) = Rig::enter(shape, nodes).await? else { return Ok(()) };
     let flags = format!(
         "--tenants {tenants} --shops {PEAK_TPS} --products-mib {products_mib} --seed {seed}"
     );
@@ -143,6 +162,8 @@ pub async fn run(options: Options, format: Format) -> Result<()> {
                 (Part::Nodes, _) => run.fewest_nodes(side).await?,
                 (Part::Autopilot, Side::Rookery) => run.autopilot().await?,
                 (Part::Autopilot, Side::Postgres) => Finding::NoAutopilot,
+                (Part::Failures, Side::Rookery) => run.failures().await?,
+                (Part::Failures, Side::Postgres) => continue,
             };
             eprintln!("{side}: {finding}");
             run.summary.findings.push((side, finding));
@@ -212,9 +233,16 @@ impl Run<'_> {
         let [mut lasting, mut all] = [first; 2].map(RateSearch::from_rate);
         let (mut steps, mut outcomes, mut is_settling) = (Vec::new(), Vec::new(), true);
         let (mut void, mut settling) = (0, 0);
-        while steps.len() < self.options.trials as usize
-            && let Some(step) = lasting.next().or(all.next())
-        {
+        let file = self.options.rates_from.as_ref().map(File::open).transpose();
+        let mut lines = file.context("--rates-from")?.map(|it| BufReader::new(it).lines());
+        loop {
+            let next = match lines.as_mut().map(Iterator::next) {
+                Some(Some(line)) => Some(step_near(line?.trim().parse().context("--rates-from")?)),
+                Some(None) => None,
+                None if steps.len() == self.options.trials as usize => None,
+                None => lasting.next().or(all.next()),
+            };
+            let Some(step) = next else { break };
             let round = steps.iter().filter(|&&it| it == step).count() as u32;
             let trial = self.options.trial(rate_at(step), round, steps.is_empty());
             let outcome = site.run(trial).await?;

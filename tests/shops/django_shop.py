@@ -16,6 +16,7 @@ from django.db import connection, models, transaction
 PRICES = [10 + n for n in range(50)]
 # The history is made of copies of what so many real checkouts have written.
 COPIED_CHECKOUTS = 20
+COPIES_AT_ONCE = 100
 PAGE_VISITS = 7
 
 
@@ -65,14 +66,22 @@ def copied(times):
             return f"md5(copy || {column}::text)::uuid"
         return f"{column} - ({times + 1} - copy) * interval '8 hours'" if isinstance(field, models.DateTimeField) else column
 
+    def insertion(model):
+        meta, (first, last) = model._meta, added[model]
+        columns = ", ".join(f'"{it.column}"' for it in meta.local_concrete_fields)
+        values = ", ".join(map(copy_of, meta.local_concrete_fields))
+        rows = f'generate_series(%s::int, %s) copy, "{meta.db_table}" WHERE {meta.pk.column} BETWEEN {first + 1} AND {last}'
+        return f'INSERT INTO "{meta.db_table}" ({columns}) SELECT {values} FROM {rows} ON CONFLICT DO NOTHING'
+
+    insertions = list(map(insertion, added))
     with connection.cursor() as cursor:
-        with transaction.atomic():
-            for model, (first, last) in added.items():
-                table, key, fields = model._meta.db_table, model._meta.pk.column, model._meta.local_concrete_fields
-                columns, values = ", ".join(f'"{it.column}"' for it in fields), ", ".join(map(copy_of, fields))
-                rows = f'generate_series(1, {times}) copy, "{table}" WHERE {key} > {first}'
-                cursor.execute(f'INSERT INTO "{table}" ({columns}) SELECT {values} FROM {rows} ON CONFLICT DO NOTHING')
-                cursor.execute(f"SELECT setval(pg_get_serial_sequence('{table}', '{key}'), {last + times * (last - first)})")
+        for done in range(0, times, COPIES_AT_ONCE):
+            with transaction.atomic():
+                for statement in insertions:
+                    cursor.execute(statement, [done + 1, min(done + COPIES_AT_ONCE, times)])
+        for model, (first, last) in added.items():
+            sequence = f"pg_get_serial_sequence('{model._meta.db_table}', '{model._meta.pk.column}')"
+            cursor.execute(f"SELECT setval({sequence}, {last + times * (last - first)})")
         cursor.execute("VACUUM ANALYZE")
 
 

@@ -3,8 +3,10 @@
 //! Under a LIMIT, a sort may ask for only its first keys and sort their ties (an incremental sort),
 //! and a grouping passes on an order that cannot tell a group's rows apart.
 
+use std::sync::Arc;
+
 use super::path::InterestingOrder;
-use super::{Choice, Grouping, Plan, Planner, Relation, SortKey, Stage, Step};
+use super::{Choice, Consumer, Grouping, Plan, Planner, Relation, SortKey, Stage, Step};
 use crate::expr::{Expr, Slot};
 
 const PREFIXES_TRIED_MAX: usize = 3;
@@ -99,6 +101,21 @@ impl Grouping {
 }
 
 impl Plan {
+    /// A sort keeps ties in the order that they came in. If it has the primary key there are none, so any order will do.
+    pub(super) fn note_sort(&mut self, keys: &[SortKey]) {
+        let Step::Scan(scan) = &mut self.step else { return };
+        let table = &*scan.row.table;
+        let is_key =
+            |id| keys.iter().any(|it| it.expr.as_slot() == Some(scan.row.slot(table.position(id))));
+        let is_total = table
+            .clustered()
+            .is_some_and(|it| it.parts.iter().all(|part| part.column().is_some_and(is_key)));
+        if is_total && !keys.iter().map(|key| &key.expr).chain(&scan.filter).any(Expr::is_volatile)
+        {
+            Arc::make_mut(scan).consumer = Consumer::Unordered;
+        }
+    }
+
     fn sorted_by(&self) -> Vec<Slot> {
         match &self.step {
             Step::Scan(scan) => {

@@ -274,6 +274,9 @@ impl Stage {
             }
             Stage::Window(task) => Step::Window(Arc::new(Over { input, task: *task, carried })),
             Stage::Sort(keys) => {
+                if presorted.is_empty() {
+                    input.note_sort(&keys);
+                }
                 let task = Sort { keys, presorted };
                 Step::Sort(Arc::new(Over { input, task, carried }))
             }

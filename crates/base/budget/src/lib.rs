@@ -16,6 +16,8 @@
 //! BUDGET-3. In a process that has another global allocator, such as the simulator, only
 //!           reservations are counted, so what is refused does not depend on what is cached.
 //!
+//! Since it sees every block, the allocator can also say which to [`prefetch`].
+//!
 //! This crate knows nothing of SQL, and has no clock and no thread of its own.
 
 mod allocator;
@@ -24,6 +26,7 @@ mod current;
 mod lazy;
 mod limits;
 mod observer;
+pub mod prefetch;
 mod slot;
 
 pub use allocator::Allocator;

@@ -47,9 +47,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::poll_fn;
 use rookery_admission::Shares;
 use rookery_auth::{Certificates, Origin, PreAuthLimiter};
 use rookery_backend::Backend;
+use rookery_budget::prefetch::PrefetchList;
 use rookery_cluster::Cluster;
 use rookery_control::{Connections, Control, Strikes, Tenants};
 use rookery_runtime::panic::Panicked;
@@ -178,10 +180,15 @@ impl Gateway {
             return;
         };
         let mut session = Session::new(self.clone(), client, admission);
-        let share = session.share.clone();
+        let (share, blocks) = (session.share.clone(), PrefetchList::default());
         let ending = {
-            let conversation = pin!(session.converse());
-            self.env.contain(pin!(share.run(conversation))).await
+            let conversation = pin!(session.converse(&blocks));
+            let mut conversation = pin!(share.run(conversation));
+            let conversation = pin!(poll_fn(|context| {
+                blocks.prefetch_to_write();
+                conversation.as_mut().poll(context)
+            }));
+            self.env.contain(conversation).await
         };
         let reason = match ending {
             Ok(ending) => ending.err(),

@@ -78,6 +78,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Choosing an index from the data](index-choice.md)
 - [Joins, subqueries and groups by cost](joins-by-cost.md)
 - [Long scans](long-scans.md)
+- [Morsels at partitions, and cascades in batches](morsels-at-partitions.md)
+- [Rewriting conditions](rewriting-conditions.md)
 - [GIN indexes](inverted-indexes.md)
 - [Spilling to disk](spilling.md)
 - [The catalog, and constraints in bounded memory](catalog-and-constraints.md)

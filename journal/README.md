@@ -78,6 +78,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Choosing an index from the data](index-choice.md)
 - [Joins, subqueries and groups by cost](joins-by-cost.md)
 - [Long scans](long-scans.md)
+- [Morsels at partitions, and cascades in batches](morsels-at-partitions.md)
+- [Rewriting conditions](rewriting-conditions.md)
 - [GIN indexes](inverted-indexes.md)
 - [Spilling to disk](spilling.md)
 - [The catalog, and constraints in bounded memory](catalog-and-constraints.md)
@@ -123,6 +125,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Rows in front of RocksDB](row-cache.md)
 - [When to flush the store](when-to-flush.md)
 - [Cheaper rows, and cheaper confirmations](cheaper-rows.md)
+- [Prefetching, and measuring by switches that flip in time](prefetching.md)
 - [Pacing compactions, and what else set the tail](pacing-compactions.md)
 - [Guiding the build by a profile](guiding-the-build.md)
 - [Links between nodes: batching, and what TLS costs](links-between-nodes.md)

@@ -47,6 +47,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Rows with surrogate ids: fresh keys, and children under their parents](surrogate-ids.md)
 - [Asking one partition about a floating key](key-maps.md)
 - [Cutting ordinary schemas, and checking the split](cutting-ordinary-schemas.md)
+- [What binds a split tenant](what-binds-a-split.md)
 - [What a split costs a transaction](cheap-split-transactions.md)
 - [A move copies differences, and lays them over the indexes](moving-differences.md)
 - [A new layout is built beside the old one, and then handed over to](rebuilding-beside.md)

@@ -138,9 +138,16 @@ impl Database {
             }
             None => Box::new(socket),
         };
-        let mut config = self.config.clone();
-        drop(config.ssl_mode(SslMode::Disable).connect_raw(&mut stream, NoTls).await?);
-        Ok(stream)
+        let (mut config, runtime) = (self.config.clone(), tokio::runtime::Handle::current());
+        // Hashing the password takes milliseconds, in which its thread would look at no socket or timer.
+        let start_up = tokio::task::spawn_blocking(move || {
+            drop(
+                runtime
+                    .block_on(config.ssl_mode(SslMode::Disable).connect_raw(&mut stream, NoTls))?,
+            );
+            Ok(stream)
+        });
+        start_up.await?
     }
 
     /// To any of its hosts that answers.

@@ -228,7 +228,7 @@ impl Run<'_> {
     /// Two searches share the trials: for the lasting tenants alone, and then for all.
     async fn highest_rate(&mut self, side: Side) -> Result<Finding> {
         let mut site = Site::open(self.rig, side, COPIES, &self.tenants).await?;
-        let known = if side == Side::Rookery { 7_300 } else { 15_200 };
+        let known = if side == Side::Rookery { 20_400 } else { 15_200 };
         let first = self.options.first_rate.unwrap_or(known);
         let [mut lasting, mut all] = [first; 2].map(RateSearch::from_rate);
         let (mut steps, mut outcomes, mut is_settling) = (Vec::new(), Vec::new(), true);

@@ -44,6 +44,10 @@ const PRESSED_GAP_MIN: f32 = 0.05;
 /// Under a load that has lasted, for a node that is not pressed.
 const LASTING_GIVER_UTILIZATION_MIN: f32 = 0.62;
 const LASTING_GAP_MIN: f32 = 0.15;
+/// The busiest node sets what the fleet can carry, so from here on it is evened out as closely as a pressed one.
+const NEARLY_FULL_UTILIZATION: f32 = 0.72;
+/// A copy costs both nodes processor time for seconds, which a narrower gap does not repay.
+const COPY_GAP_MIN: f32 = 0.1;
 /// A lighter leader is moved only off a node that is pressed, and only across the wider gap.
 const STEP_MIN: f32 = 0.003;
 /// A move that copies must gain this many times what a handover would.
@@ -244,6 +248,7 @@ impl<'a> Planner<'a> {
                 let aim = aims.get(&giver).copied().filter(|&aim| utilization > aim);
                 let gap_min = match (aim, phase) {
                     (Some(_), _) => PRESSED_GAP_MIN,
+                    (None, _) if utilization >= NEARLY_FULL_UTILIZATION => PRESSED_GAP_MIN,
                     (None, Phase::NewLoad) => GAP_MIN,
                     (None, _) if utilization >= LASTING_GIVER_UTILIZATION_MIN => LASTING_GAP_MIN,
                     (None, _) => return None,
@@ -304,6 +309,8 @@ impl<'a> Planner<'a> {
         };
         // Forwarding adds to the fleet's work.
         let gap_min = led.pinned_at.map_or(gap_min, |_| gap_min.max(LASTING_GAP_MIN));
+        let is_copy = self.newcomers(partition, voters).next().is_some();
+        let gap_min = if is_copy { gap_min.max(COPY_GAP_MIN) } else { gap_min };
         // A large leader that only traded its two nodes' places would be sent back by any noise.
         if gap < gap_min.max(1.3 * step)
             || !self.takes_leaders(to, is_pressed)
@@ -316,7 +323,6 @@ impl<'a> Planner<'a> {
             let change = self.share(led, voters, node) - self.share(led, &led.voters, node);
             self.utilization[&node].powi(2) - (self.utilization[&node] + change).powi(2)
         });
-        let is_copy = self.newcomers(partition, voters).next().is_some();
         let moved = if led.pinned_at == Some(led.voters[0]) { 1.0 - FORWARDING_SHARE } else { 1.0 };
         // Squared, since it also costs the tenant a round trip for each statement.
         Some(squares.sum::<f32>() * moved.powi(2) / if is_copy { COPY_HANDICAP } else { 1.0 })

@@ -296,7 +296,7 @@ impl Fleet {
         voters.iter().filter(|&&node| self.is_alive(node)).count() * 2 > voters.len()
     }
 
-    fn is_alive(&self, id: NodeId) -> bool {
+    pub fn is_alive(&self, id: NodeId) -> bool {
         self.nodes.get(&id).is_some_and(Node::is_alive)
     }
 

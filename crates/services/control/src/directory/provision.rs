@@ -90,7 +90,8 @@ impl DirectoryLeader {
         self.weigh(&mut fleet, &Demand::expected(quota.size_bytes, quota.tps));
         arrival.inspect(|it| it.mark_full(&mut fleet));
         fleet.shun_spares();
-        let (home, reservation) = self.conceive(&mut rows, &fleet).await?;
+        let (mut home, reservation) = self.conceive(&mut rows, &fleet).await?;
+        self.packing().choose_leader(&fleet, &mut home.replicas, quota.tps);
         self.found(&home, verifier.nonce(), &fleet).await?;
         let record = TenantRecord {
             name: name.into(),

@@ -35,6 +35,8 @@ const EMPTYING_ORDERS_SPAN: Duration = Duration::from_millis(1800);
 const BUSY_MOVE_WEIGHT: u64 = 16;
 const CORES_PER_WEIGHT: f32 = 0.003;
 const BYTES_PER_WEIGHT: u64 = 4 << 20;
+/// Tenants that declare less are too many and too small to leave nodes uneven.
+const LARGE_TPS_MIN: u32 = 500;
 const ROUSED_MAX: usize = 16;
 pub(super) const CROSSING_MIN: f32 = 0.05;
 /// Moving the directory interrupts the autopilot, so it counts as this large.
@@ -51,6 +53,8 @@ pub struct Packing {
     pub outlooks: BTreeMap<NodeId, (Capacity, Outlook)>,
     pub bounds: Option<Bounds>,
     copysets: Vec<[NodeId; 3]>,
+    /// The declared rates of the large tenants that each node leads.
+    led_tps: BTreeMap<NodeId, u64>,
     pub(super) calm: Hysteresis,
     pub(super) limits: Limits,
     /// The nodes that took part in the last plan. `None` before the term's first.
@@ -66,6 +70,16 @@ pub struct Packing {
 impl Packing {
     pub(super) fn is_settled(&self) -> bool {
         self.settled.is_some()
+    }
+
+    /// Puts first the voter that is to lead a new tenant. Its pools may never follow a later move.
+    pub fn choose_leader(&mut self, fleet: &Fleet, voters: &mut [NodeId], tps: u32) {
+        if tps >= LARGE_TPS_MIN {
+            let rank = |node: &NodeId| (!fleet.is_alive(*node), self.led_tps.get(node));
+            let lightest = (0..voters.len()).min_by_key(|&at| rank(&voters[at]));
+            voters[..=lightest.unwrap_or(0)].rotate_right(1);
+            *self.led_tps.entry(voters[0]).or_default() += u64::from(tps);
+        }
     }
 
     /// Chooses the voters of a new partition. Their set counts as in use from now on.
@@ -218,14 +232,28 @@ impl DirectoryLeader {
         }
     }
 
+    fn led_tps(&self) -> BTreeMap<NodeId, u64> {
+        let (tenants, mut led_tps) = (self.agent().mirror.tenants(), BTreeMap::new());
+        let census = self.directory.census.lock();
+        for record in tenants.iter().filter(|it| it.quota.tps >= LARGE_TPS_MIN && !it.is_dropped())
+        {
+            for partition in record.serving() {
+                *led_tps.entry(seats(&census, partition)[0]).or_default() +=
+                    u64::from(record.quota.tps) / record.serving().count() as u64;
+            }
+        }
+        led_tps
+    }
+
     fn note_plan(&self, Picture { fleet, plan, owners }: &Picture, now: Moment) {
-        let bounds = Bounds::of(fleet, self.declared());
+        let (bounds, led_tps) = (Bounds::of(fleet, self.declared()), self.led_tps());
         let mut packing = self.packing();
         packing.bounds = Some(bounds);
         let outlooks = fleet.nodes.iter().zip(&plan.nodes).filter_map(|(node, outlook)| {
             Some((node.id, (node.capacity.clone()?, outlook.clone())))
         });
         (packing.outlooks, packing.copysets) = (outlooks.collect(), plan.copysets.clone());
+        packing.led_tps = led_tps;
         for planned in &plan.moves {
             if let Reason::Relieve { share, .. } = planned.reason {
                 packing.calm.relieve(now, share);

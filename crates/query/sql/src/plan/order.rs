@@ -3,8 +3,10 @@
 //! Under a LIMIT, a sort may ask for only its first keys and sort their ties (an incremental sort),
 //! and a grouping passes on an order that cannot tell a group's rows apart.
 
+use std::sync::Arc;
+
 use super::path::InterestingOrder;
-use super::{Choice, Grouping, Plan, Planner, Relation, SortKey, Stage, Step};
+use super::{Choice, Consumer, Grouping, Plan, Planner, Relation, SortKey, Stage, Step};
 use crate::expr::{Expr, Slot};
 
 const PREFIXES_TRIED_MAX: usize = 3;
@@ -26,6 +28,9 @@ impl Planner<'_> {
             }
             Stage::Sort(order) => {
                 self.sort_wish(input, conditions, InterestingOrder { order, ..above })
+            }
+            Stage::Window(window) if window.can_stream() && stage.gives_order(above.order) => {
+                InterestingOrder { order: &[], ..above }
             }
             Stage::Limit(limit) => InterestingOrder {
                 order: &[],
@@ -64,7 +69,7 @@ impl Planner<'_> {
         wish: InterestingOrder<'w>,
         widened: impl Fn(f64, f64) -> f64,
     ) -> Option<InterestingOrder<'w>> {
-        if !may_come_in_order(input, &wish.order[0]) {
+        if !input.has_index_on(&wish.order[0].expr) {
             return None;
         }
         self.deciding(|| {
@@ -76,17 +81,6 @@ impl Planner<'_> {
             (first.ordered && first.cost <= all.cost + all.rows).then_some(wish)
         })
     }
-}
-
-/// Whether some index has `key`.
-fn may_come_in_order(relation: &Relation, key: &SortKey) -> bool {
-    let mut is_indexed = false;
-    relation.walk(&mut |part| {
-        if let Relation::Table(source) = part {
-            is_indexed |= source.indexes.iter().any(|index| index.parts.contains(&key.expr));
-        }
-    });
-    is_indexed
 }
 
 impl Grouping {
@@ -107,6 +101,21 @@ impl Grouping {
 }
 
 impl Plan {
+    /// A sort keeps ties in the order that they came in. If it has the primary key there are none, so any order will do.
+    pub(super) fn note_sort(&mut self, keys: &[SortKey]) {
+        let Step::Scan(scan) = &mut self.step else { return };
+        let table = &*scan.row.table;
+        let is_key =
+            |id| keys.iter().any(|it| it.expr.as_slot() == Some(scan.row.slot(table.position(id))));
+        let is_total = table
+            .clustered()
+            .is_some_and(|it| it.parts.iter().all(|part| part.column().is_some_and(is_key)));
+        if is_total && !keys.iter().map(|key| &key.expr).chain(&scan.filter).any(Expr::is_volatile)
+        {
+            Arc::make_mut(scan).consumer = Consumer::Unordered;
+        }
+    }
+
     fn sorted_by(&self) -> Vec<Slot> {
         match &self.step {
             Step::Scan(scan) => {

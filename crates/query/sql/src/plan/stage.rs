@@ -177,8 +177,11 @@ impl Window {
     /// Whether a row's values depend on no row beyond its peers.
     pub fn can_stream(&self) -> bool {
         use WindowFunction::*;
-        let looks_ahead =
-            |it: &WindowCall| matches!(it.function, PercentRank | CumeDist | Ntile | Lead);
+        let looks_ahead = |it: &WindowCall| match it.function {
+            // Its offset may be negative.
+            Lag => it.arguments.len() > 1,
+            _ => matches!(it.function, PercentRank | CumeDist | Ntile | Lead),
+        };
         self.end == FrameEdge::Current
             && !matches!(self.start, FrameEdge::Key { .. })
             && !self.order.is_empty()

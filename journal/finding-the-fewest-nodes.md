@@ -48,3 +48,11 @@ On a simulated disk (`tests/plans/sums.rs`), in nodes:
 | working sets | 6 | 8 | 15 |
 
 The ceilings for the disk and the cache are still fixed shares, and wide of the fewest.
+
+## Even leaders
+The busiest node sets the highest rate. On a quiet machine, three nodes were 84, 84 and 69% busy at 20,390 tps, and the autopilot left that gap alone.
+
+- A new tenant's leader went by its id. Dealing the measure's forty large tenants out in turn leaves the busiest of three, four and five nodes 16, 22 and 20% above the mean.
+  By their declared rates, which are only four plans, it is 10, 16 and 7%. That is now done for tenants of 500 tps or more. Half of the pools cannot follow a later move.
+- A node that is over 72% busy now gives leaders away across a gap of 5 points, where it took 15. A quick build then had 79, 78 and 81%.
+- On five nodes that were all about 75% busy, the autopilot made ten new replicas in one round. A copy now needs a gap of 10 points. With 15, two swamped fleets in the tests stayed uneven.

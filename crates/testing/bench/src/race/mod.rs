@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 use std::{fmt, fs};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::ValueEnum;
 use serde::Serialize;
 use serde_json::Value;
@@ -188,7 +188,18 @@ impl<'a> Contest<'a> {
         let (database, _) = workload.data();
         let url = match self.peer.as_ref().filter(|_| side != Side::Rookery) {
             Some(peer) => peer.url(database, side == Side::Pooled),
-            None => self.cluster.api().obtain_url(database, 100 << 30, 5000)?,
+            None => {
+                let url = self.cluster.api().obtain_url(database, 100 << 30, 5000)?;
+                // Where its name would lead (R15). The shared port forwards two connections in three.
+                match self.cluster.api().leader_name(database)? {
+                    Some(leader) => {
+                        let leader = &self.cluster.nodes[leader.parse::<usize>()?];
+                        let (login, _) = url.rsplit_once('@').context("the URL has no user")?;
+                        format!("{login}@{}/{database}", leader.sql)
+                    }
+                    None => url,
+                }
+            }
         };
         Ok(format!("{url}?sslmode=disable"))
     }

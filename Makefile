@@ -63,6 +63,10 @@ shops: build
 	@scripts/shops $(SHOPS)
 	@[ -n "$(SHOPS)" ] || RTT=1ms scripts/clients flyway
 
+# Crowds that read and then write, through a start, a move and a split.
+crowds: build
+	@scripts/crowds
+
 # The tests of backups once more, with a real S3 server in place of a directory.
 s3: build
 	@scripts/backups-to-s3

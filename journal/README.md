@@ -38,6 +38,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A snapshot across partitions, with no clock](snapshots-across-partitions.md)
 - [Commit timestamps, and a snapshot that pauses no writer](commit-timestamps.md)
 - [Reads without locks lost a race](reads-without-locks.md)
+- [What a new kind of transaction locks](new-kinds.md)
+- [Waits that were ended, and those that must remain](waits-that-remain.md)
 - [What an old snapshot may cost](old-snapshots.md)
 - [A gateway as its leader's witness](witnesses.md)
 

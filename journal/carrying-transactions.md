@@ -31,3 +31,31 @@ the 7th seed and `stand_in_keeps_its_view` at the 209th.
 - A split or merge still aborts writers at its fence, and ends the holders of advisory locks. The autopilot still waits for those holders.
 - A session that listens for notifications is cut off, as in a failover.
 - Before format 6 a leader drains and aborts, as it did.
+
+## What was left, and how it was closed
+| gap | cause | remedy |
+| --- | --- | --- |
+| `pg_locks` showed a carried transaction's locks without a pid | a node named sessions only for partitions that it led | it names all that it has |
+| listeners were cut off | the hub is in the leader's memory | the hub goes in the same log entry as the locks (CARRY-5), and so does the predictor's model |
+| a deadlock through a session's lock | the edge between a session's transactions was at the former leader, and the waits at the successor | the former leader reports its edges |
+| over 524,288 locks | one log entry | lock escalation: neighbours become a range wherever nobody else is in between |
+| a snapshot's reader that has only an id | its anchor logs the commit, and was not listed | it is listed |
+| a split or merge ended holders of advisory locks | keys were hashed, so they changed partitions | keys lie at the home, and their holders are not anchored, so the fence ignores them |
+
+**Listeners.** Letting each drain the former hub and then subscribe at the successor needs no log entry. But a transaction that took its place at the one hub may commit after somebody has subscribed at the other,
+so the two would have to talk for as long as any is open. Sending the hub in a message fails too: the successor cannot know that one is coming, and must not deliver before it has.
+
+**Advisory locks.** The alternative was to gather the held keys under the fence, and reserve each at its new owner until a gateway claims it. A session in a long read-only transaction cannot claim, so a reservation would need a
+lease, renewals and a confirmation of its own. Keeping the keys at the home needs none of that. It costs the home a request for each lock that a split tenant takes, as sequences do.
+A scheme that an earlier build ordered still hashes them, so its next change ends their holders once.
+
+**A former leader unseated its successor.** A story lost its carried transactions once its schedule had shifted. The third replica's refusal of an append, with the new term, reached the former leader before
+the successor's request for a vote did. It knew no leader, requests were waiting, so it campaigned at once, and two terms later nobody could prove that the list was still theirs (CARRY-2). A leader that is transferring now backs off when it sees a later term.
+
+**Still so.** Two transactions whose half a million locks alternate key by key cannot be merged, and the larger is aborted. A fence still aborts a writer that outlasts eight attempts.
+
+**The tests that carrying changed were reviewed.**
+- `a_leader_does_not_take_a_writer_that_has_only_read_there_for_a_reader` had lost its point. A move no longer reaches the code that it guards, while one before format 6 still does. It now checks both.
+- The known issue of a move that was called a failover gave way to stories in which that writer commits, which is stricter.
+- The stories of advisory locks and of lost nodes ran only on whole tenants, and the second took any error for an answer. Both now run on split tenants too, and the error must be a refusal.
+- The simulator's key-value service keeps its transactions after a handover, as the backend does. Nothing is lost there.

@@ -12,7 +12,7 @@ The searches of `UPDATE` and `DELETE` kept their locks, as did split tenants. So
 **Why, by reasoning.** Prediction finds the rows that a transaction will write *itself*. It cannot help one that only reads a row which *another* writes meanwhile. Today the other waits for a few milliseconds. Without the lock it commits, and the
 reader could then only be ordered before it, which would need stored versions and a way to hold the other's answer back for strictness. That is a lock again. And a read is not cheaper in a transaction that writes: it is read again for each later view, and still locked in the end.
 
-**Decision.** Locks stay, since losing no checkout was the condition. Speed was therefore not measured, and the real shops were not run. The six known issues remain.
+**Decision.** Locks stay, since losing no checkout was the condition. Speed was therefore not measured, and the real shops were not run. The six known issues were [dealt with later](waits-that-remain.md).
 
 **Unknown kinds still lock the whole tenant.** The same commit has `ROOKERY_UNKNOWN_LOCKS_TABLES`, with which one locks only the tables of its first query. That fails 3 of the 42. In
-`transactions_that_write_what_the_other_reads_are_kept_apart` a client gets 40001. Nothing says beforehand which tables a new kind will go on to, so the choice is between that lock and aborts while it is learned. We kept the lock.
+`transactions_that_write_what_the_other_reads_are_kept_apart` a client gets 40001. Nothing says beforehand which tables a new kind will go on to, so the choice is between that lock and aborts while it is learned. We kept the lock, [until it was divided](new-kinds.md).

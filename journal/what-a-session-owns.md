@@ -48,4 +48,4 @@ a retryable error would have it retry under that belief. Nor can the gateway qui
 That the lock goes is not necessary, and is a known issue. Waiting for it is no cure, since a lock may be held for days, and an operator's drain must end. To carry it, the handover's
 own log entry would have to reserve each key for its session, at whichever partition owns the key afterwards. Every later leader would have to honour that until the gateway had
 claimed it or a lease had run out, and gateways would have to notice a move while their sessions are idle. That is a new stored record and a new protocol, whose mistakes let two
-holders commit, where today's costs a connection. It was not built then. A handover [now carries it](carrying-transactions.md), and a change of layout still does not.
+holders commit, where today's costs a connection. It was not built then. A handover [now carries it](carrying-transactions.md), and [so does a change of layout](carrying-transactions.md#what-was-left-and-how-it-was-closed).

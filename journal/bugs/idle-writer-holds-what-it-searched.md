@@ -7,7 +7,7 @@ So did a write behind a `DELETE`, `UPDATE` or `FOR UPDATE` of a key or a range w
 
 **Fix.** A wait for an idle holder is also refused if its lock was taken in passing, or if the keys that both want have no committed row, unless both insert the same one. To tell those apart,
 a key that is written under the lock of a search gets a lock of its own, up to 1,024 locks in all. That keeps out nobody new, and no holder loses a lock (IDLE-1), so no answer changes.
-In doubt the wait goes on: behind a transaction with more locks than that, and where [a search meets a changed row](../../tests/known-issues/isolation/search_waits_for_a_row_that_it_would_pass_over.py) that it may pick. On a split tenant any search may pick one at another partition.
+In doubt the wait goes on: behind a transaction with more locks than that, and where [a search meets a changed row](../waits-that-remain.md) that it may pick. On a split tenant any search may pick one at another partition.
 To refuse those too would fail statements that wait on PostgreSQL as well, and end well today.
 
 **Test.** `a_write_does_not_wait_for_ever_for_keys_that_an_idle_writer_has_only_searched`, `a_search_of_a_whole_tenant_does_not_wait_for_ever_where_it_could_pick_no_row`. `a_write_waits_for_a_row_that_an_idle_writer_has_written_where_it_searched` holds the waits that must go on.
@@ -16,6 +16,6 @@ To refuse those too would fail statements that wait on PostgreSQL as well, and e
 
 **Attacked.** An independent review took the 237 pairs of 33 holders and 23 statements in which PostgreSQL 15 waits, with lists of keys, unique and deferrable constraints, foreign keys, row locks, savepoints and DDL, and ran them behind a holder that idled for 32 s in whole databases.
 25 were refused, 10 of them also before this fix. One was a new bug: the check of a deferrable unique constraint is a scan, and was taken for a search that passes over an inserted row. A scan that sees everything now waits on, as a lookup does:
-`an_insert_waits_for_an_idle_writer_of_the_same_value_under_a_deferrable_constraint`. The other 14 are the cost above, a searched key that comes first, and are now [a known issue](../../tests/known-issues/isolation/statement_is_refused_at_a_key_before_the_one_it_must_wait_for.py).
+`an_insert_waits_for_an_idle_writer_of_the_same_value_under_a_deferrable_constraint`. The other 14 are the cost above, a searched key that comes first, and are now [a known issue](../waits-that-remain.md).
 With that mended, 24 were refused in whole databases and 25 in split ones. Some 4,800 transfers, counts and reads, with searches and rollbacks to savepoints before and after listed writes, kept their invariants whole and split.
 A second review tried deferrable constraints on two columns, behind a writer that idled for 26 s after an insert or a delete, whole and split. Inserts and an update waited for it, and then got 23505 or committed, as its outcome required.

@@ -64,6 +64,9 @@ pub enum Error {
     /// From format 6. The leader has handed over, so the same may be asked of its successor.
     #[error("the transaction could not follow its database's leader to another node")]
     LeaderMoved,
+    /// From format 7. Only a search gets it, which can then go on: see [`crate::Transaction::set_plain_read`].
+    #[error("could not serialize access: a transaction that must come first has long been idle")]
+    SearchHeldUp,
 }
 
 impl Error {
@@ -74,6 +77,7 @@ impl Error {
             Error::Deadlock { .. }
                 | Error::StaleRead(_)
                 | Error::IdleHolder(_)
+                | Error::SearchHeldUp
                 | Error::LeaderLost
                 | Error::LeaderMoved
                 | Error::Interrupted

@@ -70,6 +70,9 @@ pub trait Transaction: Send {
     }
 
     /// Changes [`crate::Advice::is_plain_read`] for a part of the statement.
+    ///
+    /// A lock that is asked for meanwhile, and writes or is conditional, is that of a search for rows to claim.
+    /// Where a query would read around an idle writer, that fails with [`crate::Error::SearchHeldUp`].
     fn set_plain_read(&mut self, _is_plain: bool) {}
 
     /// Says that a key was made of random bits a moment ago, and that nobody has been told of it.

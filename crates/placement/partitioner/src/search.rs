@@ -186,7 +186,8 @@ fn guess(request: &Request, partitions: usize, transactions: usize) -> Cut {
     );
     let present = CostModel::new(&evidence, request.present.clone()).scheme().clone();
     // What was learnt before, or declared, is better than a guess.
-    let keeps = present.partitions.len() == partitions && !present.placements.is_empty();
+    let keeps = present.partitions.len() == partitions
+        && present.placements.keys().any(|&it| it != rookery_kv::IndexId::ADVISORY_LOCKS);
     let (scheme, plan, outcome) = if keeps {
         (present, None, "The layout was left as it was.")
     } else {

@@ -4,6 +4,7 @@ use rookery_kv as kv;
 use rookery_memory::Shortage;
 use rookery_value::{Abort, AbortCause, Error, Result, SqlState};
 
+pub(crate) const SEARCH_HELD_UP: &str = "search_held_up";
 const DEPENDENCIES: &str =
     "could not serialize access due to read/write dependencies among transactions";
 
@@ -22,6 +23,10 @@ pub fn kv_error(error: kv::Error) -> Error {
         &kv::Error::StaleRead(other) => return conflict(StaleRead, &error.to_string(), other),
         &kv::Error::IdleHolder(other) => {
             return conflict(IdleTransaction, &error.to_string(), other);
+        }
+        kv::Error::SearchHeldUp => {
+            return conflict(IdleTransaction, &error.to_string(), None)
+                .with_routine(SEARCH_HELD_UP);
         }
         kv::Error::LeaderLost => return Error::aborted(Failover, error.to_string()),
         kv::Error::Interrupted => return Error::aborted(Cancellation, error.to_string()),

@@ -188,7 +188,7 @@ impl RemoteTransaction {
         }
     }
 
-    /// Takes the session's advisory locks to their leader's successor, if it has one (A5 in the backend).
+    /// Takes the session's advisory locks to the home's leader, if their own has gone (A5 and A6 in the backend).
     /// Says whether it has. Call it between transactions.
     pub async fn follow_locks(&mut self, pid: i32) -> bool {
         let (Some(partition), Some(former)) = (self.locks_at, self.locks_node) else {
@@ -202,17 +202,18 @@ impl RemoteTransaction {
         let listed = cluster.call_at(former, partition, ServiceId::Backend, list).await;
         let locks = listed.ok().and_then(|it| format::decode::<Vec<HeldLock>>(&it).ok());
         let Some(locks) = locks.filter(|it| !it.is_empty()) else { return false };
-        self.anchor = partition;
         _ = self.follow_tenant();
+        self.anchor = self.tenant.home;
         let adopted = self
             .call_leader(self.encode(Action::AdoptLocks { session, pid, locks }), |_| true)
             .await;
         let Some((node, _)) = adopted.ok().filter(|it| format::decode(&it.1) == Ok(true)) else {
             return false;
         };
-        self.locks_node = Some(node);
+        (self.locks_at, self.locks_node) = (Some(self.anchor), Some(node));
         if node != former {
-            self.tell(Some(former), Action::Unlock { session }).await;
+            let unlock = self.encode(Action::Unlock { session });
+            _ = self.gateway.cluster.call_at(former, partition, ServiceId::Backend, unlock).await;
         }
         true
     }

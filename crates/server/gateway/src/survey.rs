@@ -205,12 +205,12 @@ impl Surveys {
     }
 
     fn activity(&self, tenant: TenantId, partitions: Vec<PartitionId>) -> NodeActivity {
-        let (mut led, mut locks) = (Vec::new(), Vec::new());
-        for leader in partitions.into_iter().filter_map(|it| self.cluster.leader(it)) {
+        let mut locks = Vec::new();
+        for leader in partitions.iter().filter_map(|&it| self.cluster.leader(it)) {
             locks.extend(leader.list_locks(&KEYED_INDEXES, LOCKS_MAX - locks.len()));
-            led.push(leader.partition());
         }
-        let pids = self.owners.anchored_at(&led);
+        // One that was carried is still on this node, and its locks are on another.
+        let pids = self.owners.anchored_at(&partitions);
         NodeActivity { sessions: self.registry.statuses(tenant), locks, pids }
     }
 }

@@ -1,7 +1,7 @@
 //! A session's advisory locks, which are the one thing that a leader keeps between transactions.
 //!
 //! Each key is locked by a transaction of its own that does nothing else, and waits on the shelf.
-//! It is lost as any transaction is: in a failover, with the gateway, or to a change of layout.
+//! It is lost as any transaction is: in a failover, or with the gateway.
 //!
 //! A1. A session that holds locks sends every step to the partition where it took them.
 //! A2. Its locks are confirmed after each step's work. If one is lost, the step fails with an
@@ -12,6 +12,8 @@
 //! A4. While it holds any, it pleads with the autopilot to leave its database alone.
 //! A5. A handover carries them like any transaction. Before the session's next transaction, or once it is idle,
 //!     its gateway has new ones at the successor share their locks, and only then frees the old.
+//! A6. Keys are locked at the tenant's home, which no split or merge changes, so their holders go on through
+//!     one. If it leaves their anchor out, they follow as in A5. That needs format 7.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use futures::future::try_join_all;
 use rookery_coordinator::{AdvisoryWaitEdge, TenantTransaction};
 use rookery_kv::{self as kv, Wait};
 use rookery_layout::{Account, TenantId};
+use rookery_runtime::format::Format;
 use rookery_runtime::panic::Mutex;
 use rookery_runtime::{Caller, Link};
 use rookery_sql::{AdvisoryLock, kv_error};
@@ -102,6 +105,11 @@ impl Holdings {
         self.link.is_broken() || self.leader.is_deposed() && !self.leader.has_moved()
     }
 
+    /// A6.
+    fn is_left_out(&self) -> bool {
+        !self.leader.layout().scheme.partitions.contains(&self.leader.partition())
+    }
+
     pub fn list_if_moved(&self) -> Vec<HeldLock> {
         let describe = |(&key, it): (_, &Holding)| HeldLock {
             key,
@@ -109,7 +117,8 @@ impl Holdings {
             is_shared: it.is_shared,
             counts: it.counts,
         };
-        self.keys.iter().filter(|_| self.leader.is_deposed()).map(describe).collect()
+        let has_moved = self.leader.is_deposed() || self.is_left_out();
+        self.keys.iter().filter(|_| has_moved).map(describe).collect()
     }
 
     /// A3. Nothing is left if it holds no more.
@@ -124,6 +133,14 @@ impl Holdings {
 }
 
 impl Backend {
+    /// A6.
+    async fn outlast_layout(&self, holder: &mut TenantTransaction, key: &[u8]) -> kv::Result<()> {
+        match self.coordinator.format() >= Format::SEVEN {
+            true => holder.outlast_layout(key).await,
+            false => Ok(()),
+        }
+    }
+
     /// A5.
     pub(crate) async fn adopt_locks(
         &self,
@@ -140,6 +157,7 @@ impl Backend {
             if !transaction.share_lock(holder, kv::IndexId::ADVISORY_LOCKS, &encoded).await? {
                 return Err(kv::Error::LeaderLost);
             }
+            self.outlast_layout(&mut transaction, &encoded).await?;
             let transaction = Arc::new(self.owners.list(owner, pid, transaction.into()));
             Ok((key, Holding { owner, transaction, is_shared, counts, told: counts }))
         };
@@ -169,6 +187,11 @@ impl AdvisoryLocks<'_> {
     /// For a session whose gateway believes that it holds some.
     pub fn require(&self) -> Result<&Holdings> {
         self.holdings.as_deref().filter(|holdings| !holdings.is_orphan()).ok_or_else(lost)
+    }
+
+    /// The same before a step. If that `begins` a transaction, the gateway can make them follow and send it again (A6).
+    pub fn require_for(&self, begins: bool) -> Result<()> {
+        if self.require()?.is_left_out() && begins { Err(lost()) } else { Ok(()) }
     }
 
     /// Lets a deadlock be found that runs through these locks and through the session's transaction.
@@ -221,6 +244,10 @@ impl AdvisoryLocks<'_> {
             if !is_taken {
                 return Ok(false);
             }
+            self.backend
+                .outlast_layout(&mut transaction, &lock.encode_key())
+                .await
+                .map_err(kv_error)?;
             transaction.owner()
         };
         let holdings = self

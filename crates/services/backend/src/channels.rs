@@ -2,9 +2,11 @@
 //!
 //! N1. A transaction takes its place in the hub's queue before it commits, so while it has its locks. Its
 //!     notifications go out once it and all before it have been settled, to whoever listens then.
-//! N2. A listener that may have missed one is cut off: when the leader is deposed, when a commit's
+//! N2. A listener that may have missed one is cut off: when the leader fails, when a commit's
 //!     outcome is not known, when a commit began at an earlier hub, and when the listener is far behind.
 //! N3. A listener has the leader confirmed when it subscribes, and whenever it has heard nothing for a while.
+//! N4. A leader that hands over passes the whole hub on, and from then on answers with nothing, which
+//!     means that the request was not carried out and is for the successor.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::AtomicUsize;
@@ -12,13 +14,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{FutureExt, pending};
 use rookery_cluster::Cluster;
 use rookery_layout::{Account, PartitionId};
-use rookery_runtime::panic::Mutex;
+use rookery_runtime::panic::{Mutex, MutexGuard};
 use rookery_runtime::{Link, NodeId, ServiceId, SharedEnv, format};
 use rookery_sql::Notification;
-use rookery_transaction::Leader;
+use rookery_transaction::{Leader, ServiceKind, ServiceState};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 
@@ -32,6 +35,11 @@ const POLL_MAX: Duration = Duration::from_secs(10);
 const COMMIT_MAX: Duration = Duration::from_secs(60);
 const SEARCH_MAX: Duration = Duration::from_secs(5);
 const SETTLE_ATTEMPTS: usize = 10;
+/// N4. A request follows so many leaders. A larger hub is not passed on, since it must fit in a log entry.
+const SUCCESSORS_MAX: usize = 64;
+const CARRIED_BYTES_MAX: usize = 8 << 20;
+/// N4. A gateway asks for nothing while its session is in a transaction, or its client does not read.
+const CARRIED_SILENCE_MAX: Duration = Duration::from_secs(3600);
 
 /// Answered with `Some` of the deliveries, which only a poll has, or with `None` if it failed.
 #[derive(Serialize, Deserialize)]
@@ -75,10 +83,16 @@ pub struct HubRoute {
 impl HubRoute {
     pub async fn ask(&self, action: ChannelAction) -> Option<Vec<Delivery>> {
         let action = Action::<Step>::Channels(action);
-        let request = format::encode(&Request { account: self.account, action }).into();
-        let call =
-            self.cluster.call(self.home, &self.hints, ServiceId::Backend, request, SEARCH_MAX);
-        format::decode(&call.await.ok()?.1).ok()?
+        let request = Bytes::from(format::encode(&Request { account: self.account, action }));
+        for request in std::iter::repeat_n(request, SUCCESSORS_MAX) {
+            let call =
+                self.cluster.call(self.home, &self.hints, ServiceId::Backend, request, SEARCH_MAX);
+            let (_, reply) = call.await.ok()?;
+            if !reply.is_empty() {
+                return format::decode(&reply).ok()?;
+            }
+        }
+        None
     }
 }
 
@@ -128,6 +142,9 @@ struct State {
     queue: VecDeque<Place>,
     listeners: BTreeMap<u64, Listener>,
     backlog_bytes: Arc<AtomicUsize>,
+    batches: u64,
+    /// N4.
+    is_exported: bool,
 }
 
 struct Place {
@@ -142,10 +159,23 @@ struct Listener {
     channels: BTreeSet<String>,
     backlog: VecDeque<Arc<Batch>>,
     news: Arc<Notify>,
+    /// Not if it was carried here, and has yet to poll.
+    is_linked: bool,
     _watched: oneshot::Sender<()>,
 }
 
+/// N4.
+#[derive(Serialize, Deserialize)]
+struct CarriedHub {
+    /// Each with its session's process id, and whether it has committed.
+    queue: Vec<(StepId, i32, Vec<Notification>, bool)>,
+    /// Each with its channels, and the numbers of the batches that it has yet to fetch.
+    listeners: Vec<(u64, BTreeSet<String>, Vec<u64>)>,
+    batches: BTreeMap<u64, (i32, Vec<Notification>)>,
+}
+
 struct Batch {
+    number: u64,
     pid: i32,
     notifications: Vec<Notification>,
     bytes: usize,
@@ -188,17 +218,17 @@ impl State {
         true
     }
 
-    fn deliver(&mut self, pid: i32, notifications: Vec<Notification>) {
-        let channels = channels_of(&notifications);
+    fn batch(&mut self, pid: i32, notifications: Vec<Notification>) -> Arc<Batch> {
         let bytes = notifications.iter().map(Notification::size_bytes).sum::<usize>()
             + self.listeners.len() * size_of::<Arc<Batch>>();
         self.backlog_bytes.fetch_add(bytes, Relaxed);
-        let batch = Arc::new(Batch {
-            pid,
-            notifications,
-            bytes,
-            backlog_bytes: self.backlog_bytes.clone(),
-        });
+        self.batches += 1;
+        let (number, backlog_bytes) = (self.batches, self.backlog_bytes.clone());
+        Arc::new(Batch { number, pid, notifications, bytes, backlog_bytes })
+    }
+
+    fn deliver(&mut self, pid: i32, notifications: Vec<Notification>) {
+        let (channels, batch) = (channels_of(&notifications), self.batch(pid, notifications));
         for listener in self.listeners.values_mut().filter(|it| !it.channels.is_disjoint(&channels))
         {
             listener.backlog.push_back(batch.clone());
@@ -212,7 +242,77 @@ impl State {
     }
 }
 
+impl ServiceState for Hub {
+    fn export(&self) -> Option<Vec<u8>> {
+        let exported = State { is_exported: true, ..State::default() };
+        let State { queue, listeners, .. } = std::mem::replace(&mut *self.state.lock(), exported);
+        let mut batches = BTreeMap::new();
+        for it in listeners.values().flat_map(|it| &it.backlog) {
+            batches.entry(it.number).or_insert_with(|| (it.pid, it.notifications.clone()));
+        }
+        let place = |it: Place| (it.transaction, it.pid, it.notifications, it.is_committed);
+        let listener = |(&id, it): (_, &Listener)| {
+            (id, it.channels.clone(), it.backlog.iter().map(|batch| batch.number).collect())
+        };
+        let bytes = format::encode(&CarriedHub {
+            queue: queue.into_iter().map(place).collect(),
+            listeners: listeners.iter().map(listener).collect(),
+            batches,
+        });
+        (bytes.len() <= CARRIED_BYTES_MAX).then_some(bytes)
+    }
+}
+
 impl Hub {
+    /// N4. No link is known yet, so only time ends what it takes up.
+    fn import(self: &Arc<Self>, env: &SharedEnv, state: &mut State, carried: CarriedHub) {
+        for (transaction, pid, notifications, is_committed) in carried.queue {
+            let _watched = self.watch_commit(env, Link::default(), transaction);
+            state.queue.push_back(Place {
+                transaction,
+                pid,
+                notifications,
+                is_committed,
+                _watched,
+            });
+        }
+        let batches =
+            carried.batches.into_iter().map(|(it, (pid, all))| (it, state.batch(pid, all)));
+        let batches = BTreeMap::from_iter(batches);
+        for (id, channels, backlog) in carried.listeners {
+            let backlog = backlog.iter().filter_map(|it| batches.get(it).cloned()).collect();
+            let _watched = self.watch_listener(env, None, id);
+            let listener =
+                Listener { channels, backlog, news: Arc::default(), is_linked: false, _watched };
+            listener.news.notify_one();
+            state.listeners.insert(id, listener);
+        }
+    }
+
+    /// `None` once it has been passed on.
+    fn state(&self) -> Option<MutexGuard<'_, State>> {
+        Some(self.state.lock()).filter(|it| !it.is_exported)
+    }
+
+    fn watch_commit(
+        self: &Arc<Self>,
+        env: &SharedEnv,
+        link: Link,
+        id: StepId,
+    ) -> oneshot::Sender<()> {
+        self.watch(env, link, Some(COMMIT_MAX), move |state| _ = state.settle(id, None))
+    }
+
+    fn watch_listener(
+        self: &Arc<Self>,
+        env: &SharedEnv,
+        link: Option<Link>,
+        id: u64,
+    ) -> oneshot::Sender<()> {
+        let limit = link.is_none().then_some(CARRIED_SILENCE_MAX);
+        self.watch(env, link.unwrap_or_default(), limit, move |it| drop(it.listeners.remove(&id)))
+    }
+
     /// Calls `on_loss` if the link breaks, the leader is deposed or the `limit` passes before the result is dropped.
     fn watch(
         self: &Arc<Self>,
@@ -236,8 +336,18 @@ impl Hub {
         watched
     }
 
-    async fn poll(&self, env: &SharedEnv, listener: u64) -> Option<Vec<Delivery>> {
-        let news = self.state.lock().listeners.get(&listener)?.news.clone();
+    async fn poll(
+        self: &Arc<Self>,
+        env: &SharedEnv,
+        link: Link,
+        listener: u64,
+    ) -> Option<Vec<Delivery>> {
+        let news = self.state.lock().listeners.get_mut(&listener).map(|it| {
+            if !std::mem::replace(&mut it.is_linked, true) {
+                it._watched = self.watch_listener(env, Some(link), listener);
+            }
+            it.news.clone()
+        })?;
         if env.timeout(POLL_MAX, news.notified()).await.is_err() {
             self.leader.confirm().await.ok()?;
         }
@@ -284,33 +394,43 @@ impl Hubs {
         Some(place)
     }
 
-    fn of(&self, leader: &Arc<Leader>) -> Arc<Hub> {
+    /// `None` if it had none when it was deposed.
+    fn of(&self, leader: &Arc<Leader>) -> Option<Arc<Hub>> {
         let mut all = self.by_home.lock();
         let known = all.get(&leader.partition()).and_then(Weak::upgrade);
-        known.filter(|hub| Arc::ptr_eq(&hub.leader, leader)).unwrap_or_else(|| {
+        known.filter(|hub| Arc::ptr_eq(&hub.leader, leader)).or_else(|| {
             let hub = Arc::new(Hub { leader: leader.clone(), state: Mutex::default() });
-            if !leader.is_deposed()
-                && all.insert(leader.partition(), Arc::downgrade(&hub)).is_none()
-            {
+            let import = |bytes: &[u8]| {
+                if let Ok(carried) = format::decode(bytes) {
+                    hub.import(self.cluster.env(), &mut hub.state.lock(), carried);
+                }
+            };
+            leader.register_service(ServiceKind::Notifications, &hub, import).ok()?;
+            if all.insert(leader.partition(), Arc::downgrade(&hub)).is_none() {
                 all.retain(|_, hub| hub.strong_count() > 0);
             }
-            hub
+            Some(hub)
         })
     }
 
-    pub async fn answer(
+    pub async fn answer(&self, leader: &Arc<Leader>, link: Link, action: ChannelAction) -> Vec<u8> {
+        match self.carry_out(leader, link, action).await {
+            None if leader.has_moved() => Vec::new(),
+            answer => format::encode(&answer),
+        }
+    }
+
+    async fn carry_out(
         &self,
         leader: &Arc<Leader>,
         link: Link,
         action: ChannelAction,
     ) -> Option<Vec<Delivery>> {
-        let (hub, env) = (self.of(leader), self.cluster.env());
+        let (hub, env) = (self.of(leader)?, self.cluster.env());
         match action {
             ChannelAction::Announce { transaction, pid, notifications } => {
-                let mut state = hub.state.lock();
-                let _watched = hub.watch(env, link, Some(COMMIT_MAX), move |state| {
-                    _ = state.settle(transaction, None)
-                });
+                let mut state = hub.state()?;
+                let _watched = hub.watch_commit(env, link, transaction);
                 state.queue.push_back(Place {
                     transaction,
                     pid,
@@ -325,28 +445,27 @@ impl Hubs {
                 if may_have_committed && !is_at_home {
                     leader.confirm().await.ok()?;
                 }
-                let mut state = hub.state.lock();
+                let mut state = hub.state()?;
                 if !state.settle(transaction, is_committed) && may_have_committed {
                     state.listeners.clear();
                 }
             }
             ChannelAction::Subscribe { listener, is_new, channels } => {
                 leader.confirm().await.ok()?;
-                let mut state = hub.state.lock();
+                let mut state = hub.state()?;
                 if is_new {
-                    let _watched = hub.watch(env, link, None, move |state| {
-                        drop(state.listeners.remove(&listener))
-                    });
+                    let _watched = hub.watch_listener(env, Some(link), listener);
                     let (backlog, news) = Default::default();
-                    state
-                        .listeners
-                        .insert(listener, Listener { channels, backlog, news, _watched });
+                    state.listeners.insert(
+                        listener,
+                        Listener { channels, backlog, news, is_linked: true, _watched },
+                    );
                 } else {
                     state.listeners.get_mut(&listener)?.channels = channels;
                 }
             }
-            ChannelAction::Poll { listener } => return hub.poll(env, listener).await,
-            ChannelAction::Leave { listener } => drop(hub.state.lock().listeners.remove(&listener)),
+            ChannelAction::Poll { listener } => return hub.poll(env, link, listener).await,
+            ChannelAction::Leave { listener } => drop(hub.state()?.listeners.remove(&listener)),
         }
         Some(Vec::new())
     }

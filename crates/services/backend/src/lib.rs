@@ -204,8 +204,7 @@ impl LeaderService for Backend {
                     reply = format::encode(&discard.await);
                 }
                 Action::Channels(action) => {
-                    let answer = Box::pin(self.hubs.answer(&leader, caller.link, action));
-                    reply = format::encode(&answer.await);
+                    reply = Box::pin(self.hubs.answer(&leader, caller.link, action)).await;
                 }
                 Action::Wake => {
                     let mut loading = Box::pin(waking::load_catalog(&leader, account));

@@ -396,10 +396,8 @@ impl Backend {
         Draft { reply, wire, began, .. }: &mut Draft,
     ) -> Result<Box<Open>, Failure> {
         let (caller, holds_locks) = (advisory_locks.caller, step.session.holds_locks);
-        if holds_locks {
-            advisory_locks.require()?;
-        }
         let begins = step.transaction.is_none();
+        holds_locks.then(|| advisory_locks.require_for(begins)).transpose()?;
         let mut open = match step.transaction {
             Some(transaction) => self.take(transaction, step)?,
             None => self.begin(advisory_locks, step, *began).await?,
@@ -425,11 +423,12 @@ impl Backend {
         };
         let result = {
             let work = pin!(OptionFuture::from(Some(work)));
-            let loss = await_loss(caller, &leader, owner, || _ = listed.get_or_insert_with(list));
+            let loss =
+                await_loss(caller, &leader, owner, step, || _ = listed.get_or_insert_with(list));
             tokio::select! {
                 biased;
                 result = self.until_stopped(step.id, &budget, work) => result,
-                () = loss => return Err(kv_error(kv::Error::LeaderLost).into()),
+                error = loss => return Err(kv_error(error).into()),
             }
         };
         let finished_bytes = session.effects.finished.iter().map(|it| it.wire_bytes).sum();
@@ -621,12 +620,22 @@ fn settle(
 }
 
 /// B3. It runs beside a step's work, and so calls `on_wait` only if that waits.
-async fn await_loss(caller: &Caller, leader: &Leader, owner: GlobalTxnId, on_wait: impl FnOnce()) {
+async fn await_loss(
+    caller: &Caller,
+    leader: &Leader,
+    owner: GlobalTxnId,
+    step: &Step<'_>,
+    on_wait: impl FnOnce(),
+) -> kv::Error {
     on_wait();
     tokio::select! {
         biased;
-        () = caller.link.broken() => {}
-        () = leader.loses(owner) => {}
+        () = caller.link.broken() => kv::Error::LeaderLost,
+        () = leader.loses(owner) => kv::Error::LeaderLost,
+        // The gateway then begins it again.
+        () = leader.queues_at_fence(owner), if step.transaction.is_none() && !step.is_sent_once => {
+            kv::Error::StaleLayout
+        }
     }
 }
 

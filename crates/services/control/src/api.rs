@@ -106,7 +106,7 @@ pub struct Explained {
 /// Waits for one kind of lock, at each partition since its present leader began.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Waits {
-    /// `lock`, `update_lock`, `serial_unknown`, `serial_tables`, `serial_key`, `serial_slot` or `snapshot`.
+    /// `lock`, `update_lock`, `serial_unknown`, `serial_tables`, `serial_key`, `serial_slot`, `snapshot` or `move`.
     pub kind: String,
     pub count: u64,
     pub micros: u64,

@@ -349,7 +349,12 @@ impl Branches {
             (Some(_), Some(_)) => self.members.values_mut().for_each(|it| it.confirmed = false),
             (None, _) => {}
         }
-        answers.into_iter().map(|called| called.answer).collect()
+        // A search goes on after this error, so it must not hide that of another member's queued write.
+        let errors = answers.iter().filter_map(|called| called.answer.as_ref().err());
+        match errors.min_by_key(|&it| *it == kv::Error::SearchHeldUp) {
+            Some(error) => Err(error.clone()),
+            None => answers.into_iter().map(|called| called.answer).collect(),
+        }
     }
 
     /// Waits for the requests of a statement that was cancelled.

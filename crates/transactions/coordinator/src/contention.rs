@@ -80,6 +80,8 @@ pub struct SerialLock {
     owner: GlobalTxnId,
     home: Home,
     may_hold: bool,
+    /// So a further request only adds to it.
+    was_answered: bool,
 }
 
 enum Home {
@@ -103,7 +105,7 @@ impl Coordinator {
             true => Home::Here(leader.clone(), self.clone()),
             false => Home::elsewhere(self, partition),
         };
-        SerialLock { owner, home, may_hold: true }
+        SerialLock { owner, home, may_hold: true, was_answered: false }
     }
 
     /// Since the partition's leader began. There are none if it does not say.
@@ -199,8 +201,21 @@ impl SerialLock {
                 coordinator.ask_briefly(*partition, ask).await
             }
         };
-        self.may_hold = wait != Ok(SoftWait::Unrelated);
+        self.may_hold =
+            std::mem::replace(&mut self.was_answered, true) || wait != Ok(SoftWait::Unrelated);
         wait
+    }
+
+    /// For one whose wait was dropped, and may have been granted. The home has heard this before the next request.
+    pub async fn give_back(&mut self) {
+        match self.home.follow() {
+            Home::Here(leader, _) => leader.free_serial_lock(self.owner),
+            Home::Elsewhere { coordinator, partition, .. } => {
+                _ = coordinator
+                    .ask_briefly::<()>(*partition, Ask::FreeSerialLock(self.owner, false))
+                    .await;
+            }
+        }
     }
 
     /// Whether it can be taken for less than everything.

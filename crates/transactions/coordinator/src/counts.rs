@@ -41,7 +41,7 @@ impl RequestCounts {
             Request::SequenceDraw(..)
             | Request::SequenceDraws(..)
             | Request::SequenceGiveBack(..) => "sequence",
-            Request::Waits => "deadlock",
+            Request::Waits | Request::SessionWaits(_) => "deadlock",
             Request::Contention(_) => "serial_lock",
             _ => "other",
         };

@@ -10,7 +10,8 @@
 //! "Distributed Deadlock Detection Algorithm", 1982). A queue for a hot row seldom has such a path.
 //!
 //! Nor can a lock table see that a session's advisory locks, each a transaction of its own, wait
-//! whenever the session does. A [`AdvisoryWaitEdge`] adds those waits to the graph.
+//! whenever the session does. A [`AdvisoryWaitEdge`] adds those waits to the graph. A leader that
+//! has handed over reports them to its successor, which has the locks.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +21,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_layout::PartitionId;
+use rookery_runtime::Moment;
+use rookery_runtime::format::Format;
 use rookery_transaction::{GlobalTxnId, Leader, Reason, Wait};
 
 use crate::Coordinator;
@@ -56,7 +59,7 @@ impl CoordinatorState {
         let mut waits = self.leader.waits(age);
         if age.is_zero() || !waits.is_empty() {
             let reason = Reason::SameSession;
-            let wait = |&(waiter, blocker)| Wait {
+            let wait = |&(waiter, blocker): &(_, _)| Wait {
                 waiter,
                 blocker,
                 reason,
@@ -65,8 +68,13 @@ impl CoordinatorState {
                 averts_abort: true,
             };
             waits.extend(self.bonds.lock().iter().map(wait));
+            waits.extend(self.carried_edges.lock().keys().map(wait));
         }
         waits
+    }
+
+    pub fn note_carried_edges(&self, edges: Vec<(GlobalTxnId, GlobalTxnId)>, now: Moment) {
+        self.carried_edges.lock().extend(edges.into_iter().map(|edge| (edge, now)));
     }
 }
 
@@ -82,6 +90,17 @@ impl Coordinator {
             (self.site(leader), Vec::from_iter(idle.iter().map(|&it| (it, active))));
         site.bonds.lock().extend(&pairs);
         AdvisoryWaitEdge(site, pairs)
+    }
+
+    async fn tend_carried_edges(&self, site: &CoordinatorState) {
+        site.carried_edges.lock().retain(|_, heard_at| self.env.now() - *heard_at < GATHER_MAX);
+        if site.leader.has_moved() && self.format() >= Format::SEVEN {
+            let edges = Vec::from_iter(site.bonds.lock().iter().copied());
+            if !edges.is_empty() {
+                let (partition, request) = (site.leader.partition(), Request::SessionWaits(edges));
+                _ = self.env.timeout(GATHER_MAX, self.ask::<()>(partition, &request)).await;
+            }
+        }
     }
 
     fn has_path_through(&self, partition: PartitionId, waits: &[Wait]) -> bool {
@@ -112,6 +131,7 @@ impl Coordinator {
     }
 
     pub(crate) async fn break_deadlocks(&self, site: &CoordinatorState) {
+        self.tend_carried_edges(site).await;
         let (leader, own) = (&site.leader, site.waits(SUSPICION_AFTER));
         if own.is_empty() {
             return;

@@ -93,6 +93,8 @@ pub(crate) enum Request {
     Forward(Forwarded),
     /// From format 7: several `IsOpen`s.
     AreOpen(Vec<GlobalTxnId>),
+    /// From format 7: from a former leader, with its [`crate::AdvisoryWaitEdge`]s.
+    SessionWaits(Vec<(GlobalTxnId, GlobalTxnId)>),
 }
 
 impl Request {
@@ -234,6 +236,10 @@ impl Services {
             Request::Inquire(owner) => reply(leader.inquire(owner).await),
             Request::Decide(owner, commits) => reply(leader.decide(owner, commits).await),
             Request::Waits => reply(Ok(site.waits(Duration::ZERO))),
+            Request::SessionWaits(edges) => {
+                site.note_carried_edges(edges, coordinator.env.now());
+                reply(Ok(()))
+            }
             Request::IsSpared => reply(Ok(leader.is_spared_by(MovePriority::Sparing))),
             Request::Sizes => {
                 reply(leader.await_rows().await.map(|()| leader.state().index_sizes()))

@@ -41,6 +41,8 @@ pub(crate) struct CoordinatorState {
     settling: Mutex<BTreeSet<GlobalTxnId>>,
     /// The waiter and the blocker of each [`crate::AdvisoryWaitEdge`].
     pub bonds: Mutex<BTreeSet<(GlobalTxnId, GlobalTxnId)>>,
+    /// Those of sessions that are still at former leaders, each with when it was last reported.
+    pub carried_edges: Mutex<BTreeMap<(GlobalTxnId, GlobalTxnId), Moment>>,
     /// The sizes of the tenant's other partitions, as last heard.
     census: Mutex<BTreeMap<PartitionId, Sizes>>,
     /// Their sum, without copies.
@@ -174,6 +176,7 @@ impl Coordinator {
             guests,
             settling,
             bonds: Mutex::default(),
+            carried_edges: Mutex::default(),
             census,
             anchoring,
             ids,

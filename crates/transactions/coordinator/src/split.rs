@@ -849,6 +849,7 @@ impl Transaction for SplitTransaction {
         let Answer::Id(id) = self.call_home(Op::Id).await? else {
             unreachable!("it was asked for")
         };
+        self.branches().await?.here()?.note_id_elsewhere().await?;
         Ok(*self.id.insert(id))
     }
 

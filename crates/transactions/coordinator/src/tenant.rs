@@ -399,6 +399,22 @@ impl TenantTransaction {
             .all(Answer::is_true))
     }
 
+    /// For one that has the advisory lock `key`, and will take no other. If that is at the home, no fence
+    /// need wait for it.
+    pub async fn outlast_layout(&mut self, key: &[u8]) -> kv::Result<()> {
+        let leave = |guard: &AnchorGuard| {
+            let layout = guard.layout();
+            if *layout.owners_of_key(IndexId::ADVISORY_LOCKS, key) == [layout.home()] {
+                guard.leave();
+            }
+        };
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.anchor_guard().into_iter().for_each(leave),
+            Kind::Split(split) => split.branches().await?.anchor_guard.iter().for_each(leave),
+        }
+        Ok(())
+    }
+
     pub fn owner(&self) -> GlobalTxnId {
         match &self.0 {
             Kind::Whole(whole) => whole.owner(),

@@ -122,7 +122,7 @@ impl Leader {
         self: &Arc<Self>,
         account: Option<Account>,
     ) -> kv::Result<(LocalTransaction, AnchorGuard)> {
-        let mut give_up = None;
+        let mut fenced_at = None;
         let (transaction, layout) = self
             .until(|shared| {
                 // It was let in before the drain began.
@@ -131,7 +131,7 @@ impl Leader {
                 }
                 if shared.barriers.fence.is_some() {
                     let now = self.env.now();
-                    return (now >= *give_up.get_or_insert(now + STUCK_AFTER))
+                    return (now - *fenced_at.get_or_insert(now) >= STUCK_AFTER)
                         .then_some(Err(kv::Error::StaleLayout));
                 }
                 if shared.layout.half_moved_from.is_some() {
@@ -143,6 +143,7 @@ impl Leader {
                 }))
             })
             .await??;
+        fenced_at.inspect(|&it| self.count_wait(WaitKind::Move, self.env.now() - it));
         let anchor_guard = AnchorGuard::new(self, transaction.owner(), layout);
         Ok((transaction, anchor_guard))
     }
@@ -328,6 +329,7 @@ impl LocalTransaction {
             (drained || !awaits_readers && waited >= patience * (1 + u32::from(force)))
                 .then_some(drained)
         };
+        leader.fencing.notify_waiters();
         leader.until(drained).await
     }
 
@@ -340,5 +342,14 @@ impl LocalTransaction {
     /// The fence must be up here and at every other partition, and the commit must be prepared.
     pub fn set_layout(&mut self, layout: &Layout) {
         self.put_record(LAYOUT, &[], layout);
+        // Those who have only advisory locks are not anchored. They lose any that another partition is about to give out.
+        let (leader, index) = (&self.leader, IndexId::ADVISORY_LOCKS);
+        let leaves =
+            |key: &Vec<u8>| !layout.owners_of_key(index, key).contains(&leader.partition());
+        let mut shared = leader.shared();
+        let lost = shared.locks.held_by_key(index).filter(|it| it.key.as_ref().is_some_and(leaves));
+        for lock in Vec::from_iter(lost) {
+            leader.wound_locked(&mut shared, lock.owner, kv::Error::StaleLayout);
+        }
     }
 }

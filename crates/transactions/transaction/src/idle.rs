@@ -2,19 +2,20 @@
 //!
 //! A transaction that has written keeps all its locks. Its application may be waiting for a pooled
 //! connection, while all of those wait here for locks that PostgreSQL does not take. No lock table
-//! sees that cycle, so such waits are bounded: a query overtakes, and anything else is refused.
+//! sees that cycle, so such waits are bounded: a query overtakes, so does a search that picks none of the
+//! writer's rows, and anything else is refused.
 //!
 //! IDLE-1. No holder loses a lock. So whatever the clocks say, they only choose who waits or fails.
 
 use std::time::Duration;
 
-use rookery_kv::{self as kv, Direction};
+use rookery_kv::{self as kv, Access, Direction, IndexId, Sees};
 use rookery_runtime::Moment;
 
 use crate::forwarded::ForwardedCall;
 use crate::leader::Shared;
 use crate::read::Reader;
-use crate::{GlobalTxnId, Leader};
+use crate::{GlobalTxnId, Leader, LocalTransaction};
 
 /// A query that cannot give way waits at least this long for writers before it overtakes them. It is
 /// long, since one that goes on to write what they have locked fails if it has not waited.
@@ -61,7 +62,26 @@ impl Leader {
     }
 }
 
+impl LocalTransaction {
+    /// A statement that finds no row under a key needs only that none appears there. Says whether it has that.
+    pub(crate) async fn lock_absence(&mut self, index: IndexId, key: &[u8]) -> kv::Result<bool> {
+        Ok(self.try_lock(index, key, Access::EXISTS).await?
+            && !self.has(index, key, Sees::EarlierStatements).await?)
+    }
+}
+
 impl Shared {
+    /// For each lock that is in the way of `waiter`, whether its holder is idle.
+    pub(crate) fn are_idle_before(
+        &self,
+        waiter: GlobalTxnId,
+        now: Moment,
+    ) -> impl Iterator<Item = bool> {
+        self.locks
+            .holders_before(waiter)
+            .map(move |holder| self.idle_writers(now).any(|it| it == holder))
+    }
+
     fn idle_writers(&self, now: Moment) -> impl Iterator<Item = GlobalTxnId> {
         self.transactions
             .idle

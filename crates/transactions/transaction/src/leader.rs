@@ -92,6 +92,8 @@ pub struct Leader {
     pub(crate) withdrawn: crate::revocations::Withdrawn,
     pub(crate) changing: Notify,
     deposing: Notify,
+    /// A fence is being raised.
+    pub(crate) fencing: Notify,
     pub(crate) sequences: Sequences,
     meter: Meter,
     pub(crate) node_waits: Arc<WaitCounter>,
@@ -106,6 +108,7 @@ pub(crate) struct Shared {
     pub deposed: bool,
     pub succession: Option<Box<Succession>>,
     pub drain: crate::handover::Drain,
+    pub services: crate::service_state::ServiceStates,
     activity: Activity,
     pub sweeps: Sweeps,
 
@@ -203,6 +206,7 @@ impl Leader {
             withdrawn: Default::default(),
             changing,
             deposing,
+            fencing: Notify::new(),
             sequences,
             meter,
             node_waits,
@@ -443,6 +447,7 @@ impl Shared {
             deposed: false,
             succession: None,
             drain: Default::default(),
+            services: Default::default(),
             activity: Activity::new(now),
             sweeps: Sweeps::new(now),
             state,

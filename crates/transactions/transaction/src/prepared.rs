@@ -254,7 +254,8 @@ impl Leader {
         self.recall_withdrawals(&reader).await?;
         let (rows, carried) = (reader.all(PREPARED).await?, Leader::read_carried(&reader).await?);
         // After a handover their coordinators are still at work, and an inquiry could abort them.
-        let handed_over_at = carried.as_ref().filter(|it| it.is_for(self)).map(|_| self.env.now());
+        let handed_over_at =
+            carried.as_ref().filter(|it| it.0.is_for(self)).map(|_| self.env.now());
         let mut prepared_runs = Vec::new();
         let mut shared = self.lock()?;
         if let Some(layout) = layout {

@@ -9,8 +9,8 @@ use std::time::Duration;
 use rookery_kv::{self as kv, IndexId, KeyRange};
 use rookery_runtime::Moment;
 
-use crate::LocalTransaction;
 use crate::locks::GlobalTxnId;
+use crate::{LocalTransaction, WaitKind};
 
 /// How long one transaction waits for searches in all.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -94,6 +94,7 @@ impl LocalTransaction {
         });
         // If the leader is gone, so is the reason to wait.
         _ = Box::pin(waiting).await;
+        self.leader.count_wait(WaitKind::Lock, env.now() - began);
         self.waited_for_searches += env.now() - began;
         Ok(())
     }

@@ -7,9 +7,10 @@
 //!
 //! SOFT-1. No answer depends on them. Every row is also locked in the lock table, as without them.
 //! SOFT-2. A wait for one never fails. If it is part of a deadlock, the waiter goes on without.
-//! SOFT-3. A holder that keeps others waiting, and is idle or has had them for long, loses them. Its
+//! SOFT-3. A holder that keeps others waiting, and is idle or has worked under them for long, loses them. Its
 //!         application may be waiting for one of those very others, on a second connection.
-//! SOFT-4. However many are ahead of it, a waiter goes on without once it has reached its [`WaitLimits`].
+//! SOFT-4. A waiter stays in a queue that moves, unless it only guesses. Otherwise it goes on without
+//!         once it has reached its [`WaitLimits`], however many are ahead of it.
 //! SOFT-5. One that only guesses, and whose indexes nobody else at the serial lock uses, soon goes on
 //!         without that. Others may be waiting for its answer, as for the refresh of a cache.
 
@@ -36,6 +37,8 @@ const BUSY_FACTOR: u32 = 5;
 const UPDATE_PATIENCE_MIN: Duration = Duration::from_millis(1500);
 /// SOFT-4. A holder that has not been heard from for this long is stalled, like one that waits.
 const STALLED_AFTER: Duration = Duration::from_millis(100);
+/// SOFT-4.
+const GUESS_WAIT_MAX: Duration = Duration::from_secs(8);
 /// SOFT-5. By then the holder has mostly shown what it uses.
 const UNRELATED_WAIT_MAX: Duration = Duration::from_secs(1);
 /// SOFT-5. Of one owner.
@@ -43,7 +46,7 @@ const USED_INDEXES_MAX: usize = 1024;
 /// A waiter looks for a deadlock and for an idle holder this often, and less often in a crowd.
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const WAITERS_PER_CHECK_INTERVAL: usize = 32;
-/// A longer cycle is ended by SOFT-3.
+/// A longer cycle is ended by SOFT-4.
 const CYCLE_LENGTH_MAX: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,7 +60,9 @@ enum Kind {
 struct WaitLimits {
     /// Behind holders that are stalled, since the last that freed the lock of its own accord.
     stalled: Duration,
-    total: Duration,
+    /// In all. It no longer holds once one that was ahead has written the very rows.
+    on_a_guess: Option<Duration>,
+    lock_timeout: Duration,
 }
 
 /// Who asks for one.
@@ -94,6 +99,9 @@ pub enum SerialKey {
 }
 
 impl SerialScope {
+    /// It stands for no table. Only the first transaction of each kind asks for it, since two such may each
+    /// go on to write the table that the other has read.
+    pub const NEW_KIND: Access = Access::new(ColumnSet::NONE, ColumnSet::PROBE_MARK);
     pub const EVERYTHING: SerialScope = SerialScope { tables: Access::EXCLUSIVE, key: None };
 
     fn claim(self) -> LockRequest {
@@ -253,6 +261,15 @@ impl SoftLocks {
         self.revoke(owner, now);
     }
 
+    /// SOFT-4. Call it when `owner` ends, while it still has its `locks`.
+    pub fn confirm_guesses(&mut self, owner: GlobalTxnId, locks: &LockTable) {
+        for waiter in self.waiters.values_mut().filter(|it| it.endurance.on_a_guess.is_some()) {
+            let mut read = waiter.claim.clone();
+            read.access = Access::read(ColumnSet::UNMARKED);
+            waiter.endurance.on_a_guess.take_if(|_| locks.holds_against(owner, &read).is_some());
+        }
+    }
+
     fn revoke(&mut self, owner: GlobalTxnId, now: Moment) {
         self.holders.remove(&owner);
         self.used_indexes.remove(&owner);
@@ -278,6 +295,16 @@ impl SoftLocks {
 
     pub fn shrink(&mut self) {
         self.table.shrink();
+    }
+
+    /// The first of each kind go first, and then those who have waited longest. So one that asks again keeps its place.
+    fn place_of(&self, owner: GlobalTxnId, now: Moment) -> usize {
+        let rank = |owner| {
+            let it = self.waiters.get(&owner)?;
+            Some((it.claim.access.covers(SerialScope::NEW_KIND), it.waited(now)))
+        };
+        let own = rank(owner);
+        self.table.queue().rposition(|it| rank(it) >= own).map_or(0, |it| it + 1)
     }
 
     fn note_holder(&mut self, owner: GlobalTxnId, patience: Duration, now: Moment) {
@@ -315,6 +342,10 @@ impl SoftLocks {
     fn announce(&mut self, now: Moment) {
         while let Some((owner, verdict)) = self.table.verdicts.pop() {
             if let (Some(waiter), Verdict::Granted) = (self.waiters.remove(&owner), verdict) {
+                // SOFT-3. Or it could lose its locks just as its turn has come.
+                self.holders
+                    .entry(owner)
+                    .and_modify(|it| it.since = it.since + (now - waiter.since));
                 self.note_holder(owner, waiter.patience, now);
                 _ = waiter.granted.send(());
             }
@@ -350,7 +381,9 @@ impl SoftLocks {
         if is_stalled {
             waiter.stalled += now - checked_at;
         }
-        waiter.stalled >= waiter.endurance.stalled || waiter.waited(now) >= waiter.endurance.total
+        let WaitLimits { stalled, on_a_guess, lock_timeout } = waiter.endurance;
+        waiter.stalled >= stalled
+            || waiter.waited(now) >= lock_timeout.min(on_a_guess.unwrap_or(Duration::MAX))
     }
 }
 
@@ -362,16 +395,15 @@ impl Waiter {
 
 impl Kind {
     /// One that expects a conflict would fail without the lock. So it outwaits one idle holder, who
-    /// loses first this lock and then its read locks, and it stays long in a queue that moves.
+    /// loses first this lock and then its read locks.
     fn endurance(self, is_guess: bool, was_guess: bool, limit: Option<Duration>) -> WaitLimits {
-        let (stalled, total) = match (self, is_guess) {
-            (Kind::Serial, true) => (1, 8),
-            (Kind::Update, true) => (2, 8),
-            (_, false) if was_guess => (2, 30),
-            (_, false) => (6, 30),
-        };
-        let total = Duration::from_secs(total).min(limit.unwrap_or(Duration::MAX));
-        WaitLimits { stalled: Duration::from_secs(stalled), total }
+        let stalled = Duration::from_secs(match self {
+            Kind::Serial if is_guess => 1,
+            _ if is_guess || was_guess => 2,
+            _ => 6,
+        });
+        let on_a_guess = is_guess.then_some(GUESS_WAIT_MAX);
+        WaitLimits { stalled, on_a_guess, lock_timeout: limit.unwrap_or(Duration::MAX) }
     }
 
     fn reason(self) -> Reason {
@@ -480,6 +512,26 @@ impl Leader {
         lock.note_indexes(owner, indexes);
     }
 
+    /// Resolves if a fence waits for `owner` while that queues here for a soft lock. A queue may be longer than any
+    /// fence lasts, so one that has shown nothing to its client had better begin again.
+    pub async fn queues_at_fence(&self, owner: GlobalTxnId) {
+        let fencing = self.fencing.notified();
+        if !self.atomics.is_moving() {
+            fencing.await;
+        }
+        while self.atomics.is_moving() && !self.is_deposed() {
+            self.env.sleep(CHECK_INTERVAL).await;
+            let shared = self.shared();
+            let queues = [&shared.update_locks, &shared.serial_lock]
+                .iter()
+                .any(|it| it.waiters.contains_key(&owner));
+            if queues && shared.barriers.fence.is_some() {
+                return;
+            }
+        }
+        std::future::pending().await
+    }
+
     pub fn free_serial_lock(&self, owner: GlobalTxnId) {
         self.shared().serial_lock.release(owner, self.env.now());
     }
@@ -515,7 +567,8 @@ impl Leader {
             };
             locks.waiters.insert(owner, waiter);
             locks.note_indexes(owner, indexes.iter().copied());
-            locks.table.wait(owner, claim);
+            let place = (kind == Kind::Serial).then(|| locks.place_of(owner, since));
+            locks.table.wait_at(place, owner, claim);
             locks.announce(since);
             locks.waiters.len()
         };
@@ -555,7 +608,20 @@ impl Leader {
         let has_had_enough = locks.endure(wait, holder_waits, now);
         let is_first =
             locks.table.wait_of(owner).is_some_and(|it| it.reason != Reason::QueuedEarlier);
-        let has_outstayed = is_first && locks.has_outstayed(wait.blocker, now);
+        let has_outstayed = is_first && !holder_waits && locks.has_outstayed(wait.blocker, now);
+        if has_outstayed || has_had_enough {
+            let held =
+                locks.holders.get(&wait.blocker).map(|it| (now - it.since, now - it.heard_at));
+            let (held_for, idle_for) = held.unzip();
+            tracing::debug!(
+                ?wait,
+                ?held_for,
+                ?idle_for,
+                holder_waits,
+                has_outstayed,
+                "a soft lock is passed"
+            );
+        }
         if has_outstayed {
             locks.revoke(wait.blocker, now);
             return Ok(SoftWait::Outlasted);

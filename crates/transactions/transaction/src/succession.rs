@@ -28,12 +28,15 @@ use crate::leader::{OnApply, Shared};
 use crate::locks::CarriedLocks;
 use crate::outcome::decode;
 use crate::read::Reader;
+use crate::service_state::ServiceStates;
 use crate::soft_locks::CarriedSoftLocks;
 use crate::tenancy::TENANT;
 use crate::{GlobalTxnId, Leader, PresentLeaders, YieldRequest};
 
 const KEY: &[u8] = b"carried";
-/// Of all transactions together. Those with the most are left out.
+/// Of all transactions together. Beyond the first, those with the most have theirs merged into ranges.
+/// Beyond the second even then, they are left out.
+const UNMERGED_LOCKS_MAX: usize = 1 << 17;
 const LOCKS_MAX: usize = 1 << 19;
 /// One with so many locks that is not expected to write is a report, which does better to keep a view.
 const REPORT_LOCKS_MIN: usize = 256;
@@ -49,6 +52,8 @@ pub(crate) struct OpenPart {
     pub tenant: Option<(Account, LayoutVersion)>,
     /// Its commit or its prepare is in the log.
     pub is_logged: bool,
+    /// It has drawn its id at another partition, and will log its commit here even if it writes nothing.
+    pub has_id_elsewhere: bool,
     /// STAND-IN-1, if it is a stand-in.
     pub authority: Option<u64>,
 }
@@ -110,20 +115,25 @@ impl CarriedList {
 
 impl Shared {
     fn carried(
-        &self,
+        &mut self,
         owner: GlobalTxnId,
         part: &OpenPart,
         term: u64,
+        merges: bool,
     ) -> Option<CarriedTransaction> {
         let id = self.transactions.running.iter().find(|it| *it.1 == owner).map(|it| *it.0);
         let is_viewer = self.readers.viewers.contains(&owner);
+        // A stand-in does not know whether its transaction has an id elsewhere.
+        let may_commit = id.is_some()
+            || part.has_id_elsewhere
+            || part.authority.is_some() && part.nudge.is_some();
         Some(CarriedTransaction {
             owner,
-            terms: part.terms().filter(|_| !is_viewer || id.is_some())?,
+            terms: part.terms().filter(|_| !is_viewer || may_commit)?,
             authority: if is_viewer { term } else { part.authority.unwrap_or(term) },
             id,
             is_inside_gate: self.barriers.place_of(owner),
-            locks: self.locks.export(owner),
+            locks: if merges { self.locks.export_merged(owner) } else { self.locks.export(owner) },
             runs: self
                 .transactions
                 .runs
@@ -185,20 +195,23 @@ impl Leader {
         let (mut transactions, mut forwarders, mut locks) = (Vec::new(), BTreeMap::new(), 0);
         let view = crate::forwarding::remote_view(&shared.state, self.partition());
         for (owner, part) in parts {
-            locks += shared.locks.count(owner);
+            let merges = locks + shared.locks.count(owner) > UNMERGED_LOCKS_MAX;
+            let carried = shared.carried(owner, &part, self.term(), merges);
+            locks += carried.as_ref().map_or(0, |it| it.locks.count());
             if locks <= LOCKS_MAX {
-                let carried = shared.carried(owner, &part, self.term());
                 forwarders
                     .insert(owner, Forwarder::start(self, owner, part, carried.is_some(), &view));
                 transactions.extend(carried);
             }
         }
         self.flush_forgotten(shared);
+        let services = match self.format() >= Format::SEVEN {
+            true => std::mem::take(&mut shared.services).into_cells(),
+            false => Vec::new(),
+        };
+        let is_unused = shared.transactions.open.is_empty() && shared.prepared.is_empty();
         let mut round = 0;
-        if !(shared.transactions.open.is_empty()
-            && shared.prepared.is_empty()
-            && shared.serial_lock.is_empty())
-        {
+        if !(is_unused && shared.serial_lock.is_empty() && services.is_empty()) {
             let now = self.env.now();
             let list = CarriedList {
                 position: Position { term: self.term(), index: shared.next_index_min() },
@@ -208,7 +221,7 @@ impl Leader {
                 serial_locks: shared.serial_lock.export(|_| true, now),
                 transactions,
             };
-            let row = cells::single(&format::encode(&list));
+            let row = [cells::single(&format::encode(&list)), services].concat();
             let (pins, tally) = (list.runs().collect(), std::mem::take(&mut shared.uncounted));
             self.log_list(shared, Change::Put(&row), Commit { pins, tally, ..Commit::default() });
             round = shared.log.last_round();
@@ -239,15 +252,27 @@ impl Leader {
         }
     }
 
-    pub(crate) async fn read_carried(reader: &Reader<'_>) -> kv::Result<Option<CarriedList>> {
-        reader.get(TENANT, KEY).await?.map(|row| decode(&row)).transpose()
+    pub(crate) async fn read_carried(
+        reader: &Reader<'_>,
+    ) -> kv::Result<Option<(CarriedList, ServiceStates)>> {
+        reader
+            .get(TENANT, KEY)
+            .await?
+            .map(|row| Ok((decode(&row)?, ServiceStates::from_row(&row))))
+            .transpose()
     }
 
     /// CARRY-2 and CARRY-3. Call it once the prepared transactions are known, with their runs.
-    pub(crate) fn take_up(&self, shared: &mut Shared, list: CarriedList, prepared_runs: &[RunId]) {
+    pub(crate) fn take_up(
+        &self,
+        shared: &mut Shared,
+        (list, services): (CarriedList, ServiceStates),
+        prepared_runs: &[RunId],
+    ) {
         let Some(leader) = self.this.upgrade() else { return };
         let mut drops = Vec::new();
         if list.is_for(self) {
+            shared.services = services;
             list.transactions.into_iter().for_each(|it| leader.admit_carried(shared, it));
             shared.update_locks.import(list.update_locks, self.env.now());
             shared.serial_lock.import(list.serial_locks, self.env.now());

@@ -47,7 +47,12 @@ impl Leader {
             }
             give_up.is_some_and(|it| now >= it).then_some(Err(kv::Error::LockTimeout))
         };
-        match self.until(admit).await {
+        let (asked_at, is_delayed) = (self.env.now(), admit(&mut self.shared()).is_none());
+        let admitted = self.until(admit).await;
+        if is_delayed {
+            self.count_wait(crate::WaitKind::Move, self.env.now() - asked_at);
+        }
+        match admitted {
             Err(kv::Error::LeaderMoved) => Ok(()),
             admitted => admitted?,
         }

@@ -26,7 +26,8 @@ use rookery_kv::{
 };
 use rookery_layout::{Account, LayoutVersion};
 use rookery_multiraft::{Command, State, Tally, Timestamp, View};
-use rookery_runtime::{Moment, NodeId, format};
+use rookery_runtime::format::{self, Format};
+use rookery_runtime::{Moment, NodeId};
 use tokio::sync::oneshot;
 
 pub(crate) use self::stand_in::StandIns;
@@ -110,6 +111,8 @@ pub struct LocalTransaction {
     pub(crate) waited_for_searches: Duration,
     /// The last statement behind which it gave up waiting.
     held_up_by: Option<kv::QueryId>,
+    /// A search of this statement has waited for an idle writer for as long as any query does.
+    was_held_up: bool,
     confirmed: bool,
     /// Any later round of confirmation serves this transaction too.
     began_at_round: u64,
@@ -192,6 +195,7 @@ impl LocalTransaction {
             has_waited: false,
             waited_for_searches: Duration::ZERO,
             held_up_by: None,
+            was_held_up: false,
             confirmed: false,
             sequence_round: None,
             forwarded_ranges: Vec::new(),
@@ -212,6 +216,10 @@ impl LocalTransaction {
     /// Makes this the whole of a transaction, in a tenant that has one partition.
     pub fn pin_anchor(&mut self, anchor_guard: AnchorGuard) {
         self.anchor_guard = Some(anchor_guard);
+    }
+
+    pub fn anchor_guard(&self) -> Option<&AnchorGuard> {
+        self.anchor_guard.as_ref()
     }
 
     /// Makes this one part of a transaction across partitions. It then gives way only when told
@@ -341,7 +349,10 @@ impl LocalTransaction {
 
     fn update_lock_for(&mut self, read: &LockRequest) -> Option<LockRequest> {
         let is_locking = matches!(self.mode, Mode::Reading | Mode::Writing);
-        let guesses = self.advice.is_guess && !self.has_stopped_guessing;
+        // Guesses leave room for the locks that are known to be needed.
+        let guesses = self.advice.is_guess
+            && !self.has_stopped_guessing
+            && self.update_locks < UPDATE_LOCKS_MAX / 2;
         let lock = soft_locks::update_lock_for(read, &self.advice, guesses);
         let lock = lock.filter(|_| is_locking && self.update_locks < UPDATE_LOCKS_MAX)?;
         self.update_locks += 1;
@@ -619,7 +630,7 @@ impl LocalTransaction {
         }
         self.lists_writes |= claim.is_search_to_write();
         let to_write = (!claim.access.writes().is_empty()).then(|| claim.clone());
-        let mut is_noted = false;
+        let (is_search, mut is_noted) = (claim.is_search(&self.advice), false);
         loop {
             let (sender, verdict);
             {
@@ -653,7 +664,7 @@ impl LocalTransaction {
                 leader.announce(&mut shared);
             }
             self.has_waited = true;
-            let (began, waited) = (leader.env.now(), self.wait_for(verdict).await);
+            let (began, waited) = (leader.env.now(), self.wait_for(verdict, is_search).await);
             if self.account.is_some() {
                 leader.count_wait(WaitKind::Lock, leader.env.now() - began);
             }
@@ -792,7 +803,11 @@ impl LocalTransaction {
         Ok(is_granted)
     }
 
-    async fn wait_for(&mut self, mut verdict: oneshot::Receiver<kv::Result<()>>) -> kv::Result<()> {
+    async fn wait_for(
+        &mut self,
+        mut verdict: oneshot::Receiver<kv::Result<()>>,
+        is_search: bool,
+    ) -> kv::Result<()> {
         let (leader, env) = (&self.leader, &self.leader.env);
         let (_waiting, began) = (Waiting(leader, self.owner), env.now());
         env.hurry();
@@ -824,7 +839,14 @@ impl LocalTransaction {
                 }
                 if writing {
                     shared.locks.clear_readers_before(self.owner, env.now() - began);
-                    if shared.is_time_to_overtake(began, env.now()) {
+                    let are_idle = || shared.are_idle_before(self.owner, env.now());
+                    let has_waited_for_all = self.was_held_up && are_idle().all(|it| it);
+                    if has_waited_for_all || shared.is_time_to_overtake(began, env.now()) {
+                        if is_search && leader.format() >= Format::SEVEN && are_idle().any(|it| it)
+                        {
+                            self.was_held_up = true;
+                            return Err(kv::Error::SearchHeldUp);
+                        }
                         shared.locks.overtake_all(self.owner);
                     }
                 } else if shared.waiting.contains_key(&self.owner) {
@@ -1068,7 +1090,7 @@ impl Transaction for LocalTransaction {
     fn begin_statement(&mut self) {
         self.conditional.keep();
         self.buffer.begin_statement();
-        self.forwarded_ids = 0..0;
+        (self.forwarded_ids, self.was_held_up) = (0..0, false);
     }
 
     async fn intend_to_write(&mut self) -> kv::Result<()> {
@@ -1122,11 +1144,19 @@ impl Transaction for LocalTransaction {
         let updates =
             !access.writes().is_empty() && !access.writes().overlaps(ColumnSet::EXISTENCE);
         let row = if updates && self.may_borrow() && index >= IndexId::FIRST_USER {
-            self.borrow(index, key, access, sees).await?
+            self.borrow(index, key, access, sees).await
         } else {
-            let view = self.acquire(LockRequest::key(index, key, access).seeing(sees)).await?;
-            self.reader(&view, sees).get(index, key).await?
+            match self.acquire(LockRequest::key(index, key, access).seeing(sees)).await {
+                Ok(view) => self.reader(&view, sees).get(index, key).await,
+                Err(error) => Err(error),
+            }
         };
+        if matches!((&row, sees), (Err(kv::Error::IdleHolder(_)), Sees::EarlierStatements))
+            && Box::pin(self.lock_absence(index, key)).await?
+        {
+            return Ok(None);
+        }
+        let row = row?;
         let has_rows = index >= IndexId::FIRST_USER && index != IndexId::ADVISORY_LOCKS;
         if row.is_none() && has_rows && !access.writes().is_empty() {
             self.leader.shared().locks.set_standing(self.owner, index, key, Standing::Absent);

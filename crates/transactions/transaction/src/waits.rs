@@ -20,10 +20,12 @@ pub enum WaitKind {
     SerialSlot,
     /// From format 6. Commits, for a snapshot across partitions.
     Snapshot,
+    /// From format 7. For the fence or the throttle of a split or a merge.
+    Move,
 }
 
 impl WaitKind {
-    pub const ALL: [WaitKind; 7] = [
+    pub const ALL: [WaitKind; 8] = [
         WaitKind::Lock,
         WaitKind::UpdateLock,
         WaitKind::SerialUnknown,
@@ -31,6 +33,7 @@ impl WaitKind {
         WaitKind::SerialKey,
         WaitKind::SerialSlot,
         WaitKind::Snapshot,
+        WaitKind::Move,
     ];
 
     pub fn name(self) -> &'static str {
@@ -42,12 +45,17 @@ impl WaitKind {
             WaitKind::SerialKey => "serial_key",
             WaitKind::SerialSlot => "serial_slot",
             WaitKind::Snapshot => "snapshot",
+            WaitKind::Move => "move",
         }
     }
 
     /// Whether every node can read it while `format` is in force.
     pub fn is_in(self, format: Format) -> bool {
-        format >= Format::SIX || self as u8 <= WaitKind::SerialSlot as u8
+        match self {
+            WaitKind::Move => format >= Format::SEVEN,
+            WaitKind::Snapshot => format >= Format::SIX,
+            _ => true,
+        }
     }
 }
 

@@ -1,5 +1,7 @@
 //! Reading a table: the one place where a query meets the transaction's rows.
 
+mod read_around;
+
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -212,6 +214,18 @@ impl Scanning {
         }
     }
 
+    fn push_down_if_long(&mut self, context: &mut Context<'_>, frame: &Frame) {
+        if self.may_sift && self.rows_read >= LONG_SCAN_ROWS {
+            self.push_down(context, frame);
+        }
+    }
+
+    fn reads_morsels(&self) -> bool {
+        let is_long =
+            self.batch_rows.is_none() && self.morsels_from.is_some_and(|it| self.rows_read >= it);
+        is_long || self.folds_at_once || self.morsels.is_some()
+    }
+
     /// False if the rest of the open range is not to be read so.
     async fn next_of_morsels(
         &mut self,
@@ -321,7 +335,6 @@ impl Scanning {
 
     /// `None` at the end, and also for a scan under an aggregate that has come to a range which it can fold.
     pub async fn next_entry(&mut self, context: &mut Context<'_>) -> Result<Option<Pair>> {
-        let (index, access) = self.index();
         loop {
             if let Some(entry) = self.batch.next() {
                 return Ok(Some(entry));
@@ -330,6 +343,8 @@ impl Scanning {
                 let is_first = self.morsels_from == Some(self.rows_read + 1);
                 scan.limit =
                     self.batch_rows.or(self.plan.morsel_rows.filter(|_| is_first).map(|_| 1));
+                let is_search =
+                    self.snapshot.is_none() && self.plan.begin_range_search(scan, context);
                 let batch = match self.fragment.as_ref().zip(context.kv.spread()) {
                     Some((fragment, spread)) => spread.sift(scan, fragment).await.sql(),
                     None => match &self.snapshot {
@@ -337,6 +352,9 @@ impl Scanning {
                         None => context.kv.scan(scan).await.sql(),
                     },
                 };
+                if is_search {
+                    context.kv.set_plain_read(false);
+                }
                 self.batch = batch?.into_iter();
                 if self.batch.len() > self.to_skip.max(1)
                     && self.plan.reads_entries()
@@ -366,17 +384,30 @@ impl Scanning {
             match self.stretches.as_mut().and_then(Stretches::pop) {
                 None => return Ok(None),
                 Some(Stretch::Point(key)) => {
-                    if let Some(entry) =
-                        get(&self.plan, self.snapshot.as_deref(), (index, &key), access, context)
-                            .await?
-                    {
-                        return Ok(Some((key, entry)));
+                    if let Some(entry) = self.read_point(key, context).await? {
+                        return Ok(Some(entry));
                     }
                 }
                 Some(Stretch::Range(range)) => self.open_range(range, context).await?,
             }
             if self.folds_at_once {
                 return Ok(None);
+            }
+        }
+    }
+
+    /// After an error the key is still to be read.
+    async fn read_point(
+        &mut self,
+        key: Vec<u8>,
+        context: &mut Context<'_>,
+    ) -> Result<Option<Pair>> {
+        let (index, access) = self.index();
+        match get(&self.plan, self.snapshot.as_deref(), (index, &key), access, context).await {
+            Ok(entry) => Ok(entry.map(|entry| (key, entry))),
+            Err(error) => {
+                self.stretches.get_or_insert_default().push(Stretch::Point(key));
+                Err(error)
             }
         }
     }
@@ -473,18 +504,18 @@ impl Operator for Scanning {
                     None => continue,
                 }
             }
-            let is_long = self.batch_rows.is_none()
-                && self.morsels_from.is_some_and(|it| self.rows_read >= it);
-            if (is_long || self.folds_at_once || self.morsels.is_some())
-                && Box::pin(self.next_of_morsels(context, frame)).await?
-            {
+            if self.reads_morsels() && Box::pin(self.next_of_morsels(context, frame)).await? {
                 return Ok(true);
             }
-            if self.may_sift && self.rows_read >= LONG_SCAN_ROWS {
-                self.push_down(context, frame);
-            }
-            let Some((entry_key, entry)) = self.next_entry(context).await? else {
-                if self.folds_at_once { continue } else { break }
+            self.push_down_if_long(context, frame);
+            let (entry_key, entry) = match self.next_entry(context).await {
+                Ok(Some(entry)) => entry,
+                Ok(None) if self.folds_at_once => continue,
+                Ok(None) => break,
+                Err(error) => {
+                    self.recover(error, None, context, frame).await?;
+                    continue;
+                }
             };
             self.count_entries(1, context, frame);
             let plan = &*self.plan;
@@ -495,10 +526,14 @@ impl Operator for Scanning {
                 if self.follows_entries() {
                     // Only a look without locks can find an entry whose row has gone.
                     let (snapshot, row) = (self.snapshot.as_deref(), (table.rows, key));
-                    let Some(row) = get(plan, snapshot, row, plan.access, context).await? else {
-                        continue;
+                    fetched = match get(plan, snapshot, row, plan.access, context).await {
+                        Ok(Some(row)) => row,
+                        Ok(None) => continue,
+                        Err(error) => {
+                            self.recover(error, Some((entry_key, entry)), context, frame).await?;
+                            continue;
+                        }
                     };
-                    fetched = row;
                     stored = &fetched;
                 }
             }
@@ -624,7 +659,12 @@ async fn get(
             return Err(row_is_locked(&plan.row.table));
         }
     }
-    context.get_in(snapshot, (index, key), access).await
+    let is_search = snapshot.is_none() && plan.begin_key_search(access, context);
+    let row = context.get_in(snapshot, (index, key), access).await;
+    if is_search {
+        context.kv.set_plain_read(false);
+    }
+    row
 }
 
 pub(super) fn row_is_locked(table: &Table) -> Error {

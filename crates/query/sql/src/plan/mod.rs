@@ -48,7 +48,7 @@ pub use stage::{
     SetCall, SortKey, Stage, Window, WindowCall, WindowFunction,
 };
 pub use step::{
-    Aggregation, Append, CacheId, Combine, Computed, Consumer, FullJoin, Hashed, Join, Locks,
-    Lookup, Output, Over, Pairing, Plan, Query, Recursion, Replay, RowLock, Rows, Scan,
-    SearchOrder, Shared, Sort, Step, Values,
+    Aggregation, Append, AtIdleWriter, CacheId, Combine, Computed, Consumer, FullJoin, Hashed,
+    Join, Locks, Lookup, Output, Over, Pairing, Plan, Query, Recursion, Replay, RowLock, Rows,
+    Scan, SearchOrder, Shared, Sort, Step, Values,
 };

@@ -19,6 +19,8 @@
 //! L6. Nor is a row claimed that a scan under L3 has only passed over. SKIP LOCKED waits for that lock.
 //! L7. A cursor claims a row when that is fetched. Its scans read no further ahead than the fetch.
 //!     Those that must, as for a sort, take a lock that SKIP LOCKED goes past (L5) and other cursors do not.
+//! L8. The locks of L3 only avert deadlocks. A scan that an idle writer holds up does without them, and comes
+//!     before that writer, unless it would pick one of its rows (`execute::read_around`).
 
 use std::sync::Arc;
 
@@ -28,8 +30,8 @@ use super::path::Candidate;
 use super::planner::{Demand, Planned};
 use super::step::cheap_first;
 use super::{
-    Claim, Consumer, Contention, Covered, Locks, Over, Plan, Planner, Relation, RowLock, Scan,
-    SearchOrder, SortKey, Stage, Step, TableSource,
+    AtIdleWriter, Claim, Consumer, Contention, Covered, Locks, Over, Plan, Planner, Relation,
+    RowLock, Scan, SearchOrder, SortKey, Stage, Step, TableSource,
 };
 use crate::catalog::Index;
 use crate::catalog::row::POINTER;
@@ -101,6 +103,7 @@ impl Planner<'_> {
             access: Access::read(decoded),
             cursor_access: None,
             impatient: false,
+            at_idle_writer: AtIdleWriter::AsEver,
             decoded,
             covered: covered.unwrap_or_default(),
             is_plain,
@@ -128,6 +131,9 @@ impl Planner<'_> {
                 let is_shared = claim.lock.access.writes().is_empty();
                 let mark = if is_shared { ColumnSet::NONE } else { ColumnSet::PROBE_MARK };
                 scan.cursor_access = Some(Access::new(decoded, mark));
+                if !is_shared && !scan.impatient {
+                    scan.at_idle_writer = AtIdleWriter::Looks;
+                }
             }
             if claim.met {
                 scan.decoded |= claim.lock.decoded;

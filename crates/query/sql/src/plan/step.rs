@@ -108,6 +108,7 @@ pub struct Scan {
     pub cursor_access: Option<Access>,
     /// NOWAIT: fail rather than wait for those locks.
     pub impatient: bool,
+    pub at_idle_writer: AtIdleWriter,
     pub decoded: ColumnSet,
     pub covered: Covered,
     /// Its rows are only read, and not claimed.
@@ -334,4 +335,15 @@ impl Plan {
 pub(super) fn cheap_first(mut conditions: Vec<Expr>) -> Vec<Expr> {
     conditions.sort_by_key(|condition| !condition.is_pure());
     conditions
+}
+
+/// What a scan does once an idle writer has long held it up (L8).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AtIdleWriter {
+    /// As its statement does.
+    AsEver,
+    /// It looks whether it would pick one of that writer's rows.
+    Looks,
+    /// It has looked, and reads the committed rows.
+    ReadsAround,
 }

@@ -100,20 +100,44 @@ fn a_failover_keeps_the_tables_and_ends_the_sessions_whose_locks_it_loses() {
 }
 
 #[test]
-fn a_split_that_takes_a_lock_away_ends_its_session() {
+fn sessions_keep_their_locks_through_splits_and_a_merge() {
     let cluster = Cluster::start();
     let url = cluster.create("shop");
-    let mut holder = locking(&url, 1);
-    cluster.run("db split shop --partitions 2 --wait");
-    assert!(is_free(&url, 1));
-    assert_eq!(holder.query("SELECT 1"), "FATAL 57P01 | closed");
+    sql(
+        &url,
+        "CREATE TABLE job (id int PRIMARY KEY); INSERT INTO job SELECT generate_series(1, 12)",
+    );
+    let mut holders = Vec::new();
+    for partitions in [3, 2, 1] {
+        for key in (holders.len() as u32 + 1..).take(4) {
+            let mut wire = Wire::open(&url);
+            // Its row chooses the partition at which the session stays.
+            wire.query(&format!(
+                "DELETE FROM job WHERE id = {key}; SELECT pg_advisory_lock({key})"
+            ));
+            holders.push((key, wire));
+        }
+        cluster.run(&format!("db split shop --partitions {partitions} --by hash --wait"));
+        for (key, holder) in &mut holders {
+            assert!(!is_free(&url, *key));
+            assert_eq!(holder.query("DELETE FROM job WHERE id = 0"), "DELETE 0 | ready I");
+        }
+    }
+    for (key, holder) in &mut holders {
+        holder.query("SELECT pg_advisory_unlock_all()");
+        sql(&url, &format!("SELECT pg_advisory_xact_lock({key})"));
+    }
 }
 
 #[test]
 fn a_transaction_does_not_commit_under_a_prolonged_lock_that_it_has_lost() {
     let cluster = Cluster::start();
     cluster.run("fleet autopilot off");
-    let url = cluster.url_at(&cluster.create("shop"), 0);
+    let url = cluster.url_at(&cluster.create("shop"), 1);
+    sql(
+        &url,
+        "CREATE TABLE job (id int PRIMARY KEY); INSERT INTO job SELECT generate_series(1, 24)",
+    );
     cluster.run("db split shop --partitions 2 --by hash --wait");
     for (node, partition) in
         cluster.show("shop")["partitions"].as_array().unwrap().iter().enumerate()
@@ -122,14 +146,14 @@ fn a_transaction_does_not_commit_under_a_prolonged_lock_that_it_has_lost() {
     }
     let holders = Vec::from_iter((1..=24).map(|key| {
         let mut wire = Wire::open(&url);
-        // An id ties the transaction to the home, wherever its key is.
+        // The key is at the home, and the row ties about half of the transactions to the other partition.
         wire.query(&format!(
-            "BEGIN; SELECT pg_current_xact_id(); SELECT pg_advisory_lock({key});
+            "BEGIN; DELETE FROM job WHERE id = {key}; SELECT pg_advisory_lock({key});
              SELECT pg_advisory_xact_lock({key}); SELECT pg_advisory_unlock({key})"
         ));
         (key, wire)
     }));
-    cluster.kill(1);
+    cluster.kill(0);
     let lost = Vec::from_iter(holders.into_iter().filter_map(|(key, mut wire)| {
         let try_lock = format!("SELECT pg_try_advisory_xact_lock({key})");
         let is_free = eventually("a leader", || try_sql(&url, &try_lock).ok()) == "t";

@@ -130,7 +130,6 @@ impl Accesses {
         }
         self.locks.sort_by_key(|lock| lock.index);
         Observation {
-            is_partial: self.is_full() || self.locks.len() >= LOCKS_MAX,
             arguments: self.arguments,
             locks: self.locks,
             began: self.began,

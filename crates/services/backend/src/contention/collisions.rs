@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::ops::RangeInclusive;
 
-use rookery_kv::{Access, ColumnId, ColumnSet};
+use rookery_kv::{Access, ColumnId, ColumnSet, IndexId};
 use rookery_value::Value;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,8 @@ const SIGHTINGS_MAX: u8 = 64;
 const PROVEN_SIGHTINGS_MIN: u8 = 8;
 /// An argument is part of the key if both had it in this many near misses out of ten.
 const MATCHES_IN_TEN_MIN: u16 = 9;
+/// An earlier build stored more than these for a long transaction.
+const TABLES: ColumnSet = ColumnSet::UNMARKED.without(ColumnSet::EXISTENCE);
 const ARGUMENTS_MAX: usize = 8;
 const TEXT_BYTES_MAX: usize = 256;
 
@@ -54,7 +56,9 @@ pub(super) struct Verdict {
     pub keeps: bool,
     /// Enough pairs have been compared.
     pub is_proven: bool,
-    /// What its transactions use, once enough of them have been seen.
+    /// It would be part of a near miss if two transactions had the same keys.
+    pub is_suspected: bool,
+    /// What its transactions have been seen to use.
     pub tables: Option<Access>,
     /// The lock is costly or unproven, so its evidence is wanted soon.
     pub is_on_trial: bool,
@@ -84,6 +88,11 @@ struct Evidence {
     /// If it begins here, its key, and how many pairs in a row have shared that and had none.
     suspected_key: u8,
     acquittals: u8,
+}
+
+/// See [`rookery_transaction::SerialScope::tables`].
+pub(super) fn table_set(indexes: impl Iterator<Item = IndexId>) -> ColumnSet {
+    indexes.map(|it| ColumnId(it.0 as u16)).collect()
 }
 
 impl Arguments {
@@ -138,7 +147,8 @@ impl Evidence {
             takes: seen.or(is_suspected.then_some(KeyArguments(self.suspected_key))),
             keeps: self.is_frequent(self.included) || is_unproven && self.is_suspected,
             is_proven: !is_unproven,
-            tables: (self.runs >= FAMILIAR_RUNS_MIN).then(|| Access::new(self.read, self.written)),
+            tables: Some(Access::new(self.read & TABLES, self.written & TABLES)),
+            is_suspected: self.is_suspected || self.included > 0,
             is_on_trial: takes && (key_fails || self.sightings < PROVEN_SIGHTINGS_MIN),
         }
     }
@@ -170,13 +180,10 @@ impl Evidence {
 
 impl Observation {
     fn tables(&self) -> Access {
-        if self.is_partial {
-            return Access::EXCLUSIVE;
-        }
         let used = |only_written: bool| {
             let locks = self.locks.iter();
             let locks = locks.filter(|it| !only_written || !it.access.writes().is_empty());
-            locks.map(|it| ColumnId(it.index.0 as u16)).collect()
+            table_set(locks.map(|it| it.index))
         };
         Access::new(used(false), used(true))
     }
@@ -245,6 +252,16 @@ impl Collisions {
         }
         let has_changed = before.into_iter().any(|(context, was)| self.verdict(context) != was);
         if has_changed { News::Verdict } else { News::None }
+    }
+
+    /// The two need not have run at the same time.
+    pub fn suspect(&mut self, ours: &Observation, theirs: &Observation) {
+        let spans = near_miss::find(&ours.locks, &theirs.locks, Sharing::Supposed);
+        for (side, span) in [ours, theirs].into_iter().zip(spans.into_iter().flatten()) {
+            for &(context, _) in &side.statements[span] {
+                self.0.entry(context).and_modify(|it| it.is_suspected = true);
+            }
+        }
     }
 
     fn count_suspicion(&mut self, sides: [(&Observation, RangeInclusive<usize>); 2]) {

@@ -12,8 +12,8 @@
 //! - if such rows are seldom shared, it holds one of a number of slots instead, and only in a crowd;
 //! - one that often comes near a deadlock in some other way (`near_miss`) holds one meanwhile, on a key
 //!   if that is enough (`collisions`);
-//! - one of which nothing is known yet holds one on everything to its end. Since it waits only briefly for
-//!   that, and soon loses it, it also takes an update lock on all that it reads.
+//! - one of which too little is known holds one to its end, on each table that it comes to. The very first
+//!   of a kind also keeps out the first of any other, and takes an update lock on all that it reads.
 //!
 //! Those locks are soft (see `rookery_transaction`), so nothing here can change an answer. A lone
 //! statement and a read-only transaction are left alone: the gateway retries the one, and the other
@@ -34,7 +34,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use rookery_coordinator::SerialLock;
-use rookery_kv::{Advice, IndexId};
+use rookery_kv::{Access, Advice, ColumnSet, IndexId};
 use rookery_sql::Prepared;
 use rookery_transaction::{GlobalTxnId, SerialKey, SerialScope, SoftLockRequest, SoftWait};
 use rookery_value::{Result, Value};
@@ -42,7 +42,7 @@ use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
 pub(crate) use accesses::Accesses;
-use collisions::Arguments;
+use collisions::{Arguments, table_set};
 use model::{Context, Prediction};
 pub(crate) use predictor::{Predictor, Surroundings};
 pub(crate) use reconnaissance::Reconnaissance;
@@ -65,6 +65,8 @@ pub(crate) struct Scheduling {
     /// Its last statement did not end well, so it may have had more to do.
     is_cut_short: bool,
     serial_lock: Option<SerialLock>,
+    /// What that covers, if it was taken before all its tables were known.
+    tables_so_far: Option<Access>,
     /// It is among the statements of its near misses. `span_before` is as of the last statement.
     span: Option<Span>,
     span_before: Option<Span>,
@@ -73,6 +75,8 @@ pub(crate) struct Scheduling {
     has_given_up: bool,
     /// It expected a conflict in that wait, and so has already been as patient as that calls for.
     has_outwaited_conflict: bool,
+    /// It has the serial lock only because it outwaited an idle holder on a guess.
+    has_outlasted: bool,
     has_queued_long: bool,
     /// For the serial lock, in statements that then went on because nobody there used their indexes.
     waited_unrelated: Duration,
@@ -140,11 +144,13 @@ impl Scheduling {
             patience: Duration::ZERO,
             is_cut_short: false,
             serial_lock: None,
+            tables_so_far: None,
             span: None,
             span_before: None,
             is_unsure: false,
             has_given_up: false,
             has_outwaited_conflict: false,
+            has_outlasted: false,
             has_queued_long: false,
             waited_unrelated: Duration::ZERO,
             has_queried: false,
@@ -186,13 +192,19 @@ impl Scheduling {
         }
         if !self.keeps_serial_lock(&prediction, prepared) {
             self.serial_lock = None;
+        } else if self.tables_so_far.is_some() {
+            advice.queued += Box::pin(self.widen_serial_lock(&prediction, prepared, advice)).await;
         }
         (advice.upgrades, advice.patience) = (prediction.upgrades, self.patience);
         // Those who were ahead may have shown that it will write what it reads, which is then no guess.
         let has_learned = prediction.has_own_upgrade && !self.has_outwaited_conflict;
         advice.is_guess = prepared.is_pure_read()
-            && (prediction.is_new && prediction.is_unsure || self.has_given_up && !has_learned);
-        advice.was_guess = prepared.is_pure_read() && self.has_given_up && !advice.is_guess;
+            && (prediction.is_new && prediction.is_unsure
+                || self.has_given_up && !has_learned
+                || prediction.is_warming_up && !prediction.has_own_upgrade);
+        advice.was_guess = prepared.is_pure_read()
+            && (self.has_given_up || self.has_outlasted)
+            && !advice.is_guess;
         self.has_update_locks |= prediction.upgrades[0].is_some();
         if prepared.is_pure_read() && !prediction.is_spread {
             prediction.hazards
@@ -215,6 +227,14 @@ impl Scheduling {
         may_conflict && !self.has_given_up || self.expects_conflict(prediction, prepared)
     }
 
+    /// One that is not yet familiar keeps a lock that it has, but does not queue for hazards that nobody has seen.
+    fn awaits_serial_lock(&self, prediction: &Prediction, prepared: &Prepared) -> bool {
+        match prediction.is_familiar {
+            true => self.keeps_serial_lock(prediction, prepared),
+            false => self.needs_serial_lock(prediction, prepared),
+        }
+    }
+
     fn keeps_serial_lock(&self, prediction: &Prediction, prepared: &Prepared) -> bool {
         self.needs_serial_lock(prediction, prepared)
             || prediction.has_hazard_ahead
@@ -229,12 +249,26 @@ impl Scheduling {
         })
     }
 
-    /// It is never widened, which could deadlock, so it covers all that is expected to follow.
+    fn knows_its_tables(&self, prediction: &Prediction) -> bool {
+        prediction.is_familiar && !self.is_unsure
+    }
+
+    fn tables(&self, prediction: &Prediction, prepared: &Prepared) -> Access {
+        let may_write = prepared.indexes().take_while(|_| !self.knows_its_tables(prediction));
+        let seen = prediction.collisions.tables.unwrap_or(Access::EXISTS);
+        seen | Access::new(ColumnSet::NONE, table_set(may_write))
+    }
+
+    /// To widen it could deadlock, so it covers all that is expected to follow.
     fn scope(&self, prediction: &Prediction, prepared: &Prepared) -> SerialScope {
-        let is_known = prediction.is_familiar && !self.is_unsure;
-        let Some(tables) = prediction.collisions.tables.filter(|_| is_known) else {
-            return SerialScope::EVERYTHING;
-        };
+        let tables = self.tables(prediction, prepared);
+        if !self.knows_its_tables(prediction) {
+            let is_first = prediction.is_new && prediction.is_unsure;
+            return SerialScope {
+                tables: if is_first { tables | SerialScope::NEW_KIND } else { tables },
+                key: None,
+            };
+        }
         let has_hazard =
             prediction.has_hazard_ahead || self.has_unordered_hazard(prediction, prepared);
         let slot =
@@ -303,7 +337,32 @@ impl Scheduling {
         prediction
     }
 
-    /// Returns how long that took. It leaves the queue, or asks for less, as soon as what is learned
+    fn guess(&self, waited: Duration, lock_timeout: Option<Duration>) -> SoftLockRequest {
+        let Scheduling { owner, patience, .. } = *self;
+        SoftLockRequest { owner, patience, is_guess: true, was_guess: false, waited, lock_timeout }
+    }
+
+    /// Returns how long that took. After one wait that has expired, it is left as it is.
+    async fn widen_serial_lock(
+        &mut self,
+        prediction: &Prediction,
+        prepared: &Prepared,
+        advice: &Advice,
+    ) -> Duration {
+        let (tables, began) = (self.tables(prediction, prepared), self.surroundings.env.now());
+        let request = self.guess(advice.queued, advice.lock_timeout);
+        if let Some((lock, held)) = self.serial_lock.as_mut().zip(self.tables_so_far)
+            && !held.covers(tables)
+        {
+            let scope = SerialScope { tables, key: None };
+            let wait = lock.take(request, scope, prepared.indexes().collect()).await;
+            self.tables_so_far =
+                (!matches!(wait, Ok(SoftWait::Expired(_)))).then_some(held | tables);
+        }
+        self.surroundings.env.now() - began
+    }
+
+    /// Returns how long that took. It leaves the queue, or asks for another, as soon as what is learned
     /// meanwhile allows, so that no queue outlasts its reason.
     async fn take_serial_lock(
         &mut self,
@@ -314,36 +373,33 @@ impl Scheduling {
         let Surroundings { coordinator, leader, env } = self.surroundings.clone();
         let (predictor, prepared, began) = (self.predictor.clone(), statement.prepared, env.now());
         let mut lock = coordinator.serial_lock(&leader, self.owner);
-        let (has_scopes, mut is_guess) = (lock.has_scopes(), true);
+        let (has_scopes, mut is_guess) =
+            (lock.has_scopes(), !self.expects_conflict(&prediction, prepared));
         let wait = 'asking: loop {
-            is_guess &= !self.expects_conflict(&prediction, prepared);
-            let applicant = SoftLockRequest {
-                owner: self.owner,
-                patience: self.patience,
-                is_guess,
-                was_guess: false,
-                waited: self.waited_unrelated + (env.now() - began),
-                lock_timeout,
-            };
+            is_guess &= !(prediction.is_familiar && self.expects_conflict(&prediction, prepared));
+            let waited = self.waited_unrelated + (env.now() - began);
+            let request = SoftLockRequest { is_guess, ..self.guess(waited, lock_timeout) };
             let asked = self.scope(&prediction, prepared);
-            let mut taking = pin!(lock.take(applicant, asked, prepared.indexes().collect()));
-            loop {
-                let news = pin!(predictor.new_verdict.notified());
-                if let Either::Left((wait, _)) = select(taking.as_mut(), news).await {
-                    break 'asking Some(wait);
-                }
-                self.is_unsure = false;
-                prediction = self.predict(statement);
-                if !self.keeps_serial_lock(&prediction, prepared) {
-                    break 'asking None;
-                }
-                if has_scopes
-                    && asked.key.is_none()
-                    && self.scope(&prediction, prepared).key.is_some()
+            self.tables_so_far =
+                (has_scopes && !self.knows_its_tables(&prediction)).then_some(asked.tables);
+            {
+                let mut taking = pin!(lock.take(request, asked, prepared.indexes().collect()));
+                while !has_scopes
+                    || asked.key.is_some()
+                    || self.scope(&prediction, prepared) == asked
                 {
-                    continue 'asking;
+                    let news = pin!(predictor.new_verdict.notified());
+                    if let Either::Right((wait, _)) = select(news, taking.as_mut()).await {
+                        break 'asking Some(wait);
+                    }
+                    self.is_unsure = false;
+                    prediction = self.predict(statement);
+                    if !self.awaits_serial_lock(&prediction, prepared) {
+                        break 'asking None;
+                    }
                 }
             }
+            lock.give_back().await;
         };
         let queued = env.now() - began;
         self.has_queued_long |= queued >= MOOR_AFTER;
@@ -353,22 +409,17 @@ impl Scheduling {
         }
         let has_expired = matches!(wait, Some(Ok(SoftWait::Expired(_))));
         self.has_given_up |= has_expired;
+        self.has_outlasted |= is_guess && wait == Some(Ok(SoftWait::Outlasted));
         self.has_outwaited_conflict |= has_expired && !is_guess;
         // One that expected a conflict goes on as if it had the lock, so as not to wait twice for that.
         self.serial_lock = (wait.is_some() && !(has_expired && is_guess)).then_some(lock);
-        // One that left counts for as little as any wait does.
-        let wait = wait.unwrap_or(Ok(SoftWait::Queued(model::WARM_UP_CLIENTS_MAX.into())));
-        if wait != Ok(SoftWait::None) && predictor.model.read().is_warming_up() {
-            let news = predictor.model.write().count_wait(wait.unwrap_or(SoftWait::Skipped));
-            predictor.hear(news, &self.surroundings);
-        }
         queued
     }
 }
 
 impl Drop for Scheduling {
     fn drop(&mut self) {
-        self.predictor.open.fetch_sub(1, Relaxed);
+        let open = self.predictor.open.fetch_sub(1, Relaxed);
         // It may have been a deadlock's victim, of a kind that the samples have missed.
         if self.is_cut_short && self.has_queried && !self.patience.is_zero() {
             self.predictor.watch_closely();
@@ -376,7 +427,9 @@ impl Drop for Scheduling {
         let Some(accesses) = self.accesses.take() else { return };
         let observation = accesses.into_observation(self.surroundings.env.now());
         if observation.writes() || !self.is_cut_short {
-            let news = self.predictor.model.write().learn(observation);
+            let mut model = self.predictor.model.write();
+            let news = model.count_turn(open).max(model.learn(observation));
+            drop(model);
             self.predictor.hear(news, &self.surroundings);
         }
     }

@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use rookery_kv::{IndexId, Upgrade};
 use rookery_runtime::Moment;
-use rookery_transaction::SoftWait;
 use serde::{Deserialize, Serialize};
 
 use super::accesses::Lock;
@@ -31,13 +30,14 @@ const PATIENCE_PER_WRITE: Duration = Duration::from_millis(100);
 const WRITES_COUNTED_MAX: u8 = 20;
 pub(super) const FAMILIAR_RUNS_MIN: u8 = WRITES_COUNTED_MAX;
 
+/// The second run waits for other new kinds on its tables, so that they are compared before a crowd follows.
+const KNOWN_RUNS_MIN: u8 = 2;
+
 /// Clients that start together reach each new kind of transaction together, and it may begin just as
-/// a harmless one did. So at first all run one at a time, until each has had about eight turns.
-/// Only those that have often been seen to write are excused, since their kind is known.
-const WARM_UP_WAITS: u16 = 256;
-pub(super) const WARM_UP_CLIENTS_MAX: u16 = 32;
-/// In a larger crowd, each turn holds up so many that it counts for more, up to this.
-const WARM_UP_WEIGHT_MAX: usize = 4;
+/// a harmless one did. So at first all take update locks on what they read, until each has had about
+/// eight turns. Only those that have often been seen to write are excused, since their kind is known.
+const WARM_UP_TURNS: u16 = 256;
+const WARM_UP_CLIENTS_MAX: u32 = 32;
 
 /// If fewer pairs of concurrent transactions than one in this many share a row, then fewer than about
 /// one in ten thousand share two, in opposite orders.
@@ -71,8 +71,6 @@ pub(super) struct Observation {
     pub statements: Vec<(Context, bool)>,
     /// Of each statement.
     pub arguments: Vec<Arguments>,
-    /// It did more than was recorded.
-    pub is_partial: bool,
     /// In the order in which they were read.
     pub upgrades: Vec<UpgradedRead>,
     /// By index.
@@ -97,8 +95,10 @@ pub(super) struct Prediction {
     pub upgrades: [Option<Upgrade>; 8],
     /// One of those has been seen in this very context.
     pub has_own_upgrade: bool,
-    /// Nothing can be said of the transaction yet.
+    /// Too little is known to say with whom the transaction could deadlock.
     pub is_unsure: bool,
+    /// See [`WARM_UP_TURNS`].
+    pub is_warming_up: bool,
     /// The indexes of those upgrades that are hazards.
     pub hazards: Vec<IndexId>,
     /// One of them has been seen in this very context, and is not only suspected.
@@ -341,18 +341,20 @@ impl Model {
         let (is_new, pattern) = (pattern.is_none(), pattern.unwrap_or(&blank));
         let is_familiar = pattern.is_familiar();
         let writes = if pattern.expects_write > 0 { pattern.writes } else { 0 };
+        let collisions = self.collisions.verdict(context);
         let mut prediction = Prediction {
             is_new,
             is_familiar,
             patience: PATIENCE_PER_WRITE * writes.into(),
-            is_unsure: self.is_warming_up() && pattern.writes < WRITES_COUNTED_MAX
-                || is_new && !self.has_overflowed,
+            is_unsure: pattern.runs < KNOWN_RUNS_MIN && !self.has_overflowed
+                || !is_familiar && collisions.is_suspected,
+            is_warming_up: self.is_warming_up() && pattern.writes < WRITES_COUNTED_MAX,
             has_own_upgrade: pattern.upgrades.iter().next().is_some(),
             has_own_hazard: pattern.upgrades.iter().any(is_hazard),
             has_hazard_ahead: !is_familiar || pattern.upgrades_ahead.iter().any(is_hazard),
             slots: slots(&pattern.upgrades),
             slots_ahead: slots(&pattern.upgrades_ahead),
-            collisions: self.collisions.verdict(context),
+            collisions,
             ..Prediction::default()
         };
         let both = |index| [false, true].map(|inserts| Upgrade { index, inserts });
@@ -377,28 +379,23 @@ impl Model {
     }
 
     pub fn is_warming_up(&self) -> bool {
-        self.knowledge.warmed_up < WARM_UP_WAITS
+        self.knowledge.warmed_up < WARM_UP_TURNS
     }
 
-    /// A holder that had to be outlasted was no application at work, and is not worth waiting for again.
-    pub fn count_wait(&mut self, wait: SoftWait) -> News {
-        let most = usize::from(WARM_UP_CLIENTS_MAX);
-        let weight = match wait {
-            SoftWait::None | SoftWait::Unrelated => return News::None,
-            SoftWait::Queued(behind) | SoftWait::Expired(behind) => {
-                (most / (behind + 2)).max((behind / most).clamp(1, WARM_UP_WEIGHT_MAX))
-            }
-            SoftWait::Outlasted | SoftWait::Skipped => most,
-        };
-        self.knowledge.warmed_up = self.knowledge.warmed_up.saturating_add(weight as u16);
-        if self.is_warming_up() { News::Change } else { News::Verdict }
+    /// For a transaction that has ended, and was one of `open`.
+    pub fn count_turn(&mut self, open: u32) -> News {
+        if open < 2 || !self.is_warming_up() {
+            return News::None;
+        }
+        self.knowledge.warmed_up += (WARM_UP_CLIENTS_MAX / open).max(1) as u16;
+        News::Change
     }
 
     pub fn learn(&mut self, observation: Observation) -> News {
         let mut news = self.learn_patterns(&observation).max(self.learn_conflicts(&observation));
         // While new kinds of transaction keep coming, the next may be the one that collides.
         if news == News::Context && self.is_warming_up() && !self.has_overflowed {
-            self.knowledge.warmed_up = self.knowledge.warmed_up.min(WARM_UP_WAITS / 2);
+            self.knowledge.warmed_up = self.knowledge.warmed_up.min(WARM_UP_TURNS / 2);
         }
         news = news.max(self.learn_near_misses(&observation));
         if observation.writes() {
@@ -422,6 +419,10 @@ impl Model {
         let has_query = ours.statements.iter().any(|it| !it.1);
         let may_collide = has_query && ours.writes() && !concurrent.is_empty();
         let mut news = self.collisions.learn(ours, &concurrent);
+        if has_query && ours.writes() && !ours.statements.iter().all(|it| self.is_familiar(it.0)) {
+            let others = self.recent.iter().rev().take(COMPARED_MAX);
+            others.chain([ours]).for_each(|theirs| self.collisions.suspect(ours, theirs));
+        }
         for &(context, _) in &ours.statements {
             let verdict = self.collisions.verdict(context);
             if !verdict.is_proven && may_collide {
@@ -466,7 +467,7 @@ impl Model {
             {
                 news = news.max(News::Change);
             }
-            if pattern.runs == FAMILIAR_RUNS_MIN
+            if [KNOWN_RUNS_MIN, FAMILIAR_RUNS_MIN].contains(&pattern.runs)
                 || is_more_patient && pattern.writes == WRITES_COUNTED_MAX
             {
                 news = news.max(News::Verdict);
@@ -531,7 +532,6 @@ mod tests {
             ended: Moment::default() + Duration::from_secs(1),
             statements: vec![(READ, false), (Context(2), !rows.is_empty())],
             arguments: vec![Arguments::default(); 2],
-            is_partial: false,
             upgrades: rows.iter().map(read).collect(),
             locks: Vec::new(),
         });

@@ -1,7 +1,8 @@
 //! One leader's model of its tenant's transactions, shared by all that are anchored there.
 //!
 //! It is read from the tenant's home when it is first needed, and stored there a while after it has
-//! changed. So it outlasts a rest, a failover and a move. In a split tenant it is read again while
+//! changed. So it outlasts a rest and a failover. A leader that hands over passes on all that it knows.
+//! In a split tenant it is read again while
 //! unfamiliar statements come, since another partition may have run them all along.
 
 use std::ops::Range;
@@ -15,7 +16,7 @@ use rookery_coordinator::Coordinator;
 use rookery_layout::Scheme;
 use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, SharedEnv, format};
-use rookery_transaction::Leader;
+use rookery_transaction::{Leader, ServiceKind, ServiceState};
 use tokio::sync::{Notify, OnceCell};
 
 use super::collisions::Collisions;
@@ -77,13 +78,25 @@ impl Default for Predictor {
     }
 }
 
+impl ServiceState for Predictor {
+    fn export(&self) -> Option<Vec<u8>> {
+        Some(self.encode(Format::SEVEN))
+    }
+}
+
 impl Predictor {
     pub(super) fn is_loaded(&self) -> bool {
         self.loaded.initialized()
     }
 
-    pub(super) async fn load(&self, surroundings: &Surroundings) {
-        self.loaded.get_or_init(|| self.absorb_stored(surroundings)).await;
+    pub(super) async fn load(self: &Arc<Self>, surroundings: &Surroundings) {
+        let load = || {
+            _ = surroundings
+                .leader
+                .register_service(ServiceKind::Predictions, self, |it| self.absorb(it));
+            self.absorb_stored(surroundings)
+        };
+        self.loaded.get_or_init(load).await;
     }
 
     /// Takes up what the leaders of the tenant's other partitions have learned.

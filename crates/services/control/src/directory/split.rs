@@ -15,7 +15,8 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use rookery_cluster::RouteError;
 use rookery_coordinator::Progress;
-use rookery_layout::{PartitionId, Scheme, TenantId};
+use rookery_kv::IndexId;
+use rookery_layout::{PartitionId, Placement, Scheme, Slot, TenantId};
 use rookery_runtime::format::Format;
 use rookery_transaction::MovePriority;
 
@@ -52,6 +53,10 @@ impl DirectoryLeader {
             return rows.conclude(Err(Error::restoring(name))).await;
         }
         let count = scheme.partitions.len();
+        // No change of layout moves them from there, so a session keeps those that it holds.
+        scheme
+            .placements
+            .extend((count > 1).then_some((IndexId::ADVISORY_LOCKS, Placement::Whole(Slot(0)))));
         scheme.partitions = record.serving().map(|partition| partition.id).take(count).collect();
         if !self.may_order(&mut rows, &record, provenance.author).await? {
             let is_repeat = rows

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, join_all};
+use rookery_checker::Failure;
 
 use super::handovers::leader;
 use super::inside::once;
@@ -108,7 +109,7 @@ fn a_reader_that_gave_way_before_or_after_a_move_may_write_unless_its_reads_have
 /// A5.
 #[test]
 fn an_idle_sessions_advisory_lock_outlasts_moves_and_the_former_leaders_node() {
-    on_tables(0..1, |fleet| async move {
+    on_tables(0..2, |fleet| async move {
         let mut holder =
             connect(&fleet, 3, "SELECT pg_advisory_lock(1); BEGIN; UPDATE t SET v = 1").await;
         let mut rival = connect(&fleet, 3, "SELECT").await;
@@ -140,18 +141,20 @@ fn an_idle_sessions_advisory_lock_outlasts_moves_and_the_former_leaders_node() {
 /// CARRY-2 and STAND-IN-2.
 #[test]
 fn a_carried_transaction_is_lost_with_either_of_its_nodes_and_frees_its_locks() {
-    on_tables(0..1, |fleet| async move {
+    on_tables(0..2, |fleet| async move {
         for loses_former in [true, false] {
             let leading = async || fleet.leader_of(leader(&fleet, 0).await.partition()).unwrap().0;
-            let mut writer = connect(&fleet, 3, "BEGIN; UPDATE t SET v = 1").await;
             let former = leading().await;
+            let gateway = (former + usize::from(loses_former)) % 4;
+            let mut writer = connect(&fleet, gateway, "BEGIN; UPDATE t SET v = 1").await;
             move_leaders(&fleet).await;
             let lost = if loses_former { former } else { leading().await };
             fleet.crash(lost);
             fleet.start(lost);
             fleet.outside.sleep(5 * SECOND).await;
             let mut other = connect(&fleet, 3, "UPDATE t SET v = v").await;
-            assert!(writer.run_script("COMMIT").await.is_err());
+            let commit = writer.run_script("COMMIT").await;
+            assert!(matches!(commit, Err(Failure::Refused(_))), "{commit:?}");
             assert!(holds(&mut other, "(SELECT sum(v) FROM t) = 0").await);
         }
     });
@@ -189,5 +192,72 @@ fn clients_that_never_retry_notice_no_move() {
         let adds_up =
             format!("(SELECT sum(v) FROM t) = {total} AND (SELECT count(*) FROM log) = {total}");
         assert!(holds(&mut connect(&fleet, 3, "SELECT").await, &adds_up).await);
+    });
+}
+
+#[test]
+fn a_carried_transaction_finds_its_locks_under_its_own_pid() {
+    const LOCK: &str = "SELECT pg_advisory_lock(1); BEGIN; SELECT pg_advisory_xact_lock(2)";
+    const ARE_LISTED: &str = "'{1,2}' = array(SELECT objid::int FROM pg_locks
+        WHERE locktype = 'advisory' AND pid = pg_backend_pid() ORDER BY 1)";
+    on_tables(0..2, |fleet| async move {
+        let mut holder = connect(&fleet, 3, LOCK).await;
+        move_leaders(&fleet).await;
+        assert!(holds(&mut holder, ARE_LISTED).await);
+        holder.run_script("COMMIT; SELECT pg_advisory_unlock_all()").await.unwrap();
+    });
+}
+
+#[test]
+fn a_deadlock_through_a_sessions_advisory_lock_is_found_across_moves() {
+    const WRITE: &str = "UPDATE t SET v = 1 WHERE id = 1";
+    on_tables(0..2, |fleet| async move {
+        for (function, moves_again) in [("lock", false), ("lock", true), ("xact_lock", false)] {
+            let mut keyholder = connect(&fleet, 3, "SELECT pg_advisory_lock(1)").await;
+            keyholder.run_script("BEGIN; UPDATE t SET v = 1 WHERE id = 2").await.unwrap();
+            move_leaders(&fleet).await;
+            let mut writer = connect(&fleet, 3, &format!("BEGIN; {WRITE}")).await;
+            if moves_again {
+                move_leaders(&fleet).await;
+            }
+            let race = async |session: &mut SqlSession, script: &str| {
+                let ended = session.run_script(script).await;
+                session.run_script("ROLLBACK; SELECT pg_advisory_unlock_all()").await.unwrap();
+                ended.is_ok()
+            };
+            let lock = format!("SELECT pg_advisory_{function}(1)");
+            let both = join(race(&mut keyholder, WRITE), race(&mut writer, &lock));
+            let ended = fleet.outside.timeout(2 * SECOND, both).await.expect("they hang");
+            assert_ne!(ended.0, ended.1);
+        }
+    });
+}
+
+/// CARRY-4. Some of the rows anchor it away from the home, where its id is.
+#[test]
+fn a_reader_of_a_snapshot_that_has_only_drawn_its_id_commits_after_a_move() {
+    const ID: &str = "SELECT pg_current_xact_id()";
+    on_tables(1..2, |fleet| async move {
+        for order in ["sim", "smi", "msim", "smim"] {
+            let mut readers = Vec::new();
+            for id in 1..=6 {
+                readers.push(
+                    connect(&fleet, 3, &format!("BEGIN; SELECT v FROM t WHERE id = {id}")).await,
+                );
+            }
+            for event in order.chars() {
+                match event {
+                    's' => drop(connect(&fleet, 3, "UPDATE t SET v = v + 1").await),
+                    'm' => move_leaders(&fleet).await,
+                    _ => join_all(readers.iter_mut().map(|it| it.run_script(ID)))
+                        .await
+                        .into_iter()
+                        .for_each(Result::unwrap),
+                }
+            }
+            for reader in &mut readers {
+                reader.run_script("COMMIT").await.expect(order);
+            }
+        }
     });
 }

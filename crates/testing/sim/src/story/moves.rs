@@ -399,6 +399,11 @@ fn a_leader_does_not_take_a_writer_that_has_only_read_there_for_a_reader() {
         let mut heirs = other.voters().into_iter().filter_map(|it| fleet.machine_of(it));
         let moving = async {
             fleet.outside.sleep(100 * INSTANT).await;
+            // A drain that carries nothing, as before format 6, waits for readers but not for writers.
+            let draining = other.drain();
+            assert!(!draining.finish(200 * INSTANT).await, "the transaction was not in the way");
+            assert!(draining.spare_readers(1000 * INSTANT).await, "it is taken for a reader");
+            drop(draining);
             reshape(&fleet, other.partition(), &[heirs.find(|&it| it != 1).unwrap()]).await;
             assert!(other.is_deposed() && !other.is_idle(), "the transaction was not in the way");
             holder.run_script("ROLLBACK").await.unwrap();

@@ -169,6 +169,7 @@ impl Leader {
             self.changed();
         }
         if !shared.update_locks.is_empty() {
+            shared.update_locks.confirm_guesses(owner, &shared.locks);
             shared.update_locks.release(owner, self.env.now());
         }
         shared.locks.release(owner);

@@ -80,7 +80,7 @@ impl LockTable {
         })
     }
 
-    fn held_by_key(&self, index: IndexId) -> impl Iterator<Item = ListedLock> {
+    pub fn held_by_key(&self, index: IndexId) -> impl Iterator<Item = ListedLock> {
         let keys = self.indexes.get(&index).into_iter().flat_map(|locks| &locks.keys);
         keys.flat_map(move |(key, holders)| {
             let holders = holders.against(Access::EXCLUSIVE);

@@ -265,7 +265,8 @@ impl LockRequest {
 
     pub fn advised(self, advice: &kv::Advice) -> LockRequest {
         // One that is taken again, after giving way, is still that of the query that first took it.
-        let is_plain_read = self.is_plain_read || advice.is_plain_read && self.reads_rows();
+        let is_plain_read = self.is_plain_read
+            || advice.is_plain_read && self.reads_rows() && !self.is_search(advice);
         LockRequest { statement: advice.statement, is_plain_read, ..self }
     }
 
@@ -486,8 +487,18 @@ impl LockTable {
 
     /// Queues a claim that [`LockTable::try_acquire`] handed back. A verdict follows, maybe at once.
     pub fn wait(&mut self, owner: GlobalTxnId, claim: LockRequest) {
+        self.wait_at(None, owner, claim);
+    }
+
+    pub fn queue(&self) -> impl DoubleEndedIterator<Item = GlobalTxnId> + ExactSizeIterator {
+        self.waiters.iter().map(|it| it.owner)
+    }
+
+    /// Like [`LockTable::wait`], at a place in the queue if one is given.
+    pub fn wait_at(&mut self, place: Option<usize>, owner: GlobalTxnId, claim: LockRequest) {
         let blocker = Blocker { owner, reason: Reason::QueuedEarlier };
-        self.waiters.push(Waiter { owner, claim, blocker, jumps_queue: false });
+        let place = place.unwrap_or(self.waiters.len());
+        self.waiters.insert(place, Waiter { owner, claim, blocker, jumps_queue: false });
         self.reconsider(vec![owner]);
     }
 

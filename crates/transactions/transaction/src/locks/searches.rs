@@ -5,12 +5,19 @@
 //!
 //! This decides which waits may be refused, and never who may hold what. In doubt, a wait goes on.
 
-use rookery_kv::{IndexId, KeyRange};
+use rookery_kv::{Advice, IndexId, KeyRange};
 
 use super::standing::LATEST_MAX;
 use super::{CLAIMS_SEARCHED_MAX, GlobalTxnId, Holdings, LockRequest, LockTable, Span, Standing};
 
 impl LockRequest {
+    /// See [`rookery_kv::Transaction::set_plain_read`].
+    pub fn is_search(&self, advice: &Advice) -> bool {
+        advice.is_plain_read
+            && self.is_query
+            && (self.access.is_conditional() || !self.access.writes().is_empty())
+    }
+
     /// Whether a write under it could go without a lock of its own.
     pub fn is_search_to_write(&self) -> bool {
         let is_wide = matches!(self.span, Span::Range(_)) || self.access.is_in_passing();
@@ -18,7 +25,7 @@ impl LockRequest {
     }
 
     /// Whether it is on rows or their entries, where LOCK's stands for the table, even an empty one.
-    fn is_on_rows(&self) -> bool {
+    pub(super) fn is_on_rows(&self) -> bool {
         (IndexId::FIRST_USER..IndexId::FIRST_SHADOW).contains(&self.index)
             && self.index != IndexId::ADVISORY_LOCKS
             && !self.is_table_lock()
@@ -56,6 +63,11 @@ impl LockTable {
             self.record(owner, write);
         }
         true
+    }
+
+    pub fn holders_before(&self, waiter: GlobalTxnId) -> impl Iterator<Item = GlobalTxnId> {
+        let wanted = self.position(waiter).map(|it| &self.waiters[it].claim);
+        wanted.into_iter().flat_map(move |it| self.conflicting(waiter, it)).map(|it| it.owner)
     }
 
     /// If `holder` holds `waiter` up where on PostgreSQL it would not, the keys at which that is so only

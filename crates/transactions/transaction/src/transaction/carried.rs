@@ -43,6 +43,18 @@ impl LocalTransaction {
         self.look().await.map(drop)
     }
 
+    /// CARRY-4, for the anchor of a transaction that draws its id at another partition.
+    pub async fn note_id_elsewhere(&mut self) -> kv::Result<()> {
+        let noted = self.leader.lock().map(|mut shared| {
+            shared.transactions.open.entry(self.owner).and_modify(|it| it.has_id_elsewhere = true);
+        });
+        match noted {
+            // FORWARD-3. This opens its stand-in.
+            Err(kv::Error::LeaderMoved) => self.forward(Call::Renew).await.map(drop),
+            _ => Ok(()),
+        }
+    }
+
     /// COMMIT-4, before a read without a lock. No commit changes a snapshot.
     pub async fn await_rows(&mut self) -> kv::Result<()> {
         if self.reads_one_view() {

@@ -112,10 +112,9 @@ impl Leader {
     ) {
         let (owner, is_nudged) = (transaction.owner, Arc::<AtomicBool>::default());
         let mut part = OpenPart {
-            nudge: None,
-            is_logged: false,
             tenant: Some((account, version)),
             authority: Some(authority),
+            ..OpenPart::default()
         };
         let mut anchor_guard = (owner.anchor == self.partition())
             .then(|| AnchorGuard::new(self, owner, shared.layout.clone()));

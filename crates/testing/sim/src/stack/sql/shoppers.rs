@@ -737,12 +737,65 @@ fn a_write_does_not_wait_for_ever_for_keys_that_an_idle_writer_has_only_searched
 #[test]
 fn a_search_of_a_whole_tenant_does_not_wait_for_ever_where_it_could_pick_no_row() {
     in_a_shop(0..1, |shop| async move {
-        for (holds, waits) in [
-            ("DELETE FROM notes WHERE topic = 7", "DELETE FROM notes WHERE topic = 7"),
-            ("INSERT INTO notes VALUES (7, 7, 0)", "DELETE FROM notes WHERE n = 1"),
+        let search = "DELETE FROM notes WHERE topic = 7";
+        assert_eq!(behind_an_idle_writer(&shop, search, search).await, Err("40001".to_owned()));
+    });
+}
+
+/// The idle one may be waiting for that connection. It commits afterwards, so its new rows are not picked.
+/// If the row and its entry are at two partitions, the search waits at each.
+#[test]
+fn a_search_that_picks_none_of_an_idle_writers_rows_comes_before_it() {
+    const CHANGE: &str = "UPDATE notes SET n = 2 WHERE id = 1";
+    whole_and_split(1, |shop| async move {
+        let (idle, other) = (shop.shopper().await, shop.shopper().await);
+        for (holds, search, sum) in [
+            (CHANGE, "DELETE FROM notes WHERE n = 2", 2),
+            (CHANGE, "UPDATE notes SET n = 10 WHERE n = 2", 32),
+            (CHANGE, "UPDATE notes SET topic = 5 WHERE n = 2", 32),
+            (CHANGE, "DELETE FROM notes WHERE topic = 1 AND n = 2", 2),
+            (CHANGE, "SELECT FROM notes WHERE n = 2 FOR UPDATE", 8),
+            ("DELETE FROM notes WHERE id = 1", "DELETE FROM notes WHERE topic = 1 AND n = 2", 0),
+            ("INSERT INTO notes VALUES (7, 7, 2)", "DELETE FROM notes WHERE n = 2", 14),
         ] {
-            let ended = behind_an_idle_writer(&shop, holds, waits).await;
-            assert_eq!(ended, Err("40001".to_owned()), "{holds}; {waits}");
+            let more = "INSERT INTO notes VALUES (0, 1, 2), (2, 1, 2), (3, 1, 2), (4, 0, 0)";
+            idle.run(&format!("DROP TABLE IF EXISTS notes; {NOTES}; {more}")).await;
+            idle.run(&format!("BEGIN; {holds}")).await;
+            let script = ["INSERT INTO baskets DEFAULT VALUES", search];
+            assert_eq!(shop.within(32_000, other.try_all(&script)).await, Ok(()), "{search}");
+            idle.run("COMMIT").await;
+            assert_eq!(other.run("SELECT sum(topic * n) FROM notes").await, Some(sum), "{search}");
+        }
+    });
+}
+
+#[test]
+fn searches_that_pick_an_idle_writers_row_wait_for_it_and_then_take_turns() {
+    whole_and_split(1, |shop| async move {
+        let (idle, others) = (shop.shopper().await, shop.shoppers(3).await);
+        idle.run(&format!("DROP TABLE IF EXISTS notes; {NOTES}")).await;
+        for column in ["n", "topic"] {
+            idle.run("BEGIN; UPDATE notes SET n = n + 1 WHERE id = 1").await;
+            let search = format!("UPDATE notes SET {column} = {column} + 1 WHERE n >= 0");
+            let script = ["INSERT INTO baskets DEFAULT VALUES", &search];
+            let commit = async {
+                shop.after(90_000).await;
+                idle.run("COMMIT").await;
+            };
+            let ended = join(join_all(others.iter().map(|it| it.try_all(&script))), commit).await.0;
+            assert_eq!(ended, vec![Ok(()); 3], "{column}");
+        }
+        assert_eq!(idle.run("SELECT topic * 10 + n FROM notes").await, Some(45));
+    });
+}
+
+#[test]
+fn an_update_goes_past_a_key_without_a_row_to_the_one_that_it_must_wait_for() {
+    whole_and_split(1, |shop| async move {
+        let holds = "UPDATE notes SET n = 1 WHERE n = 0";
+        for waits in ["UPDATE notes SET n = 2", "DELETE FROM notes"] {
+            let waits = format!("{waits} WHERE id IN (0, 1)");
+            assert_eq!(behind_an_idle_writer(&shop, holds, &waits).await, Ok(()), "{waits}");
         }
     });
 }
@@ -916,13 +969,23 @@ async fn longest_first_read(shop: &Shop, count: usize, millis: u64) -> Duration 
 }
 
 #[test]
-fn a_conflict_that_is_learned_in_the_queue_does_not_lengthen_the_wait() {
-    for (count, millis, limit) in [(60, 800, 30_500), (20, 20_000, 5_500)] {
-        in_a_shop(0..1, move |shop| async move {
-            let longest = longest_first_read(&shop, count, millis).await;
-            assert!(longest < Duration::from_millis(limit), "{longest:?}");
-        });
-    }
+fn a_conflict_that_is_learned_in_the_queue_does_not_lengthen_the_wait_behind_idle_holders() {
+    in_a_shop(0..1, |shop| async move {
+        let longest = longest_first_read(&shop, 20, 20_000).await;
+        assert!(longest < Duration::from_millis(5_500), "{longest:?}");
+    });
+}
+
+/// Its pauses are too long for the queue of a new kind, and its turns take over a minute.
+#[test]
+fn a_crowd_that_pauses_at_one_row_takes_turns_however_long_that_lasts() {
+    whole_and_split(2, |shop| async move {
+        for wave in 1..=2 {
+            let crowd = shop.shoppers(50).await;
+            join_all(crowd.iter().map(|it| it.check_out(&[0], shop.after(1300)))).await;
+            assert_eq!(crowd[0].sold(0).await, 50 * wave);
+        }
+    });
 }
 
 /// On a split tenant, a holder's word that it is done can overtake its only word that it is at work.

@@ -23,6 +23,8 @@ use crate::run;
 use crate::stack::Stack;
 use crate::world::{Process, World};
 
+mod sessions;
+
 const MACHINES: usize = 6;
 const ROWS: usize = 40;
 

@@ -1,6 +1,7 @@
 //! Many clients that start at once, and want different rows: how many of them wait, and for what.
 
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{join, join_all};
 use rookery_transaction::WaitKind;
 
 use super::{Shop, Shopper, in_a_shop, whole_and_split};
@@ -160,5 +161,48 @@ fn a_lock_on_some_tables_does_not_hold_up_those_who_take_one_on_others() {
         let before = shop.waits(&WaitKind::ALL);
         crowd[1].check_out(&[0, 1], async {}).await;
         assert_eq!(shop.waits(&WaitKind::ALL), before);
+    });
+}
+
+/// As in the main job, nobody writes what they only read.
+#[test]
+fn a_crowd_of_harmless_kinds_takes_turns_only_for_the_first_of_each() {
+    const ORDER: &str =
+        "BEGIN; SELECT n FROM a WHERE id = $x; UPDATE b SET n = n + 1 WHERE id = $x";
+    in_a_shop(0..2, |shop| async move {
+        let (crowd, began) = (shop.crowd().await, shop.fleet.outside.now());
+        let orders = crowd.iter().enumerate().map(async |(x, it)| {
+            it.run_now(&ORDER.replace("$x", &x.to_string())).await;
+            it.run_now("SELECT pg_sleep(0.3); COMMIT").await;
+        });
+        join_all(orders).await;
+        let turns = (shop.fleet.outside.now() - began).as_millis() / 300;
+        assert!(turns <= 3, "{turns}");
+    });
+}
+
+#[test]
+fn a_new_kind_holds_up_nobody_on_other_tables() {
+    in_a_shop(0..1, |shop| async move {
+        let (crowd, stranger) = (shop.crowd().await, shop.shopper().await);
+        shop.wave(&crowd, SKEW, 40, 10).await;
+        stranger.run("BEGIN; SELECT count(*) FROM orders").await;
+        let counts = shop.wave(&crowd, SKEW, 40, 2).await;
+        assert!(counts.failed == 0 && counts.unkeyed == 0 && counts.keyed > 0, "{counts:?}");
+    });
+}
+
+/// The move comes before anything has been stored.
+#[test]
+fn a_leader_that_hands_over_passes_on_what_it_has_learned() {
+    const PAGE: Mix = [&["SELECT n FROM a WHERE id = $x", "SELECT n FROM b WHERE id = $y"]; 2];
+    in_a_shop(0..1, |shop| async move {
+        let (crowd, fleet, home) = (shop.crowd().await, &shop.fleet, shop.stack.partitions(0)[0]);
+        shop.wave(&crowd[..1], PAGE, FAMILIES, 3).await;
+        let (former, leader) = fleet.leader_of(home).unwrap();
+        let next = leader.voters().into_iter().find(|&it| it != fleet.id(former));
+        fleet.insist("move", || shop.stack.reshape(fleet, home, leader.voters(), next)).await;
+        assert!(leader.has_moved());
+        assert_eq!(shop.wave(&crowd, PAGE, FAMILIES, 1).await.unkeyed, 0);
     });
 }

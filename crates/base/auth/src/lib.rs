@@ -11,6 +11,7 @@ mod certificate;
 mod keys;
 mod origin;
 mod preauth;
+pub mod scram;
 mod secret;
 mod token;
 

@@ -18,6 +18,7 @@ pub mod search;
 pub mod text;
 
 mod datetime;
+mod encoding;
 mod error;
 mod json;
 mod network;
@@ -34,11 +35,12 @@ pub use datetime::{
     DAYS_PER_MONTH, Date, Interval, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE,
     MICROS_PER_SECOND, Time, TimeZone, Timestamp, ZonedTime,
 };
+pub use encoding::Encoding;
 pub use error::{Error, Notice, Report, Result, Severity};
 pub use json::Json;
 pub use network::Network;
 pub use numeric::Numeric;
-pub use settings::{IntervalStyle, Settings};
+pub use settings::{DateStyle, IntervalStyle, Settings};
 pub use sqlstate::SqlState;
 pub use types::{Category, Element, Type};
 pub use typmod::Typmod;

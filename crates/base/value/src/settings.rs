@@ -1,5 +1,4 @@
-//! What a session's text formats and casts depend on. Dates are always written as `ISO`, and
-//! bytea_output `hex`.
+//! What a session's text formats and casts depend on. `bytea_output` is always `hex`.
 
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +15,32 @@ pub struct Settings {
     /// DateStyle's `DMY`. Nothing that depends on it is computed at another node.
     #[serde(skip)]
     pub is_day_first: bool,
+    /// Nor is what depends on these.
+    #[serde(skip)]
+    pub is_year_first: bool,
+    #[serde(skip)]
+    pub date_style: DateStyle,
+    #[serde(skip)]
+    pub encoding: crate::Encoding,
+}
+
+/// How dates are written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DateStyle {
+    #[default]
+    Iso,
+    Sql,
+    Postgres,
+    German,
+}
+
+impl DateStyle {
+    pub const ALL: [(DateStyle, &str); 4] = [
+        (DateStyle::Iso, "ISO"),
+        (DateStyle::Sql, "SQL"),
+        (DateStyle::Postgres, "Postgres"),
+        (DateStyle::German, "German"),
+    ];
 }
 
 impl Default for Settings {
@@ -26,6 +51,9 @@ impl Default for Settings {
             extra_float_digits: 1,
             interval_style: IntervalStyle::Postgres,
             is_day_first: false,
+            is_year_first: false,
+            date_style: DateStyle::Iso,
+            encoding: crate::Encoding::Utf8,
         }
     }
 }

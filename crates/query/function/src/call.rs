@@ -62,8 +62,8 @@ impl Call {
         self.function.volatility
     }
 
-    pub fn needs_format_6(&self) -> bool {
-        self.function.needs_format_6
+    pub fn first_format(&self) -> u8 {
+        self.function.first_format
     }
 
     /// Whether any NULL argument makes the result NULL.

@@ -20,6 +20,7 @@ pub trait Context {
 
     fn database(&self) -> &str;
 
+    /// The name of the database's owner.
     fn user(&self) -> &str;
 
     fn backend_pid(&self) -> i32;

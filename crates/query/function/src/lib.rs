@@ -29,7 +29,9 @@ pub use accumulator::Accumulator;
 pub use call::{Call, Rows, resolve_function, resolve_named, resolve_operator};
 pub use context::Context;
 pub use effort::Effort;
-pub use library::{is_ordered_set, quote_identifier, trigrams, trigrams_of_pattern};
+pub use library::{
+    SORT_KEY_VERSION, check_locale, is_ordered_set, quote_identifier, trigrams, trigrams_of_pattern,
+};
 pub use overload::{Choice, choose, choose_named, instantiate};
 pub use registry::{
     Comparison, Kind, Volatility, is_aggregate, is_set_returning, signatures, signatures_named,

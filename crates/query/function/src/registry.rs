@@ -87,7 +87,7 @@ pub(crate) struct Function {
     pub strict: bool,
     pub volatility: Volatility,
     /// Nodes that know only earlier formats lack it.
-    pub needs_format_6: bool,
+    pub first_format: u8,
 }
 
 impl Function {
@@ -118,7 +118,7 @@ impl AsRef<Signature> for Function {
 pub(crate) struct Registry {
     by_name: FxHashMap<&'static str, Vec<Function>>,
     /// That of the entries which are added now.
-    pub needs_format_6: bool,
+    pub first_format: u8,
 }
 
 impl Registry {
@@ -144,7 +144,7 @@ impl Registry {
             body,
             strict: true,
             volatility,
-            needs_format_6: self.needs_format_6,
+            first_format: self.first_format,
         })
     }
 }

@@ -43,6 +43,7 @@ pub struct Activity {
 pub struct SessionStatus {
     pub pid: i32,
     pub client_address: IpAddr,
+    /// Unless the owner has logged in, a NUL and the role's oid follow, since the fields of this message are fixed.
     pub application_name: String,
     pub state: SessionState,
     /// The start of the one that is running, or else of the last.
@@ -116,5 +117,21 @@ impl StatementStatistics {
         self.min_nanos = self.min_nanos.min(other.min_nanos);
         self.max_nanos = self.max_nanos.max(other.max_nanos);
         self.sum_of_squared_nanos += other.sum_of_squared_nanos;
+    }
+}
+
+impl SessionStatus {
+    pub fn set_names(&mut self, application: &str, login: Option<&str>) {
+        application.clone_into(&mut self.application_name);
+        self.application_name.extend(login.into_iter().flat_map(|oid| ["\0", oid]));
+    }
+
+    pub fn application(&self) -> &str {
+        self.application_name.split('\0').next().unwrap_or_default()
+    }
+
+    pub fn role(&self) -> crate::catalog::Oid {
+        let oid = self.application_name.split_once('\0').and_then(|it| it.1.parse().ok());
+        oid.map_or(crate::catalog::Roles::OWNER, crate::catalog::Oid)
     }
 }

@@ -77,10 +77,14 @@ impl Plans {
 impl Cache {
     /// Has the catalog ready for the next statement.
     pub async fn preload(&self, kv: &mut dyn Transaction) -> Result<()> {
-        if self.get(kv.schema_version().sql()?).is_none() {
-            self.load(kv).await?;
+        self.current(kv).await.map(drop)
+    }
+
+    pub(crate) async fn current(&self, kv: &mut dyn Transaction) -> Result<Arc<Generation>> {
+        match self.get(kv.schema_version().sql()?) {
+            Some(generation) => Ok(generation),
+            None => self.load(kv).await,
         }
-        Ok(())
     }
 
     pub(crate) async fn load(&self, kv: &mut dyn Transaction) -> Result<Arc<Generation>> {

@@ -12,7 +12,7 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::bind::{Binder, Bound, Variables};
-use crate::catalog::{Catalog, Entry, Lookups, Oid, Reads, Routine, Table};
+use crate::catalog::{Catalog, Entry, Lookups, Oid, Reads, Roles, Routine, Table};
 use crate::error::KvResult;
 use crate::execute::Frame;
 use crate::explain::Explain;
@@ -39,6 +39,7 @@ pub struct Prepared {
     declared: Vec<Option<Type>>,
     /// Only a statement within a function has them.
     variables: Option<Arc<Variables>>,
+    role: Oid,
     search_path: Arc<[String]>,
     catalog: Arc<Catalog>,
     /// The rows that each table had when it was planned.
@@ -282,8 +283,10 @@ impl Context<'_> {
     }
 
     fn cached(&self, text: &str, suits: impl Fn(&Prepared) -> bool) -> Option<Arc<Prepared>> {
-        let path = self.session.search_path();
-        let cached = self.generation().plan(text, |plan| suits(plan) && plan.search_path == *path);
+        let (path, role) = (self.session.search_path(), self.role());
+        let cached = self
+            .generation()
+            .plan(text, |plan| suits(plan) && plan.role == role && plan.search_path == *path);
         cached.filter(|prepared| prepared.sizes.is_empty() || !prepared.has_drifted(self.kv))
     }
 
@@ -361,6 +364,7 @@ impl Context<'_> {
         self.begin(prepared).await?;
         let replanned = self.secure(prepared).await?;
         let prepared = replanned.as_ref().unwrap_or(prepared);
+        prepared.bound.require_access(self)?;
         if !self.state.searches.is_empty() {
             let is_utility = matches!(prepared.action, Action::Utility);
             let uses = |table| is_utility || prepared.bound.relations.contains(&table);
@@ -368,13 +372,7 @@ impl Context<'_> {
         }
         self.tell_searches_of(prepared);
         if let Some(command) = prepared.writing_command() {
-            if let Action::Write(write) = &prepared.action {
-                self.refuse_temporary_if_read_only(write.source().0.oid)?;
-            }
-            self.refuse_if_read_only(command)?;
-            self.state.has_written = true;
-            self.state.writing_statements += 1;
-            self.state.nesting.statement = self.state.writing_statements;
+            self.begin_writing(prepared, command)?;
         }
         for &rows in &prepared.bound.searched {
             Box::pin(self.prepare_search(rows)).await?;
@@ -422,6 +420,17 @@ impl Context<'_> {
             Action::CopyOut(dump) => Outcome::CopyOut(Box::pin(dump.start(self, frame)).await?),
             Action::Explain(_) | Action::Utility => unreachable!("it was run above"),
         })
+    }
+
+    fn begin_writing(&mut self, prepared: &Prepared, command: &str) -> Result<()> {
+        if let Action::Write(write) = &prepared.action {
+            self.refuse_temporary_if_read_only(write.source().0.oid)?;
+        }
+        self.refuse_if_read_only(command)?;
+        self.state.has_written = true;
+        self.state.writing_statements += 1;
+        self.state.nesting.statement = self.state.writing_statements;
+        Ok(())
     }
 
     /// Beneath a function that is not VOLATILE no statement begins, and none may write (NEST-2).
@@ -499,8 +508,13 @@ impl Context<'_> {
             if writes && !self.session.is_read_only() {
                 self.kv.intend_to_write().await.sql()?;
             }
+            // ROLE-3.
+            if prepared.role != Roles::OWNER || self.session.identity().is_some() {
+                Box::pin(self.rely_on(&[Roles::ENTRY])).await?;
+            }
             self.rely_on_both(&prepared.bound.relations, &prepared.reads).await?;
             if Arc::ptr_eq(self.catalog(), &prepared.catalog)
+                && self.try_role()? == prepared.role
                 && *self.session.search_path() == prepared.search_path
             {
                 return Ok(replanned);
@@ -613,6 +627,7 @@ impl Context<'_> {
             declared: declared.to_vec(),
             variables,
             search_path: search_path.clone(),
+            role: names.role,
             catalog: catalog.clone(),
             sizes: sizes.collect(),
             stale: catalog.stale_tables(&bound.relations),

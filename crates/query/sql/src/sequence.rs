@@ -6,12 +6,13 @@ use rookery_kv::SequenceState;
 use rookery_value::{Error, Result, SqlState};
 
 use crate::Context;
-use crate::catalog::{Oid, Relation, Sequence};
+use crate::catalog::privilege::{SELECT, UPDATE, USAGE};
+use crate::catalog::{Oid, Privileges, Relation, Sequence};
 use crate::error::KvResult;
 
 impl Context<'_> {
-    pub(crate) async fn nextval(&mut self, oid: Oid) -> Result<i64> {
-        let sequence = self.open_sequence(oid).await?;
+    pub(crate) async fn nextval(&mut self, oid: Oid, is_identity: bool) -> Result<i64> {
+        let sequence = self.open_sequence(oid, (!is_identity).then_some(USAGE | UPDATE)).await?;
         self.refuse_temporary_if_read_only(oid)?;
         self.refuse_if_read_only("nextval()")?;
         let Sequence { name, rule, counter, .. } = &*sequence;
@@ -28,7 +29,7 @@ impl Context<'_> {
     }
 
     pub(crate) async fn setval(&mut self, oid: Oid, value: i64, is_called: bool) -> Result<i64> {
-        let sequence = self.open_sequence(oid).await?;
+        let sequence = self.open_sequence(oid, Some(UPDATE)).await?;
         self.refuse_temporary_if_read_only(oid)?;
         self.refuse_if_read_only("setval()")?;
         let Sequence { name, rule, counter, .. } = &*sequence;
@@ -58,7 +59,7 @@ impl Context<'_> {
     }
 
     pub(crate) async fn currval(&mut self, oid: Oid) -> Result<i64> {
-        let name = &self.open_sequence(oid).await?.name;
+        let name = &self.open_sequence(oid, Some(USAGE | SELECT)).await?.name;
         self.session.drawn().values.get(&oid).copied().ok_or_else(|| {
             let message =
                 format!("currval of sequence \"{name}\" is not yet defined in this session");
@@ -70,18 +71,28 @@ impl Context<'_> {
         let last = self.session.drawn().last;
         self.rely_on(last.as_slice()).await?;
         let last = last.filter(|&oid| self.catalog().entry(oid).is_some());
+        last.iter()
+            .try_for_each(|&oid| self.catalog().require(self.role(), oid, USAGE | SELECT))?;
         last.and_then(|oid| self.session.drawn().values.get(&oid).copied()).ok_or_else(|| {
             let message = "lastval is not yet defined in this session";
             Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
         })
     }
 
-    pub(crate) async fn open_sequence(&mut self, oid: Oid) -> Result<Arc<Sequence>> {
+    /// Any of `privileges` will do.
+    pub(crate) async fn open_sequence(
+        &mut self,
+        oid: Oid,
+        privileges: Option<Privileges>,
+    ) -> Result<Arc<Sequence>> {
         // A client can give any number, and only real entries may lengthen the list of locks.
         let entry = self.catalog().relation(oid).map_or(Oid::HEAD, Relation::entry);
         self.rely_on(&[entry]).await?;
         match self.catalog().relation(oid) {
             Some(relation @ Relation::Sequence(sequence)) => {
+                privileges
+                    .iter()
+                    .try_for_each(|&it| self.catalog().require(self.role(), oid, it))?;
                 self.names().refuse_foreign(relation).map(|()| sequence.clone())
             }
             Some(other) => Err(other.is_not("a sequence")),

@@ -20,6 +20,9 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
     /// Schema names, unquoted.
     fn search_path(&self) -> &Arc<[String]>;
 
+    /// `None` if the database's owner has logged in, and has set no role.
+    fn identity(&self) -> Option<crate::Identity<'_>>;
+
     /// The name and the value of each, as SHOW ALL gives them.
     fn all_settings(&self) -> Vec<(&str, &str)>;
 

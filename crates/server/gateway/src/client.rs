@@ -59,6 +59,7 @@ pub struct Client {
     /// Once it has logged in.
     budget: Option<Budget>,
     pub output: BytesMut,
+    pub encoding: rookery_value::Encoding,
 }
 
 impl Client {
@@ -73,6 +74,7 @@ impl Client {
             turn_bytes_read: 0,
             budget: None,
             output,
+            encoding: Default::default(),
         }
     }
 
@@ -222,6 +224,9 @@ impl Client {
     pub async fn flush(&mut self) -> Result<()> {
         if self.output.is_empty() {
             return Ok(());
+        }
+        if self.encoding != rookery_value::Encoding::Utf8 {
+            self.output = crate::transcoding::outgoing(self.encoding, &self.output);
         }
         let write = async {
             self.stream.write_all_buf(&mut self.output).await?;

@@ -245,7 +245,7 @@ impl Session {
             Discard::All => {
                 self.close_cursor(None)?;
                 self.statements.deallocate(None)?;
-                self.settings.reset_all()?;
+                self.settings.discard()?;
                 self.unlisten(None)?;
                 self.remote.unlock().await;
                 self.discard_temporary(true).await?;
@@ -501,7 +501,11 @@ impl Session {
         let (env, signal) = (&*self.gateway.env, &*self.seat.signal);
         let watch = Watch { env, signal, deadline: self.statement_deadline };
         let client = (!self.has_parted).then_some(&mut self.client);
-        let login = Login { database: &self.database, user: &self.user, verifier: &self.verifier };
+        let login = Login {
+            database: &self.database,
+            user: &self.user,
+            verifier: self.verifier.as_deref(),
+        };
         let mut step = Step::new(view, work, following);
         let reply = tokio::select! {
             biased;

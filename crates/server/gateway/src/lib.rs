@@ -41,6 +41,7 @@ mod statistics;
 mod status;
 mod survey;
 mod temporary;
+mod transcoding;
 mod watch;
 
 use std::pin::pin;

@@ -42,7 +42,7 @@ impl CheckTimer {
 pub struct Login<'a> {
     pub database: &'a str,
     pub user: &'a str,
-    pub verifier: &'a str,
+    pub verifier: Option<&'a str>,
 }
 
 impl Login<'_> {
@@ -66,7 +66,8 @@ impl Login<'_> {
             };
             if tenant.is_suspended {
                 signal.terminate(crate::SUSPENDED);
-            } else if !tenant.verifiers.iter().any(|it| it == self.verifier) {
+            } else if self.verifier.is_some_and(|own| !tenant.verifiers.iter().any(|it| it == own))
+            {
                 signal.terminate(explain_withdrawal(Revocation::Retirement));
             }
         }

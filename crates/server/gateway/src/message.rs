@@ -33,7 +33,7 @@ pub trait Output {
     fn error(&mut self, severity: &str, error: &Error);
     fn notice(&mut self, notice: &Notice);
     /// DataRow. Text is the same in both formats.
-    fn text_row(&mut self, values: &[&str]);
+    fn text_row(&mut self, values: &[impl AsRef<[u8]>]);
 }
 
 impl Output for BytesMut {
@@ -60,12 +60,12 @@ impl Output for BytesMut {
         self.send(NoticeResponse::new(fields(notice.severity.as_str(), notice)));
     }
 
-    fn text_row(&mut self, values: &[&str]) {
+    fn text_row(&mut self, values: &[impl AsRef<[u8]>]) {
         frame(self, b'D', |out| {
             out.put_u16(values.len() as u16);
-            for value in values {
+            for value in values.iter().map(AsRef::as_ref) {
                 out.put_u32(value.len() as u32);
-                out.put_slice(value.as_bytes());
+                out.put_slice(value);
             }
         });
     }

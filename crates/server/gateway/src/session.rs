@@ -13,7 +13,7 @@ use rookery_backend::pipeline::latest_start;
 use rookery_backend::protocol::{DdlContinuation, Drawn, Reading};
 use rookery_runtime::{Moment, UnixMicros};
 use rookery_syntax::{Class, Piece, parse_script};
-use rookery_value::{Error, Notice, Result, Severity, SqlState};
+use rookery_value::{Encoding, Error, Notice, Result, Severity, SqlState};
 
 use crate::Gateway;
 use crate::block::Block;
@@ -48,9 +48,10 @@ pub struct Session {
     pub seat: Registration,
     pub share: SessionShare,
     pub database: String,
+    /// The database's owner, whoever has logged in.
     pub user: String,
-    /// That of the password with which it logged in.
-    pub verifier: String,
+    /// That of the password with which it logged in, if that is one of the owner's.
+    pub verifier: Option<String>,
     pub password: rookery_transaction::PasswordId,
     pub remote: RemoteTransaction,
     /// Only if it came by the name.
@@ -90,7 +91,8 @@ impl Session {
             database: tenant.name.clone(),
             user: tenant.user.clone(),
             password: rookery_control::password_id(&verifier),
-            verifier,
+            verifier: Some(verifier)
+                .filter(|_| settings.explicit(rookery_backend::settings::LOGIN).is_none()),
             recorder: Recorder::new(gateway.statistics.clone(), tenant.account.tenant),
             rows: 0,
             remote: RemoteTransaction::new(gateway.clone(), tenant),
@@ -193,7 +195,10 @@ impl Session {
         if matches!(tag, b'Q' | b'P' | b'B' | b'E') {
             rookery_budget::check()?;
         }
-        body
+        match self.client.encoding {
+            Encoding::Utf8 => body,
+            other => crate::transcoding::incoming(other, tag, body?),
+        }
     }
 
     pub async fn end(mut self, reason: Option<Error>) {
@@ -221,7 +226,7 @@ impl Session {
             self.seat.signal.terminate(crate::SUSPENDED);
             return Err(rookery_budget::Stop::Evicted.into());
         }
-        if !tenant.verifiers.contains(&self.verifier) {
+        if self.verifier.as_ref().is_some_and(|it| !tenant.verifiers.contains(it)) {
             let message = "terminating connection because its password has been retired";
             return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message));
         }
@@ -307,6 +312,9 @@ impl Session {
 
     async fn ready(&mut self) -> Result<()> {
         self.show_idle();
+        if !self.settings.are_reported() {
+            self.client.encoding = self.settings.encoding();
+        }
         self.settings.report(&mut self.client.output);
         let status = self.reported_status();
         self.client.output.send(ReadyForQuery::new(status));

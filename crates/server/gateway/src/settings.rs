@@ -12,6 +12,7 @@ use crate::message::Output;
 use crate::outcome::Ending;
 use crate::session::Session;
 
+const IDENTITY: [&str; 2] = ["session_authorization", "role"];
 const MODES: [&str; 3] =
     ["transaction_isolation", "transaction_read_only", "transaction_deferrable"];
 
@@ -49,6 +50,12 @@ impl Layers {
             self.summary = (current.summary(), current.clone());
         }
         &self.summary.0
+    }
+
+    pub fn encoding(&self) -> rookery_value::Encoding {
+        rookery_value::Encoding::of_setting(
+            self.current().explicit("client_encoding").unwrap_or_default(),
+        )
     }
 
     pub fn current(&self) -> &Settings {
@@ -137,9 +144,21 @@ impl Layers {
     }
 
     pub fn reset_all(&mut self) -> Result<()> {
-        let before = self.now.current.clone();
+        let Snapshot { current: before, lasting } = self.now.clone();
         self.now = Snapshot { lasting: self.initial.clone(), current: self.initial.clone() };
+        if before.explicit("role").is_some() {
+            IDENTITY.iter().try_for_each(|name| self.set(name, lasting.explicit(name), false))?;
+            IDENTITY.iter().try_for_each(|name| self.set(name, before.explicit(name), true))?;
+        }
         self.keep_modes(&before)
+    }
+
+    /// Unlike RESET ALL, it also returns to the role that logged in.
+    pub fn discard(&mut self) -> Result<()> {
+        if self.now.current.explicit("role").is_some() {
+            IDENTITY.iter().try_for_each(|name| self.set(name, None, false))?;
+        }
+        self.reset_all()
     }
 
     /// Whether nothing has been set since [`Layers::report`].
@@ -195,6 +214,14 @@ impl Session {
             Setting::Values { name, values } => {
                 let value = settings::join(name, values)?;
                 self.assign(name, Some(&value), local)?;
+                if IDENTITY.contains(&&**name) {
+                    // The leader checks the role at every step.
+                    self.step(
+                        Work::Describe { text: "SELECT", declared: Vec::new() },
+                        Ending::AsFound,
+                    )
+                    .await?;
+                }
                 if name == IDEMPOTENCY_KEY {
                     // All alone, the key would be used up by a transaction that does nothing.
                     if last {
@@ -270,11 +297,13 @@ impl Session {
     /// Sends the rows of SHOW, and returns its tag.
     pub fn show(&mut self, name: Option<&str>) -> &'static str {
         let (current, output) = (self.settings.current(), &mut self.client.output);
+        let shown = |text| crate::transcoding::lossily(self.client.encoding, text);
         match name {
-            Some(name) => output.text_row(&[current.get(name).unwrap_or_default()]),
-            None => {
-                current.all().iter().for_each(|(name, value)| output.text_row(&[name, value, ""]))
-            }
+            Some(name) => output.text_row(&[shown(current.get(name).unwrap_or_default())]),
+            None => current
+                .all()
+                .iter()
+                .for_each(|(name, value)| output.text_row(&[*name, *value, ""].map(shown))),
         }
         "SHOW"
     }

@@ -9,6 +9,7 @@ use pgwire::messages::startup::{
 };
 use rookery_admission::{RequestKind, SessionShare};
 use rookery_auth::{Certificate, Origin, PreAuthSlot, Purpose};
+use rookery_backend::logins::{self, RoleLogin};
 use rookery_backend::settings::{self, Settings};
 use rookery_control::Tenant;
 use rookery_value::{Error, Result, SqlState};
@@ -142,7 +143,14 @@ impl Unauthenticated<'_> {
             gateway.cluster.wake(tenant.home);
         }
         let binding = self.tls.as_ref().and_then(|certificate| certificate.binding.as_deref());
-        let verifier = authenticate(gateway, client, &tenant, &user, binding).await?;
+        let role = Box::pin(find_role(gateway, &tenant, &user)).await?;
+        let known = match &role {
+            Some(role) => std::slice::from_ref(&role.verifier),
+            None if user == tenant.user => &tenant.verifiers[..],
+            None => &[decoy(&tenant, &user)],
+        };
+        let verifier = authenticate(gateway, client, known, &user, binding).await?;
+        role.as_ref().and_then(|it| it.refusal.clone()).map_or(Ok(()), Err)?;
         if tenant.is_suspended {
             let message = format!("database \"{database}\" has been suspended");
             return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
@@ -156,8 +164,12 @@ impl Unauthenticated<'_> {
         let too_fast = |error| Error::new(SqlState::TOO_MANY_CONNECTIONS, format!("{error}"));
         let note = |error: &Error| gateway.note_error(&tenant.name, error);
         permit.admit(RequestKind::Login).await.map_err(too_fast).inspect_err(note)?;
-        let settings = initial_settings(parameters, &user, gateway.cluster.format())?
-            .with("session_authorization", Some(&user))?;
+        let settings = initial_settings(
+            settings_of(&user, role)?,
+            parameters,
+            &tenant.user,
+            gateway.cluster.format(),
+        )?;
         let share = SessionShare::open(&gateway.shares, tenant.account);
         let (secret, budget) = (gateway.env.random_u64() as i32, share.budget().clone());
         let (address, now) = (self.origin.address, gateway.env.wall_clock());
@@ -222,11 +234,37 @@ async fn find(gateway: &Gateway, database: &str, user: &str) -> Result<Tenant> {
     })
 }
 
+async fn find_role(gateway: &Gateway, tenant: &Tenant, user: &str) -> Result<Option<RoleLogin>> {
+    if user == tenant.user
+        || logins::is_owners_name(user)
+        || tenant.is_suspended
+        || gateway.cluster.format() < rookery_runtime::format::Format::SEVEN
+    {
+        return Ok(None);
+    }
+    let hints = tenant.replicas.get(&tenant.home).map_or(&[][..], Vec::as_slice);
+    let found =
+        logins::find(&gateway.cluster, tenant.account, (tenant.home, hints), user, &tenant.user)
+            .await;
+    found.ok_or_else(|| {
+        Error::new(
+            SqlState::CANNOT_CONNECT_NOW,
+            "the database has no leader just now, and only that knows its roles",
+        )
+    })
+}
+
+/// A verifier that no password fits. Its salt is as steady as a real one, so a stranger cannot tell which roles exist.
+fn decoy(tenant: &Tenant, user: &str) -> String {
+    let salt = rookery_auth::sign(tenant.verifiers.concat().as_bytes(), user.as_bytes());
+    rookery_auth::scram::verifier(&salt[..16], Default::default())
+}
+
 /// Returns the verifier of the password that the client knows.
 async fn authenticate(
     gateway: &Gateway,
     client: &mut Client,
-    tenant: &Tenant,
+    known: &[String],
     user: &str,
     binding: Option<&[u8]>,
 ) -> Result<String> {
@@ -242,7 +280,7 @@ async fn authenticate(
             Error::new(SqlState::INVALID_PASSWORD, message)
         }
     };
-    let verifiers: Option<Vec<_>> = tenant.verifiers.iter().map(|it| Verifier::parse(it)).collect();
+    let verifiers: Option<Vec<_>> = known.iter().map(|it| Verifier::parse(it)).collect();
     let verifiers = verifiers.ok_or_else(|| Error::internal("the stored password is damaged"))?;
     let mechanisms = scram::mechanisms(binding);
     client.output.send(Authentication::SASL(mechanisms.clone()));
@@ -262,20 +300,26 @@ async fn authenticate(
 
     let proof = client.password().await?;
     let verdicts = verifiers.iter().map(|verifier| challenge.verify(verifier, &proof));
-    let mut verdicts = verdicts.zip(&tenant.verifiers);
+    let mut verdicts = verdicts.zip(known);
     let verdict = verdicts.find(|(verdict, _)| *verdict != Err(Refusal::WrongPassword));
     let (server_final, verifier) = verdict.ok_or_else(|| refuse(Refusal::WrongPassword))?;
     let server_final = server_final.map_err(refuse)?;
-    if user != tenant.user {
-        return Err(refuse(Refusal::WrongPassword));
-    }
+
     client.output.send(Authentication::SASLFinal(server_final.into()));
     client.output.send(Authentication::Ok);
     Ok(verifier.clone())
 }
 
+fn settings_of(user: &str, role: Option<RoleLogin>) -> Result<Settings> {
+    let own = Settings::<&str>::default().with("session_authorization", Some(user))?;
+    let Some(role) = role else { return Ok(own) };
+    let own = own.with(settings::LOGIN, Some(&role.role.0.to_string()))?;
+    role.settings.iter().try_fold(own, |all, (name, value)| all.with(name, Some(value)))
+}
+
 /// What the startup message asks for, which is also what RESET returns to.
 fn initial_settings(
+    mut initial: Settings,
     mut parameters: BTreeMap<String, String>,
     user: &str,
     format: rookery_runtime::format::Format,
@@ -285,7 +329,7 @@ fn initial_settings(
         return Err(Error::unsupported("replication"));
     }
     let options = parse_options(&parameters.remove("options").unwrap_or_default())?;
-    let mut initial: Settings = Settings::default();
+
     for (name, value) in options.into_iter().chain(parameters) {
         let name = name.to_ascii_lowercase();
         if name == settings::IDEMPOTENCY_KEY {

@@ -62,7 +62,8 @@ impl Session {
         let Some(status) = &mut *self.seat.status.0.lock() else { return };
         if !self.settings.are_reported() {
             let name = self.settings.current().explicit("application_name").unwrap_or_default();
-            start_of(name, NAME_BYTES_MAX).clone_into(&mut status.application_name);
+            let login = self.settings.current().explicit(rookery_backend::settings::LOGIN);
+            status.set_names(start_of(name, NAME_BYTES_MAX), login);
         }
         status.state = match self.block.status() {
             TransactionStatus::Idle => SessionState::Idle,

@@ -30,6 +30,7 @@ mod cutting;
 mod declared;
 pub mod hint;
 mod leftovers;
+pub mod logins;
 mod open_txns;
 mod owners;
 pub mod pipeline;
@@ -202,6 +203,17 @@ impl LeaderService for Backend {
                 Action::Channels(action) => {
                     let answer = Box::pin(self.hubs.answer(&leader, caller.link, action));
                     reply = format::encode(&answer.await);
+                }
+                Action::FindLogin { role, owner } => {
+                    let mut found = Box::pin(logins::answer(
+                        &leader,
+                        account,
+                        &role,
+                        &owner,
+                        self.env.wall_clock(),
+                    ));
+                    reply =
+                        format::encode(&self.examine(account, found.as_mut()).await.ok().flatten());
                 }
                 Action::Wake => {
                     let mut loading = Box::pin(waking::load_catalog(&leader, account));

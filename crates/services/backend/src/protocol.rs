@@ -73,6 +73,11 @@ pub enum Action<S> {
         pid: i32,
         locks: Vec<HeldLock>,
     },
+    /// From format 7: see [`crate::logins`].
+    FindLogin {
+        role: String,
+        owner: String,
+    },
 }
 
 /// A transaction goes by the id of its first step.

@@ -108,7 +108,11 @@ impl Worker<'_, '_, '_> {
         while wire.len() < BATCH_BYTES {
             let row_start = wire.len();
             let frame = wire::open_frame(wire, b'd');
-            let more = copy.next(&mut sql, wire).await;
+            let (start, encoding) = (wire.len(), sql.session.settings().encoding);
+            let more = copy
+                .next(&mut sql, wire)
+                .await
+                .and_then(|more| encoding.encode_from(start, wire).map(|()| more));
             if !matches!(more, Ok(true)) {
                 wire.truncate(row_start);
                 more?;
@@ -162,6 +166,7 @@ fn write_row(
     let row_start = out.len();
     let frame = wire::open_frame(out, b'D');
     out.put_u16(columns.len() as u16);
+    let encoding = sql.session.settings().encoding;
     for (index, (value, column)) in row.iter().zip(columns).enumerate() {
         out.put_i32(-1);
         let start = out.len();
@@ -171,6 +176,18 @@ fn write_row(
             Value::Null => continue,
             _ if formats.is_binary(index) => value::binary::write(value, column.ty, out),
             _ => sql.write_text(value, column.ty, out),
+        }
+        if encoding != value::Encoding::Utf8 {
+            let is_text = if formats.is_binary(index) {
+                column.ty.is_binary_converted(encoding)
+            } else {
+                Ok(true)
+            };
+            let converted =
+                is_text.and_then(
+                    |is_text| if is_text { encoding.encode_from(start, out) } else { Ok(()) },
+                );
+            converted.inspect_err(|_| out.truncate(row_start))?;
         }
         check_size(out, row_start)?;
         let length = (out.len() - start) as u32;

@@ -65,14 +65,15 @@ impl<'a, 'k> Session<'a, 'k> {
         view: &'a SessionView<'a>,
         advisory_locks: &'a mut AdvisoryLocks<'k>,
     ) -> Result<Self> {
+        let summary = view.settings.summary();
         Ok(Session {
             advisory_locks,
             for_values: view
                 .settings
                 .for_values(Timestamp::from_unix_micros(view.transaction_start.0))?,
-            search_path: search_path(view, view.settings),
+            search_path: search_path(view, view.settings, summary.has_role),
             changed: None,
-            summary: view.settings.summary(),
+            summary,
             drawn: None,
             statement_start: view.statement_start,
             is_reading_ahead: false,
@@ -154,8 +155,23 @@ impl<'a, 'k> Session<'a, 'k> {
 }
 
 /// `None` is the default. The temporary schema comes first, unless the setting gives it a place.
-fn search_path(view: &SessionView<'_>, settings: Settings<&str>) -> Option<Arc<[String]>> {
-    let set = settings.explicit("search_path").map(|path| schemas(path, view));
+fn search_path(
+    view: &SessionView<'_>,
+    settings: Settings<&str>,
+    has_role: bool,
+) -> Option<Arc<[String]>> {
+    let role = || {
+        settings
+            .explicit("role")
+            .filter(|it| *it != "none")
+            .or(settings.explicit("session_authorization"))
+    };
+    let set = match has_role {
+        true => {
+            settings.get("search_path").map(|path| schemas(path, view, role().unwrap_or(view.user)))
+        }
+        false => settings.explicit("search_path").map(|path| schemas(path, view, view.user)),
+    };
     let Some(temporary) = view.temporary_schema else { return set };
     let mut path = set.as_ref().unwrap_or(&PUBLIC).to_vec();
     path.insert(path.iter().position(|name| name == "pg_temp").unwrap_or(0), temporary.to_owned());
@@ -164,7 +180,7 @@ fn search_path(view: &SessionView<'_>, settings: Settings<&str>) -> Option<Arc<[
 
 /// The names in a `search_path`, which are quoted and cut as identifiers are. The temporary schemas of
 /// other sessions are left out, since one that is on the path is taken for the session's own.
-fn schemas(path: &str, view: &SessionView<'_>) -> Arc<[String]> {
+fn schemas(path: &str, view: &SessionView<'_>, user: &str) -> Arc<[String]> {
     let mut quoted = false;
     let names = path.split(|character| {
         quoted ^= character == '"';
@@ -177,7 +193,7 @@ fn schemas(path: &str, view: &SessionView<'_>) -> Arc<[String]> {
     };
     let names = names.map(|name| unquote(name.trim())).filter(|name| !name.is_empty());
     let meant = |name: String| match &*name {
-        "$user" => Some(view.user.to_owned()),
+        "$user" => Some(user.to_owned()),
         own if Some(own) == view.temporary_schema => Some("pg_temp".to_owned()),
         other if rookery_sql::catalog::is_temporary(other) => None,
         name => Some(rookery_value::text::as_name(name).to_owned()),
@@ -200,6 +216,20 @@ impl rookery_sql::Session for Session<'_, '_> {
         self.search_path.as_ref().unwrap_or(&PUBLIC)
     }
 
+    fn identity(&self) -> Option<rookery_sql::Identity<'_>> {
+        let get = |name| {
+            self.changed
+                .as_ref()
+                .map_or_else(|| self.view.settings.explicit(name), |it| it.explicit(name))
+        };
+        self.summary.has_role.then(|| rookery_sql::Identity {
+            login: get(settings::LOGIN)
+                .map(|oid| rookery_sql::catalog::Oid(oid.parse().unwrap_or_default())),
+            authorization: get("session_authorization"),
+            role: get("role").filter(|it| *it != "none"),
+        })
+    }
+
     fn all_settings(&self) -> Vec<(&str, &str)> {
         self.view.settings.all()
     }
@@ -218,7 +248,7 @@ impl rookery_sql::Session for Session<'_, '_> {
 
     fn setting_value(&self, name: &str, values: &[String]) -> Result<String> {
         let value = settings::join(name, values)?;
-        Ok(settings::check(name, Some(&value), self.view.user)?.unwrap_or(value))
+        Ok(settings::check(name, Some(&value))?.unwrap_or(value))
     }
 
     fn save_settings(&self) -> Box<dyn Any + Send> {
@@ -389,8 +419,9 @@ impl rookery_function::Context for Session<'_, '_> {
         let changed = self.settings().with(name, value.as_deref())?;
         let shown = changed.get(name).unwrap_or_default().to_owned();
         self.for_values = changed.for_values(self.for_values.now)?;
-        if name.eq_ignore_ascii_case("search_path") {
-            self.search_path = search_path(self.view, changed.borrowed());
+        if matches!(name, "search_path" | "role" | "session_authorization") {
+            self.search_path =
+                search_path(self.view, changed.borrowed(), changed.summary().has_role);
         }
         // A new default is for later transactions.
         self.summary = Summary { is_read_only: self.summary.is_read_only, ..changed.summary() };

@@ -58,7 +58,13 @@ impl Worker<'_, '_, '_> {
         {
             self.open.kv.declare_read_only();
         }
-        let progress = self.perform(work, then).await;
+        let mut progress = self.perform(work, then).await;
+        if self.session.summary.has_role
+            && !matches!(work, Work::Nothing)
+            && progress.as_ref().err().is_none_or(sql::may_show_catalog)
+        {
+            progress = Box::pin(self.sql().0.confirm_role()).await.and(progress);
+        }
         self.sql().0.lock_lookups(progress.as_ref().err()).await?;
         self.confirm_again(&progress).await?;
         let progress = progress?;
@@ -271,10 +277,16 @@ impl Worker<'_, '_, '_> {
                 Stream::Rows(Portal::new(rows, prepared.reads_relations()), output.clone(), 0)
             }
             Outcome::CopyIn(copy) => {
+                if copy.is_binary() {
+                    self.session.for_values.encoding.require_utf8("COPY in the binary format")?;
+                }
                 wire::start_copy(self.wire, b'G', copy.is_binary(), copy.width());
                 Stream::CopyIn(copy)
             }
             Outcome::CopyOut(copy) => {
+                if copy.is_binary() {
+                    self.session.for_values.encoding.require_utf8("COPY in the binary format")?;
+                }
                 wire::start_copy(self.wire, b'H', copy.is_binary(), copy.width());
                 Stream::CopyOut(copy)
             }
@@ -324,14 +336,20 @@ impl Worker<'_, '_, '_> {
                 unreachable!("they were opened above")
             }
             Arguments::Bound(encoded, formats) => {
-                Self::decode(prepared?, encoded, formats, settings)
+                Self::decode(prepared?, (encoded, settings.encoding), formats, settings)
             }
             Arguments::Lifted { literals, original } => {
                 // A column's fields steer how the literal of an interval is read, but not a parameter.
                 let plan =
                     prepared.ok().filter(|it| !it.parameters().contains(&value::Type::Interval));
                 match plan.and_then(|plan| {
-                    Self::decode(plan, literals, &Formats::default(), settings).ok()
+                    Self::decode(
+                        plan,
+                        (literals, value::Encoding::Utf8),
+                        &Formats::default(),
+                        settings,
+                    )
+                    .ok()
                 }) {
                     Some(bound) => Ok(bound),
                     None => Ok((Box::pin(self.prepare(original, &[])).await?, Vec::new())),
@@ -343,7 +361,7 @@ impl Worker<'_, '_, '_> {
 
     fn decode(
         prepared: Arc<Prepared>,
-        encoded: &Encoded,
+        (encoded, encoding): (&Encoded, value::Encoding),
         formats: &Formats,
         settings: &value::Settings,
     ) -> Result<(Arc<Prepared>, Vec<Value>)> {
@@ -355,10 +373,14 @@ impl Worker<'_, '_, '_> {
         for (index, (bytes, ty)) in encoded.iter().zip(prepared.parameters()).enumerate() {
             let value = match bytes {
                 None => Ok(Value::Null),
+                Some(bytes) if formats.is_binary(index) && ty.is_binary_converted(encoding)? => {
+                    value::binary::parse(encoding.decode(bytes)?.as_bytes(), *ty)
+                }
                 Some(bytes) if formats.is_binary(index) => value::binary::parse(bytes, *ty),
-                Some(bytes) if sql::is_named(*ty) => value::text::utf8(bytes).map(Value::text),
-                Some(bytes) => value::text::utf8(bytes)
-                    .and_then(|text| value::text::parse(text, *ty, settings)),
+                Some(bytes) if sql::is_named(*ty) => encoding.decode(bytes).map(Value::text),
+                Some(bytes) => {
+                    encoding.decode(bytes).and_then(|text| value::text::parse(&text, *ty, settings))
+                }
             };
             values.push(value.map_err(|error| {
                 error.with_context(format!("{}{}", protocol::IN_PARAMETER, index + 1))
@@ -384,9 +406,13 @@ impl Worker<'_, '_, '_> {
     async fn copy(
         &mut self,
         mut copy: Box<sql::CopyIn>,
-        mut data: &[u8],
+        data: &[u8],
         last: bool,
     ) -> Result<Progress> {
+        let encoding =
+            Some(self.session.for_values.encoding).filter(|it| *it != value::Encoding::Utf8);
+        let converted = encoding.map(|it| it.decode(data)).transpose()?;
+        let mut data = converted.as_ref().map_or(data, |it| it.as_bytes());
         while self.open.portals.values().any(|it| it.may_need_finishing()) && !data.is_empty() {
             Box::pin(self.finish_portals(None)).await?;
             let slice;

@@ -4,19 +4,13 @@
 //! that asked for it, so a repeated request recognizes its own tenant and gets the same URL.
 
 use std::fmt;
-use std::num::NonZeroU32;
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
-use ring::pbkdf2;
-use rookery_auth::{Secret, hash, hex, sign};
+use rookery_auth::{Secret, hash, hex, scram, sign};
 use rookery_layout::{TenantId, TenantNonce};
 use rookery_runtime::{Env, format};
 use rookery_transaction::PasswordId;
 use serde::{Deserialize, Serialize};
 
-/// Random passwords need no stretching, but some drivers refuse fewer rounds than this.
-const SCRAM_ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
 const PASSWORD_BYTES: usize = 16;
 const SALT_BYTES: usize = 16;
 
@@ -51,14 +45,8 @@ impl Password {
 
     /// RFC 5802, section 3. It computes for about a millisecond.
     pub fn verifier(&self) -> Verifier {
-        let mut salted = [0; 32];
-        let algorithm = pbkdf2::PBKDF2_HMAC_SHA256;
-        pbkdf2::derive(algorithm, SCRAM_ITERATIONS, &self.salt, self.text.as_bytes(), &mut salted);
-        Verifier {
-            salt: self.salt,
-            stored_key: hash(&sign(&salted, b"Client Key")),
-            server_key: sign(&salted, b"Server Key"),
-        }
+        let [stored_key, server_key] = scram::keys(&self.text, &self.salt);
+        Verifier { salt: self.salt, stored_key, server_key }
     }
 }
 
@@ -116,9 +104,7 @@ pub fn password_id(verifier: &str) -> PasswordId {
 
 impl fmt::Display for Verifier {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let salt = STANDARD.encode(self.salt);
-        let [stored, server] = [self.stored_key, self.server_key].map(|key| STANDARD.encode(key));
-        write!(f, "SCRAM-SHA-256${SCRAM_ITERATIONS}:{salt}${stored}:{server}")
+        f.write_str(&scram::verifier(&self.salt, [self.stored_key, self.server_key]))
     }
 }
 

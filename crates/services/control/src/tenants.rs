@@ -75,7 +75,7 @@ impl Tenants {
         Tenants { agent, coordinator, abroad: Mutex::default(), reviewed: Mutex::default() }
     }
 
-    /// The tenant called `name`, if `user` is its user. Only a miss asks a directory.
+    /// The tenant called `name`, if `user` is its owner, or may be one of its roles. Only a miss asks a directory.
     pub async fn lookup(self: &Arc<Self>, name: &str, user: &str) -> Result<Option<Tenant>> {
         match self.find(name, user).await {
             Err(error) => Err(self.agent.with_blockers(error).await),
@@ -87,7 +87,8 @@ impl Tenants {
         self.agent.mirror.await_checked(DIRECTORY_PATIENCE).await?;
         self.agent.await_missed_news().await;
         self.agent.refuse_if_expelled()?;
-        let is_theirs = |tenant: &Tenant| tenant.user == user;
+        let is_role = !rookery_backend::logins::is_owners_name(user);
+        let is_theirs = |tenant: &Tenant| tenant.user == user || is_role;
         let mirrored = || self.mirrored(name).filter(is_theirs);
         if let Some(tenant) = mirrored() {
             return Ok(Some(tenant));

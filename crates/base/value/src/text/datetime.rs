@@ -1,8 +1,8 @@
-//! Writing dates and times in the ISO style.
+//! Writing dates and times.
 
 use std::iter::repeat_n;
 
-use crate::{Date, MICROS_PER_SECOND, TimeZone, Timestamp};
+use crate::{Date, DateStyle, MICROS_PER_SECOND, Settings, Time, TimeZone, Timestamp};
 
 fn write_padded(number: u64, width: usize, out: &mut Vec<u8>) {
     let mut buffer = itoa::Buffer::new();
@@ -64,4 +64,38 @@ pub(super) fn write_timestamp(timestamp: Timestamp, zone: Option<&TimeZone>, out
             write_field(b':', seconds % 60, out);
         }
     });
+}
+
+/// A finite date or timestamp, in a style other than ISO.
+pub(super) fn write_styled(
+    date: Date,
+    time: Option<Time>,
+    zone: Option<String>,
+    settings: &Settings,
+    out: &mut Vec<u8>,
+) {
+    let (signed_year, month, day) = date.civil();
+    let year = if signed_year > 0 { signed_year } else { 1 - signed_year };
+    let (first, second) = if settings.is_day_first { (day, month) } else { (month, day) };
+    let has_words = settings.date_style == DateStyle::Postgres && time.is_some();
+    let weekday = &"SunMonTueWedThuFriSat"[date.weekday() as usize % 7 * 3..][..3];
+    let name = &"JanFebMarAprMayJunJulAugSepOctNovDec"[(month as usize - 1) * 3..][..3];
+    let start = match settings.date_style {
+        _ if has_words && settings.is_day_first => format!("{weekday} {day:02} {name}"),
+        _ if has_words => format!("{weekday} {name} {day:02}"),
+        DateStyle::German => format!("{day:02}.{month:02}.{year:04}"),
+        DateStyle::Sql => format!("{first:02}/{second:02}/{year:04}"),
+        _ => format!("{first:02}-{second:02}-{year:04}"),
+    };
+    out.extend(start.bytes());
+    if let Some(time) = time {
+        out.push(b' ');
+        write_clock(time.0.unsigned_abs(), out);
+    }
+    let words =
+        [has_words.then(|| format!("{year:04}")), zone, (signed_year <= 0).then(|| "BC".into())];
+    for word in words.into_iter().flatten() {
+        out.push(b' ');
+        out.extend(word.bytes());
+    }
 }

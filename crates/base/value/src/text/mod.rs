@@ -127,6 +127,24 @@ pub fn write(value: &Value, ty: Type, settings: &Settings, out: &mut Vec<u8>) {
         ),
         Value::Bytea(bytes) => bytes::write_bytea(bytes, out),
         Value::Uuid(bytes) => bytes::write_uuid(bytes, out),
+        Value::Date(date) if settings.date_style != crate::DateStyle::Iso && date.is_finite() => {
+            datetime::write_styled(*date, None, None, settings, out)
+        }
+        Value::Timestamp(instant)
+            if settings.date_style != crate::DateStyle::Iso && instant.is_finite() =>
+        {
+            let zone = (ty == Type::Timestamptz).then_some(&settings.zone);
+            let shift_micros =
+                i64::from(zone.map_or(0, |it| it.offset_at(*instant))) * crate::MICROS_PER_SECOND;
+            let (date, time) = crate::Timestamp(instant.0.saturating_add(shift_micros)).split();
+            datetime::write_styled(
+                date,
+                Some(time),
+                zone.map(|it| it.abbreviation_at(*instant)),
+                settings,
+                out,
+            );
+        }
         Value::Date(date) => datetime::write_date(*date, out),
         Value::Time(time) => datetime::write_clock(time.0.unsigned_abs(), out),
         Value::Timestamp(timestamp) => {

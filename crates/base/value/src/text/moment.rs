@@ -375,9 +375,17 @@ impl<'a> Fields<'a> {
         let (year, month, day) =
             match (self.date, self.month_name, &self.numbers[..self.number_count]) {
                 (Some(date), None, []) => return Ok(date),
-                (None, Some(month), &[year, day]) if year.len() > 2 => (year, month, day),
+                (None, Some(month), &[year, day])
+                    if year.len() > 2 || settings.is_year_first && day.len() <= 2 =>
+                {
+                    (year, month, day)
+                }
                 (None, Some(month), &[day, year]) => (year, month, day),
-                (None, None, &[year, month, day]) if year.len() > 2 => (year, number(month)?, day),
+                (None, None, &[year, month, day])
+                    if year.len() > 2 || settings.is_year_first && !self.is_compact =>
+                {
+                    (year, number(month)?, day)
+                }
                 (None, None, &[day, month, year]) if settings.is_day_first && !self.is_compact => {
                     (year, number(month)?, day)
                 }

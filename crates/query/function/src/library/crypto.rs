@@ -96,7 +96,7 @@ pub fn register(r: &mut Registry) {
     r.function("uuid_ns_x500() -> uuid", |_, _, _| name_space(0x14));
 }
 
-fn bytes(value: &Value) -> &[u8] {
+pub fn bytes(value: &Value) -> &[u8] {
     match value {
         Value::Bytea(bytes) => bytes,
         Value::Uuid(bytes) => bytes,
@@ -104,7 +104,7 @@ fn bytes(value: &Value) -> &[u8] {
     }
 }
 
-fn digest(data: &[u8], name: &str) -> Result<Vec<u8>> {
+pub fn digest(data: &[u8], name: &str) -> Result<Vec<u8>> {
     with_hash!(name, Hash => Hash::digest(data).to_vec())
 }
 

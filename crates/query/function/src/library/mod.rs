@@ -4,12 +4,15 @@ mod aggregate;
 mod array;
 mod bits;
 mod catalog;
+mod cipher;
+mod collation;
 mod comparison;
 mod crypto;
 mod hstore;
 mod json;
 mod network;
 mod number;
+mod pgp;
 mod search;
 mod series;
 mod session;
@@ -23,6 +26,7 @@ use crate::Rows;
 use crate::registry::Registry;
 
 pub use aggregate::is_ordered_set;
+pub use collation::{SORT_KEY_VERSION, check_locale};
 pub use string::quote_identifier;
 pub use trigram::{trigrams, trigrams_of_pattern};
 
@@ -38,7 +42,7 @@ pub fn register(r: &mut Registry) {
     session::register(r);
     string::register(r);
     time::register(r);
-    r.needs_format_6 = true;
+    r.first_format = 6;
     bits::register(r);
     comparison::register_for(r, "bit varbit tsvector tsquery regconfig citext hstore");
     crypto::register(r);
@@ -46,6 +50,10 @@ pub fn register(r: &mut Registry) {
     json::path::register(r);
     search::register(r);
     trigram::register(r);
+    r.first_format = 7;
+    cipher::register(r);
+    collation::register(r);
+    pgp::register(r);
 }
 
 fn invalid_parameter(message: impl Into<String>) -> Error {

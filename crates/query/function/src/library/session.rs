@@ -10,14 +10,15 @@ pub fn register(r: &mut Registry) {
     r.function("version() -> text", |_, _, context| Ok(version(context).into())).stable();
     r.function("current_database() -> name", |_, _, context| Ok(context.database().into()))
         .stable();
-    for name in ["current_user", "session_user", "getpgusername"] {
-        r.function(format!("{name}() -> name"), |_, _, context| Ok(context.user().into())).stable();
-    }
+
     r.function("pg_backend_pid() -> int4", |_, _, context| Ok(context.backend_pid().into()))
         .stable();
     r.function("pg_is_in_recovery() -> bool", |_, _, _| Ok(false.into())).stable();
 
-    r.function("pg_client_encoding() -> name", |_, _, _| Ok("UTF8".into())).stable();
+    r.function("pg_client_encoding() -> name", |_, _, context| {
+        Ok(context.setting("client_encoding").into())
+    })
+    .stable();
     r.function("getdatabaseencoding() -> name", |_, _, _| Ok("UTF8".into())).stable();
     r.function(
         "current_setting(text, bool = false) -> text",

@@ -34,20 +34,21 @@ impl Binder<'_> {
             && !schema.starts_with(Routine::PINNED_SCHEMA)
         {
             self.names().require_schema(schema)?;
+            self.names().require_usage(schema)?;
         }
         let name = self.function_name(node)?;
         if super::record::makes_records(name) {
             return self.record(name, node);
         }
         if let Some(window) = &node.over {
-            return self.window_call(name, node, window);
+            return self.untagging(|binder| binder.window_call(name, node, window));
         }
         if node.agg_within_group && !rookery_function::is_aggregate(name) {
             return Err(Error::unsupported(format!("{name}() WITHIN GROUP")));
         }
         super::window::refuse_without_window(name)?;
         if rookery_function::is_aggregate(name) {
-            return self.aggregate(node);
+            return self.untagging(|binder| binder.aggregate(node));
         }
         let (mut arguments, names) = self.arguments(&node.args)?;
         if node.func_variadic {
@@ -72,6 +73,9 @@ impl Binder<'_> {
             return Ok(None);
         }
         let ty = tree::given(self.own_type(&path, node.location))?;
+        if self.catalog.domain_of(ty).is_some() {
+            return Err(Error::unsupported("a cast to a domain that is written as a call"));
+        }
         let argument = self.bind(argument)?;
         self.coerce(argument, ty, CastContext::Explicit).map(Some)
     }
@@ -120,7 +124,16 @@ impl Binder<'_> {
             }
             (function, ..) => function?,
         };
-        let (function, arguments) = self.fitted(function, arguments)?;
+        let (function, mut arguments) = self.fitted(function, arguments)?;
+        if matches!(name, "lower" | "upper")
+            && let Some(locale) = self.locale_of(&arguments)?
+        {
+            return super::collation::localized(
+                &format!("_pg_icu_{name}"),
+                arguments.remove(0),
+                locale,
+            );
+        }
         let ty = function.result;
         self.volatiles += usize::from(function.volatility() == Volatility::Volatile);
         match function.kind() {
@@ -285,7 +298,7 @@ impl Binder<'_> {
 
     pub(super) fn aggregate_call(&mut self, node: &FuncCall) -> Result<AggregateCall> {
         self.scope_mut().matches_keys |= node.agg_distinct && !node.agg_order.is_empty();
-        let (aggregate, arguments) = self.resolve(node, &aggregated(node)?)?;
+        let (mut aggregate, mut arguments) = self.resolve(node, &aggregated(node)?)?;
         if arguments.is_empty() && !node.agg_star {
             let message = format!(
                 "{}(*) must be used to call a parameterless aggregate function",
@@ -311,6 +324,24 @@ impl Binder<'_> {
         if node.agg_distinct {
             arguments.iter().try_for_each(|argument| comparable(argument.clone()).map(drop))?;
         }
+        if matches!(aggregate.name(), "min" | "max")
+            && let Some(like) = self.tag(&mut arguments)?
+        {
+            (aggregate, self.tagged, order) =
+                (resolve_named(aggregate.name(), &[Type::Bytea], &[])?, Some(like), Vec::new());
+        }
+        // PostgreSQL sorts to find what is distinct, and clients rely on that.
+        if node.agg_distinct
+            && order.is_empty()
+            && aggregate.name() != "count"
+            && self.locale_of(&arguments[..arguments.len().min(1)])?.is_some()
+        {
+            order.push(crate::plan::SortKey {
+                expr: arguments[0].clone(),
+                order: rookery_value::key::Order::ASCENDING,
+            });
+        }
+        let order = self.collated_order(&order)?;
         Ok(AggregateCall { aggregate, arguments, distinct: node.agg_distinct, filter, order })
     }
 }

@@ -30,6 +30,11 @@ impl Binder<'_> {
             Some(ty) if let Err(error) = self.admit_type(ty) => {
                 return Err(error);
             }
+            Some(ty) if self.catalog.domain_of(ty).is_some() => {
+                return Err(Error::unsupported(
+                    "a domain other than as the type of a table's column or in a cast",
+                ));
+            }
             _ if name.setof || name.pct_type => return Err(Error::unsupported("SETOF or %TYPE")),
             Some(ty) if name.array_bounds.is_empty() || ty.is_array() => ty,
             Some(ty) => array_of(ty).at(name.location)?,
@@ -52,7 +57,12 @@ impl Binder<'_> {
         }
         let names = self.all_names();
         match *path {
-            [.., schema, _] if let Err(error) = names.require_schema(schema) => error,
+            [.., schema, _]
+                if let Err(error) =
+                    names.require_schema(schema).and(names.require_usage(schema)) =>
+            {
+                error
+            }
             _ => Error::new(
                 SqlState::UNDEFINED_OBJECT,
                 format!("type \"{}\" does not exist", path.join(".")),
@@ -91,7 +101,15 @@ impl Binder<'_> {
     }
 
     pub(super) fn type_cast(&mut self, cast: &TypeCast) -> Result<Expr> {
-        let (ty, typmod) = self.type_name(tree::given(cast.type_name.as_ref())?)?;
+        let name = tree::given(cast.type_name.as_ref())?;
+        let domain = self.domain_at(name);
+        let (ty, typmod) =
+            domain.map_or_else(|| self.type_name(name), |it| Ok((it.value.ty, it.value.typmod)))?;
+        let expr = self.cast_to(cast, ty, typmod)?;
+        self.in_domain(expr, domain.map(|it| it.oid))
+    }
+
+    fn cast_to(&mut self, cast: &TypeCast, ty: Type, typmod: Typmod) -> Result<Expr> {
         let node = tree::given(cast.arg.as_deref())?;
         let expr = match (&node.node, ty.element()) {
             // Only a constructor becomes an `oidvector` or an `int2vector`, and no other array.
@@ -260,9 +278,11 @@ impl Binder<'_> {
             return self.named_literal(literal, to);
         }
         let day_first = Settings { is_day_first: true, ..Settings::default() };
+        let by_year =
+            || text::parse(literal, to, &Settings { is_year_first: true, ..Settings::default() });
         let (value, needs_day_first) = match text::parse(literal, to, &Settings::default()) {
             Err(error) if error.state == SqlState::DATETIME_FIELD_OVERFLOW => {
-                (text::parse(literal, to, &day_first).or(Err(error))?, true)
+                (text::parse(literal, to, &day_first).or(by_year()).or(Err(error))?, true)
             }
             value => (value?, false),
         };
@@ -280,7 +300,10 @@ impl Binder<'_> {
             let interval_style = IntervalStyle::SqlStandard;
             let elsewhere =
                 text::parse(literal, to, &Settings { zone, now, interval_style, ..day_first });
-            if needs_day_first || elsewhere.ok().as_ref() != Some(&value) {
+            if needs_day_first
+                || by_year().ok().as_ref() != Some(&value)
+                || elsewhere.ok().as_ref() != Some(&value)
+            {
                 if let Some(parameter) = self.as_parameter(literal, to, Typmod::NONE) {
                     return Ok(parameter);
                 }
@@ -332,8 +355,9 @@ impl Binder<'_> {
         function: &mut Call,
         arguments: Vec<Expr>,
     ) -> Result<Vec<Expr>> {
-        if function.needs_format_6() {
-            self.all_names().require_upgrade(&format!("this use of {}", function.name()))?;
+        let format = rookery_runtime::format::Format(function.first_format());
+        if format > self.format {
+            self.all_names().require_format(format, &format!("this use of {}", function.name()))?;
         }
         let arguments = self.convert_all(arguments, &function.arguments)?;
         if !matches!(function.result, Type::Text | Type::Json | Type::Jsonb) {

@@ -139,6 +139,7 @@ impl Binder<'_> {
             .map(|extension| extension.name)
             .or(ExtensionOperator::owner(if ignores_case { &types } else { &call.arguments }))
             .or(self.applied_extension);
+        let operands = self.collated_operands(&call, operands)?;
         Ok(Expr::apply(self.under_collation(call, &operands)?.into(), operands, ty))
     }
 
@@ -377,6 +378,17 @@ impl Binder<'_> {
                 }
                 error
             })?;
+        if let Some((_, [text, Expr { kind: Kind::Constant(Value::Text(locale)), .. }])) =
+            item.as_apply()
+        {
+            let array = self.coerce(array, array_of(text.ty)?, CastContext::Implicit)?;
+            let keys = super::collation::localized("_pg_sort_keys", array, locale)?;
+            return Ok(Expr::apply(
+                Op::Quantified { test: Box::new(test), all },
+                vec![left, keys],
+                Type::Bool,
+            ));
+        }
         let array = match element != Type::Unknown && cast::is_relabel(element, item.ty) {
             true => array,
             false => self.coerce(array, array_of(item.ty)?, CastContext::Implicit)?,

@@ -11,7 +11,7 @@ use super::output::refuse_if_too_wide;
 use super::scope::is_star;
 use super::select::comparable;
 use super::{Binder, Clause, Located, PARAMETERS_MAX, Taken, WORK_MAX, fault, too_complex};
-use crate::expr::{Collation, Comparison, Expr, Kind, Op};
+use crate::expr::{Comparison, Expr, Kind, Op};
 use crate::plan::Output;
 use crate::system::Field;
 use crate::tree::{self, each};
@@ -104,7 +104,9 @@ impl Binder<'_> {
             NodeEnum::BooleanTest(node) => (self.boolean_test(node), node.location),
             NodeEnum::FuncCall(node) => (self.call(node), node.location),
             NodeEnum::SqlvalueFunction(node) => (self.keyword_function(node), node.location),
-            NodeEnum::SubLink(node) => (self.sublink(node), node.location),
+            NodeEnum::SubLink(node) => {
+                (self.unlocked(|binder| binder.sublink(node)), node.location)
+            }
             NodeEnum::CaseExpr(node) => (self.case(node), node.location),
             NodeEnum::CoalesceExpr(node) => {
                 (self.pick(Op::Coalesce, "COALESCE", &node.args), node.location)
@@ -255,9 +257,12 @@ impl Binder<'_> {
 
     fn pick(&mut self, op: Op, title: &str, nodes: &[Node]) -> Result<Expr> {
         let branches = nodes.iter().map(|node| self.bind(node)).collect::<Result<_>>()?;
-        let is_lazy = op == Op::Coalesce;
-        let expr = Expr::among(op, self.unify(title, branches)?);
-        if is_lazy { self.refuse_sets(expr, title) } else { Ok(expr) }
+        let mut branches = self.unify(title, branches)?;
+        if op == Op::Coalesce {
+            return self.refuse_sets(Expr::among(op, branches), title);
+        }
+        let like = self.tag(&mut branches)?;
+        self.untagged(Expr::among(op, branches), like)
     }
 
     /// A set-returning function runs beforehand, so it cannot be left unrun on a condition.
@@ -453,18 +458,6 @@ impl Binder<'_> {
         }
         let step = self.coerce(step, Type::Text, CastContext::Explicit)?;
         self.function("jsonb_extract_path", vec![document, step], &[])
-    }
-
-    /// Text is always compared by its bytes.
-    fn collate(&mut self, collate: &ast::CollateClause) -> Result<Expr> {
-        let name = tree::names(&collate.collname).pop().unwrap_or_default();
-        let collation = Collation::named(name)
-            .ok_or_else(|| Error::unsupported(format!("the collation \"{name}\"")))?;
-        let expr = self.child(&collate.arg)?;
-        if expr.ty != Type::Unknown {
-            require_collatable(expr.ty)?;
-        }
-        Ok(expr.collated(collation.explicit()))
     }
 }
 

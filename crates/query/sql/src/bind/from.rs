@@ -30,6 +30,24 @@ impl Binder<'_> {
 
     /// Leaves the item that stands for the whole of `node` last in the scope.
     fn bind_from_item(&mut self, node: &Node) -> Result<Relation> {
+        let called = match &node.node {
+            Some(NodeEnum::RangeVar(name)) => {
+                Some(name.alias.as_ref().map_or(&name.relname, |it| &it.aliasname))
+            }
+            Some(NodeEnum::RangeSubselect(range)) => range.alias.as_ref().map(|it| &it.aliasname),
+            _ => return self.bind_item(node),
+        };
+        let outer = self.authority.locked.take();
+        let is_locked = outer
+            .as_ref()
+            .is_some_and(|names| names.is_empty() || called.is_some_and(|it| names.contains(it)));
+        self.authority.locked = is_locked.then(Vec::new);
+        let relation = self.bind_item(node);
+        self.authority.locked = outer;
+        relation
+    }
+
+    fn bind_item(&mut self, node: &Node) -> Result<Relation> {
         let ((relation, item), name, alias) = match tree::given(node.node.as_ref())? {
             NodeEnum::JoinExpr(join) => return self.nested(1, 1, |binder| binder.join(join)),
             NodeEnum::RangeVar(name) => (self.named(name)?, name.relname.clone(), &name.alias),

@@ -32,6 +32,28 @@ impl Binder<'_> {
         reasons.into_iter().find_map(|(applies, reason)| applies.then_some(reason))
     }
 
+    /// Notes which items of FROM are going to be locked, since policies for UPDATE apply to those. Gives what was noted before.
+    pub(super) fn lock_names(&mut self, nodes: &[Node]) -> Option<Vec<String>> {
+        let outer = self.authority.locked.clone();
+        if outer.is_none() && !nodes.is_empty() {
+            let is_all = each!(LockingClause in nodes).any(|it| it.locked_rels.is_empty());
+            let named =
+                each!(LockingClause in nodes).flat_map(|it| each!(RangeVar in it.locked_rels));
+            self.authority.locked =
+                Some(named.filter(|_| !is_all).map(|it| it.relname.clone()).collect());
+        }
+        outer
+    }
+
+    /// A subquery in an expression locks nothing for its outer query.
+    #[inline(never)]
+    pub(super) fn unlocked<T>(&mut self, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = self.authority.locked.take();
+        let bound = bind(self);
+        self.authority.locked = outer;
+        bound
+    }
+
     /// What FOR UPDATE of all the present scope's items would lock.
     pub(super) fn lockable(&self) -> Lockable {
         lockable(&self.scope().items)
@@ -90,6 +112,7 @@ impl Binder<'_> {
                         format!("cannot lock rows in materialized view \"{}\"", row.table.name);
                     return fault(SqlState::WRONG_OBJECT_TYPE, -1, message);
                 }
+                self.require_lockable(&row);
                 let access = access(strength, &row.table);
                 match claims.iter_mut().find(|claim| claim.row.first == row.first) {
                     Some(claim) => {

@@ -8,12 +8,14 @@
 //!
 //! The `position` of an error from here counts bytes, from one.
 //!
-//! Left out: collations other than "C",
-//! arrays of several dimensions, and system columns but `ctid` and a system table's `tableoid`.
+//! Left out:  arrays of several dimensions, and system columns but `ctid` and a system table's `tableoid`.
 
+mod access;
 mod call;
 mod coerce;
+mod collation;
 mod compare;
+mod domain;
 mod expression;
 mod from;
 mod grouping;
@@ -45,6 +47,7 @@ use rookery_syntax::ast::{Node, NodeEnum, SelectStmt};
 use rookery_value::{Error, Result, SqlState, Type};
 use rustc_hash::FxHashMap;
 
+pub use access::RowAge;
 pub use compare::ExtensionOperator;
 pub use expression::require_collatable;
 pub use literal::Literal;
@@ -54,7 +57,7 @@ pub use target::Target;
 pub use variable::{Variable, Variables};
 
 use crate::Cache;
-use crate::catalog::{Catalog, Lookups, Oid, ViewSource};
+use crate::catalog::{Catalog, Lookups, Oid, Privileges, View, ViewSource, privilege};
 use crate::execute::{Footprint, Shape};
 use crate::expr::{Expr, Slot, SlotSet};
 use crate::plan::{
@@ -107,6 +110,9 @@ pub struct Binder<'a> {
     /// The fields of the rows that set-returning functions leave in slots.
     fields: BTreeMap<Slot, Vec<Field>>,
     variables: Option<Arc<Variables>>,
+    /// If the aggregate being bound picks among sort keys: a NULL like what they stand for.
+    tagged: Option<Expr>,
+    authority: access::Authority,
     nests: Nests,
     format: Format,
     writes: bool,
@@ -142,8 +148,19 @@ struct Origin {
     sources: Vec<ViewSource>,
 }
 
+impl Origin {
+    fn of(view: &View, catalog: &Catalog) -> Origin {
+        let (search_path, sources) = (view.search_path.clone(), view.sources.clone());
+        Origin { catalog: catalog.as_seen_by(view), search_path, sources }
+    }
+}
+
 /// What binding found out about a whole statement.
 pub struct Bound {
+    /// For the first privilege that its role lacks.
+    denial: Option<Error>,
+    /// A table whose policies it is held to.
+    filtered: Option<Oid>,
     pub shape: Shape,
     pub parameters: Vec<Type>,
     /// A run takes their values after those of the parameters.
@@ -178,6 +195,23 @@ pub struct Bound {
 }
 
 impl Bound {
+    /// Call it before each run.
+    #[inline]
+    pub fn require_access(&self, context: &crate::Context<'_>) -> Result<()> {
+        match (&self.denial, self.filtered) {
+            (Some(denial), _) => Err(denial.clone()),
+            (_, Some(table))
+                if context.session.setting("row_security").as_deref() == Some("off") =>
+            {
+                let table = context.catalog().title(table);
+                Err(crate::role::denied(format!(
+                    "query would be affected by row-level security policy for {table}"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn require_populated(&self) -> Result<()> {
         let Some(name) = &self.unpopulated else { return Ok(()) };
         let message = format!("materialized view \"{name}\" has not been populated");
@@ -198,10 +232,12 @@ impl<'a> Binder<'a> {
 
     /// `parameters` has the types that the client declared, and may stop short.
     pub fn new(names: Names<'a, 'a>, parameters: &[Option<Type>]) -> Binder<'a> {
-        let Names { catalog, search_path, lookups, database, format } = names;
+        let Names { catalog, search_path, lookups, database, format, role } = names;
         // A client declares a row type by an oid that could be an enum's.
-        let meant =
-            |ty: Type| ty.enumeration().and_then(|_| names.type_of(Oid(ty.oid()))).unwrap_or(ty);
+        let meant = |ty: Type| match catalog.domain_of(ty) {
+            Some(domain) => domain.value.ty,
+            None => ty.enumeration().and_then(|_| names.type_of(Oid(ty.oid()))).unwrap_or(ty),
+        };
         Binder {
             catalog,
             search_path,
@@ -229,6 +265,8 @@ impl<'a> Binder<'a> {
             fields: BTreeMap::new(),
             variables: None,
             nests: Nests::default(),
+            tagged: None,
+            authority: access::Authority::of(role),
             format,
             writes: false,
             declines_to_wait: false,
@@ -245,7 +283,9 @@ impl<'a> Binder<'a> {
     }
 
     /// Lets the planner see how large the tables are, and what is known of their values.
-    pub fn knowing(self, kv: &'a dyn Transaction, cache: &'a Cache) -> Binder<'a> {
+    /// That is for a statement which will run, so privileges and policies count from here on.
+    pub fn knowing(mut self, kv: &'a dyn Transaction, cache: &'a Cache) -> Binder<'a> {
+        self.authority.is_enforced = true;
         Binder { planner: Planner::new(Some((kv, cache))), ..self }
     }
 
@@ -317,8 +357,9 @@ impl<'a> Binder<'a> {
         filter: Option<Expr>,
         needed: &SlotSet,
         writes: ColumnSet,
+        commands: &[Privileges],
     ) -> Result<Plan> {
-        let mut relation = self.table_relation(target)?;
+        let mut relation = self.permitted_rows(target, commands)?;
         if let Some(sources) = sources.0 {
             if !sources.free().is_disjoint(&target.slots()) {
                 let message = format!(
@@ -345,7 +386,7 @@ impl<'a> Binder<'a> {
     ) -> Result<Plan> {
         let relation = tree::given(sources.0)?.join(
             JoinKind::Left,
-            self.table_relation(target)?,
+            self.permitted_rows(target, &[privilege::SELECT])?,
             on.conjuncts(),
         );
         Ok(self.planner.plan(relation, needed, false))
@@ -370,7 +411,7 @@ impl<'a> Binder<'a> {
         let literals = std::mem::take(&mut self.relative_literals);
         let (database, first_literal) = (self.database.take(), self.first_literal.take());
         let variables = self.variables.take();
-        row.inspect(|row| self.show_table(row, None));
+        row.inspect(|row| self.show_unchecked(row));
         let node = tree::given(target.val.as_deref())?;
         let expr = self.unmentioned(|binder| binder.expr(node, clause));
         (self.scopes, self.columns, self.relative_literals) = (outer, named, literals);
@@ -397,6 +438,8 @@ impl<'a> Binder<'a> {
         let literals =
             BTreeMap::from_iter(self.literals.into_iter().map(|(it, place)| (place, it)));
         Ok(Bound {
+            denial: self.authority.denial,
+            filtered: self.authority.filtered,
             uses_tables: !(self.nests.tables_read.is_empty() && self.shape.targets.is_empty()),
             literals: literals.into_values().collect(),
             parameters: self.parameters.iter().enumerate().map(typed).collect::<Result<_>>()?,
@@ -437,6 +480,11 @@ impl<'a> Binder<'a> {
             lookups: self.lookups,
             database,
             format: self.format,
+            role: if database.is_some() {
+                self.authority.current_user
+            } else {
+                crate::catalog::Roles::OWNER
+            },
         }
     }
 

@@ -112,6 +112,7 @@ pub(super) enum RowType {
 pub(super) struct DeclaredRow {
     pub fields: Vec<Expr>,
     pub names: FieldNames,
+    pub origins: Vec<(Oid, ColumnId)>,
     /// What `(row).name` and `(row).*` select: the columns as they were when that was written.
     pub columns: Vec<Output>,
 }
@@ -294,6 +295,14 @@ impl Binder<'_> {
             }
             .at(location);
         };
+        // `ctid` shows the whole key.
+        let mut tables =
+            self.scopes.iter().flat_map(|scope| &scope.items).flat_map(|item| &item.table);
+        if column.origin.is_none()
+            && let Some(row) = tables.find(|row| column.expr.as_slot() == Some(row.key()))
+        {
+            self.require_select(row.table.oid, None);
+        }
         self.note_use(column.origin);
         self.note_referent(location, &column);
         Ok(Output { expr: column.expr.at(location), ..column })
@@ -362,6 +371,12 @@ impl Binder<'_> {
             }
             _ => {}
         }
+        if let Ok(Item { row_type: RowType::Declared(row), .. }) = self.item(qualifier) {
+            row.origins
+                .clone()
+                .into_iter()
+                .for_each(|(relation, column)| self.require_select(relation, Some(column)));
+        }
         let row = match self.item(qualifier).map(|item| &item.row_type) {
             Ok(RowType::Declared(row)) => {
                 Expr::named_row(row.fields.clone(), Some(row.names.clone()))
@@ -413,6 +428,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn note_use(&mut self, origin: Option<(Oid, ColumnId)>) {
+        origin.inspect(|&(relation, column)| self.require_select(relation, Some(column)));
         if self.view.is_none() {
             self.columns.extend(origin);
         }

@@ -74,7 +74,9 @@ impl Binder<'_> {
     fn body(&mut self, select: &SelectStmt) -> Result<(Relation, Vec<Output>)> {
         let (body, name, refusal) = match select.op() {
             SetOperation::SetopNone | SetOperation::Undefined if select.values_lists.is_empty() => {
+                let outer = self.lock_names(&select.locking_clause);
                 let relation = self.bind_from_list(&select.from_clause)?;
+                self.authority.locked = outer;
                 self.name_windows(&select.window_clause)?;
                 return Ok((
                     relation.unwrap_or_else(Relation::unit),
@@ -125,14 +127,15 @@ impl Binder<'_> {
         if is_grouped {
             relation = self.group(relation, group_by, having, &mut projection)?;
         }
-        relation = self.apply_windows(relation);
+        relation = self.apply_windows(relation)?;
         // Under DISTINCT ON and ORDER BY, each row that is kept gives its whole set, if no key needs it sooner.
         let expands_last = !projection.distinct_on.is_empty()
             && !select.sort_clause.is_empty()
             && !projection.order.iter().any(|key| self.scope().reads_set(&key.expr));
         let sets = std::mem::take(&mut self.scope_mut().sets);
         let (early, late) = if expands_last { (Vec::new(), sets) } else { (sets, Vec::new()) };
-        let (relation, ties) = self.arrange(expand(relation, early), is_distinct, &mut projection);
+        let (relation, ties) =
+            self.arrange(expand(relation, early), is_distinct, &mut projection)?;
         let mut relation = expand(relation, late);
         let lockable = refusal.map_or_else(|| self.lockable(), Lockable::Refused);
         if !select.locking_clause.is_empty() {
@@ -287,7 +290,7 @@ impl Binder<'_> {
         relation: Relation,
         is_distinct: bool,
         projection: &mut Projection,
-    ) -> (Relation, Vec<Expr>) {
+    ) -> Result<(Relation, Vec<Expr>)> {
         let is_plainly_distinct = is_distinct && projection.distinct_on.is_empty();
         let sorted_by = |projection: &Projection| -> Vec<Expr> {
             projection.order.iter().map(|key| key.expr.clone()).collect()
@@ -301,12 +304,12 @@ impl Binder<'_> {
             relation = relation.then(Stage::Distinct(keys));
         }
         if !projection.order.is_empty() {
-            relation = relation.then(Stage::Sort(projection.order.clone()));
+            relation = relation.then(Stage::Sort(self.collated_order(&projection.order)?));
         }
         if !projection.distinct_on.is_empty() {
             relation = relation.then(Stage::Distinct(projection.distinct_on.clone()));
         }
-        (relation, sorted_by(projection))
+        Ok((relation, sorted_by(projection)))
     }
 
     /// Keys are computed wherever they are used, except those that would cost much or come out

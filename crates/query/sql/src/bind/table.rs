@@ -15,17 +15,17 @@ use crate::catalog::{
 };
 use crate::context::Context;
 use crate::error::KvResult;
-use crate::expr::{Collation, Expr};
+use crate::expr::Expr;
 use crate::plan::{
     Computed, IndexShape, Output, Query, Relation, Rows, Step, TableRow, TableSource,
 };
-use crate::system::{self, Class, Names, SystemTable};
+use crate::system::{Class, SystemTable};
 use crate::tree;
 
 /// The guess at the size of a relation whose rows are computed.
 const COMPUTED_ROWS: f64 = 100.0;
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
     /// Looks up the table that a statement writes.
     pub fn table(&mut self, name: &RangeVar) -> Result<Arc<Table>> {
         self.refuse_other_database(name)?;
@@ -77,7 +77,16 @@ impl Binder<'_> {
     pub(super) fn show_table(&mut self, row: &TableRow, alias: Option<&str>) {
         let name = alias.unwrap_or(&row.table.name).to_owned();
         let schema = Some(row.table.schema).filter(|_| name == row.table.name);
-        self.scope_mut().items.push(Item { name, schema, ..table_item(row) });
+        let item = Item { name, schema, ..table_item(self.catalog, row) };
+        self.scope_mut().items.push(item);
+    }
+
+    /// For the table's own expressions, which need no privilege on its columns.
+    pub(super) fn show_unchecked(&mut self, row: &TableRow) {
+        self.show_table(row, None);
+        let columns =
+            self.scope_mut().items.last_mut().into_iter().flat_map(|item| &mut item.columns);
+        columns.for_each(|column| column.origin = None);
     }
 
     /// The rows of a name in FROM, and their item, which has yet to be given its name.
@@ -105,17 +114,22 @@ impl Binder<'_> {
     }
 
     fn own_rows(&mut self, name: &RangeVar) -> Result<(Relation, Item)> {
-        match self.entry(name)? {
+        let entry = self.entry(name)?;
+        self.require_readable(entry.oid());
+        match entry {
             Entry::Table(table) => {
                 if table.materialized.as_ref().is_some_and(|own| !own.is_populated) {
                     self.unpopulated = Some(table.name.clone());
                 }
                 let row = self.table_row(&table);
                 let now = TableRow { table: self.catalog.table(table.oid).clone(), ..row };
-                let item = Item { hidden: vec![ctid(&row)], ..table_item(&row) };
-                let mut item = declared(item, table_item(&now).columns);
+                let item = Item { hidden: vec![ctid(&row)], ..table_item(self.catalog, &row) };
+                let mut item = declared(item, table_item(self.catalog, &now).columns);
                 self.keep_places(table.oid, &mut item.columns);
-                Ok((self.table_relation(&row)?, item))
+                self.note_route(&row);
+                let locks =
+                    if self.authority.locked.is_some() { catalog::privilege::UPDATE } else { 0 };
+                Ok((self.permitted_rows(&row, &[locks, catalog::privilege::SELECT])?, item))
             }
             Entry::View(view) => {
                 let Some(Entry::View(now)) = self.catalog.entry(view.oid) else {
@@ -188,15 +202,11 @@ impl Binder<'_> {
     }
 
     fn entry(&mut self, name: &RangeVar) -> Result<Entry> {
-        let Names { catalog, search_path, lookups, .. } = self.names();
-        let relation = match catalog.resolve(search_path, &name.schemaname, &name.relname, lookups)
-        {
-            Err(missing) => {
-                Err(system::refusal(&name.schemaname, &name.relname).unwrap_or(missing))
-            }
-            found => found,
+        let Class::Own(relation) =
+            self.names().resolve(&name.schemaname, &name.relname).at(name.location)?
+        else {
+            return tree::given(None);
         };
-        let relation = relation.at(name.location)?;
         self.names().refuse_foreign(relation)?;
         let entry = match relation {
             catalog::Relation::Table(table) => Entry::Table(table.clone()),
@@ -241,7 +251,7 @@ impl Binder<'_> {
         let mut parts = Vec::new();
         for part in &index.parts {
             parts.push(match &part.source {
-                PartSource::Column(id) => column_expr(row, row.table.position(*id)),
+                PartSource::Column(id) => column_expr(self.catalog, row, row.table.position(*id)),
                 PartSource::Expression(formula) => {
                     self.formula(&formula.sql, row, Clause::Index)?
                 }
@@ -273,18 +283,23 @@ impl Binder<'_> {
     }
 
     /// Of each of its columns, unless that is its type's.
-    pub fn view_collations(mut self, view: &View) -> Result<Vec<Option<&'static str>>> {
+    pub fn view_collations(mut self, view: &View) -> Result<Vec<Option<&'a str>>> {
         let mut select = self.view(view)?;
         self.resolve_outputs(&mut select.outputs, &[])?;
-        Ok(select.outputs.iter().map(|output| output.expr.own_collation()).collect())
+        Ok(select.outputs.iter().map(|output| output.expr.own_collation(self.catalog)).collect())
     }
 
     pub(super) fn view_text(&mut self, view: &View) -> Result<Select> {
-        let (search_path, sources) = (view.search_path.clone(), view.sources.clone());
-        self.stored_query(
-            &view.sql,
-            Origin { catalog: self.catalog.as_seen_by(view), search_path, sources },
-        )
+        let origin = Origin::of(view, self.catalog);
+        let mut select =
+            self.within_view(view.oid, |binder| binder.stored_query(&view.sql, origin))?;
+        if self.authority.is_enforced
+            && self.catalog.security(view.oid).has_option("security_barrier")
+        {
+            select.relation =
+                select.relation.then(crate::plan::Stage::Barrier { is_of_view: true });
+        }
+        Ok(select)
     }
 
     pub(super) fn view(&mut self, view: &View) -> Result<Select> {
@@ -314,24 +329,25 @@ fn ctid(row: &TableRow) -> Output {
     Output { name: "ctid".to_owned(), expr: Expr::slot(row.key(), Type::Bytea), origin: None }
 }
 
-fn column_expr(row: &TableRow, position: usize) -> Expr {
+fn column_expr(catalog: &Catalog, row: &TableRow, position: usize) -> Expr {
     let column = &row.table.columns[position];
-    let named = column.collation.as_deref().and_then(Collation::named);
-    let collation = named.unwrap_or(Collation::of_type(column.ty));
+    let collation = super::collation::of_column(catalog, column);
     Expr::slot(row.slot(position), column.ty).with_typmod(column.typmod).collated(collation)
 }
 
 fn declared(item: Item, now: Vec<Output>) -> Item {
+    let origins = now.iter().filter_map(|column| column.origin).collect();
     let (fields, names) = now.into_iter().map(|column| (column.expr, column.name.into())).unzip();
-    let row = DeclaredRow { fields, names: Arc::new(names), columns: item.columns.clone() };
+    let row =
+        DeclaredRow { fields, origins, names: Arc::new(names), columns: item.columns.clone() };
     Item { row_type: RowType::Declared(row), ..item }
 }
 
-fn table_item(row: &TableRow) -> Item {
+fn table_item(catalog: &Catalog, row: &TableRow) -> Item {
     let shown = row.table.columns.iter().enumerate().filter(|(_, column)| !column.is_hidden());
     let columns = shown.map(|(position, column)| Output {
         name: column.name.clone(),
-        expr: column_expr(row, position),
+        expr: column_expr(catalog, row, position),
         origin: Some((row.table.oid, column.id)),
     });
     let (table, lockable) = (Some(row.clone()), Lockable::Tables(vec![row.clone()]));

@@ -109,6 +109,22 @@ impl Binder<'_> {
         row.clone()
     }
 
+    /// For a write to the columns at `positions`.
+    pub fn require_command(
+        &mut self,
+        target: &Target,
+        row: &TableRow,
+        command: catalog::Privileges,
+        positions: &[usize],
+    ) {
+        self.require_writable(row, command, positions, |position| {
+            let through = target.through.as_ref()?;
+            Some(
+                through.columns.iter().find(|it| through.position(it) == Some(position))?.origin?.1,
+            )
+        });
+    }
+
     /// Which columns of a view can be written, or `None` if its rows cannot.
     pub fn writable_columns(&mut self, view: &View) -> Option<Vec<bool>> {
         let through = self.through(view).ok()?;
@@ -126,6 +142,15 @@ impl Binder<'_> {
                     input
                 }
                 Relation::Stage(input, Stage::Sort(_)) => input,
+                // The statement applies the policies of its own command in place of these.
+                Relation::Stage(input, Stage::Barrier { is_of_view }) => match &**input {
+                    Relation::Filter(table, _) if !is_of_view => table,
+                    _ => {
+                        return Err(Error::unsupported(
+                            "writing through a view with security_barrier",
+                        ));
+                    }
+                },
                 // These are the computed columns of a view beneath, which are put in their places.
                 Relation::Stage(input, Stage::Compute(values)) => {
                     let pairs: Vec<_> = values

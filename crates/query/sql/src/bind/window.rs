@@ -289,7 +289,7 @@ impl Binder<'_> {
         Ok(FrameEdge::Key { edge, offset, precedes })
     }
 
-    pub(super) fn apply_windows(&mut self, mut relation: Relation) -> Relation {
+    pub(super) fn apply_windows(&mut self, mut relation: Relation) -> Result<Relation> {
         for mut window in std::mem::take(&mut self.scope_mut().windows) {
             // A key is computed once to sort by and once to find peers by, and must come out alike.
             let keys =
@@ -303,11 +303,11 @@ impl Binder<'_> {
             let order: Vec<_> =
                 window.partition.iter().map(ascending).chain(window.order.clone()).collect();
             if !order.is_empty() {
-                relation = relation.then(Stage::Sort(order));
+                relation = relation.then(Stage::Sort(self.collated_order(&order)?));
             }
             relation = relation.then(Stage::Window(Box::new(window)));
         }
-        relation
+        Ok(relation)
     }
 }
 

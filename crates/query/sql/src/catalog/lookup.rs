@@ -76,7 +76,7 @@ impl Lookups {
         self.note(catalog, (Oid::HEAD, ""), Some(entry));
     }
 
-    fn note(&self, catalog: &Catalog, (schema, name): (Oid, &str), found: Option<Oid>) {
+    pub(super) fn note(&self, catalog: &Catalog, (schema, name): (Oid, &str), found: Option<Oid>) {
         let Some(mut reads) = self.0.as_ref().map(Mutex::lock) else { return };
         reads.changes.get_or_insert(catalog.changes);
         match found {
@@ -174,6 +174,7 @@ impl Catalog {
     fn holders_of(&self, Name(schema, name): &Name) -> Vec<&Oid> {
         let routines = self.routines.get(&(*schema, name.clone())).into_iter().flatten();
         let others = [
+            self.collations.get(name).filter(|_| *schema == Oid::HEAD),
             self.extensions.get(name).filter(|_| *schema == Oid::HEAD),
             self.schemas.get(name).filter(|_| *schema == Oid::HEAD),
             self.names.get(schema).and_then(|names| names.get(name)),

@@ -7,12 +7,16 @@
 //!
 //! A [`Catalog`] is all of that decoded. It is plain data: locking is in `crate::context`.
 
+mod collation;
+mod domain;
 mod enumeration;
 mod lookup;
 mod record;
 mod relation;
+mod role;
 mod routine;
 pub mod row;
+mod security;
 mod stale;
 mod table;
 
@@ -26,15 +30,19 @@ use rookery_runtime::format;
 use rookery_value::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
+pub use collation::{BYTE_COLLATIONS, DefinedCollation};
+pub use domain::Domain;
 pub use enumeration::Enumeration;
 pub(crate) use enumeration::named_in;
 pub use lookup::{Lookups, UNRECORDED};
 pub(crate) use lookup::{MISSED_NAMES_MAX, Name, Reads};
 pub use relation::{Composite, Entry, Relation, Schema, Sequence, View, ViewColumn, ViewSource};
+pub use role::{DatabaseRole, RolePassword, Roles, is_owners_name};
 pub use routine::{
     DeclaredType, InstalledExtension, Language, ParameterMode, Routine, RoutineParameter, Trigger,
     TriggerEvent,
 };
+pub use security::{Acl, AclItem, Privileges, RowPolicy, Securable, Security, privilege};
 pub use table::{
     Action, Check, Column, ColumnDefault, Constraint, ForeignKey, Formula, Index, IndexPart,
     KeyConstraint, Materialized, Method, OnCommit, PartSource, Table, Timing, Tuning,
@@ -47,7 +55,10 @@ pub struct Oid(pub u32);
 impl Oid {
     /// The key of the head.
     pub const HEAD: Oid = Oid(0);
+    pub const DEFAULT_COLLATION: Oid = Oid(100);
+    pub const C_COLLATION: Oid = Oid(950);
     pub const PUBLIC: Oid = Oid(2200);
+    pub const DATABASE: Oid = Oid(16382);
     /// As in PostgreSQL, whose clients take anything below it for a built-in.
     pub const FIRST_USER: Oid = Oid(16384);
 
@@ -79,6 +90,7 @@ pub struct Catalog {
     /// The overloads of each name in a schema.
     routines: BTreeMap<(Oid, String), BTreeSet<Oid>>,
     extensions: BTreeMap<String, Oid>,
+    collations: BTreeMap<String, Oid>,
     /// The table that holds each index and each constraint.
     holders: BTreeMap<Oid, Oid>,
     /// For new oids and index ids alike: the next, unless its block is used up,
@@ -155,6 +167,7 @@ impl Catalog {
             may_have_triggers: false,
             routines: BTreeMap::new(),
             extensions: BTreeMap::new(),
+            collations: BTreeMap::new(),
         }
     }
 
@@ -317,6 +330,9 @@ impl Catalog {
         if let Entry::Schema(schema) = &entry {
             self.schemas.insert(schema.name.clone(), oid);
         }
+        if let Entry::Domain(own) = &entry {
+            self.types.insert((own.schema, own.name.clone()), oid);
+        }
         if let Entry::Enumeration(own) = &entry {
             self.types.insert((own.schema, own.name.clone()), oid);
         }
@@ -325,6 +341,9 @@ impl Catalog {
         }
         if let Entry::Extension(own) = &entry {
             self.extensions.insert(own.name.clone(), oid);
+        }
+        if let Entry::Collation(own) = &entry {
+            self.collations.insert(own.name.clone(), oid);
         }
         for relation in entry.relations() {
             self.names.entry(relation.schema()).or_default().insert(relation.name().into(), oid);
@@ -342,6 +361,9 @@ impl Catalog {
         if let Entry::Schema(schema) = &entry {
             self.schemas.remove(&schema.name);
         }
+        if let Entry::Domain(own) = &entry {
+            self.types.remove(&(own.schema, own.name.clone()));
+        }
         if let Entry::Enumeration(own) = &entry {
             self.types.remove(&(own.schema, own.name.clone()));
         }
@@ -350,6 +372,9 @@ impl Catalog {
         }
         if let Entry::Extension(own) = &entry {
             self.extensions.remove(&own.name);
+        }
+        if let Entry::Collation(own) = &entry {
+            self.collations.remove(&own.name);
         }
         if let Entry::Table(table) = &entry {
             table.part_oids().for_each(|part| _ = self.holders.remove(&part));

@@ -25,6 +25,14 @@ enum Extension {
         is_filling: bool,
     },
     RowSecurity,
+    // Since format 7.
+    ForcedRowSecurity,
+    Policy(Box<super::RowPolicy>),
+    SortKeys {
+        index: Oid,
+        version: u32,
+    },
+    ColumnDomain(ColumnId, Oid),
 }
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
@@ -46,7 +54,15 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
                 }
                 Extension::ColumnTuning(id, tuning) => table.column_mut(id).tuning = tuning,
                 Extension::Trigger(trigger) => table.triggers.push(*trigger),
+                Extension::SortKeys { index, version } => {
+                    let index = table.index_mut(index);
+                    index.sort_key_version = Some(version);
+                    index.is_stale |= version != rookery_function::SORT_KEY_VERSION;
+                }
+                Extension::ColumnDomain(id, domain) => table.column_mut(id).domain = Some(domain),
                 Extension::RowSecurity => table.has_row_security = true,
+                Extension::ForcedRowSecurity => table.forces_row_security = true,
+                Extension::Policy(policy) => table.policies.push(*policy),
             }
         }
     }
@@ -59,6 +75,9 @@ pub(super) fn encode(entry: &Entry) -> Vec<u8> {
         Entry::Composite(_) | Entry::Routine(_) | Entry::Extension(_) => {
             return format::encode_in(Format::SIX, &(entry, Vec::<Extension>::new()));
         }
+        Entry::Roles(_) | Entry::Domain(_) | Entry::Collation(_) | Entry::Security(_) => {
+            return format::encode_in(Format::SEVEN, &(entry, Vec::<Extension>::new()));
+        }
         _ => return format::encode(entry),
     };
     let mut extensions = extensions_of(table);
@@ -67,10 +86,19 @@ pub(super) fn encode(entry: &Entry) -> Vec<u8> {
     }
     let stale = table.indexes.iter().filter(|index| index.is_stale);
     extensions.extend(stale.map(|index| Extension::StaleIndex(index.oid)));
-    let is_recent = !table.triggers.is_empty()
-        || table.has_row_security
-        || table.indexes.iter().any(|it| it.has_terms);
-    format::encode_in(if is_recent { Format::SIX } else { Format::FIVE }, &(entry, extensions))
+    let format = extensions.iter().map(Extension::format).fold(Format::FIVE, Ord::max);
+    format::encode_in(format, &(entry, extensions))
+}
+
+impl Extension {
+    fn format(&self) -> Format {
+        use Extension::*;
+        match self {
+            StaleIndex(_) | AbandonedIndex(_) | ColumnTuning(..) => Format::FIVE,
+            Trigger(_) | InvertedIndex { .. } | RowSecurity => Format::SIX,
+            ForcedRowSecurity | Policy(_) | SortKeys { .. } | ColumnDomain(..) => Format::SEVEN,
+        }
+    }
 }
 
 /// Those that no earlier format can express. Nothing sets them until format 5 is in force.
@@ -83,7 +111,15 @@ fn extensions_of(table: &Table) -> Vec<Extension> {
             inverted.map(|it| Extension::InvertedIndex { oid: it.oid, is_filling: it.is_filling }),
         )
         .chain(tuned.map(|column| Extension::ColumnTuning(column.id, column.tuning.clone())))
+        .chain(table.indexes.iter().filter_map(|it| {
+            Some(Extension::SortKeys { index: it.oid, version: it.sort_key_version? })
+        }))
+        .chain(
+            table.columns.iter().filter_map(|it| Some(Extension::ColumnDomain(it.id, it.domain?))),
+        )
         .chain(table.has_row_security.then_some(Extension::RowSecurity))
+        .chain(table.forces_row_security.then_some(Extension::ForcedRowSecurity))
+        .chain(table.policies.iter().map(|policy| Extension::Policy(Box::new(policy.clone()))))
         .chain(table.triggers.iter().map(|trigger| Extension::Trigger(Box::new(trigger.clone()))))
         .collect()
 }

@@ -86,6 +86,11 @@ pub enum Entry {
     Composite(Arc<Composite>),
     Routine(Arc<Routine>),
     Extension(Arc<InstalledExtension>),
+    // From format 7 on.
+    Roles(Arc<super::Roles>),
+    Security(Arc<super::Security>),
+    Collation(Arc<super::DefinedCollation>),
+    Domain(Arc<super::Domain>),
 }
 
 /// Whatever has a name within a schema.
@@ -150,9 +155,14 @@ impl Entry {
             view.sources.iter().map(|source| source.oid).chain(types).chain([view.schema]).collect()
         };
         match self {
-            Entry::Schema(_) => Vec::new(),
+            Entry::Schema(_) | Entry::Roles(_) => Vec::new(),
+            Entry::Security(it) => vec![it.object, super::Roles::ENTRY],
             Entry::Enumeration(it) => vec![it.schema],
             Entry::Extension(it) => vec![it.schema],
+            Entry::Domain(it) => Entry::Table(it.as_table()).supports(),
+            Entry::Collation(it) => {
+                Vec::from_iter((it.oid >= Oid::FIRST_USER).then_some(it.schema))
+            }
             Entry::Routine(it) => it.uses().chain([it.schema]).collect(),
             Entry::Composite(it) => {
                 let types = it.columns.iter().filter_map(|column| column.ty.definition());
@@ -170,8 +180,16 @@ impl Entry {
                         column.sequences().iter().copied().chain(column.ty.definition().map(Oid)),
                     );
                 }
+                all.extend(table.columns.iter().filter_map(|it| it.domain));
                 all.extend(table.formulas().flat_map(Formula::enumerations));
                 all.extend(table.triggers.iter().flat_map(Trigger::uses));
+                all.extend(
+                    table
+                        .policies
+                        .iter()
+                        .flat_map(super::RowPolicy::conditions)
+                        .flat_map(|it| of_view(it)),
+                );
                 all
             }
         }
@@ -184,6 +202,8 @@ impl Entry {
             Entry::Enumeration(it) => vec![(it.schema, &it.name)],
             Entry::Routine(it) => vec![(it.schema, &it.name)],
             Entry::Extension(it) => vec![(Oid::HEAD, &it.name)],
+            Entry::Domain(it) => vec![(it.schema, &it.name)],
+            Entry::Collation(it) => vec![(Oid::HEAD, &it.name)],
             _ => self.relations().map(|it| (it.schema(), it.name())).collect(),
         }
     }
@@ -198,15 +218,31 @@ impl Entry {
             Entry::Composite(composite) => composite.oid,
             Entry::Routine(routine) => routine.oid,
             Entry::Extension(extension) => extension.oid,
+            Entry::Domain(it) => it.oid,
+            Entry::Collation(it) => it.oid,
+            Entry::Roles(_) => super::Roles::ENTRY,
+            Entry::Security(it) => super::Security::entry_of(it.object),
         }
+    }
+
+    /// Those that the system's tables list.
+    pub fn shown_relations(&self) -> impl Iterator<Item = Relation<'_>> {
+        self.relations().filter(
+            |it| !matches!(it, Relation::Index(_, index) if index.sort_key_version.is_some()),
+        )
     }
 
     /// The relation that it is, if any, and then its indexes.
     pub fn relations(&self) -> impl Iterator<Item = Relation<'_>> {
         let (own, table) = match self {
-            Entry::Schema(_) | Entry::Enumeration(_) | Entry::Routine(_) | Entry::Extension(_) => {
-                (None, None)
-            }
+            Entry::Schema(_)
+            | Entry::Enumeration(_)
+            | Entry::Roles(_)
+            | Entry::Security(_)
+            | Entry::Domain(_)
+            | Entry::Collation(_)
+            | Entry::Routine(_)
+            | Entry::Extension(_) => (None, None),
             Entry::Composite(composite) => (Some(Relation::Composite(composite)), None),
             Entry::Table(table) => (Some(Relation::Table(table)), Some(table)),
             Entry::Sequence(sequence) => (Some(Relation::Sequence(sequence)), None),

@@ -33,9 +33,14 @@ pub struct Table {
     /// By name, which is the order in which they fire.
     #[serde(skip)]
     pub triggers: Vec<Trigger>,
-    /// It hides no row from a table's owner, who is the only user.
     #[serde(skip)]
     pub has_row_security: bool,
+    /// It binds the table's owner too.
+    #[serde(skip)]
+    pub forces_row_security: bool,
+    /// By name.
+    #[serde(skip)]
+    pub policies: Vec<super::RowPolicy>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,10 +69,13 @@ pub struct Column {
     /// The cell of the rows that are older than the column. `None` is NULL.
     pub missing: Option<Vec<u8>>,
     pub comment: Option<String>,
-    /// The one that was named. They all order text by its bytes.
+    /// The one that was named.
     pub collation: Option<String>,
     #[serde(skip)]
     pub tuning: Tuning,
+    /// `ty` and `typmod` are then those beneath it.
+    #[serde(skip)]
+    pub domain: Option<Oid>,
 }
 
 /// What a column says to PostgreSQL's ANALYZE. It is kept only to be shown again.
@@ -133,6 +141,9 @@ pub struct Index {
     /// Such a one is being given them. Writers keep it up, and no query reads it, but it counts as valid.
     #[serde(skip)]
     pub is_filling: bool,
+    /// Only a companion has it: see `crate::ddl::collation`.
+    #[serde(skip)]
+    pub sort_key_version: Option<u32>,
 }
 
 /// What USING asked for.
@@ -251,6 +262,40 @@ pub enum Constraint<'a> {
 }
 
 impl Table {
+    /// One without columns.
+    pub(crate) fn new(oid: Oid, schema: Oid, name: &str, rows: IndexId) -> Table {
+        let (
+            columns,
+            indexes,
+            checks,
+            foreign_keys,
+            comment,
+            options,
+            materialized,
+            triggers,
+            policies,
+        ) = Default::default();
+        Table {
+            oid,
+            schema,
+            name: name.into(),
+            rows,
+            columns,
+            next_column: ColumnId(1),
+            indexes,
+            checks,
+            foreign_keys,
+            comment,
+            on_commit: OnCommit::PreserveRows,
+            options,
+            materialized,
+            triggers,
+            has_row_security: false,
+            forces_row_security: false,
+            policies,
+        }
+    }
+
     /// Where a live column's value stands in a row.
     pub fn position(&self, id: ColumnId) -> usize {
         let found = self.columns.binary_search_by_key(&id, |column| column.id);
@@ -441,6 +486,7 @@ impl Index {
             is_abandoned: false,
             has_terms: false,
             is_filling: false,
+            sort_key_version: None,
         }
     }
 
@@ -467,6 +513,7 @@ impl Index {
     pub(crate) fn adopt(&mut self, format: Format) {
         self.has_terms |= self.method == Method::Gin && format >= Format::SIX;
         self.is_filling = false;
+        self.sort_key_version = self.sort_key_version.map(|_| rookery_function::SORT_KEY_VERSION);
     }
 
     /// Those whose values its keys begin with.

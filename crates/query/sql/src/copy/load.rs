@@ -58,6 +58,11 @@ impl Load {
         let names: Vec<&str> = positions.iter().map(|&at| &*table.columns[at].name).collect();
         let target = binder.add_table(&table, None);
         binder.note_target(table.oid);
+        binder.require_writable(&target, crate::catalog::privilege::INSERT, &positions, |_| None);
+        if binder.policed_role(&target).is_some() {
+            return Err(Error::unsupported("COPY FROM with row-level security")
+                .with_hint("Use INSERT statements instead."));
+        }
         let others = (0..table.columns.len()).filter(|position| !positions.contains(position));
         let defaults =
             others.map(|position| Ok((position, default_of(binder, &target, position)?)));

@@ -29,6 +29,7 @@ impl Editor<'_, '_> {
     pub async fn alter_table(&mut self, alter: &ast::AlterTableStmt) -> Result<()> {
         let name = tree::given(alter.relation.as_ref())?;
         let Some(oid) = self.find_if(name, alter.missing_ok)? else { return Ok(()) };
+        self.require_owner(self.relation(oid).entry())?;
         if alter.objtype() != ast::ObjectType::ObjectTable {
             require_kind(self.relation(oid), alter.objtype())?;
         }
@@ -45,7 +46,10 @@ impl Editor<'_, '_> {
         };
         for group in commands.chunk_by(both_retype) {
             let command = group[0];
-            if self.switch_triggers(oid, command)? || self.tune(oid, command)? {
+            if self.switch_triggers(oid, command)?
+                || self.switch_row_security(oid, command.subtype())?
+                || self.tune(oid, command)?
+            {
                 continue;
             }
             match self.relation(oid) {
@@ -67,14 +71,16 @@ impl Editor<'_, '_> {
     fn tune(&mut self, oid: Oid, command: &ast::AlterTableCmd) -> Result<bool> {
         match (command.subtype(), tree::inner(&command.def)) {
             (Kind::AtChangeOwner, _) => {
-                self.admit_owner(tree::given(command.newowner.as_ref())?)?
+                self.give_away(oid, tree::given(command.newowner.as_ref())?)?
             }
             (
                 kind @ (Kind::AtSetRelOptions | Kind::AtResetRelOptions),
                 Some(NodeEnum::List(list)),
             ) => {
                 if let Relation::View(_) = self.relation(oid) {
-                    return Err(Error::unsupported("a view with options"));
+                    return self
+                        .set_view_options(oid, &list.items, kind == Kind::AtResetRelOptions)
+                        .map(|()| true);
                 }
                 let new = match kind {
                     Kind::AtSetRelOptions => admit_storage_options(&list.items)?,
@@ -115,9 +121,7 @@ impl Editor<'_, '_> {
                 | Kind::AtSetUnLogged
                 | Kind::AtDropOids
                 | Kind::AtReplicaIdentity
-                | Kind::AtDropCluster
-                | Kind::AtDisableRowSecurity
-                | Kind::AtNoForceRowSecurity,
+                | Kind::AtDropCluster,
                 _,
             ) => {}
             _ => return Ok(false),
@@ -227,10 +231,17 @@ impl Editor<'_, '_> {
                 }
                 None => default_of(&mut binder, &row, position)?,
             };
-            Fill { values: vec![(position, expr)], row, shape: binder.finish()?.shape }
+            Fill {
+                values: vec![(position, binder.in_domain(expr, column.domain)?)],
+                row,
+                shape: binder.finish()?.shape,
+            }
         };
         let expr = &fill.values[0].1;
-        if column.generation().is_some() || expr.volatility() == Volatility::Volatile {
+        if column.generation().is_some()
+            || column.domain.is_some()
+            || expr.volatility() == Volatility::Volatile
+        {
             self.revive_indexes(oid, |_| true);
             self.rewrite(oid, Some(Box::new(fill)))?;
         } else {

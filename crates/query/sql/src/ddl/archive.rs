@@ -39,6 +39,7 @@ pub fn remove_temporary(rows: &mut Vec<Pair>) -> Result<BTreeSet<IndexId>> {
     let keyless = catalog.erase(&catalog.with_dependents(&Vec::from_iter(users)).0);
     assert!(keyless.is_empty(), "the columns of a key stay, with their types");
 
+    catalog.forget_orphaned_grants();
     let head = rows.iter().find(|(key, _)| *key == Oid::HEAD.key()).cloned();
     let has_row = |oid: &Oid| *oid != Oid::PUBLIC || rows.iter().any(|row| row.0 == oid.key());
     let entries = catalog.entries().map(Entry::oid).filter(has_row);

@@ -175,6 +175,7 @@ async fn validate(context: &mut Context<'_>, index: Oid) -> Result<()> {
         let index = table.index_mut(index);
         index.is_valid = !index.is_abandoned;
     });
+    editor.is_concurrent = true;
     editor.save().await
 }
 

@@ -11,7 +11,7 @@ use super::formula::require_immutable;
 use crate::bind::{Clause, require_collatable};
 use crate::catalog::{Column, ColumnDefault, Formula, Oid, Table};
 use crate::expr::{Collation, Expr};
-use crate::system::collation_named;
+
 use crate::tree::{self, each};
 
 const COLUMNS_MAX: u16 = 1600;
@@ -73,16 +73,32 @@ impl Editor<'_, '_> {
         if null && not_null {
             return Err(conflict("conflicting NULL/NOT NULL declarations"));
         }
-        let collation = collation_of(definition, ty)?;
+        let (collation, domain) = self.collation_and_domain(definition, ty)?;
         self.change_table(table, |table| {
             let column = &mut table.columns[position];
-            (column.not_null, column.collation) = (not_null, collation);
+            (column.not_null, column.collation, column.domain) = (not_null, collation, domain);
         });
         Ok(rest)
     }
 
     pub fn column_type(&self, definition: &ast::ColumnDef) -> Result<(Type, Typmod)> {
-        self.binder().type_name(tree::given(definition.type_name.as_ref())?)
+        let (mut binder, name) = (self.binder(), tree::given(definition.type_name.as_ref())?);
+        binder
+            .domain_at(name)
+            .map_or_else(|| binder.type_name(name), |it| Ok((it.value.ty, it.value.typmod)))
+    }
+
+    pub fn collation_and_domain(
+        &self,
+        definition: &ast::ColumnDef,
+        ty: Type,
+    ) -> Result<(Option<String>, Option<Oid>)> {
+        let domain = self.binder().domain_at(tree::given(definition.type_name.as_ref())?);
+        let collation = match definition.coll_clause.as_deref() {
+            None => domain.and_then(|it| it.value.collation.clone()),
+            clause => collation_of(&mut self.binder(), clause, ty)?,
+        };
+        Ok((collation, domain.map(|it| it.oid)))
     }
 
     /// Gives the column its default, once all the columns exist.
@@ -112,11 +128,15 @@ impl Editor<'_, '_> {
         let table = self.table(table);
         let (formula, expr) = self.column_formula(&table, position, node, Clause::Default)?;
         let is_drawn = |&oid: &Oid| {
-            let drawn = self.binder().assign(Expr::nextval(oid), &table.columns[position]);
+            let drawn = self.binder().assign(Expr::nextval(oid, false), &table.columns[position]);
             drawn.is_ok_and(|drawn| drawn == expr)
         };
         Ok(match (&node.node, formula.sequences.iter().copied().find(is_drawn)) {
-            (Some(NodeEnum::AConst(constant)), _) if constant.isnull => None,
+            (Some(NodeEnum::AConst(constant)), _)
+                if constant.isnull && table.columns[position].domain.is_none() =>
+            {
+                None
+            }
             (_, Some(sequence)) => Some(ColumnDefault::Sequence(sequence)),
             _ => Some(ColumnDefault::Expression(formula)),
         })
@@ -190,15 +210,20 @@ pub fn append(table: &mut Table, name: &str, ty: Type, typmod: Typmod) -> Result
         comment,
         collation,
         tuning: Default::default(),
+        domain: None,
     });
     Ok(table.columns.len() - 1)
 }
 
 /// Adds a column that is to hold the values of `expr`.
-pub fn append_for(table: &mut Table, name: &str, expr: &Expr) -> Result<()> {
-    let position = append(table, name, expr.ty, expr.typmod)?;
-    table.columns[position].collation = expr.own_collation().map(String::from);
-    Ok(())
+pub fn append_for(editor: &mut Editor<'_, '_>, table: Oid, name: &str, expr: &Expr) -> Result<()> {
+    editor.binder().locale_of(std::slice::from_ref(expr))?;
+    let collation = expr.own_collation(&editor.catalog).map(String::from);
+    editor.change_table(table, |table| {
+        let position = append(table, name, expr.ty, expr.typmod)?;
+        table.columns[position].collation = collation;
+        Ok(())
+    })
 }
 
 pub fn admit_column_name(table: &Table, name: &str) -> Result<()> {
@@ -247,27 +272,32 @@ pub fn admit_column_type(name: &str, ty: Type) -> Result<()> {
     Ok(())
 }
 
-/// Text is ordered by its bytes, so only the collations that say so are true.
-pub fn admit_collation(name: &[Node]) -> Result<Option<String>> {
+/// `None` for the default.
+pub fn admit_collation(
+    binder: &mut crate::bind::Binder<'_>,
+    name: &[Node],
+) -> Result<Option<String>> {
     match tree::names(name).pop() {
         None | Some("default") => Ok(None),
-        Some(name) if collation_named(name).is_some() => Ok(Some(name.to_owned())),
-        Some(other) => Err(Error::unsupported(format!("collation \"{other}\""))),
+        Some(last) => binder.collation_at(name).map(|_| Some(last.to_owned())),
     }
 }
 
-/// The one that the column names, or else that of its type.
 pub fn collation_name(column: &Column) -> &str {
     let of_type = if Collation::of_type(column.ty).is_c() { "C" } else { "default" };
     column.collation.as_deref().unwrap_or(of_type)
 }
 
-pub fn collation_of(definition: &ast::ColumnDef, ty: Type) -> Result<Option<String>> {
-    let Some(clause) = &definition.coll_clause else { return Ok(None) };
+pub fn collation_of(
+    binder: &mut crate::bind::Binder<'_>,
+    clause: Option<&ast::CollateClause>,
+    ty: Type,
+) -> Result<Option<String>> {
+    let Some(clause) = clause else { return Ok(None) };
     require_collatable(ty)?;
     // "default" goes without saying, unless the type has another of its own.
     let default = Collation::of_type(ty).is_c().then(|| "default".to_owned());
-    Ok(admit_collation(&clause.collname)?.or(default))
+    Ok(admit_collation(binder, &clause.collname)?.or(default))
 }
 
 pub fn require_identity_type(ty: Type) -> Result<()> {

@@ -24,17 +24,10 @@ impl Editor<'_, '_> {
                 let schema = Schema { comment, ..Schema::clone(schema) };
                 self.catalog.put(Entry::Schema(Arc::new(schema)));
             }
-            (ObjectType, _)
+            (ObjectType | ObjectDomain, _)
                 if let Some(ast::NodeEnum::TypeName(name)) = tree::inner(&statement.object) =>
             {
-                let path = tree::names(&name.names);
-                match self.composite_at(&path) {
-                    Some(own) => self.put_composite(Composite { comment, ..own }),
-                    None => self.put_enum(Enumeration {
-                        comment,
-                        ..self.names().require_enumeration(&path)?.clone()
-                    }),
-                }
+                self.comment_on_type(&tree::names(&name.names), comment)?
             }
             (kind, _) if let Some(own) = self.routine_in(&statement.object, kind)? => {
                 self.put_routine(Routine { comment, ..own })?
@@ -42,6 +35,19 @@ impl Editor<'_, '_> {
             (ObjectTrigger, [table @ .., name]) => {
                 let (table, own) = self.find_trigger(&tree::range_var(table)?, name)?;
                 self.put_trigger(table, Trigger { comment, ..own })?;
+            }
+            (ObjectPolicy, [table @ .., name]) => {
+                let (table, own) = self.find_policy(&tree::range_var(table)?, name)?;
+                self.put_policy(table, crate::catalog::RowPolicy { comment, ..own })?;
+            }
+            (ObjectCollation, [.., name]) => self.put_collation(crate::catalog::DefinedCollation {
+                comment,
+                ..self.find_collation(name)?
+            }),
+            (ObjectRole, [name]) => {
+                let role = self.role_named(name)?;
+                self.require_manageable(role)?;
+                self.change_role(role, |it| it.comment = comment)?;
             }
             // Dumps say again what these were given when they were made.
             (ObjectExtension, [name]) if super::extension::ALWAYS_THERE.contains(name) => {}
@@ -72,6 +78,20 @@ impl Editor<'_, '_> {
                 let kind = other.as_str_name().trim_start_matches("OBJECT_").replace('_', " ");
                 return Err(Error::unsupported(format!("COMMENT ON {kind}")));
             }
+        }
+        Ok(())
+    }
+
+    fn comment_on_type(&mut self, path: &[&str], comment: Option<String>) -> Result<()> {
+        match self.composite_at(path) {
+            Some(own) => self.put_composite(Composite { comment, ..own }),
+            None if let Some(own) = self.find_domain(path) => {
+                self.put_domain(crate::catalog::Domain { comment, ..own })
+            }
+            None => self.put_enum(Enumeration {
+                comment,
+                ..self.names().require_enumeration(path)?.clone()
+            }),
         }
         Ok(())
     }

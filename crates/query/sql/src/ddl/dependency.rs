@@ -28,12 +28,15 @@ pub enum Object {
     Composite(Oid),
     Routine(Oid),
     Extension(Oid),
+    Domain(Oid),
+    Collation(Oid),
     Column(Oid, ColumnId),
     Default(Oid, ColumnId),
     Index(Oid, Oid),
     Check(Oid, Oid),
     ForeignKey(Oid, Oid),
     Trigger(Oid, Oid),
+    Policy(Oid, Oid),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,6 +58,29 @@ impl Object {
         }
     }
 
+    pub fn of_entry(entry: &Entry) -> Option<Object> {
+        Some(match entry {
+            Entry::Schema(own) => Object::Schema(own.oid),
+            Entry::Enumeration(own) => Object::Enumeration(own.oid),
+            Entry::Routine(own) => Object::Routine(own.oid),
+            Entry::Extension(own) => Object::Extension(own.oid),
+            Entry::Domain(own) => Object::Domain(own.oid),
+            Entry::Collation(own) => Object::Collation(own.oid),
+            _ => Object::of(entry.relations().next()?),
+        })
+    }
+
+    /// The one that it is, or is a part of.
+    pub fn entry(self) -> Oid {
+        use Object::*;
+        match self {
+            Schema(it) | Table(it) | View(it) | Sequence(it) | Enumeration(it) | Composite(it)
+            | Routine(it) | Extension(it) | Domain(it) | Collation(it) => it,
+            Column(it, _) | Default(it, _) => it,
+            Index(it, _) | Check(it, _) | ForeignKey(it, _) | Trigger(it, _) | Policy(it, _) => it,
+        }
+    }
+
     /// The one that it is a part of.
     pub fn table(self) -> Option<Oid> {
         use Object::*;
@@ -64,6 +90,7 @@ impl Object {
             | Index(it, _)
             | Check(it, _)
             | ForeignKey(it, _)
+            | Policy(it, _)
             | Trigger(it, _) => Some(it),
             _ => None,
         }
@@ -87,6 +114,7 @@ impl Object {
                 let types = catalog.enumerations().filter(|own| own.schema == oid);
                 users.extend(types.map(|own| Object::Enumeration(own.oid)));
                 users.extend(catalog.entries().filter_map(|entry| match entry {
+                    Entry::Collation(own) if own.schema == oid => Some(Object::Collation(own.oid)),
                     Entry::Routine(own) if own.schema == oid => Some(Object::Routine(own.oid)),
                     Entry::Extension(own) if own.schema == oid => Some(Object::Extension(own.oid)),
                     _ => None,
@@ -112,6 +140,7 @@ impl Object {
             }
             Object::View(oid) => users.extend(views_on(catalog, oid, None)),
 
+            Object::Collation(oid) => users = users_of_collation(catalog, oid),
             Object::Sequence(oid) => users = users_of_sequence(catalog, oid),
             Object::Index(table, oid) => {
                 let relying =
@@ -122,6 +151,14 @@ impl Object {
             _ => {}
         }
         users.extend(self.users_by_oid(catalog));
+        match self {
+            Object::Column(oid, id) => users.extend(policies_on(catalog, oid, Some(id))),
+            _ if self.table().is_none() => users.extend(
+                [policies_on(catalog, self.entry(), None), domains_on(catalog, self.entry())]
+                    .concat(),
+            ),
+            _ => {}
+        }
         let parts = parts.into_iter().map(|part| (part, Bond::Part));
         parts.chain(users.into_iter().map(|user| (user, Bond::User))).collect()
     }
@@ -141,6 +178,7 @@ impl Object {
             | Object::Composite(oid)
             | Object::Routine(oid)
             | Object::Extension(oid)
+            | Object::Domain(oid)
             | Object::View(oid) => [users_of(catalog, oid), naming(catalog, &[oid], None)].concat(),
             Object::Schema(oid) | Object::Sequence(oid) | Object::Index(_, oid) => {
                 naming(catalog, &[oid], None)
@@ -176,8 +214,68 @@ fn parts_of(catalog: &Catalog, oid: Oid, only: Option<ColumnId>) -> Vec<Object> 
 pub fn users_of_missing(catalog: &Catalog, oid: Oid) -> Vec<Object> {
     let keys =
         catalog.references_to(oid).map(|(table, key)| Object::ForeignKey(table.oid, key.oid));
-    let others = [users_of_sequence(catalog, oid), users_of(catalog, oid)];
+    let others = [
+        users_of_sequence(catalog, oid),
+        users_of(catalog, oid),
+        policies_on(catalog, oid, None),
+        domains_on(catalog, oid),
+    ];
     keys.chain(others.into_iter().flatten()).collect()
+}
+
+fn domains_on(catalog: &Catalog, oid: Oid) -> Vec<Object> {
+    let domains =
+        catalog.domains().filter(|&it| Entry::Domain(it.clone()).supports().contains(&oid));
+    domains.map(|it| Object::Domain(it.oid)).collect()
+}
+
+fn users_of_collation(catalog: &Catalog, oid: Oid) -> Vec<Object> {
+    let name = catalog.collation(oid).map(|it| it.name.clone());
+    let names_it = |sql: &str| super::formula::collations_in(sql).any(|it| Some(it) == name);
+    let views =
+        catalog.views().filter(|it| names_it(&it.sql)).filter_map(|it| catalog.relation(it.oid));
+    let mut users = Vec::from_iter(views.map(Object::of));
+    let domains = catalog.domains().filter(|it| {
+        it.value.collation == name || it.as_table().formulas().any(|it| names_it(&it.sql))
+    });
+    users.extend(domains.map(|it| Object::Domain(it.oid)));
+    for table in catalog.tables() {
+        let columns = table.columns.iter().filter(|it| {
+            it.collation == name || it.generation().is_some_and(|it| names_it(&it.sql))
+        });
+        users.extend(columns.map(|it| Object::Column(table.oid, it.id)));
+        let defaults = table.columns.iter().filter(
+            |it| matches!(&it.default, Some(ColumnDefault::Expression(it)) if names_it(&it.sql)),
+        );
+        users.extend(defaults.map(|it| Object::Default(table.oid, it.id)));
+        let indexes = table.indexes.iter().filter(|it| {
+            it.parts.iter().any(|it| it.collation == name)
+                || it.formulas().any(|it| names_it(&it.sql))
+        });
+        users.extend(indexes.map(|it| Object::Index(table.oid, it.oid)));
+        users.extend(
+            table
+                .checks
+                .iter()
+                .filter(|it| names_it(&it.condition.sql))
+                .map(|it| Object::Check(table.oid, it.oid)),
+        );
+        users.extend(
+            table
+                .triggers
+                .iter()
+                .filter(|it| it.condition.iter().any(|it| names_it(&it.sql)))
+                .map(|it| Object::Trigger(table.oid, it.oid)),
+        );
+        users.extend(
+            table
+                .policies
+                .iter()
+                .filter(|it| it.conditions().any(|it| names_it(&it.sql)))
+                .map(|it| Object::Policy(table.oid, it.oid)),
+        );
+    }
+    users
 }
 
 fn users_of_sequence(catalog: &Catalog, oid: Oid) -> Vec<Object> {
@@ -247,7 +345,10 @@ fn users_of(catalog: &Catalog, oid: Oid) -> Vec<Object> {
         users.extend(triggers.map(|it| Object::Trigger(table.oid, it.oid)));
         for column in &table.columns {
             match &column.default {
-                _ if is_it(column.ty) || column.generation().is_some_and(uses) => {
+                _ if is_it(column.ty)
+                    || column.domain == Some(oid)
+                    || column.generation().is_some_and(uses) =>
+                {
                     users.push(Object::Column(table.oid, column.id))
                 }
                 Some(ColumnDefault::Expression(formula)) if uses(formula) => {
@@ -278,6 +379,26 @@ fn users_of(catalog: &Catalog, oid: Oid) -> Vec<Object> {
         .views()
         .filter(|view| mentions(&view.sql, oid) || view.columns.iter().any(|it| is_it(it.ty)));
     users.extend(views.filter_map(|view| catalog.relation(view.oid)).map(Object::of));
+    users
+}
+
+/// Those that use a column, or an entry other than their own table.
+fn policies_on(catalog: &Catalog, oid: Oid, column: Option<ColumnId>) -> Vec<Object> {
+    let uses = |text: &Arc<View>| {
+        let mut sources = text.sources.iter().filter(|source| source.oid == oid);
+        sources.any(|source| column.is_none_or(|id| source.used.contains(&id)))
+            || column.is_none() && mentions(&text.sql, oid)
+    };
+    let mut users = Vec::new();
+    for table in catalog.tables().filter(|table| table.oid != oid || column.is_some()) {
+        users.extend(
+            table
+                .policies
+                .iter()
+                .filter(|it| it.conditions().any(uses))
+                .map(|it| Object::Policy(table.oid, it.oid)),
+        );
+    }
     users
 }
 
@@ -328,8 +449,17 @@ impl Editor<'_, '_> {
                     self.catalog.routine(oid).map(|it| self.names().routine_signature(it));
                 format!("function {}", signature.unwrap_or_default())
             }
+            Object::Collation(oid) | Object::Domain(oid) => self.catalog.title(oid),
             Object::Extension(oid) => {
                 format!("extension {}", self.catalog.extension(oid).map_or("", |it| &it.name))
+            }
+            Object::Policy(table, oid) => {
+                let policy = self.catalog.table(table).policies.iter().find(|it| it.oid == oid);
+                format!(
+                    "policy {} on {}",
+                    policy.map_or("", |it| &it.name),
+                    self.describe_relation(table)
+                )
             }
             Object::Trigger(table, oid) => {
                 let trigger = self.catalog.table(table).triggers.iter().find(|it| it.oid == oid);

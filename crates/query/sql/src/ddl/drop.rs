@@ -35,6 +35,10 @@ impl Editor<'_, '_> {
             (Some(NodeEnum::TypeName(name)), ..) => {
                 let path = tree::names(&name.names);
                 return match self.composite_at(&path) {
+                    _ if kind == ObjectType::ObjectDomain => {
+                        Ok(Object::Domain(self.require_domain(&path)?.oid))
+                    }
+                    _ if let Some(own) = self.find_domain(&path) => Ok(Object::Domain(own.oid)),
                     Some(own) => Ok(Object::Composite(own.oid)),
                     None => Ok(Object::Enumeration(self.names().require_enumeration(&path)?.oid)),
                 };
@@ -42,8 +46,15 @@ impl Editor<'_, '_> {
             (Some(NodeEnum::ObjectWithArgs(name)), ..) => {
                 return Ok(Object::Routine(self.find_routine(name, kind)?.oid));
             }
+            (_, ObjectType::ObjectCollation, [.., name]) => {
+                return Ok(Object::Collation(self.find_collation(name)?.oid));
+            }
             (_, ObjectType::ObjectExtension, [name]) => {
                 return Ok(Object::Extension(self.find_extension(name)?.oid));
+            }
+            (_, ObjectType::ObjectPolicy, [table @ .., name]) => {
+                let (table, policy) = self.find_policy(&tree::range_var(table)?, name)?;
+                return Ok(Object::Policy(table, policy.oid));
             }
             (_, ObjectType::ObjectTrigger, [table @ .., name]) => {
                 let (table, trigger) = self.find_trigger(&tree::range_var(table)?, name)?;
@@ -96,6 +107,16 @@ impl Editor<'_, '_> {
     }
 
     pub fn remove(&mut self, targets: &[Object], cascade: bool) -> Result<()> {
+        for entry in targets.iter().filter_map(|it| self.catalog.entry(it.entry())) {
+            // The owner of a schema may drop what is in it.
+            let owns_schema =
+                entry.names().first().is_some_and(|it| self.catalog.owns(self.role, it.0));
+            if !owns_schema
+                || targets.iter().any(|it| matches!(it, Object::Policy(..) | Object::Trigger(..)))
+            {
+                self.require_owner(entry.oid())?;
+            }
+        }
         let (doomed, mut users) = self.catalog.with_dependents(targets);
         users.retain(|(user, _)| {
             user.table().is_none_or(|it| !targets.contains(&Object::Table(it)))
@@ -140,6 +161,7 @@ impl Editor<'_, '_> {
     }
 
     pub fn erase(&mut self, doomed: &BTreeSet<Object>) -> Result<()> {
+        self.permitted.extend(doomed.iter().map(|it| it.entry()));
         self.catalog.erase(doomed).into_iter().try_for_each(|table| self.rewrite(table, None))
     }
 }
@@ -180,6 +202,8 @@ impl Catalog {
                 | Object::Composite(oid)
                 | Object::Routine(oid)
                 | Object::Extension(oid)
+                | Object::Domain(oid)
+                | Object::Collation(oid)
                 | Object::Table(oid)
                 | Object::View(oid)
                 | Object::Sequence(oid) => {
@@ -189,6 +213,7 @@ impl Catalog {
                 Object::Index(table, _)
                 | Object::Check(table, _)
                 | Object::Trigger(table, _)
+                | Object::Policy(table, _)
                 | Object::ForeignKey(table, _) => {
                     tables.insert(table);
                 }
@@ -202,6 +227,7 @@ impl Catalog {
             table.checks.retain(|check| !doomed.contains(&Object::Check(oid, check.oid)));
             table.foreign_keys.retain(|key| !doomed.contains(&Object::ForeignKey(oid, key.oid)));
             table.triggers.retain(|it| !doomed.contains(&Object::Trigger(oid, it.oid)));
+            table.policies.retain(|it| !doomed.contains(&Object::Policy(oid, it.oid)));
             table.columns.retain(|column| !doomed.contains(&Object::Column(oid, column.id)));
             for column in &mut table.columns {
                 column.default.take_if(|_| doomed.contains(&Object::Default(oid, column.id)));

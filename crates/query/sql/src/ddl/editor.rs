@@ -38,9 +38,14 @@ pub struct Editor<'a, 'c> {
     pub sources: Vec<Oid>,
     /// To be done, in order, once the changes are saved.
     pub jobs: Vec<Job>,
+    pub role: Oid,
+    /// The entries that it may change without owning them.
+    pub permitted: BTreeSet<Oid>,
     pub command: &'static str,
     /// Whether it changes only what no pending check minds, such as names or comments.
     pub is_cosmetic: bool,
+    /// A new index must be built while writers go on.
+    pub is_concurrent: bool,
     has_written: bool,
 }
 
@@ -52,8 +57,20 @@ impl<'a, 'c> Editor<'a, 'c> {
         let base = context.catalog().clone();
         let (catalog, (sources, jobs, is_cosmetic, has_written)) =
             (Catalog::clone(&base), Default::default());
-        let mut editor =
-            Editor { context, base, catalog, sources, jobs, command, is_cosmetic, has_written };
+        let (role, permitted) = (context.try_role()?, BTreeSet::new());
+        let mut editor = Editor {
+            context,
+            is_concurrent: false,
+            role,
+            permitted,
+            base,
+            catalog,
+            sources,
+            jobs,
+            command,
+            is_cosmetic,
+            has_written,
+        };
         editor.reserve_ids(BLOCK_IDS / 2).await.map(|()| editor)
     }
 
@@ -75,7 +92,8 @@ impl<'a, 'c> Editor<'a, 'c> {
         self.context.refresh().await?;
         self.context.state.lookups.take();
         self.rebase();
-        (self.sources, self.jobs) = Default::default();
+        (self.sources, self.jobs, self.permitted) = Default::default();
+        self.role = self.context.try_role()?;
         let doublings = if error.message == OUT_OF_IDS { attempt.min(16) + 1 } else { 0 };
         self.reserve_ids(BLOCK_IDS << doublings).await
     }
@@ -151,6 +169,8 @@ impl<'a, 'c> Editor<'a, 'c> {
     /// Locks and writes what has changed since the last time, and then does the jobs.
     pub async fn save(&mut self) -> Result<()> {
         let before = self.base.clone();
+        self.assign_owners(&before);
+        self.derive_companions(&before).await?;
         let everything = before.entries().chain(self.catalog.entries()).map(Entry::oid);
         let changed: BTreeSet<Oid> =
             everything.filter(|&oid| before.entry(oid) != self.catalog.entry(oid)).collect();
@@ -158,6 +178,7 @@ impl<'a, 'c> Editor<'a, 'c> {
             // That there was nothing to do is something that it has read.
             return self.secure(&changed).await.map(|()| self.rebase());
         }
+        self.authorize(&before, &changed)?;
         self.admit(&before, &changed)?;
         self.sources.extend(self.jobs.iter().map(|job| job.table));
         self.secure(&changed).await?;
@@ -184,7 +205,7 @@ impl<'a, 'c> Editor<'a, 'c> {
     }
 
     fn admit(&self, before: &Catalog, changed: &BTreeSet<Oid>) -> Result<()> {
-        if self.catalog.entries().count() > ENTRIES_MAX {
+        if self.catalog.entries().filter_map(Entry::securable).count() > ENTRIES_MAX {
             let message = format!("a database can have at most {ENTRIES_MAX} relations");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
@@ -237,7 +258,9 @@ impl<'a, 'c> Editor<'a, 'c> {
     }
 
     pub fn resolve(&self, schema: &str, name: &str) -> Option<Relation<'_>> {
-        self.catalog.resolve(self.context.search_path(), schema, name, self.lookups()).ok()
+        let usable =
+            self.context.search_path().iter().filter(|it| self.names().require_usage(it).is_ok());
+        self.catalog.resolve(&Vec::from_iter(usable.cloned()), schema, name, self.lookups()).ok()
     }
 
     pub fn table(&self, oid: Oid) -> Arc<Table> {
@@ -375,8 +398,18 @@ fn only_loses_parents(before: &Catalog, after: &Catalog, oid: Oid) -> bool {
     rest == *new
 }
 
-/// C3: the tables whose foreign keys are affected by what became of `oid`.
+/// C3: the tables whose foreign keys are affected by what became of `oid`. Or the object whose grants it has.
 fn neighbours(before: &Catalog, after: &Catalog, oid: Oid) -> Vec<Oid> {
+    if after.domain(oid).is_some() {
+        return before.columns_of_domain(oid).map(|it| it.0.oid).collect();
+    }
+    if let Some(Entry::Security(own)) = after.entry(oid) {
+        return vec![if own.object == Oid::DATABASE {
+            crate::catalog::Roles::ENTRY
+        } else {
+            own.object
+        }];
+    }
     let (old, new) = (table_in(before, oid), table_in(after, oid));
     let keys = |table: Option<&Table>| table.map(|t| t.foreign_keys.clone()).unwrap_or_default();
     let (old_keys, new_keys) = (keys(old), keys(new));

@@ -63,6 +63,11 @@ impl Editor<'_, '_> {
         name: Option<&str>,
     ) -> Result<()> {
         let path = tree::dotted(tree::given(old)?);
+        if let Some(mut own) = self.find_domain(&path) {
+            (own.schema, own.name) =
+                (schema.unwrap_or(own.schema), name.map_or(own.name, String::from));
+            return self.admit_type_name(own.schema, &own.name).map(|()| self.put_domain(own));
+        }
         if let Some(mut own) = self.composite_at(&path) {
             (own.schema, own.name) =
                 (schema.unwrap_or(own.schema), name.map_or(own.name, String::from));

@@ -114,6 +114,13 @@ pub fn mentions(sql: &str, entry: Oid) -> bool {
     crate::catalog::named_in(sql).any(|oid| oid == entry)
 }
 
+/// The names of those that stored SQL has in COLLATE clauses.
+pub fn collations_in(sql: &str) -> impl Iterator<Item = String> {
+    sql.split(" COLLATE ")
+        .skip(1)
+        .filter_map(|rest| crate::system::split_name(&rest[dotted_name_at(rest, 0)]).ok()?.pop())
+}
+
 /// Renames a label in stored SQL, where every literal of an enum is followed by its type.
 pub fn relabel(sql: &mut String, enumeration: Type, old: &str, new: &str) {
     let (cast, settings) = (format!("::{enumeration}"), Settings::default());

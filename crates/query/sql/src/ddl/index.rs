@@ -44,6 +44,7 @@ impl Editor<'_, '_> {
             Relation::Table(table) => table.clone(),
             other => return Err(other.is_not("a table or materialized view")),
         };
+        self.require_owner(table.oid)?;
         let parts = each!(IndexElem in create.index_params)
             .map(|element| self.part(&table, method, element));
         let mut index = Index::new(&create.idxname, parts.collect::<Result<_>>()?);
@@ -122,7 +123,8 @@ impl Editor<'_, '_> {
         // "default" goes without saying, unless the column has another.
         let overrides = !collation.is_empty()
             && matches!(source, PartSource::Column(id) if collation_name(table.column(id)) != "default");
-        let collation = admit_collation(collation)?.or(overrides.then(|| "default".to_owned()));
+        let collation = admit_collation(&mut self.binder(), collation)?
+            .or(overrides.then(|| "default".to_owned()));
         let descending = element.ordering() == SortByDir::SortbyDesc;
         let nulls_first = match element.nulls_ordering() {
             SortByNulls::SortbyNullsFirst => true,
@@ -303,6 +305,7 @@ impl Editor<'_, '_> {
 
     async fn rebuild_stale(&mut self, tables: &[Oid]) -> Result<()> {
         for table in self.catalog.stale_tables(tables) {
+            self.permitted.insert(table);
             for index in self.table(table).indexes.iter().filter(|index| index.is_stale) {
                 self.rebuild(table, index.oid)?;
             }

@@ -8,6 +8,7 @@ use rookery_value::{Error, Notice, Result, SqlState};
 
 use super::editor::find;
 use crate::Context;
+use crate::catalog::privilege::{DELETE, INSERT, SELECT, TRUNCATE, UPDATE};
 use crate::catalog::{Entry, Oid, Relation, Table, Timing, UNRECORDED};
 use crate::error::KvResult;
 use crate::system::{Class, Names};
@@ -60,6 +61,21 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
         let oid = loop {
             let names = Names { lookups: &UNRECORDED, ..context.names() };
             let guess = find(context, names, name).ok().map(Relation::entry);
+            let weakest = if lock.mode < ROW_SHARE {
+                SELECT
+            } else if lock.mode == ROW_EXCLUSIVE {
+                INSERT
+            } else {
+                0
+            };
+            let may_lock = |it: &Context<'_>, oid| {
+                it.catalog().require(
+                    it.role(),
+                    oid,
+                    weakest | if weakest == SELECT { 0 } else { UPDATE | DELETE | TRUNCATE },
+                )
+            };
+            guess.iter().try_for_each(|&it| may_lock(context, it))?;
             if let Some(oid) = guess
                 && !lock_entry(context, oid, held_mode, wait).await?
             {
@@ -67,6 +83,7 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
             }
             let oid = context.look_up(|it, names| lockable(find(it, names, name)?)).await?;
             if guess == Some(oid) {
+                may_lock(context, oid)?;
                 break oid;
             }
         };

@@ -5,17 +5,19 @@
 //! to lock, write and discard, so no statement has to.
 //!
 //! Left out: inherited and partitioned tables, exclusion
-//! constraints, indexes other than ordered ones, privileges, domains and ranges.
+//! constraints, indexes other than ordered ones, and ranges.
 
 mod alter;
 mod archive;
 mod backfill;
 mod body;
+mod collation;
 mod column;
 mod comment;
 mod composite;
 mod constraint;
 mod dependency;
+mod domain;
 mod drop;
 mod editor;
 mod enumeration;
@@ -27,8 +29,11 @@ mod inversion;
 mod job;
 mod maintenance;
 mod naming;
+mod ownership;
+mod policy;
 mod rename;
 mod retype;
+mod role;
 mod routine;
 mod sequence;
 mod storage_options;
@@ -171,8 +176,22 @@ async fn edit(
         NodeEnum::AlterOwnerStmt(alter) => editor.set_owner(alter)?,
         NodeEnum::CreateEnumStmt(create) => editor.create_enum(create)?,
         NodeEnum::AlterEnumStmt(alter) => editor.alter_enum(alter).await?,
+        NodeEnum::DefineStmt(create) => editor.create_collation(create)?,
+        NodeEnum::AlterDatabaseSetStmt(alter) => editor.set_locale(alter)?,
+        NodeEnum::CreateDomainStmt(create) => editor.create_domain(create)?,
+        NodeEnum::AlterDomainStmt(alter) => editor.alter_domain(alter).await?,
         NodeEnum::DiscardStmt(_) => editor.discard_temporary()?,
         NodeEnum::GrantStmt(grant) => editor.grant(grant)?,
+        NodeEnum::GrantRoleStmt(grant) => editor.grant_role(grant)?,
+        NodeEnum::AlterDefaultPrivilegesStmt(alter) => editor.alter_default_privileges(alter)?,
+        NodeEnum::CreateRoleStmt(create) => editor.create_role(create)?,
+        NodeEnum::AlterRoleStmt(alter) => editor.alter_role(alter)?,
+        NodeEnum::AlterRoleSetStmt(alter) => editor.alter_role_settings(alter)?,
+        NodeEnum::DropRoleStmt(statement) => editor.drop_roles(statement)?,
+        NodeEnum::DropOwnedStmt(statement) => editor.drop_owned(statement)?,
+        NodeEnum::ReassignOwnedStmt(reassign) => editor.reassign_owned(reassign)?,
+        NodeEnum::CreatePolicyStmt(create) => editor.create_policy(create)?,
+        NodeEnum::AlterPolicyStmt(alter) => editor.alter_policy(alter)?,
         NodeEnum::CommentStmt(comment) => editor.comment(comment)?,
         _ => return Err(Error::internal("a statement has a tag and no meaning")),
     }
@@ -199,6 +218,10 @@ fn command(statement: &NodeEnum) -> Option<&'static str> {
         NodeEnum::DiscardStmt(_) => "DISCARD TEMP",
         NodeEnum::AlterSeqStmt(_) => "ALTER SEQUENCE",
         NodeEnum::AlterTableStmt(statement) => alter(statement.objtype())?,
+        NodeEnum::AlterObjectSchemaStmt(it) if it.object_type() == ObjectType::ObjectCollation => {
+            return None;
+        }
+        NodeEnum::RenameStmt(it) if it.rename_type() == ObjectType::ObjectCollation => return None,
         NodeEnum::AlterObjectSchemaStmt(statement) => alter(statement.object_type())?,
         NodeEnum::AlterOwnerStmt(statement) => alter(statement.object_type())?,
         NodeEnum::RenameStmt(rename) if rename.rename_type() == ObjectType::ObjectColumn => {
@@ -207,6 +230,12 @@ fn command(statement: &NodeEnum) -> Option<&'static str> {
         NodeEnum::RenameStmt(rename) => alter(rename.rename_type())?,
         NodeEnum::DropStmt(statement) => commands_for(statement.remove_type())?[1],
         NodeEnum::DoStmt(_) => "DO",
+        NodeEnum::CreateDomainStmt(_) => "CREATE DOMAIN",
+        NodeEnum::AlterDomainStmt(_) => "ALTER DOMAIN",
+        NodeEnum::DefineStmt(create) if create.kind() == ObjectType::ObjectCollation => {
+            "CREATE COLLATION"
+        }
+        NodeEnum::AlterDatabaseSetStmt(_) => "ALTER DATABASE",
         NodeEnum::NotifyStmt(_) => "NOTIFY",
         NodeEnum::CreateFunctionStmt(create) if create.is_procedure => "CREATE PROCEDURE",
         NodeEnum::CreateFunctionStmt(_) => "CREATE FUNCTION",
@@ -222,6 +251,16 @@ fn command(statement: &NodeEnum) -> Option<&'static str> {
                 "REVOKE"
             }
         }
+        NodeEnum::GrantRoleStmt(grant) if grant.is_grant => "GRANT ROLE",
+        NodeEnum::GrantRoleStmt(_) => "REVOKE ROLE",
+        NodeEnum::AlterDefaultPrivilegesStmt(_) => "ALTER DEFAULT PRIVILEGES",
+        NodeEnum::CreateRoleStmt(_) => "CREATE ROLE",
+        NodeEnum::AlterRoleStmt(_) | NodeEnum::AlterRoleSetStmt(_) => "ALTER ROLE",
+        NodeEnum::DropRoleStmt(_) => "DROP ROLE",
+        NodeEnum::DropOwnedStmt(_) => "DROP OWNED",
+        NodeEnum::ReassignOwnedStmt(_) => "REASSIGN OWNED",
+        NodeEnum::CreatePolicyStmt(_) => "CREATE POLICY",
+        NodeEnum::AlterPolicyStmt(_) => "ALTER POLICY",
         NodeEnum::LockStmt(_) => "LOCK TABLE",
         NodeEnum::VacuumStmt(vacuum) if vacuum.is_vacuumcmd => "VACUUM",
         NodeEnum::VacuumStmt(_) => "ANALYZE",
@@ -245,6 +284,10 @@ fn commands_for(kind: ObjectType) -> Option<[&'static str; 2]> {
         ObjectType::ObjectFunction => ["ALTER FUNCTION", "DROP FUNCTION"],
         ObjectType::ObjectProcedure => ["ALTER PROCEDURE", "DROP PROCEDURE"],
         ObjectType::ObjectRoutine => ["ALTER ROUTINE", "DROP ROUTINE"],
+        ObjectType::ObjectCollation => ["ALTER COLLATION", "DROP COLLATION"],
+        ObjectType::ObjectDomain => ["ALTER DOMAIN", "DROP DOMAIN"],
+        ObjectType::ObjectRole => ["ALTER ROLE", "DROP ROLE"],
+        ObjectType::ObjectPolicy => ["ALTER POLICY", "DROP POLICY"],
         ObjectType::ObjectTrigger => ["ALTER TRIGGER", "DROP TRIGGER"],
         ObjectType::ObjectExtension => ["ALTER EXTENSION", "DROP EXTENSION"],
         _ => return None,

@@ -3,12 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use rookery_syntax::ast::{self, RoleSpecType};
+use rookery_syntax::ast;
 use rookery_value::{Error, Result, SqlState};
 
 use super::editor::{Editor, refuse_other_database};
 use crate::catalog::{Entry, Oid, Schema, Table, is_temporary};
-use crate::tree;
 
 const NAME_BYTES_MAX: usize = 63;
 
@@ -17,40 +16,19 @@ impl Editor<'_, '_> {
         if !create.schema_elts.is_empty() {
             return Err(Error::unsupported("CREATE SCHEMA with its objects"));
         }
-        create.authrole.iter().try_for_each(|role| self.admit_owner(role))?;
+        let owner = create.authrole.as_ref().map_or(Ok(self.role), |role| self.find_role(role))?;
+        self.require_member(owner)?;
         let name = match create.schemaname.as_str() {
-            "" => self.context.session.user().to_string(),
+            "" => self.role_name(owner).to_string(),
             name => name.to_owned(),
         };
         if let Err(error) = self.admit_schema_name(&name) {
             let is_taken = error.state == SqlState::DUPLICATE_SCHEMA;
             return self.skip_if(create.if_not_exists && is_taken, error);
         }
-        let schema = Schema { oid: self.catalog.new_oid()?, name, comment: None };
-        self.catalog.put(Entry::Schema(Arc::new(schema)));
-        Ok(())
-    }
-
-    pub fn set_owner(&self, alter: &ast::AlterOwnerStmt) -> Result<()> {
-        let path = tree::dotted(tree::given(alter.object.as_deref())?);
-        match alter.object_type() {
-            _ if self.routine_in(&alter.object, alter.object_type())?.is_some() => {}
-            ast::ObjectType::ObjectType if self.composite_at(&path).is_some() => {}
-            ast::ObjectType::ObjectType => _ = self.names().require_enumeration(&path)?,
-            _ => _ = self.require_schema(tree::given(path.first())?)?,
-        }
-        self.admit_owner(tree::given(alter.newowner.as_ref())?)
-    }
-
-    /// A database has one user, who owns everything in it.
-    pub fn admit_owner(&self, role: &ast::RoleSpec) -> Result<()> {
-        let is_named = matches!(role.roletype(), RoleSpecType::RolespecCstring);
-        if is_named
-            && ![self.context.session.user(), "pg_database_owner"].contains(&&*role.rolename)
-        {
-            let message = format!("role \"{}\" does not exist", role.rolename);
-            return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
-        }
+        let oid = self.catalog.new_oid()?;
+        self.catalog.put(Entry::Schema(Arc::new(Schema { oid, name, comment: None })));
+        self.transfer(oid, owner);
         Ok(())
     }
 
@@ -71,7 +49,10 @@ impl Editor<'_, '_> {
     pub fn home_of(&mut self, name: &ast::RangeVar) -> Result<Oid> {
         refuse_other_database(self.context, name)?;
         let is_usable = |schema: &&String| {
-            *schema == "pg_temp" || !is_temporary(schema) && self.schema_named(schema).is_some()
+            *schema == "pg_temp"
+                || !is_temporary(schema)
+                    && self.schema_named(schema).is_some()
+                    && self.names().require_usage(schema).is_ok()
         };
         let schema = match &*name.schemaname {
             "" if name.relpersistence == "t" => "pg_temp".to_owned(),

@@ -28,7 +28,15 @@ impl Editor<'_, '_> {
                 self.find_trigger(tree::given(rename.relation.as_ref())?, old)?;
             return self.put_trigger(table, Trigger { name: new.clone(), ..trigger });
         }
-        if rename.rename_type() == ObjectType::ObjectType {
+        if rename.rename_type() == ObjectType::ObjectRole {
+            return self.rename_role(old, new);
+        }
+        if rename.rename_type() == ObjectType::ObjectPolicy {
+            let (table, policy) = self.find_policy(tree::given(rename.relation.as_ref())?, old)?;
+            return self
+                .put_policy(table, crate::catalog::RowPolicy { name: new.clone(), ..policy });
+        }
+        if matches!(rename.rename_type(), ObjectType::ObjectType | ObjectType::ObjectDomain) {
             return self.move_type(rename.object.as_deref(), None, Some(new));
         }
         if rename.rename_type() == ObjectType::ObjectSchema {
@@ -145,7 +153,7 @@ impl Editor<'_, '_> {
             });
             return Ok(());
         }
-        if alter.object_type() == ObjectType::ObjectType {
+        if matches!(alter.object_type(), ObjectType::ObjectType | ObjectType::ObjectDomain) {
             let schema = self.writable_schema(&alter.newschema)?;
             return self.move_type(alter.object.as_deref(), Some(schema), None);
         }

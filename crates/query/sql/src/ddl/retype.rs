@@ -11,7 +11,7 @@ use rookery_kv::ColumnId;
 use rookery_syntax::ast::{self, Node, NodeEnum};
 use rookery_value::{Error, Result, SqlState, Type, Typmod};
 
-use super::column::{admit_column_type, collation_name, collation_of, require_identity_type};
+use super::column::{admit_column_type, collation_name, require_identity_type};
 use super::constraint::admit_types;
 use super::dependency::Object;
 use super::editor::Editor;
@@ -26,6 +26,16 @@ use crate::tree;
 
 impl Editor<'_, '_> {
     pub fn retype(&mut self, oid: Oid, commands: &[&ast::AlterTableCmd]) -> Result<()> {
+        self.change_table(oid, |table| {
+            let ids = Vec::from_iter(
+                commands
+                    .iter()
+                    .filter_map(|it| Some(table.columns[table.position_of(&it.name)?].id)),
+            );
+            table.indexes.retain(|it| {
+                it.sort_key_version.is_none() || !it.inputs().any(|id| ids.contains(&id))
+            });
+        });
         let old = self.table(oid);
         let mut changes = Vec::new();
         for command in commands {
@@ -40,6 +50,7 @@ impl Editor<'_, '_> {
         let rewrites = |(position, new, using): &&(usize, Column, Option<&Node>)| {
             let mut indexed = old.indexes.iter().flat_map(|index| index.formulas());
             using.is_some()
+                || new.domain.is_some()
                 || !holds_as_is(&old.columns[*position], new.ty, new.typmod)
                 || old.columns[*position].collation != new.collation
                     && indexed.any(|formula| formula.columns.contains(&new.id))
@@ -52,7 +63,7 @@ impl Editor<'_, '_> {
                 let expr = binder
                     .expr(using.unwrap_or(&tree::column_ref(&new.name)), Clause::Transform)?;
                 let expr = binder.assign(expr, new).map_err(|error| uncastable(error, "", new))?;
-                values.push((*position, expr));
+                values.push((*position, binder.in_domain(expr, new.domain)?));
             }
             Box::new(Fill { values, row, shape: binder.finish()?.shape })
         };
@@ -85,7 +96,8 @@ impl Editor<'_, '_> {
             return Err(Error::new(SqlState::INVALID_COLUMN_DEFINITION, message));
         }
         self.admit_retyping(table, old, ty)?;
-        Ok(Column { ty, typmod, collation: collation_of(definition, ty)?, ..old.clone() })
+        let (collation, domain) = self.collation_and_domain(definition, ty)?;
+        Ok(Column { ty, typmod, collation, domain, ..old.clone() })
     }
 
     /// A formula of the table as it was, with its types written out. A bare literal is of type `bare`.
@@ -112,7 +124,7 @@ impl Editor<'_, '_> {
                 Some(ColumnDefault::Generated(formula))
             }
             Some(ColumnDefault::Sequence(sequence)) => {
-                return self.binder().assign(Expr::nextval(*sequence), new).map(drop);
+                return self.binder().assign(Expr::nextval(*sequence, false), new).map(drop);
             }
             Some(ColumnDefault::Identity { sequence, .. }) => {
                 self.change_sequence(*sequence, |own| super::sequence::retype(own, new.ty));
@@ -178,6 +190,7 @@ impl Editor<'_, '_> {
             let user = match dependent {
                 Object::View(_) | Object::Table(_) => "a view or rule",
                 Object::Column(..) => "a generated column",
+                Object::Policy(..) => "a policy",
                 _ => continue,
             };
             let message = format!("cannot alter type of a column used by {user}");

@@ -29,6 +29,7 @@ impl Editor<'_, '_> {
         let Some(oid) = self.find_if(name, alter.missing_ok)? else { return Ok(()) };
         match self.relation(oid) {
             Relation::Sequence(_) => {
+                self.require_owner(oid)?;
                 self.adjust_sequence(oid, &tree::distinct_options(&alter.options)?).await
             }
             other => Err(other.is_not("a sequence")),
@@ -157,6 +158,7 @@ impl Editor<'_, '_> {
             }
             _ => return Err(Error::new(SqlState::SYNTAX_ERROR, "invalid OWNED BY option")),
         };
+        self.require_owner(table.oid)?;
         if table.schema != sequence.schema {
             let message = "sequence must be in same schema as table it is linked to";
             return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));

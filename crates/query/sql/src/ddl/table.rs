@@ -12,7 +12,7 @@ use super::editor::Editor;
 use super::storage_options::admit_storage_options;
 use super::{Arguments, column, formula};
 use crate::bind::{Binder, Bound};
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, privilege};
 use crate::catalog::{
     Check, ColumnDefault, Entry, Index, Oid, OnCommit, PartSource, Relation, Sequence, Table, View,
 };
@@ -86,21 +86,8 @@ impl Editor<'_, '_> {
         };
         let oid = self.catalog.new_oid()?;
         let table = Table {
-            oid,
-            schema,
-            name: name.relname.clone(),
-            rows: self.catalog.new_index_id()?,
-            columns: Vec::new(),
-            next_column: ColumnId(1),
-            indexes: Vec::new(),
-            checks: Vec::new(),
-            foreign_keys: Vec::new(),
-            comment: None,
             on_commit,
-            materialized: None,
-            triggers: Vec::new(),
-            has_row_security: false,
-            options: Vec::new(),
+            ..Table::new(oid, schema, &name.relname, self.catalog.new_index_id()?)
         };
         self.catalog.put(Entry::Table(Arc::new(table)));
         Ok(Some(oid))
@@ -109,7 +96,9 @@ impl Editor<'_, '_> {
     /// LIKE.
     fn imitate(&mut self, oid: Oid, like: &ast::TableLikeClause) -> Result<()> {
         let includes = |bit: u32| like.options & bit != 0;
-        let mut model = match self.find(tree::given(like.relation.as_ref())?)? {
+        let model = self.find(tree::given(like.relation.as_ref())?)?;
+        self.catalog.require(self.role, model.entry(), privilege::SELECT | privilege::USAGE)?;
+        let mut model = match model {
             Relation::Table(table) => Table::clone(table),
             Relation::View(view) => {
                 return self.imitate_view(oid, &view.clone(), includes(LIKE_COMMENTS));
@@ -142,7 +131,7 @@ impl Editor<'_, '_> {
             self.change_table(oid, |table| {
                 let column = &mut table.columns[position];
                 (column.not_null, column.default) = (original.not_null, default);
-                column.collation = original.collation;
+                (column.collation, column.domain) = (original.collation, original.domain);
                 column.comment = comment(original.comment);
             });
         }
@@ -156,7 +145,11 @@ impl Editor<'_, '_> {
             };
             self.change_table(oid, |table| table.checks.push(check));
         }
-        for mut index in model.indexes.into_iter().filter(|_| includes(LIKE_INDEXES)) {
+        for mut index in model
+            .indexes
+            .into_iter()
+            .filter(|it| includes(LIKE_INDEXES) && it.sort_key_version.is_none())
+        {
             index.set_valid();
             index.include.iter_mut().for_each(renumber);
             for part in &mut index.parts {
@@ -209,7 +202,7 @@ impl Editor<'_, '_> {
         }
         for (place, output) in query.outputs.iter().enumerate() {
             let name = names.get(place).copied().unwrap_or(&output.name);
-            self.change_table(oid, |table| column::append_for(table, name, &output.expr))?;
+            column::append_for(self, oid, name, &output.expr)?;
         }
         if into.skip_data {
             return Ok(None);
@@ -226,6 +219,7 @@ impl Editor<'_, '_> {
         parameters: Vec<Value>,
     ) -> Result<u64> {
         bound.require_populated()?;
+        bound.require_access(self.context)?;
         self.sources.extend(&bound.relations);
         self.save().await?;
         let context = &mut *self.context;
@@ -261,6 +255,7 @@ impl Editor<'_, '_> {
             self.remark(format!("truncate cascades to table \"{}\"", child.name));
             tables.insert(child.oid);
         }
+        tables.iter().try_for_each(|&oid| self.permit(oid, privilege::TRUNCATE))?;
         let has_triggers = self.begin_truncating(&tables).await?;
         // PostgreSQL checks no constraint here, and so does not vouch for a unique index.
         tables.iter().for_each(|&oid| self.revive_indexes(oid, |index| !index.unique));

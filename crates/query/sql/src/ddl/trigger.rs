@@ -83,6 +83,10 @@ impl Editor<'_, '_> {
         {
             (new.oid, new.comment) = (old.oid, old.comment.clone());
         }
+        self.permit(table.oid, crate::catalog::privilege::TRIGGER)?;
+        if self.catalog.routine(new.function).is_some() {
+            self.catalog.require(self.role, new.function, crate::catalog::privilege::EXECUTE)?;
+        }
         self.put_trigger(table.oid, new)
     }
 
@@ -184,13 +188,7 @@ impl Editor<'_, '_> {
         use AlterTableType::*;
         let Relation::Table(table) = self.relation(oid) else { return Ok(false) };
         // In PostgreSQL, ALL takes in the triggers that enforce foreign keys.
-        if let kind @ (AtEnableRowSecurity | AtDisableRowSecurity) = command.subtype() {
-            if kind == AtEnableRowSecurity {
-                self.names().require_upgrade("row security")?;
-            }
-            self.change_table(oid, |table| table.has_row_security = kind == AtEnableRowSecurity);
-            return Ok(true);
-        }
+
         let is_linked =
             !table.foreign_keys.is_empty() || self.catalog.references_to(oid).next().is_some();
         let enabled = match command.subtype() {

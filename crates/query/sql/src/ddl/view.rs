@@ -21,10 +21,8 @@ use crate::tree;
 
 impl Editor<'_, '_> {
     pub fn create_view(&mut self, create: &ast::ViewStmt) -> Result<()> {
-        if create.with_check_option() != ViewCheckOption::NoCheckOption
-            || !create.options.is_empty()
-        {
-            return Err(Error::unsupported("a view with options"));
+        if create.with_check_option() != ViewCheckOption::NoCheckOption {
+            return Err(Error::unsupported("a view WITH CHECK OPTION"));
         }
         let (name, select) = (tree::given(create.view.as_ref())?, tree::select(&create.query)?);
         let (query, bound) = self.bind_view(select)?;
@@ -45,12 +43,18 @@ impl Editor<'_, '_> {
                 (self.catalog.new_oid()?, None)
             }
         };
+        let is_new = self.catalog.entry(oid).is_none();
         let view = View {
             comment,
             ..self.define_view(oid, schema, &name.relname, select, columns, &bound)?
         };
         self.catalog.put(Entry::View(Arc::new(view)));
-        Ok(())
+        if is_new {
+            self.transfer(oid, self.role);
+        }
+        self.require_owner(oid)?;
+        self.change_security(oid, |it| it.options.clear());
+        self.set_view_options(oid, &create.options, false)
     }
 
     fn reads_temporary(&self, bound: &Bound) -> bool {
@@ -58,7 +62,7 @@ impl Editor<'_, '_> {
         sources.any(|source| self.is_temporary(source.schema()))
     }
 
-    fn bind_view(&self, select: &ast::SelectStmt) -> Result<(Query, Bound)> {
+    pub fn bind_view(&self, select: &ast::SelectStmt) -> Result<(Query, Bound)> {
         let mut binder = self.binder();
         let (query, bound) = (binder.query(select, &[])?, binder.finish()?);
         if bound.writes || destination(select).is_some() {
@@ -67,7 +71,7 @@ impl Editor<'_, '_> {
         formula::refuse_parameters(&bound).map(|()| (query, bound))
     }
 
-    fn define_view(
+    pub fn define_view(
         &mut self,
         oid: Oid,
         schema: Oid,
@@ -98,7 +102,7 @@ impl Editor<'_, '_> {
             return Ok(None);
         };
         for (column, output) in columns.iter().zip(&query.outputs) {
-            self.change_table(oid, |table| append_for(table, &column.name, &output.expr))?;
+            append_for(self, oid, &column.name, &output.expr)?;
         }
         let view = Arc::new(self.define_view(
             oid,
@@ -111,6 +115,7 @@ impl Editor<'_, '_> {
         self.change_table(oid, |table| {
             table.materialized = Some(Materialized { view, is_populated: false })
         });
+        self.transfer(oid, self.role);
         self.materialize(oid, !into.skip_data).await
     }
 
@@ -121,6 +126,7 @@ impl Editor<'_, '_> {
             admit_concurrent_refresh(table, refresh)?;
         }
         let oid = relation.oid();
+        self.require_owner(oid)?;
         self.revive_indexes(oid, |_| true);
         self.renew_storage(oid)?;
         self.materialize(oid, !refresh.skip_data).await.map(drop)
@@ -133,11 +139,19 @@ impl Editor<'_, '_> {
             with_data.then(|| own.view.clone())
         });
         let Some(view) = view else { return Ok(None) };
+        // Its functions run as its owner, whoever refreshes it.
+        let outer = self.context.state.nesting.definer.replace(self.catalog.owner(oid));
+        let rows = self.fill_from(oid, &view).await;
+        self.context.state.nesting.definer = outer;
+        rows.map(Some)
+    }
+
+    async fn fill_from(&mut self, oid: Oid, view: &View) -> Result<u64> {
         let (query, bound) = {
             let mut binder = self.binder().knowing(&*self.context.kv, self.context.cache);
-            (binder.view_query(&view)?, binder.finish()?)
+            (binder.view_query(view)?, binder.finish()?)
         };
-        self.fill(oid, &query, &bound, Vec::new()).await.map(Some)
+        self.fill(oid, &query, &bound, Vec::new()).await
     }
 
     pub fn change_view(&mut self, oid: Oid, change: impl FnOnce(&mut View)) {

@@ -11,7 +11,7 @@ use rookery_kv::{TransactionId, TransactionStatus};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use super::{Expr, Op, Volatility};
-use crate::catalog::Oid;
+use crate::catalog::{Oid, privilege};
 use crate::context::Context;
 use crate::error::KvResult;
 use crate::{advisory, system};
@@ -63,7 +63,8 @@ macro_rules! action {
 
 fn table() -> Vec<Effect> {
     vec![
-        action!("nextval(regclass) -> int8", |a, c| c.nextval(oid(&a[0])).await?).moving_sequence(),
+        action!("nextval(regclass) -> int8", |a, c| c.nextval(oid(&a[0]), a.len() > 1).await?)
+            .moving_sequence(),
         action!("currval(regclass) -> int8", |a, c| c.currval(oid(&a[0])).await?).using_sequence(),
         action!("lastval() -> int8", |_, c| c.lastval().await?).using_sequence(),
         action!("setval(regclass, int8) -> int8", |a, c| {
@@ -158,9 +159,9 @@ impl Effect {
     }
 
     /// A call of one that has no other overload.
-    pub fn call(name: &'static str, argument: Expr, ty: Type) -> Expr {
+    pub fn call(name: &'static str, arguments: Vec<Expr>, ty: Type) -> Expr {
         let effect = Effect::named(name).next().expect("it is in the table");
-        Expr::apply(Op::Effect(effect), vec![argument], ty)
+        Expr::apply(Op::Effect(effect), arguments, ty)
     }
 
     pub fn is_pure(&self) -> bool {
@@ -212,7 +213,8 @@ fn oid(value: &Value) -> Oid {
 }
 
 async fn last_value(sequence: Oid, context: &mut Context<'_>) -> Result<Option<i64>> {
-    let counter = context.open_sequence(sequence).await?.counter;
+    let counter =
+        context.open_sequence(sequence, Some(privilege::SELECT | privilege::USAGE)).await?.counter;
     let state = context.kv.sequence_state(counter).await.sql()?;
     Ok(state.filter(|state| state.is_called).map(|state| state.last_value))
 }

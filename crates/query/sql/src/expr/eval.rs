@@ -159,6 +159,14 @@ impl Op {
             (Op::Call(call), _) => call.evaluate(values, context.session())?,
             (Op::Effect(effect), _) => context.look_up(effect, values)?,
             (Op::Routine(call), _) => context.invoke(call, values)?,
+            (Op::Domain(rules), [value]) => {
+                for (rule, error) in rules.iter() {
+                    if rule.eval_in(context, values)?.as_bool() == Some(false) {
+                        return Err(error.clone());
+                    }
+                }
+                value.clone()
+            }
             (Op::IsNull, [value]) => value.is_null().into(),
             (Op::IsNotNull, [value]) => (!value.is_null()).into(),
             (Op::FieldsAre { null }, [Value::Record(fields, _)]) => {

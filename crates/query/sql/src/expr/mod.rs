@@ -8,6 +8,7 @@
 //! Operands are shared, so copying an expression is cheap. Making, copying, comparing or looking
 //! into one is a `checkpoint`, so whatever binds, plans or computes can be interrupted.
 
+mod collation;
 mod effect;
 mod equivalence;
 mod eval;
@@ -22,6 +23,7 @@ use rookery_budget::checkpoint;
 pub use rookery_function::{Comparison, Volatility};
 use rookery_value::{FieldNames, Type, Typmod, Value};
 
+pub use collation::Collation;
 pub use effect::{Act, Effect, LookUp};
 pub use eval::{bounded, holds_null};
 pub use op::{Op, Subquery, Yield};
@@ -43,69 +45,6 @@ pub struct Expr {
     pub collation: Collation,
     /// Where it starts in the statement's text, in bytes, or negative.
     pub location: i32,
-}
-
-/// A position in [`Collation::ALL`], and whether a clause gave it. Of those of its operands, a
-/// result has the greatest.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Collation(u8);
-
-impl Collation {
-    /// Each with its oid. A later one prevails where two meet. All order text by its bytes, and they
-    /// differ only in whether letters beyond ASCII have a case.
-    pub const ALL: [(u32, &str); 6] = [
-        (100, "default"),
-        (12342, "C.UTF-8"),
-        (12341, "C.utf8"),
-        (12340, "ucs_basic"),
-        (951, "POSIX"),
-        (950, "C"),
-    ];
-    const FIRST_ASCII: u8 = 3;
-    const C: Collation = Collation(5);
-    const EXPLICIT: u8 = 1 << 7;
-
-    /// As a column has it.
-    pub fn named(name: &str) -> Option<Collation> {
-        Collation::ALL.iter().position(|it| it.1 == name).map(|at| Collation(at as u8))
-    }
-
-    /// As a COLLATE clause gives it, which prevails over any column's.
-    pub fn explicit(self) -> Collation {
-        Collation(self.0 | Collation::EXPLICIT)
-    }
-
-    fn position(self) -> u8 {
-        self.0 & !Collation::EXPLICIT
-    }
-
-    pub fn name(self) -> &'static str {
-        Collation::ALL[usize::from(self.position())].1
-    }
-
-    /// What a value of this type has, unless a clause or a column gives it another.
-    pub fn of_type(ty: Type) -> Collation {
-        match ty.element().unwrap_or(ty) {
-            Type::Name => Collation::C,
-            _ => Collation::default(),
-        }
-    }
-
-    /// That of a result. Its type's own counts only if it is not computed from text.
-    pub fn of_result(operands: &[Expr], ty: Type) -> Collation {
-        match operands.iter().any(|it| it.ty.element().unwrap_or(it.ty).is_string()) {
-            true => Collation::of(operands),
-            false => Collation::of(operands).max(Collation::of_type(ty)),
-        }
-    }
-
-    pub fn of(operands: &[Expr]) -> Collation {
-        operands.iter().map(|operand| operand.collation).max().unwrap_or_default()
-    }
-
-    pub fn is_c(self) -> bool {
-        self.position() >= Collation::FIRST_ASCII
-    }
 }
 
 #[derive(Clone)]
@@ -152,9 +91,11 @@ impl Expr {
             .collated(collation)
     }
 
-    pub fn nextval(sequence: Oid) -> Expr {
+    /// That of an identity column needs no privilege. It says so by a second argument, which no SQL can give.
+    pub fn nextval(sequence: Oid, is_identity: bool) -> Expr {
         let sequence = Expr::constant(sequence.0.into(), Type::Regclass);
-        Effect::call("nextval", sequence, Type::Int8)
+        let mark = is_identity.then(|| Expr::constant(true.into(), Type::Bool));
+        Effect::call("nextval", [sequence].into_iter().chain(mark).collect(), Type::Int8)
     }
 
     pub fn row(fields: Vec<Expr>) -> Expr {
@@ -232,8 +173,10 @@ impl Expr {
     }
 
     /// The name of its collation, unless that is its type's.
-    pub fn own_collation(&self) -> Option<&'static str> {
-        Some(self.collation.name()).filter(|&name| name != Collation::of_type(self.ty).name())
+    pub fn own_collation<'a>(&self, catalog: &'a crate::catalog::Catalog) -> Option<&'a str> {
+        let own =
+            self.collation.oid().filter(|&it| Some(it) != Collation::of_type(self.ty).oid())?;
+        Some(&catalog.collation(own)?.name)
     }
 
     pub fn as_slot(&self) -> Option<Slot> {
@@ -296,6 +239,16 @@ impl Expr {
         self.as_apply().is_none_or(|(op, operands)| {
             (op.is_pure() || matches!(op, Op::Routine(_)))
                 && operands.iter().all(Expr::is_pure_but_for_routines)
+        })
+    }
+
+    /// Whether it tells nothing of what is in `slots` but by its value: it neither fails on them, nor passes them on.
+    pub fn is_leakproof(&self, slots: &SlotSet) -> bool {
+        self.as_apply().is_none_or(|(op, operands)| {
+            let is_plain_list = *op == Op::In && operands.iter().all(|it| it.as_apply().is_none());
+            !self.reads_any(slots)
+                || (op.is_leakproof() || is_plain_list)
+                    && operands.iter().all(|it| it.is_leakproof(slots))
         })
     }
 

@@ -95,6 +95,9 @@ pub enum Op {
     /// Whether the row with this key is as it was when the statement began.
     #[serde(skip)]
     Unchanged(rookery_kv::IndexId),
+    /// Passes a value unless one of these is false of it. They have it in the first slot of a frame of their own.
+    #[serde(skip)]
+    Domain(Arc<[(Expr, rookery_value::Error)]>),
 }
 
 pub struct Subquery {
@@ -142,6 +145,21 @@ impl Op {
             Op::InSorted { row } => !row,
             Op::Quantified { test, all } => !all && **test == Op::Compare(Comparison::Equal),
             _ => false,
+        }
+    }
+
+    /// AND, OR and IN are not: whether a later operand is computed, and so can fail, tells of an earlier one.
+    pub(super) fn is_leakproof(&self) -> bool {
+        match self {
+            Op::Distinct(test) | Op::Quantified { test, .. } => test.is_leakproof(),
+            Op::Cast { from, to } => {
+                from.is_integer() && matches!(to, Type::Int8 | Type::Numeric)
+                    || from.is_string() && *to == Type::Text
+            }
+            _ => matches!(
+                self,
+                Op::Compare(_) | Op::Not | Op::IsNull | Op::IsNotNull | Op::InSorted { .. }
+            ),
         }
     }
 

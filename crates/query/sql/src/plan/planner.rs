@@ -170,7 +170,9 @@ impl<'a> Planner<'a> {
         if let Stage::Window(_) | Stage::Compute(_) = stage {
             carried = needed.intersection(&defined).copied().collect();
         }
-        let passes_all = matches!(stage, Stage::Compute(_) | Stage::Sort(_)) && late.is_empty();
+        let passes_all =
+            matches!(stage, Stage::Barrier { .. } | Stage::Compute(_) | Stage::Sort(_))
+                && late.is_empty();
         // A scan cannot tell whether a sort will hold its rows back, unless it hears of the order.
         let hides_sort = !keeps_order && !above.wish.order.is_empty();
         let direct = above.direct && passes_all && !hides_sort;
@@ -227,7 +229,7 @@ impl Stage {
     /// `presorted` has the keys of the order that was wished of `input`, if that is met.
     fn over(self, input: Plan, carried: Vec<Slot>, presorted: Vec<Expr>) -> Step {
         match self {
-            Stage::Lock(_) => input.step,
+            Stage::Barrier { .. } | Stage::Lock(_) => input.step,
             Stage::Sort(keys) if presorted.len() == keys.len() => input.step,
             Stage::Compute(task) if task.is_empty() => input.step,
             Stage::Compute(task) => Step::Compute(Arc::new(Over { input, task, carried })),

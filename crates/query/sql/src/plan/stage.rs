@@ -19,6 +19,10 @@ pub enum Stage {
     Distinct(Vec<Expr>),
     Limit(Box<Limit>),
     Lock(Vec<Claim>),
+    /// Hides the rows that a policy or a view leaves out from every condition that is not leakproof.
+    Barrier {
+        is_of_view: bool,
+    },
 }
 
 #[derive(Clone, PartialEq)]
@@ -203,7 +207,7 @@ impl Stage {
             Stage::Limit(limit) => {
                 limit.offset.iter().chain(&limit.count).chain(&limit.ties).collect()
             }
-            Stage::Lock(_) => Vec::new(),
+            Stage::Barrier { .. } | Stage::Lock(_) => Vec::new(),
         }
     }
 
@@ -226,6 +230,7 @@ impl Stage {
             _ if condition.is_volatile() || condition.reads_any(&self.defines()) => return false,
             Stage::Compute(_) | Stage::Expand(_) | Stage::Sort(_) | Stage::Lock(_) => return true,
             Stage::Limit(_) => return false,
+            Stage::Barrier { .. } => return condition.is_leakproof(input),
             Stage::Group(Grouping { keys, .. }) | Stage::Distinct(keys) => keys,
             Stage::Window(window) => &window.partition,
         };
@@ -237,7 +242,11 @@ impl Stage {
     pub(super) fn keeps_order(&self, order: &[SortKey]) -> bool {
         let streams = matches!(
             self,
-            Stage::Compute(_) | Stage::Expand(_) | Stage::Distinct(_) | Stage::Lock(_)
+            Stage::Compute(_)
+                | Stage::Expand(_)
+                | Stage::Distinct(_)
+                | Stage::Lock(_)
+                | Stage::Barrier { .. }
         );
         let defines = self.defines();
         streams && !order.iter().any(|key| key.expr.reads_any(&defines))

@@ -71,6 +71,10 @@ impl<'a, 'c> Interpreter<'a, 'c> {
 
     pub async fn run(mut self) -> Result<Value> {
         let (call, mut former) = (self.call, Vec::new());
+        if call.routine.is_security_definer {
+            self.context.state.nesting.definer =
+                Some(self.context.catalog().owner(call.routine.oid));
+        }
         for (name, value) in &call.routine.settings {
             former.push((name, self.context.session.setting(name)));
             self.context.session.set_setting(name, Some(value), true)?;

@@ -104,6 +104,21 @@ impl Invocation {
     ) -> BoxFuture<'a, Result<Value>> {
         Box::pin(async move {
             let routine = &self.routine;
+            // A DO block has no entry, and nor has a function that was dropped while its caller runs.
+            match context.catalog().entry(routine.oid) {
+                Some(_) => context.catalog().require(
+                    context.role(),
+                    routine.oid,
+                    crate::catalog::privilege::EXECUTE,
+                )?,
+                None if routine.is_security_definer => {
+                    return Err(crate::role::denied(format!(
+                        "function {} has been dropped",
+                        routine.name
+                    )));
+                }
+                None => {}
+            }
             if routine.is_strict && arguments.iter().any(Value::is_null) {
                 return Ok(Value::Null);
             }

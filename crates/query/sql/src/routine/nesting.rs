@@ -29,6 +29,8 @@ const STEPS_PER_UNIT: usize = 512;
 pub struct Nesting {
     depth: u32,
     pub trigger_depth: u32,
+    /// The owner of the innermost function that is SECURITY DEFINER.
+    pub definer: Option<crate::catalog::Oid>,
     /// NEST-2.
     pub is_read_only: bool,
     pub(crate) snapshot: Option<Arc<Snapshot>>,

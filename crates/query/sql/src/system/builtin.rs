@@ -1,25 +1,20 @@
-//! The tables of what a tenant cannot change: types, functions, roles and the database itself.
+//! The tables of what a tenant cannot change: types, functions and the database itself.
 
 use rookery_budget::Lazy;
 use rookery_function::{is_aggregate, is_set_returning, quote_identifier, signatures};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
+use super::access::acl_of;
 use super::class::Class;
 use super::row_type::RowType;
 use super::{Sheet, SystemTable, TABLES, fixed, procedure_oids, query, values, whole};
 use crate::Context;
-use crate::catalog::{DeclaredType, Method, Oid};
-use crate::expr::{Collation, Effect};
+use crate::catalog::{DeclaredType, Method, Oid, Roles};
+use crate::expr::Effect;
 
-/// The role that owns what is built in. Nobody logs in as it.
-pub const OPERATOR: Oid = Oid(10);
-pub const DATABASE_OWNER: Oid = Oid(6171);
-/// The role of every session, which owns the database and all in it.
-pub const TENANT: Oid = Oid(16383);
-pub const DATABASE: Oid = Oid(16382);
+pub const OPERATOR: Oid = Roles::OPERATOR;
 pub const HEAP: Oid = Oid(2);
 
-const DEFAULT_COLLATION: u32 = 100;
 const CODECS: [&str; 4] = ["in", "out", "recv", "send"];
 
 pub fn tables() -> Vec<SystemTable> {
@@ -34,7 +29,7 @@ pub fn tables() -> Vec<SystemTable> {
              typsend regproc, typmodin regproc = 0, typmodout regproc = 0, typanalyze regproc = 0,
              typalign char, typstorage char, typnotnull bool = f, typbasetype oid = 0,
              typtypmod int4 = -1, typndims int4 = 0, typcollation oid, typdefaultbin text = null,
-             typdefault text = null, typacl _text = null",
+             typdefault text = null, typacl _text",
             pg_type,
         ),
         fixed(
@@ -48,18 +43,13 @@ pub fn tables() -> Vec<SystemTable> {
                 }
             },
         ),
-        fixed(
+        whole(
             3456,
             "pg_collation",
-            "oid oid, collname name, collnamespace oid = 11, collowner oid = 10, collprovider char,
+            "oid oid, collname name, collnamespace oid, collowner oid, collprovider char,
              collisdeterministic bool = t, collencoding int4 = -1, collcollate text, collctype text,
-             colliculocale text = null, collversion text = null",
-            |_, sheet| {
-                sheet.push(values![DEFAULT_COLLATION, "default", "d", Value::Null, Value::Null]);
-                for &(oid, name) in Collation::ALL[1..].iter().rev() {
-                    sheet.push(values![oid, name, "c", name, name]);
-                }
-            },
+             colliculocale text, collversion text = null",
+            pg_collation,
         ),
     ]
     .into_iter()
@@ -67,17 +57,26 @@ pub fn tables() -> Vec<SystemTable> {
     .collect()
 }
 
-fn tables_of_the_session() -> [SystemTable; 5] {
+fn tables_of_the_session() -> [SystemTable; 4] {
     [
         fixed(
             1262,
             "pg_database",
-            "oid oid, datname name, datdba oid, encoding int4 = 6, datlocprovider char = c,
+            "oid oid, datname name, datdba oid, encoding int4 = 6, datlocprovider char,
              datistemplate bool = f, datallowconn bool = t, datconnlimit int4 = -1,
              datfrozenxid oid = 0, datminmxid oid = 0, dattablespace oid = 1663,
-             datcollate text = C, datctype text = C, daticulocale text = null,
-             datcollversion text = null, datacl _text = null",
-            |context, sheet| sheet.push(values![DATABASE, context.session.database(), TENANT]),
+             datcollate text = C, datctype text = C, daticulocale text,
+             datcollversion text = null, datacl _text",
+            |context, sheet| {
+                sheet.push(values![
+                    Oid::DATABASE,
+                    context.session.database(),
+                    Roles::OWNER,
+                    context.catalog().locale(Oid::DEFAULT_COLLATION).map_or("c", |_| "i"),
+                    context.catalog().locale(Oid::DEFAULT_COLLATION),
+                    acl_of(context, Oid::DATABASE)
+                ])
+            },
         ),
         fixed(
             1213,
@@ -85,19 +84,6 @@ fn tables_of_the_session() -> [SystemTable; 5] {
             "oid oid = 1663, spcname name = pg_default, spcowner oid = 10, spcacl _text = null,
              spcoptions _text = null",
             |_, sheet| sheet.push([]),
-        ),
-        fixed(
-            12000,
-            "pg_roles",
-            "rolname name, rolsuper bool = f, rolinherit bool = t, rolcreaterole bool = f,
-             rolcreatedb bool = f, rolcanlogin bool, rolreplication bool = f,
-             rolconnlimit int4 = -1, rolpassword text = ********, rolvaliduntil timestamptz = null,
-             rolbypassrls bool = f, rolconfig _text = null, oid oid",
-            |context, sheet| {
-                roles(context)
-                    .into_iter()
-                    .for_each(|(oid, name)| sheet.push(values![name, oid == TENANT, oid]));
-            },
         ),
         query(
             12014,
@@ -127,26 +113,14 @@ fn tables_of_the_session() -> [SystemTable; 5] {
     ]
 }
 
-fn roles<'a>(context: &'a Context<'_>) -> [(Oid, &'a str); 3] {
-    [(OPERATOR, "rookery"), (DATABASE_OWNER, "pg_database_owner"), (TENANT, context.session.user())]
-}
-
-pub fn role_name<'a>(context: &'a Context<'_>, oid: Oid) -> Option<&'a str> {
-    roles(context).into_iter().find(|role| role.0 == oid).map(|role| role.1)
-}
-
-pub fn role_named(context: &Context<'_>, name: &str) -> Result<Oid> {
-    let found = roles(context).into_iter().find(|role| role.1 == name).map(|role| role.0);
-    found.ok_or_else(|| {
-        Error::new(SqlState::UNDEFINED_OBJECT, format!("role \"{name}\" does not exist"))
-    })
-}
-
 fn pg_type(context: &Context<'_>, sheet: &mut Sheet) {
     let own = context.catalog().enumerations().flat_map(|own| [Some(own.ty()), own.ty().array()]);
     let exists =
         |&ty: &Type| ty.extension().is_none() || context.names().extension_schema(ty).is_some();
-    for ty in Type::all().filter(exists).chain(own.flatten()) {
+    let domains = context.catalog().domains().map(|it| (it.value.ty, Some(it)));
+    for (ty, domain) in
+        Type::all().filter(exists).chain(own.flatten()).map(|it| (it, None)).chain(domains)
+    {
         let (schema, name) = context.names().type_path(ty);
         let Layout { by_value, alignment, storage, collation } = Layout::of(ty);
         let kind = match ty.element().unwrap_or(ty) {
@@ -160,7 +134,7 @@ fn pg_type(context: &Context<'_>, sheet: &mut Sheet) {
             ty.oid(),
             name,
             schema,
-            if ty.enumeration().is_some() { TENANT } else { OPERATOR },
+            ty.enumeration().map_or(OPERATOR, |it| context.catalog().owner(Oid(it))),
             ty.length(),
             by_value,
             kind,
@@ -178,11 +152,18 @@ fn pg_type(context: &Context<'_>, sheet: &mut Sheet) {
             alignment,
             storage,
             collation,
+            if let Type::Enum(oid) = ty { acl_of(context, Oid(oid)) } else { Value::Null },
         ]);
+        domain.inspect(|it| super::domain::amend_type(context, it, sheet));
     }
     for (oid, name) in DeclaredType::PSEUDO_TYPES {
         let own = values![oid, name, super::PG_CATALOG, OPERATOR, 4, true, "p", "P", false, ","];
-        sheet.push(own.into_iter().chain([0; 8].map(Value::from)).chain(values!["i", "p", 0]));
+        sheet.push(own.into_iter().chain([0; 8].map(Value::from)).chain(values![
+            "i",
+            "p",
+            0,
+            Value::Null
+        ]));
     }
     row_types(context, sheet);
 }
@@ -198,10 +179,12 @@ fn row_types(context: &Context<'_>, sheet: &mut Sheet) {
             (array, "b", "A", [Oid(0), subscript, row.oid(), Oid(0)]),
         ];
         for ((ty, kind, category, links), codecs) in described.into_iter().zip(codecs) {
-            let (name, schema, owner) = (names.row_type_name(ty), class.schema(), class.owner());
+            let (name, schema, owner) =
+                (names.row_type_name(ty), class.schema(), class.owner(names.catalog));
+            let acl = (class.kind() == "c" && !ty.is_array).then(|| acl_of(context, class.oid()));
             let own = values![ty.oid(), name, schema, owner, -1, false, kind, category, false, ","];
             let oids = links.into_iter().chain(codecs).map(Value::from);
-            sheet.push(own.into_iter().chain(oids).chain(values!["d", "x", 0]));
+            sheet.push(own.into_iter().chain(oids).chain(values!["d", "x", 0, acl]));
         }
     }
 }
@@ -257,13 +240,26 @@ fn codec_name(ty: Type, codec: &str) -> String {
     }
 }
 
-pub fn collation_named(name: &str) -> Option<u32> {
-    Collation::ALL.iter().find(|one| one.1 == name).map(|one| one.0)
-}
-
-/// `None` for the default collation, and for none.
-pub fn other_collation_name(oid: u32) -> Option<&'static str> {
-    Collation::ALL[1..].iter().find(|one| one.0 == oid).map(|one| one.1)
+fn pg_collation(context: &Context<'_>, sheet: &mut Sheet) {
+    for it in context.catalog().collations() {
+        let owner =
+            if it.oid < Oid::FIRST_USER { OPERATOR } else { context.catalog().owner(it.oid) };
+        let (provider, of_libc) = match it.locale {
+            _ if it.oid == Oid::DEFAULT_COLLATION => ("d", None),
+            Some(_) => ("i", None),
+            None => ("c", Some(&*it.name)),
+        };
+        sheet.push(values![
+            it.oid,
+            &*it.name,
+            it.schema,
+            owner,
+            provider,
+            of_libc,
+            of_libc,
+            it.locale.as_deref()
+        ]);
+    }
 }
 
 pub struct Procedure {

@@ -38,7 +38,8 @@ impl SystemTable {
         let (context, mut sheet) = (&*context, Sheet { table: self, rows: Vec::new() });
         match self.body {
             Body::Each(fill) => {
-                let own = context.catalog().entries().flat_map(Entry::relations).map(Class::Own);
+                let own =
+                    context.catalog().entries().flat_map(Entry::shown_relations).map(Class::Own);
                 let all = TABLES.iter().map(Class::System).chain(own);
                 all.filter(|it| it.name() == name).for_each(|it| fill(context, it, &mut sheet));
             }
@@ -60,6 +61,13 @@ impl Context<'_> {
     ) -> Result<()> {
         let (old, new) = (holders(committed, edits), holders(self.catalog(), edits));
         let changed = old.symmetric_difference(&new).map(|it| Name::in_any_schema(it.0));
+        // Owners and grants are covered too.
+        let regranted = self
+            .catalog()
+            .securities()
+            .filter(|it| edits.contains(&crate::catalog::Security::entry_of(it.object)));
+        let regranted = holders(self.catalog(), &regranted.map(|it| it.object).collect());
+        let changed = changed.chain(regranted.iter().map(|it| Name::in_any_schema(it.0)));
         for name in BTreeSet::from_iter(changed) {
             self.kv.lock(IndexId::NAMES, &name.key(), Access::EXCLUSIVE, Wait::Yes).await.sql()?;
         }

@@ -12,7 +12,7 @@ use super::{FIRST_VIEW, PG_CATALOG, SCHEMAS, SystemTable, TABLES, builtin, spell
 use crate::Context;
 use crate::bind::Binder;
 use crate::catalog::{
-    Catalog, Column, ColumnDefault, Entry, Index, Lookups, Oid, PartSource, Relation, Table,
+    Catalog, Column, ColumnDefault, Entry, Index, Lookups, Oid, PartSource, Relation, Roles, Table,
     UNRECORDED, View, ViewColumn, is_temporary, unaliased,
 };
 
@@ -32,7 +32,8 @@ pub(super) struct Attribute<'a> {
     pub not_null: bool,
     pub default: Option<&'a ColumnDefault>,
     pub comment: Option<&'a str>,
-    pub collation: Option<&'a str>,
+    pub collation: Option<String>,
+    pub domain: Option<Oid>,
 }
 
 /// What names mean to a session.
@@ -46,6 +47,8 @@ pub struct Names<'a, 'p> {
     pub database: Option<&'p str>,
     /// The one in force, which decides what may be named at all.
     pub format: Format,
+    /// It finds nothing in a schema that it may not use.
+    pub role: Oid,
 }
 
 impl<'a> Class<'a> {
@@ -70,8 +73,8 @@ impl<'a> Class<'a> {
         }
     }
 
-    pub(super) fn owner(self) -> Oid {
-        if let Class::Own(_) = self { builtin::TENANT } else { builtin::OPERATOR }
+    pub(super) fn owner(self, catalog: &Catalog) -> Oid {
+        if let Class::Own(own) = self { catalog.owner(own.entry()) } else { Roles::OPERATOR }
     }
 
     /// `pg_class.relkind`.
@@ -110,11 +113,11 @@ impl<'a> Class<'a> {
     pub(super) fn collated_attributes(self, context: &Context<'_>) -> Vec<Attribute<'a>> {
         let mut attributes = self.attributes(context);
         if let Class::Own(Relation::View(view)) = self
-            && attributes.iter().any(|it| it.collation_oid() != 0)
+            && attributes.iter().any(|it| it.collation_oid(context) != 0)
         {
             let collations = Binder::new(context.names(), &[]).view_collations(view);
             for (attribute, own) in attributes.iter_mut().zip(collations.unwrap_or_default()) {
-                attribute.collation = own;
+                attribute.collation = own.map(String::from);
             }
         }
         attributes
@@ -160,7 +163,8 @@ fn index_attributes<'a>(
         let column = table.column(id);
         Attribute {
             typmod: column.typmod,
-            collation: column.collation.as_deref(),
+            collation: column.collation.clone(),
+            domain: column.domain,
             ..Attribute::plain(&*column.name, column.ty)
         }
     };
@@ -169,7 +173,7 @@ fn index_attributes<'a>(
             PartSource::Column(id) => stored(*id),
             PartSource::Expression(formula) => spelling::as_attribute(context, table, formula),
         };
-        Attribute { collation: part.collation.as_deref().or(own.collation), ..own }
+        Attribute { collation: part.collation.clone().or(own.collation), ..own }
     });
     parts.chain(index.include.iter().copied().map(stored)).collect()
 }
@@ -186,16 +190,18 @@ impl<'a> Attribute<'a> {
             default: None,
             comment: None,
             collation: None,
+            domain: None,
         }
     }
 
-    fn of(column: &'a Column) -> Attribute<'a> {
+    pub fn of(column: &'a Column) -> Attribute<'a> {
         Attribute {
+            domain: column.domain,
             number: number(column.id),
             typmod: column.typmod,
             not_null: column.not_null,
             default: column.default.as_ref(),
-            collation: column.collation.as_deref(),
+            collation: column.collation.clone(),
             comment: column.comment.as_deref(),
             ..Attribute::plain(&*column.name, column.ty)
         }
@@ -209,9 +215,10 @@ impl<'a> Attribute<'a> {
         }
     }
 
-    pub fn collation_oid(&self) -> u32 {
+    pub fn collation_oid(&self, context: &Context<'_>) -> u32 {
         self.collation
-            .and_then(builtin::collation_named)
+            .as_ref()
+            .and_then(|it| Some(context.catalog().collation_named(it, &UNRECORDED)?.0))
             .unwrap_or(builtin::Layout::of(self.ty).collation)
     }
 
@@ -242,6 +249,7 @@ impl Context<'_> {
             lookups: &self.state.lookups,
             database: Some(self.session.database()),
             format: self.session.format(),
+            role: self.role(),
         }
     }
 }
@@ -249,12 +257,23 @@ impl Context<'_> {
 impl<'a, 'p> Names<'a, 'p> {
     /// For text that the catalog keeps, whose lookups nobody needs to lock.
     pub fn of_stored_text(catalog: &'a Catalog, search_path: &'p [String]) -> Names<'a, 'p> {
-        Names { catalog, search_path, lookups: &UNRECORDED, database: None, format: Format::NEWEST }
+        Names {
+            catalog,
+            search_path,
+            lookups: &UNRECORDED,
+            database: None,
+            format: Format::NEWEST,
+            role: Roles::OWNER,
+        }
     }
 
     /// Refuses what a node of an earlier release could not read, for as long as there may be one.
     pub fn require_upgrade(self, feature: &str) -> Result<()> {
-        if self.format < Format::SIX {
+        self.require_format(Format::SIX, feature)
+    }
+
+    pub fn require_format(self, format: Format, feature: &str) -> Result<()> {
+        if self.format < format {
             return Err(Error::unsupported(format!(
                 "before the cluster's upgrade is finished, {feature}"
             ))
@@ -297,6 +316,7 @@ impl<'a, 'p> Names<'a, 'p> {
 
     /// Looks a name up in `schema`, or along the search path if `schema` is empty.
     pub fn resolve(self, schema: &str, name: &str) -> Result<Class<'a>> {
+        self.require_usage(schema)?;
         let found = match schema {
             "" => self.searched().find_map(|schema| self.find_in(schema, name)),
             _ => self.find_in(schema, name),
@@ -326,14 +346,14 @@ impl<'a, 'p> Names<'a, 'p> {
                 self.schema_named(name).is_some() || self.search_path[0] == name
             }
             _ => {
-                self.schema_named(name).is_some()
+                self.usable_schema(name).is_some()
                     && (implicit || !is_temporary(name) && names(name))
             }
         })
     }
 
     fn find_in(self, schema: &str, name: &str) -> Option<Class<'a>> {
-        match self.schema_named(schema)? {
+        match self.usable_schema(schema)? {
             schema if is_system_schema(schema) => TABLES
                 .iter()
                 .find(|table| table.name == name && table.schema() == schema)
@@ -354,6 +374,21 @@ impl<'a, 'p> Names<'a, 'p> {
         system
             .map(|schema| schema.0)
             .or_else(|| self.catalog.schema_named(unaliased(self.search_path, name), self.lookups))
+    }
+
+    /// It passes a schema that does not exist.
+    pub fn require_usage(self, name: &str) -> Result<()> {
+        let schema = (self.role != Roles::OWNER && !name.is_empty())
+            .then(|| self.schema_named(name))
+            .flatten();
+        let schema = schema.filter(|&it| !is_system_schema(it));
+        schema.map_or(Ok(()), |it| {
+            self.catalog.require(self.role, it, crate::catalog::privilege::USAGE)
+        })
+    }
+
+    pub(super) fn usable_schema(self, name: &str) -> Option<Oid> {
+        self.schema_named(name).filter(|_| self.require_usage(name).is_ok())
     }
 
     pub fn require_schema(self, name: &str) -> Result<Oid> {
@@ -427,7 +462,7 @@ impl<'a, 'p> Names<'a, 'p> {
     }
 }
 
-pub(super) fn is_system_schema(oid: Oid) -> bool {
+pub fn is_system_schema(oid: Oid) -> bool {
     SCHEMAS.iter().any(|schema| schema.0 == oid)
 }
 

@@ -19,6 +19,8 @@ pub const PG_CONSTRAINT: Oid = Oid(2606);
 pub const PG_NAMESPACE: Oid = Oid(2615);
 pub const PG_TYPE: Oid = Oid(1247);
 pub const PG_TRIGGER: Oid = Oid(2620);
+const PG_POLICY: Oid = Oid(3256);
+const PG_COLLATION: Oid = Oid(3456);
 const PG_PROC: Oid = Oid(1255);
 const PG_EXTENSION: Oid = Oid(3079);
 const PG_ATTRDEF: Oid = Oid(2604);
@@ -62,6 +64,7 @@ pub fn described(entry: &Entry) -> Option<(Oid, Option<&str>)> {
     Some(match entry {
         Entry::Enumeration(own) => (PG_TYPE, own.comment.as_deref()),
         Entry::Composite(own) => (PG_TYPE, own.comment.as_deref()),
+        Entry::Collation(own) => (PG_COLLATION, own.comment.as_deref()),
         Entry::Routine(own) => (PG_PROC, own.comment.as_deref()),
         Entry::Extension(own) => (PG_EXTENSION, own.comment.as_deref()),
         _ => return None,
@@ -94,6 +97,9 @@ fn pg_description(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     }
     for trigger in class.as_table().into_iter().flat_map(|table| &table.triggers) {
         describe((PG_TRIGGER, trigger.oid, 0), trigger.comment.as_deref());
+    }
+    for policy in class.as_table().into_iter().flat_map(|table| &table.policies) {
+        describe((PG_POLICY, policy.oid, 0), policy.comment.as_deref());
     }
     describe((PG_CLASS, class.oid(), 0), class.comment());
     if matches!(class, Class::Own(Relation::Table(_) | Relation::View(_) | Relation::Composite(_)))

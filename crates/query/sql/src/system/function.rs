@@ -2,7 +2,6 @@
 
 use rookery_value::{Result, SqlState, Type, Typmod, Value};
 
-use super::builtin::{self};
 use super::class::Class;
 use super::dependency::{PG_CLASS, PG_CONSTRAINT, PG_NAMESPACE, PG_TRIGGER, described};
 use super::{definition, information_schema, privilege, relation, spelling, types};
@@ -11,7 +10,7 @@ use crate::catalog::{DeclaredType, Oid, Relation};
 use crate::expr::Effect;
 
 /// These describe kinds of object of which there are none, so no oid finds anything.
-const OF_ABSENT_OBJECTS: [&str; 17] = [
+const OF_ABSENT_OBJECTS: [&str; 16] = [
     "pg_get_ruledef(oid, bool = false) -> text",
     "pg_get_partkeydef(oid) -> text",
     "pg_get_partition_constraintdef(oid) -> text",
@@ -28,7 +27,6 @@ const OF_ABSENT_OBJECTS: [&str; 17] = [
     "pg_ts_dict_is_visible(oid) -> bool",
     "pg_ts_parser_is_visible(oid) -> bool",
     "pg_ts_template_is_visible(oid) -> bool",
-    "shobj_description(oid, name) -> text",
 ];
 
 pub fn functions() -> Vec<Effect> {
@@ -39,6 +37,7 @@ pub fn functions() -> Vec<Effect> {
         of_sizes(),
         of_what_is_built_in(),
         privilege::functions(),
+        super::access::functions(),
         types::functions(),
         super::routine::functions(),
         super::trigger::functions(),
@@ -107,6 +106,7 @@ fn of_definitions() -> Vec<Effect> {
             let found = c.catalog().constraint(oid(&a[0]));
             Ok(found
                 .map(|(table, constraint)| definition::constraint(c, table, constraint, flag(a, 1)))
+                .or_else(|| super::domain::constraint_definition(c, oid(&a[0]), flag(a, 1)))
                 .into())
         }),
         Effect::of_catalog("pg_get_indexdef(oid, int4 = 0, bool = false) -> text", |a, c| {
@@ -169,13 +169,6 @@ fn of_what_is_built_in() -> Vec<Effect> {
     vec![
         Effect::lookup("pg_collation_is_visible(oid) -> bool", |_, _| Ok(true.into())),
         Effect::lookup("pg_opclass_is_visible(oid) -> bool", |_, _| Ok(true.into())),
-        Effect::lookup("pg_get_userbyid(oid) -> name", |a, c| {
-            let role = oid(&a[0]);
-            Ok(builtin::role_name(c, role)
-                .map_or_else(|| format!("unknown (OID={})", role.0), String::from)
-                .into())
-        }),
-        Effect::lookup("acldefault(char, oid) -> _text", |a, c| Ok(default_grants(a, c))),
         Effect::lookup("pg_encoding_to_char(int4) -> name", |a, _| {
             Ok(if a[0] == 6.into() { "UTF8" } else { "" }.into())
         }),
@@ -299,23 +292,4 @@ fn measure<const N: usize>(
 ) -> Value {
     let typmod = Typmod(arguments[1].as_int().unwrap_or_default() as i32);
     Type::from_oid(oid(&arguments[0]).0).map(|ty| measures(ty, typmod)[which].clone()).into()
-}
-
-/// What a null list of grants stands for.
-fn default_grants(arguments: &[Value], context: &Context<'_>) -> Value {
-    let (to_all, to_owner) = match text(&arguments[0]) {
-        "r" => ("", "arwdDxt"),
-        "s" => ("", "rwU"),
-        "n" => ("", "UC"),
-        "d" => ("Tc", "CTc"),
-        "f" => ("X", "X"),
-        "l" | "T" => ("U", "U"),
-        _ => ("", ""),
-    };
-    let owner = builtin::role_name(context, oid(&arguments[1])).unwrap_or_default();
-    let grants = [("", to_all), (owner, to_owner)].into_iter().filter(|grant| !grant.1.is_empty());
-    Value::array(
-        Type::Text,
-        grants.map(|(role, rights)| format!("{role}={rights}/{owner}").into()).collect(),
-    )
 }

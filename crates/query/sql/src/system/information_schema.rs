@@ -5,7 +5,7 @@ use rookery_value::{Type, Typmod, Value};
 
 use super::class::{Attribute, Class};
 use super::relation::schema_owner;
-use super::{Sheet, SystemTable, builtin, definition, each, spelling, values, whole};
+use super::{Sheet, SystemTable, definition, each, spelling, values, whole};
 use crate::Context;
 use crate::bind::Binder;
 use crate::catalog::{ColumnDefault, Constraint, Oid, Relation, Table, Timing};
@@ -79,10 +79,41 @@ pub fn tables() -> Vec<SystemTable> {
             sequences,
         ),
     ];
-    tables.into_iter().chain(tables_of_constraints()).collect()
+    tables.into_iter().chain(tables_of_constraints()).chain([domains()]).collect()
 }
 
-fn tables_of_constraints() -> [SystemTable; 6] {
+fn domains() -> SystemTable {
+    let columns = "domain_catalog name, domain_schema name, domain_name name, data_type varchar,
+        character_maximum_length int4, character_octet_length int4, character_set_catalog name = null,
+        character_set_schema name = null, character_set_name name = null, collation_catalog name = null,
+        collation_schema name = null, collation_name name, numeric_precision int4,
+        numeric_precision_radix int4, numeric_scale int4, datetime_precision int4,
+        interval_type varchar, interval_precision int4 = null, domain_default varchar, udt_catalog name,
+        udt_schema name, udt_name name, scope_catalog name = null, scope_schema name = null, scope_name name = null,
+        maximum_cardinality int4 = null, dtd_identifier name = 1";
+    whole(13100, "domains", columns, |context, sheet| {
+        for domain in context.catalog().domains() {
+            let value @ Attribute { ty, typmod, .. } = Attribute::of(&domain.value);
+            let default =
+                value.stored_default().map(|it| spelling::spell(context, domain.oid, &it, false));
+            let (type_schema, type_name) = context.names().type_path(ty);
+            let named = path(context, domain.schema, &domain.name)
+                .chain(values![data_type(ty)])
+                .chain(lengths(ty, typmod));
+            let measured = named
+                .chain(values![value.collation])
+                .chain(precision(ty, typmod))
+                .chain(time_precision(ty, typmod));
+            sheet.push(measured.chain(values![default]).chain(path(
+                context,
+                type_schema,
+                &type_name,
+            )));
+        }
+    })
+}
+
+fn tables_of_constraints() -> [SystemTable; 5] {
     [
         each(
             13010,
@@ -124,13 +155,6 @@ fn tables_of_constraints() -> [SystemTable; 6] {
              constraint_catalog name, constraint_schema name, constraint_name name",
             constraint_column_usage,
         ),
-        each(
-            13015,
-            "table_privileges",
-            "grantor name, grantee name, table_catalog name, table_schema name, table_name name,
-             privilege_type varchar, is_grantable varchar = YES, with_hierarchy varchar",
-            table_privileges,
-        ),
     ]
 }
 
@@ -139,20 +163,22 @@ fn path(context: &Context<'_>, schema: Oid, name: &str) -> impl Iterator<Item = 
     values![context.session.database(), context.names().schema_name(schema), name].into_iter()
 }
 
-fn path_of(context: &Context<'_>, class: Class<'_>) -> impl Iterator<Item = Value> + use<> {
+pub fn path_of(context: &Context<'_>, class: Class<'_>) -> impl Iterator<Item = Value> + use<> {
     path(context, class.schema(), class.name())
 }
 
-fn yes(truth: bool) -> &'static str {
+pub fn yes(truth: bool) -> &'static str {
     if truth { "YES" } else { "NO" }
 }
 
 fn schemata(context: &Context<'_>, sheet: &mut Sheet) {
-    for (oid, name, _) in context.names().schemas() {
+    for (oid, name, _) in
+        context.names().schemas().filter(|it| context.names().require_usage(it.1).is_ok())
+    {
         sheet.push(values![
             context.session.database(),
             name,
-            builtin::role_name(context, schema_owner(oid))
+            context.role_name(schema_owner(context, oid))
         ]);
     }
 }
@@ -195,11 +221,14 @@ fn columns(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         let data_type = data_type(ty);
         let (type_schema, type_name) = context.names().type_path(ty);
         let named = values![&*attribute.name, number, default, yes(!attribute.not_null), data_type];
-        let collation = builtin::other_collation_name(attribute.collation_oid());
+        let collation = context
+            .catalog()
+            .collation(Oid(attribute.collation_oid(context)))
+            .filter(|it| it.oid != Oid::DEFAULT_COLLATION);
         let rest = values![
             collation.map(|_| context.session.database()),
-            collation.map(|_| "pg_catalog"),
-            collation,
+            collation.and_then(|it| context.names().schema_name(it.schema)),
+            collation.map(|it| &*it.name),
             context.session.database(),
             context.names().schema_name(type_schema),
             type_name,
@@ -220,6 +249,13 @@ fn columns(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
             .chain(precision(ty, typmod))
             .chain(time_precision(ty, typmod));
         sheet.push(path_of(context, class).chain(named).chain(measures).chain(rest));
+        if let Some(domain) = attribute.domain.and_then(|it| context.catalog().domain(it)) {
+            sheet.amend(
+                "domain_catalog domain_schema domain_name",
+                path(context, domain.schema, &domain.name),
+            );
+            sheet.amend("is_nullable", values![yes(!attribute.not_null && !domain.value.not_null)]);
+        }
     }
 }
 
@@ -401,15 +437,6 @@ fn constraint_column_usage(context: &Context<'_>, class: Class<'_>, sheet: &mut 
                 path(context, used.schema, &used.name).chain(values![&*used.column(id).name]);
             sheet.push(column.chain(path(context, table.schema, constraint.name())));
         }
-    }
-}
-
-fn table_privileges(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
-    let Class::Own(Relation::Table(_) | Relation::View(_)) = class else { return };
-    let user = context.session.user();
-    for privilege in super::privilege::OF_TABLES.split(' ') {
-        let owned = values![user, user].into_iter().chain(path_of(context, class));
-        sheet.push(owned.chain(values![privilege, yes(privilege == "SELECT")]));
     }
 }
 

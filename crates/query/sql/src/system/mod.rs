@@ -17,11 +17,13 @@
 //!
 //! [`Catalog`]: crate::catalog::Catalog
 
+mod access;
 mod builtin;
 mod by_name;
 mod class;
 mod definition;
 mod dependency;
+mod domain;
 mod fields;
 mod function;
 mod information_schema;
@@ -44,8 +46,7 @@ use futures::future::BoxFuture;
 use rookery_budget::Lazy;
 use rookery_value::{Error, Result, Settings, Type, Value, text};
 
-pub use builtin::collation_named;
-pub use class::{Class, Names, split_name};
+pub use class::{Class, Names, is_system_schema, split_name};
 pub use fields::Field;
 pub use function::functions;
 pub use name::{depends_on_catalog, is_named};
@@ -73,6 +74,7 @@ const ABSENT: &str = "\
 static TABLES: Lazy<Vec<SystemTable>> = Lazy::new(|| {
     let lists = [
         builtin::tables,
+        access::tables,
         operator_class::tables,
         types::tables,
         relation::tables,
@@ -228,7 +230,16 @@ impl Rows for &'static SystemTable {
             (Body::Each(fill), last) => {
                 context.kv.yield_now().await;
                 let Some(entry) = context.catalog().entry_after(Oid(last)) else { return Ok(None) };
-                entry.relations().for_each(|one| fill(context, Class::Own(one), &mut sheet));
+                // The standard shows a role only what it has some privilege on.
+                let role = context.role();
+                if self.schema() == PG_CATALOG
+                    || role == crate::catalog::Roles::OWNER
+                    || context.catalog().privileges_anywhere(role, entry.oid()) != [0, 0]
+                {
+                    entry
+                        .shown_relations()
+                        .for_each(|one| fill(context, Class::Own(one), &mut sheet));
+                }
                 *position = entry.oid().0;
             }
             _ => return Ok(None),
@@ -244,6 +255,14 @@ struct Sheet {
 }
 
 impl Sheet {
+    /// Replaces these columns of the last row.
+    fn amend(&mut self, columns: &str, values: impl IntoIterator<Item = Value>) {
+        for (name, value) in columns.split(' ').zip(values) {
+            let position = self.table.columns.iter().position(|it| it.name == name).expect(name);
+            self.rows.last_mut().expect("one was pushed")[position] = value;
+        }
+    }
+
     fn push(&mut self, values: impl IntoIterator<Item = Value>) {
         let mut values = values.into_iter();
         let cells = self.table.columns.iter().map(|column| {

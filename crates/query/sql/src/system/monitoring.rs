@@ -9,15 +9,15 @@ use rookery_kv::IndexId;
 use rookery_runtime::UnixMicros;
 use rookery_value::{Error, Notice, Result, Settings, SqlState, Timestamp, Type, Value, text};
 
-use super::builtin::{DATABASE, TENANT};
 use super::{Body, Sheet, SystemTable, values};
 use crate::activity::{Interruption, Lock, SessionState};
-use crate::catalog::{Catalog, Entry, Oid};
+use crate::catalog::{Catalog, Entry, Oid, Roles};
 use crate::expr::Effect;
 use crate::{AdvisoryLock, Context, advisory, ddl};
 
 /// How often `pg_terminate_backend` looks whether the session has gone, if it is asked to wait.
 const TERMINATION_PAUSE: Duration = Duration::from_millis(100);
+const HIDDEN: &str = "<insufficient privilege>";
 const NANOS_PER_MILLI: f64 = 1e6;
 
 pub fn tables() -> Vec<SystemTable> {
@@ -87,6 +87,37 @@ fn pid(arguments: &[Value]) -> i32 {
     arguments[0].as_int().unwrap_or_default() as i32
 }
 
+fn may_watch(context: &Context<'_>, other: Oid) -> bool {
+    [other, Roles::READ_ALL_STATS]
+        .into_iter()
+        .any(|it| context.catalog().roles().has_privileges_of(context.role(), it))
+}
+
+async fn require_signalling(pid: i32, context: &mut Context<'_>) -> Result<bool> {
+    let (role, catalog) = (context.role(), context.catalog().clone());
+    let has = |other| catalog.roles().has_privileges_of(role, other);
+    if has(Roles::OWNER) {
+        return Ok(true);
+    }
+    match context
+        .session
+        .activity()
+        .await?
+        .sessions
+        .iter()
+        .find(|it| it.pid == pid)
+        .map(|it| it.role())
+    {
+        Some(other) if has(other) || has(Roles::SIGNAL_BACKEND) && other != Roles::OWNER => {
+            Ok(true)
+        }
+        Some(_) => Err(crate::role::denied(
+            "must be a member of the role whose process is being signalled or member of pg_signal_backend",
+        )),
+        None => Ok(false),
+    }
+}
+
 fn timestamp(time: UnixMicros) -> Timestamp {
     Timestamp::from_unix_micros(time.0)
 }
@@ -104,13 +135,18 @@ async fn pg_stat_activity(context: &mut Context<'_>, sheet: &mut Sheet) -> Resul
             None => None,
         };
         sheet.push(values![
-            DATABASE,
+            Oid::DATABASE,
             context.session.database(),
             status.pid,
-            TENANT,
-            context.session.user(),
-            &*status.application_name,
-            text::parse(&status.client_address.to_string(), Type::Inet, &Settings::default())?,
+            status.role(),
+            context.role_name(status.role()),
+            status.application(),
+            Some(text::parse(
+                &status.client_address.to_string(),
+                Type::Inet,
+                &Settings::default()
+            )?)
+            .filter(|_| may_watch(context, status.role())),
             timestamp(status.session_start),
             status.transaction_start.map(timestamp),
             status.query_start.map(timestamp),
@@ -118,7 +154,7 @@ async fn pg_stat_activity(context: &mut Context<'_>, sheet: &mut Sheet) -> Resul
             wait.map(|wait| wait.0),
             wait.map(|wait| wait.1),
             status.state.name(),
-            &*status.query,
+            if may_watch(context, status.role()) { &status.query } else { HIDDEN },
             "client backend",
         ]);
     }
@@ -159,7 +195,7 @@ async fn pg_locks(context: &mut Context<'_>, sheet: &mut Sheet) -> Result<()> {
         };
         sheet.push(values![
             kind,
-            DATABASE,
+            Oid::DATABASE,
             relation,
             key.map(|(_, bits)| (bits >> 32) as u32),
             key.map(|(_, bits)| bits as u32),
@@ -207,10 +243,10 @@ async fn pg_stat_statements(context: &mut Context<'_>, sheet: &mut Sheet) -> Res
         let (calls, total) = (statement.calls as f64, statement.total_nanos as f64);
         let variance = statement.sum_of_squared_nanos / calls - (total / calls).powi(2);
         sheet.push(values![
-            TENANT,
-            DATABASE,
+            Roles::OWNER,
+            Oid::DATABASE,
             statement.id,
-            &*statement.query,
+            if may_watch(context, Roles::OWNER) { &statement.query } else { HIDDEN },
             statement.calls as i64,
             total / NANOS_PER_MILLI,
             statement.min_nanos as f64 / NANOS_PER_MILLI,
@@ -243,7 +279,8 @@ async fn interrupt(pid: i32, how: Interruption, context: &mut Context<'_>) -> Re
         });
     }
     context.session.bar_repetition()?;
-    let was_found = context.session.interrupt(pid, how).await?;
+    let was_found =
+        require_signalling(pid, context).await? && context.session.interrupt(pid, how).await?;
     if !was_found {
         let message = format!("PID {pid} is not a PostgreSQL backend process");
         context.session.notify(Notice::warning(SqlState::WARNING, message));

@@ -95,7 +95,7 @@ impl Context<'_> {
         Some(match ty {
             Type::Regclass => names.shortest(names.class(oid)?),
             Type::Regnamespace => quote_identifier(names.schema_name(oid)?).into(),
-            Type::Regrole => quote_identifier(builtin::role_name(self, oid)?).into(),
+            Type::Regrole => quote_identifier(self.role_name(oid)?).into(),
             Type::Regtype if let Some(pseudo) = DeclaredType::pseudo(oid) => pseudo.name(),
             Type::Regtype if let Some(name) = names.spell_row_type(oid) => name,
             Type::Regtype => names.with_type_names(&names.type_of(oid)?.to_string()),
@@ -108,7 +108,7 @@ impl Context<'_> {
 
     pub(super) fn oid_named(&self, text: &str, ty: Type) -> Result<Oid> {
         match ty {
-            Type::Regrole if number(text).is_none() => builtin::role_named(self, &lone_name(text)?),
+            Type::Regrole if number(text).is_none() => self.role_named(&lone_name(text)?),
             _ => self.names().oid_named(text, ty),
         }
     }
@@ -139,6 +139,9 @@ impl Names<'_, '_> {
             && let Some(NodeEnum::TypeCast(cast)) = tree::inner(&target.val)
         {
             let name = tree::given(cast.type_name.as_ref())?;
+            if let Some(domain) = Binder::new(self, &[]).domain_at(name) {
+                return Ok(domain.oid);
+            }
             let found = Binder::new(self, &[]).type_name(name).map(|(ty, _)| Oid(ty.oid()));
             let of_rows = |error| {
                 let ty = self.row_type_at(&tree::names(&name.names), !name.array_bounds.is_empty());

@@ -3,7 +3,8 @@
 use rookery_kv::{ColumnId, IndexSize};
 use rookery_value::{Type, Value};
 
-use super::builtin::{DATABASE_OWNER, HEAP, Layout, OPERATOR, TENANT};
+use super::access::{acl_of, shown};
+use super::builtin::{HEAP, Layout, OPERATOR};
 use super::class::{Attribute, Class, is_system_schema, number};
 use super::operator_class::class_oid;
 use super::{Sheet, SystemTable, each, query, spelling, values, whole};
@@ -23,9 +24,9 @@ pub fn tables() -> Vec<SystemTable> {
              reltuples float4, relallvisible int4 = 0, reltoastrelid oid = 0, relhasindex bool,
              relisshared bool = f, relpersistence char, relkind char, relnatts int2,
              relchecks int2, relhasrules bool, relhastriggers bool, relhassubclass bool = f,
-             relrowsecurity bool, relforcerowsecurity bool = f, relispopulated bool,
+             relrowsecurity bool, relforcerowsecurity bool, relispopulated bool,
              relreplident char, relispartition bool = f, relrewrite oid = 0, relfrozenxid oid = 0,
-             relminmxid oid = 0, relacl _text = null, reloptions _text,
+             relminmxid oid = 0, relacl _text, reloptions _text,
              relpartbound text = null",
             pg_class,
         ),
@@ -37,7 +38,7 @@ pub fn tables() -> Vec<SystemTable> {
              attalign char, attstorage char, attcompression char = '', attnotnull bool,
              atthasdef bool, atthasmissing bool = f, attidentity char, attgenerated char,
              attisdropped bool, attislocal bool = t, attinhcount int4 = 0, attcollation oid,
-             attacl _text = null, attoptions _text, attfdwoptions _text = null,
+             attacl _text, attoptions _text, attfdwoptions _text = null,
              attmissingval _text = null",
             pg_attribute,
         ),
@@ -117,7 +118,7 @@ fn views() -> [SystemTable; 5] {
              start_value int8, min_value int8, max_value int8, increment_by int8, cycle bool,
              cache_size int8, last_value int8",
             "SELECT nspname, relname, pg_get_userbyid(relowner), seqtypid::regtype, seqstart,
-                    seqmin, seqmax, seqincrement, seqcycle, seqcache, pg_sequence_last_value(c.oid)
+                    seqmin, seqmax, seqincrement, seqcycle, seqcache, CASE WHEN has_table_privilege(c.oid, 'SELECT') OR has_sequence_privilege(c.oid, 'USAGE') THEN pg_sequence_last_value(c.oid) END
              FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
              JOIN pg_namespace n ON n.oid = relnamespace",
         ),
@@ -172,19 +173,13 @@ fn pg_stat_indexes(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     sheet.push(values![table.oid, index.oid, schema, &*table.name, class.name()]);
 }
 
-pub fn schema_owner(schema: Oid) -> Oid {
-    match schema {
-        Oid::PUBLIC => DATABASE_OWNER,
-        _ if is_system_schema(schema) => OPERATOR,
-        _ => TENANT,
-    }
+pub fn schema_owner(context: &Context<'_>, schema: Oid) -> Oid {
+    if is_system_schema(schema) { OPERATOR } else { context.catalog().owner(schema) }
 }
 
 fn pg_namespace(context: &Context<'_>, sheet: &mut Sheet) {
     for (oid, name, _) in context.names().schemas() {
-        let grants = values!["pg_database_owner=UC/pg_database_owner", "=U/pg_database_owner"];
-        let grants = (oid == Oid::PUBLIC).then(|| Value::array(Type::Text, grants.into()));
-        sheet.push(values![oid, name, schema_owner(oid), grants]);
+        sheet.push(values![oid, name, schema_owner(context, oid), acl_of(context, oid)]);
     }
 }
 
@@ -207,10 +202,11 @@ fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         _ if matches!(kind, "r" | "m") => HEAP,
         _ => Oid(0),
     };
+    let security = context.catalog().security(class.oid());
     let options = match class {
         Class::Own(Relation::Table(table)) => &table.options[..],
         Class::Own(Relation::Index(_, index)) => &index.options,
-        _ => &[],
+        _ => &security.options,
     };
     let width = match class {
         Class::Own(Relation::Table(table)) => usize::from(table.next_column.0) - 1,
@@ -228,7 +224,7 @@ fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         class.name(),
         class.schema(),
         if class.has_row_type() { class.oid() } else { Oid(0) },
-        class.owner(),
+        class.owner(context.catalog()),
         method,
         if kind == "v" { Oid(0) } else { class.oid() },
         (size.bytes / PAGE_BYTES).min(i32::MAX.into()),
@@ -241,8 +237,10 @@ fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         matches!(kind, "v" | "m"),
         is_linked,
         table.is_some_and(|table| table.has_row_security),
+        table.is_some_and(|table| table.forces_row_security),
         table.and_then(|table| table.materialized.as_ref()).is_none_or(|own| own.is_populated),
         if table.is_some() { "d" } else { "n" },
+        acl_of(context, class.oid()),
         list_of(options),
     ]);
 }
@@ -261,11 +259,11 @@ fn pg_attribute(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         let dropped =
             || Attribute::plain(format!("........pg.dropped.{number}........"), Type::Void);
         let attribute = found.unwrap_or_else(dropped);
-        let collation = attribute.collation_oid();
+        let collation = attribute.collation_oid(context);
         let table = class.as_table().filter(|_| !is_dropped);
         let tuning = table.map(|table| &table.column(ColumnId(number as u16)).tuning);
         let target = tuning.and_then(|it| it.statistics_target).unwrap_or(-1);
-        let Attribute { name, ty, typmod, not_null, default, .. } = attribute;
+        let Attribute { name, ty, typmod, not_null, default, domain, .. } = attribute;
         let (has_default, identity, generated) = match default {
             None => (false, "", ""),
             Some(ColumnDefault::Identity { always, .. }) => {
@@ -293,8 +291,15 @@ fn pg_attribute(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
             generated,
             is_dropped,
             collation,
+            context
+                .catalog()
+                .security(class.oid())
+                .columns
+                .get(&ColumnId(number as u16))
+                .map(|it| shown(context, it)),
             tuning.and_then(|it| list_of(&it.options)),
         ]);
+        domain.inspect(|&it| sheet.amend("atttypid atttypmod", values![it, -1]));
     }
 }
 
@@ -325,7 +330,7 @@ fn pg_index(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     let keys = keys.map(|id| id.map_or(0, number).into()).collect();
     let (mut collations, mut classes) = (Vec::new(), Vec::new());
     for (part, attribute) in index.parts.iter().zip(&attributes) {
-        collations.push(attribute.collation_oid().into());
+        collations.push(attribute.collation_oid(context).into());
         classes.push(class_oid(index.method, part.class.as_deref(), attribute.ty).into());
     }
     let options = index
@@ -357,8 +362,19 @@ fn pg_index(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     ]);
 }
 
-fn pg_constraint(_: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
+fn pg_constraint(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
+    if class.oid() == super::dependency::PG_TYPE {
+        super::domain::constraints(context, sheet);
+    }
     let Some(table) = class.as_table() else { return };
+    table.constraints().for_each(|it| constraint_row(table, it, sheet));
+}
+
+pub fn constraint_row(
+    table: &crate::catalog::Table,
+    constraint: Constraint<'_>,
+    sheet: &mut Sheet,
+) {
     let numbers = |ids: &[ColumnId]| {
         (!ids.is_empty())
             .then(|| Value::array(Type::Int2, ids.iter().map(|&id| number(id).into()).collect()))
@@ -370,36 +386,33 @@ fn pg_constraint(_: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         Action::SetNull => "n",
         Action::SetDefault => "d",
     };
-    for constraint in table.constraints() {
-        let (kind, index, key, condition) = match constraint {
-            Constraint::Key(index, key) => {
-                (if key.primary { "p" } else { "u" }, index.oid, None, None)
-            }
-            Constraint::Check(check) => ("c", Oid(0), None, Some(&check.condition)),
-            Constraint::Foreign(key) => ("f", key.parent_index, Some(key), None),
-        };
-        let timing = constraint.timing();
-        sheet.push(values![
-            constraint.oid(),
-            constraint.name(),
-            table.schema,
-            kind,
-            timing != Timing::NotDeferrable,
-            timing == Timing::InitiallyDeferred,
-            constraint.is_validated(),
-            table.oid,
-            index,
-            key.map_or(Oid(0), |key| key.parent),
-            key.map_or(" ", |key| letter(key.on_update)),
-            key.map_or(" ", |key| letter(key.on_delete)),
-            key.map_or(" ", |key| if key.match_full { "f" } else { "s" }),
-            condition.is_none(),
-            numbers(&constraint.columns()),
-            key.and_then(|key| numbers(&key.parent_columns)),
-            key.and_then(|key| numbers(&key.delete_sets)),
-            condition.map(|formula| spelling::stored(&formula.sql, Type::Bool)),
-        ]);
-    }
+
+    let (kind, index, key, condition) = match constraint {
+        Constraint::Key(index, key) => (if key.primary { "p" } else { "u" }, index.oid, None, None),
+        Constraint::Check(check) => ("c", Oid(0), None, Some(&check.condition)),
+        Constraint::Foreign(key) => ("f", key.parent_index, Some(key), None),
+    };
+    let timing = constraint.timing();
+    sheet.push(values![
+        constraint.oid(),
+        constraint.name(),
+        table.schema,
+        kind,
+        timing != Timing::NotDeferrable,
+        timing == Timing::InitiallyDeferred,
+        constraint.is_validated(),
+        table.oid,
+        index,
+        key.map_or(Oid(0), |key| key.parent),
+        key.map_or(" ", |key| letter(key.on_update)),
+        key.map_or(" ", |key| letter(key.on_delete)),
+        key.map_or(" ", |key| if key.match_full { "f" } else { "s" }),
+        condition.is_none(),
+        numbers(&constraint.columns()),
+        key.and_then(|key| numbers(&key.parent_columns)),
+        key.and_then(|key| numbers(&key.delete_sets)),
+        condition.map(|formula| spelling::stored(&formula.sql, Type::Bool)),
+    ]);
 }
 
 fn pg_sequence(_: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {

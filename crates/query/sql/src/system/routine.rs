@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rookery_function::{Volatility, extension, is_aggregate, is_set_returning, quote_identifier};
 use rookery_value::{Result, Type, Value};
 
-use super::builtin::{self, OPERATOR, PROCEDURES, Procedure, TENANT};
+use super::builtin::{self, OPERATOR, PROCEDURES, Procedure};
 use super::class::Names;
 use super::{
     PG_CATALOG, Sheet, SystemTable, fixed, function, information_schema, spelling, values, whole,
@@ -31,10 +31,10 @@ pub fn tables() -> Vec<SystemTable> {
              pronargs int2, pronargdefaults int2, prorettype oid, proargtypes oidvector,
              proallargtypes _oid, proargmodes _char, proargnames _text, proargdefaults text = null,
              protrftypes _oid = null, prosrc text, probin text = null, prosqlbody text = null,
-             proconfig _text, proacl _text = null",
+             proconfig _text, proacl _text",
             |context, sheet| {
                 PROCEDURES.iter().for_each(|it| built_in_row(it, sheet));
-                context.catalog().routines().for_each(|it| own_row(it, sheet));
+                context.catalog().routines().for_each(|it| own_row(context, it, sheet));
             },
         ),
         fixed(
@@ -58,7 +58,7 @@ pub fn tables() -> Vec<SystemTable> {
                 sheet.push(values![PLPGSQL_EXTENSION, "plpgsql", OPERATOR, PG_CATALOG, false, "1.0"]);
                 for own in context.catalog().extensions() {
                     let version = extension::named(&own.name).map(|it| it.version);
-                    sheet.push(values![own.oid, &*own.name, TENANT, own.schema, true, version]);
+                    sheet.push(values![own.oid, &*own.name, context.catalog().owner(own.oid), own.schema, true, version]);
                 }
             },
         ),
@@ -168,7 +168,7 @@ fn built_in_row(Procedure { oid, name, parameters, result }: &Procedure, sheet: 
     sheet.push(owned.into_iter().chain(traits).chain(signature).chain(values![name, null]));
 }
 
-fn own_row(routine: &Routine, sheet: &mut Sheet) {
+fn own_row(context: &Context<'_>, routine: &Routine, sheet: &mut Sheet) {
     let all = || routine.parameters.iter();
     let has_modes = all().any(|it| it.mode != ParameterMode::In);
     let variadic = all().find(|it| it.mode == ParameterMode::Variadic).and_then(|it| it.ty.item());
@@ -180,7 +180,7 @@ fn own_row(routine: &Routine, sheet: &mut Sheet) {
         routine.oid,
         &*routine.name,
         routine.schema,
-        TENANT,
+        context.catalog().owner(routine.oid),
         Language::ALL[routine.language as usize].1,
         cost,
         rows,
@@ -206,6 +206,7 @@ fn own_row(routine: &Routine, sheet: &mut Sheet) {
             .then(|| Value::array(Type::Text, all().map(|it| Value::text(&it.name)).collect())),
         &*routine.body,
         (!settings.is_empty()).then(|| Value::array(Type::Text, settings)),
+        super::access::acl_of(context, routine.oid),
     ]);
 }
 
@@ -361,13 +362,21 @@ impl<'a> Names<'a, '_> {
     /// The tenant's own functions and procedures that a dotted name may stand for, the likeliest first.
     /// As in PostgreSQL, a temporary one is found only if its schema is named.
     pub fn routines_at(self, path: &[&str]) -> Vec<&'a Arc<Routine>> {
-        let find_in = |schema: &str, name| match self.schema_named(schema) {
+        let find_in = |schema: &str, name| match self.usable_schema(schema) {
             None | Some(PG_CATALOG) => Vec::new(),
             Some(schema) => self.catalog.routines_in(schema, name, self.lookups),
         };
         match *path {
             [schema, _] if let Some(oid) = pinned(schema) => {
-                Vec::from_iter(self.catalog.routine(oid))
+                let is_usable = |it: &&Arc<Routine>| {
+                    self.catalog.allows(
+                        self.role,
+                        it.schema,
+                        None,
+                        crate::catalog::privilege::USAGE,
+                    )
+                };
+                Vec::from_iter(self.catalog.routine(oid).filter(is_usable))
             }
             [name] => self.lasting_schemas().flat_map(|schema| find_in(schema, name)).collect(),
             [schema, name] | [_, schema, name] => find_in(schema, name),

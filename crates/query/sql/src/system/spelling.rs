@@ -46,9 +46,10 @@ pub(super) fn spell(context: &Context<'_>, relation: Oid, stored: &str, pretty: 
         Some(((Type::from_oid(oid.parse().ok()?)?, Typmod(typmod.parse().ok()?)), sql))
     });
     let Some((bare, sql)) = parts else { return stored.to_owned() };
+    let of_domain = context.catalog().domain(relation).map(|it| it.as_table());
     let table = match context.catalog().relation(relation) {
         Some(Relation::Table(table)) => Some(table),
-        _ => None,
+        _ => of_domain.as_ref(),
     };
     let spelled = Subject { context, table, bare, variables: None }.list(sql, pretty);
     context.names().with_type_names(spelled.as_deref().unwrap_or(sql))
@@ -261,7 +262,7 @@ pub(super) fn as_attribute(
     match output.ok().and_then(|mut outputs| outputs.pop()) {
         Some(output) => Attribute {
             typmod: output.expr.typmod,
-            collation: output.expr.own_collation(),
+            collation: output.expr.own_collation(context.catalog()).map(String::from),
             ..Attribute::plain(output.name.replace("?column?", "expr"), output.expr.ty)
         },
         None => Attribute::plain("expr", Type::Text),

@@ -92,7 +92,7 @@ impl<'a> Names<'a, '_> {
     /// The enum, or the array of one, that a dotted name stands for.
     pub fn type_at(self, path: &[&str]) -> Option<Type> {
         let find_in = |schema: &str, name: &str| {
-            let schema = self.schema_named(schema)?;
+            let schema = self.usable_schema(schema)?;
             let array =
                 || self.catalog.type_in(schema, name.strip_prefix('_')?, self.lookups)?.array();
             self.catalog.type_in(schema, name, self.lookups).or_else(array)
@@ -133,8 +133,11 @@ impl<'a> Names<'a, '_> {
 
     /// Any type that exists.
     pub fn type_of(self, oid: Oid) -> Option<Type> {
-        let exists =
-            |ty: &Type| ty.enumeration().is_none() || self.catalog.enumeration(*ty).is_some();
+        let exists = |ty: &Type| {
+            ty.enumeration().is_none()
+                || self.catalog.enumeration(*ty).is_some()
+                || self.catalog.domain_of(*ty).is_some()
+        };
         Type::from_oid(oid.0).filter(exists).or_else(|| Some(self.row_type(oid)?.ty()))
     }
 
@@ -143,6 +146,7 @@ impl<'a> Names<'a, '_> {
         match self.catalog.enumeration(ty) {
             Some(own) if ty.is_array() => (own.schema, format!("_{}", own.name)),
             Some(own) => (own.schema, own.name.clone()),
+            None if let Some(own) = self.catalog.domain_of(ty) => (own.schema, own.name.clone()),
             None if let Some(rows) = ty.relation().and_then(|_| self.row_type(Oid(ty.oid()))) => {
                 (rows.class.schema(), self.row_type_name(rows))
             }

@@ -19,6 +19,8 @@ pub struct Assignments {
     shared: Vec<(Slot, Expr)>,
     values: Vec<(usize, Expr)>,
     pub change: Change,
+    /// For the new row. The statement fills them in, since they depend on what else it reads.
+    pub checks: super::RowChecks,
 }
 
 impl Assignments {
@@ -77,7 +79,13 @@ impl Assignments {
             };
             values.push((position, binder.assign(expr, column)?));
         }
-        Ok(Assignments { shared, values, change: writer.change(positions) })
+        binder.require_command(written, row, crate::catalog::privilege::UPDATE, &positions);
+        Ok(Assignments {
+            shared,
+            values,
+            checks: super::RowChecks(Vec::new()),
+            change: writer.change(positions),
+        })
     }
 
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
@@ -87,7 +95,31 @@ impl Assignments {
     pub fn slots(&self) -> SlotSet {
         let mut slots = SlotSet::default();
         self.exprs().for_each(|expr| expr.add_slots(&mut slots));
+        self.checks.add_slots(&mut slots);
         slots
+    }
+
+    /// [`TableWriter::update`] of the row in the frame, under row security.
+    pub async fn store_checked(
+        &self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        (writer, row): (&TableWriter, &TableRow),
+        (key, stored): (&[u8], &[u8]),
+        new: &mut [Value],
+        buffers: &mut super::Buffers,
+    ) -> Result<bool> {
+        // A trigger may yet change the row. Otherwise a policy comes before the constraints, as in PostgreSQL.
+        if !self.checks.is_empty() && !writer.has_triggers() {
+            writer.generate(context, new, Some(&self.change))?;
+            self.checks.enforce_on(context, frame, row, new).await?;
+        }
+        let old = super::writer::Found { key, stored, values: frame.row(row) };
+        let is_written = writer.update(context, &self.change, old, new, buffers).await?;
+        if is_written && writer.has_triggers() {
+            self.checks.enforce_on(context, frame, row, new).await?;
+        }
+        Ok(is_written)
     }
 
     /// Makes `new` the row that is in the frame, with the assignments done.
@@ -182,14 +214,15 @@ pub fn target_positions(
 /// What a column gets when it is given no value. The writer fills in a generated one.
 pub fn default_of(binder: &mut Binder<'_>, row: &TableRow, position: usize) -> Result<Expr> {
     let column = &row.table.columns[position];
-    let expr = match &column.default {
+    let of_domain = || binder.catalog().domain(column.domain?)?.value.default.as_ref();
+    let expr = match column.default.as_ref().or_else(of_domain) {
         None | Some(ColumnDefault::Generated(_)) => return Ok(Expr::null(column.ty)),
         Some(ColumnDefault::Expression(formula)) => {
             binder.formula(&formula.sql, row, Clause::Default)?
         }
         Some(ColumnDefault::Sequence(sequence) | ColumnDefault::Identity { sequence, .. }) => {
             binder.note_default_sequence(*sequence);
-            Expr::nextval(*sequence)
+            Expr::nextval(*sequence, matches!(column.default, Some(ColumnDefault::Identity { .. })))
         }
     };
     binder.assign(expr, column)

@@ -11,10 +11,11 @@ use rookery_value::{Error, Result, SqlState};
 
 use super::assignment::Assignments;
 use super::entry::Uniqueness;
-use super::writer::Found;
+
 use super::{Buffers, IndexWriter, TableWriter, columns_at};
 use crate::Context;
-use crate::bind::{Binder, Clause, Target};
+use crate::bind::{Binder, Clause, RowAge, Target};
+use crate::catalog::privilege::{SELECT, UPDATE};
 use crate::catalog::{Index, Oid, PartSource, Timing, row};
 use crate::error::KvResult;
 use crate::execute::Frame;
@@ -40,6 +41,8 @@ struct Upsert {
     set: Assignments,
     filter: Option<Expr>,
     access: Access,
+    /// For the row that is there.
+    checks: super::RowChecks,
     /// It is the first to read a WITH query that writes, which PostgreSQL would run only then.
     runs_writes: bool,
 }
@@ -75,6 +78,11 @@ impl OnConflict {
             }
             None => target.table.valid_indexes().filter(|index| index.unique).collect(),
         };
+        for id in
+            arbiters.iter().filter(|_| clause.infer.is_some()).flat_map(|index| index.inputs())
+        {
+            binder.require_select(target.table.oid, Some(id));
+        }
         let usable = arbiters.iter().take_while(|index| index.timing() == Timing::NotDeferrable);
         let usable = Vec::from_iter(usable.map(|index| index.oid));
         let (ends_in_deferrable, arbiters) = (usable.len() < arbiters.len(), usable);
@@ -84,10 +92,13 @@ impl OnConflict {
         binder.note_read(target.table.oid);
         let writes_mentioned = binder.writes_mentioned();
         let excluded = binder.add_table(&target.table, Some("excluded"));
-        let set = Assignments::bind(binder, writer, written, target, &clause.target_list)?;
+        let mut set = Assignments::bind(binder, writer, written, target, &clause.target_list)?;
+        set.checks = binder.row_checks(target, &[(UPDATE, RowAge::New), (SELECT, RowAge::Old)])?;
+        let checks = binder.row_checks(target, &[(UPDATE, RowAge::Old), (SELECT, RowAge::Old)])?;
         let filter = clause.where_clause.as_ref().map(|node| binder.condition(node, Clause::Where));
         let filter = filter.transpose()?;
         let mut slots = set.slots();
+        checks.add_slots(&mut slots);
         for expr in filter.iter().chain(returning.iter().map(|output| &output.expr)) {
             expr.add_slots(&mut slots);
         }
@@ -97,7 +108,7 @@ impl OnConflict {
         Ok(OnConflict {
             arbiters,
             ends_in_deferrable,
-            update: Some(Upsert { excluded, set, filter, access, runs_writes }),
+            update: Some(Upsert { excluded, set, filter, access, checks, runs_writes }),
         })
     }
 
@@ -159,9 +170,13 @@ impl OnConflict {
         {
             return Ok(false);
         }
+        upsert.checks.enforce(context, frame).await?;
         upsert.set.apply(context, frame, target, &mut new).await?;
-        let old = Found { key: &key, stored: &stored, values: frame.row(target) };
-        if !writer.update(context, &upsert.set.change, old, &mut new, buffers).await? {
+        if !upsert
+            .set
+            .store_checked(context, frame, (writer, target), (&key, &stored), &mut new, buffers)
+            .await?
+        {
             return Ok(false);
         }
         // Its `xmax`.

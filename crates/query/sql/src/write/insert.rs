@@ -11,8 +11,8 @@ use super::{
     target_positions,
 };
 use crate::Context;
-use crate::bind::{Binder, Target};
-use crate::catalog::{ColumnDefault, Table};
+use crate::bind::{Binder, RowAge, Target};
+use crate::catalog::{ColumnDefault, Table, privilege};
 use crate::execute::{Cursor, Frame};
 use crate::expr::{Expr, Op};
 use crate::plan::{Output, Plan, TableRow};
@@ -35,6 +35,7 @@ pub struct Insert {
     /// For each column of the table: its place in a row of `rows`, and its default if that is used.
     columns: Vec<(Option<usize>, Expr)>,
     on_conflict: Option<OnConflict>,
+    checks: super::RowChecks,
     pub(super) returning: Vec<Output>,
 }
 
@@ -81,7 +82,21 @@ impl Insert {
                 OnConflict::bind(binder, &writer, (&written, &target), clause, &returning)
             })
             .transpose()?;
-        Ok(Insert { writer, target, query, rows, columns, on_conflict, returning })
+        binder.require_command(
+            &written,
+            &target,
+            privilege::INSERT,
+            &listed.positions[..rows[0].len()],
+        );
+        let names_arbiter = insert.on_conflict_clause.as_ref().is_some_and(|it| it.infer.is_some());
+        let select = if names_arbiter {
+            privilege::SELECT
+        } else {
+            super::row_check::select_if_read(&target, returning.iter().map(|it| &it.expr))
+        };
+        let checks = binder
+            .row_checks(&target, &[(privilege::INSERT, RowAge::New), (select, RowAge::Old)])?;
+        Ok(Insert { writer, checks, target, query, rows, columns, on_conflict, returning })
     }
 
     pub(super) async fn run(
@@ -203,7 +218,11 @@ impl Insert {
             if !self.writer.has_triggers()
                 || self.writer.before_row(context, INSERT, None, Some(row)).await?
             {
-                return self.writer.complete(context, row).map(|()| true);
+                if !self.checks.is_empty() {
+                    self.writer.generate(context, row, None)?;
+                    Box::pin(self.checks.enforce(context, frame)).await?;
+                }
+                return self.writer.complete(context, frame.row_mut(&self.target)).map(|()| true);
             }
         }
         Ok(false)

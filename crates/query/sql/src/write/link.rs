@@ -440,7 +440,7 @@ impl Link {
     fn orphan_error(&self, context: &Context<'_>, key: &[Value]) -> Error {
         let key = self.describe(context, key, |(own, _)| &self.child.columns[own].name);
         let detail = format!("{key} is not present in table \"{}\".", self.parent.name);
-        self.child_error(context).with_detail(detail)
+        context.disclose(self.child_error(context), &self.child, detail)
     }
 
     fn referenced_error(&self, context: &Context<'_>, key: &[Value]) -> Error {
@@ -451,7 +451,7 @@ impl Link {
         );
         let key = self.describe(context, key, |(_, theirs)| &self.parent.columns[theirs].name);
         let detail = format!("{key} is still referenced from table \"{child}\".");
-        self.error(context, message).with_detail(detail)
+        context.disclose(self.error(context, message), &self.parent, detail)
     }
 
     fn error(&self, context: &Context<'_>, message: String) -> Error {

@@ -13,7 +13,8 @@ use super::trigger::{DELETE, Event, INSERT};
 use super::writer::Found;
 use super::{Buffers, TableWriter, Tally, default_of, need};
 use crate::Context;
-use crate::bind::{Binder, Clause, Target};
+use crate::bind::{Binder, Clause, RowAge, Target};
+use crate::catalog::privilege;
 
 use crate::execute::Frame;
 use crate::expr::{Expr, SlotSet};
@@ -27,6 +28,8 @@ pub struct Merge {
     matched: Vec<When<Change>>,
     /// With a value for each column of the table.
     unmatched: Vec<When<Vec<Expr>>>,
+    /// For a row that is inserted, for one that is about to be updated, and for one about to be deleted.
+    checks: [super::RowChecks; 3],
 }
 
 struct When<T> {
@@ -71,7 +74,7 @@ impl Merge {
         let sources =
             binder.from(std::slice::from_ref(tree::given(merge.source_relation.as_deref())?))?;
         // These do not see the table, so they come before it does.
-        let mut unmatched = Vec::new();
+        let mut unmatched = Vec::<When<_>>::new();
         for when in clauses(MergeMatchKind::MergeWhenNotMatchedByTarget) {
             unmatched.push(When::bind(binder, when, |binder| new_row(binder, &written, when))?);
         }
@@ -79,14 +82,30 @@ impl Merge {
         let on = binder.condition(tree::given(merge.join_condition.as_deref())?, Clause::JoinOn)?;
         for when in clauses(MergeMatchKind::MergeWhenMatched) {
             matched.push(When::bind(binder, when, |binder| match when.command_type() {
-                CmdType::CmdDelete => Ok(Change::Delete),
-                _ => Assignments::bind(binder, &writer, &written, &target, &when.target_list)
-                    .map(Change::Update),
+                CmdType::CmdDelete => {
+                    binder.require_command(&written, &target, privilege::DELETE, &[]);
+                    Ok(Change::Delete)
+                }
+                _ => {
+                    let mut set =
+                        Assignments::bind(binder, &writer, &written, &target, &when.target_list)?;
+                    set.checks = binder.row_checks(
+                        &target,
+                        &[(privilege::UPDATE, RowAge::New), (privilege::SELECT, RowAge::Old)],
+                    )?;
+                    Ok(Change::Update(set))
+                }
             })?);
         }
-        let needed = needed(&writer, &target, &matched, &unmatched);
+        let mut needed = needed(&writer, &target, &matched, &unmatched);
+        let checks = [
+            binder.row_checks(&target, &[(privilege::INSERT, RowAge::New)])?,
+            binder.row_checks(&target, &[(privilege::UPDATE, RowAge::Old)])?,
+            binder.row_checks(&target, &[(privilege::DELETE, RowAge::Old)])?,
+        ];
+        checks.iter().for_each(|it| it.add_slots(&mut needed));
         let plan = binder.plan_matches(&target, sources, &on, needed)?;
-        Ok(Merge { writer, target, plan, matched, unmatched })
+        Ok(Merge { writer, target, plan, matched, unmatched, checks })
     }
 
     pub(super) async fn run(
@@ -115,6 +134,10 @@ impl Merge {
                     && !self.writer.before_row(context, INSERT, None, Some(&mut values)).await?
                 {
                     continue;
+                }
+                if !self.checks[0].is_empty() {
+                    self.writer.generate(context, &mut values, None)?;
+                    self.checks[0].enforce_on(context, frame, &self.target, &mut values).await?;
                 }
                 self.writer.complete(context, &mut values)?;
                 self.writer.insert(context, &values, &mut buffers).await?;
@@ -159,13 +182,24 @@ impl Merge {
                 "Ensure that not more than one source row matches any one target row.",
             ));
         };
+        self.checks[if let Change::Update(_) = change { 1 } else { 2 }]
+            .enforce(context, frame)
+            .await?;
         if let Change::Update(set) = change {
             set.apply(context, frame, &self.target, &mut new).await?;
         }
         let old = Found { key: &key, stored: &stored, values: frame.row(&self.target) };
         let is_written = match change {
             Change::Update(set) => {
-                self.writer.update(context, &set.change, old, &mut new, buffers).await?
+                set.store_checked(
+                    context,
+                    frame,
+                    (&self.writer, &self.target),
+                    (&key, &stored),
+                    &mut new,
+                    buffers,
+                )
+                .await?
             }
             Change::Delete => self.writer.delete(context, old, buffers).await?,
         };
@@ -200,6 +234,7 @@ fn new_row(
     let listed = Listed::new(written, &when.target_list, when.r#override())?;
     let (mut given, row) =
         (listed.bind_row(binder, &when.values)?, binder.table_row(&written.table));
+    binder.require_command(written, &row, privilege::INSERT, &listed.positions[..given.len()]);
     let value = |position| {
         let place = listed.positions.iter().position(|&at| at == position);
         place

@@ -6,11 +6,13 @@ use rookery_value::{Error, Result};
 
 use super::assignment::Assignments;
 use super::rival::Trial;
+use super::row_check::select_if_read;
 use super::trigger::DELETE;
 use super::writer::Found;
 use super::{Buffers, TableWriter, Tally, bind_returning, need};
 use crate::Context;
-use crate::bind::{Binder, Clause};
+use crate::bind::{Binder, Clause, RowAge};
+use crate::catalog::privilege;
 use crate::execute::Frame;
 use crate::plan::{Output, Plan, TableRow};
 use crate::tree;
@@ -71,11 +73,23 @@ impl Modify {
         let sources = binder.from(clauses.from)?;
         let filter =
             clauses.filter.map(|node| binder.condition(node, Clause::Where)).transpose()?;
-        let filter = written.narrow(filter);
+
         let returning = bind_returning(binder, clauses.returning)?;
         let assignments =
             clauses.set.map(|list| Assignments::bind(binder, &writer, &written, &target, list));
-        let assignments = assignments.transpose()?;
+        let mut assignments = assignments.transpose()?;
+        let read = filter.iter().chain(returning.iter().map(|it| &it.expr));
+        let select =
+            select_if_read(&target, read.chain(assignments.iter().flat_map(Assignments::exprs)));
+        let command = if assignments.is_some() { privilege::UPDATE } else { privilege::DELETE };
+        match &mut assignments {
+            Some(set) => {
+                set.checks =
+                    binder.row_checks(&target, &[(command, RowAge::New), (select, RowAge::Old)])?
+            }
+            None => binder.require_command(&written, &target, command, &[]),
+        }
+        let filter = written.narrow(filter);
 
         let mut needed = assignments.as_ref().map(Assignments::slots).unwrap_or_default();
         returning.iter().for_each(|output| output.expr.add_slots(&mut needed));
@@ -84,9 +98,12 @@ impl Modify {
             None => (writer.delete_inputs(), ColumnSet::ALL),
         };
         need(&mut needed, &target, reads);
-        let plan = binder.plan_target(&target, sources, filter, &needed, writes)?;
-        let trial =
-            assignments.as_ref().and_then(|set| Trial::new(&plan, &writer, set, &returning));
+        let plan =
+            binder.plan_target(&target, sources, filter, &needed, writes, &[command, select])?;
+        let trial = assignments
+            .as_ref()
+            .filter(|set| set.checks.is_empty())
+            .and_then(|set| Trial::new(&plan, &writer, set, &returning));
         Ok(Modify { writer, target, plan, assignments, returning, trial })
     }
 
@@ -120,7 +137,22 @@ impl Modify {
             };
             set.apply(context, frame, &self.target, &mut new).await?;
             let old = self.found(frame);
-            if !self.writer.update(context, &set.change, old, &mut new, &mut buffers).await? {
+            let is_written = if set.checks.is_empty() {
+                self.writer.update(context, &set.change, old, &mut new, &mut buffers).await?
+            } else {
+                let (key, stored, target) =
+                    (old.key.to_vec(), old.stored.to_vec(), (&self.writer, &self.target));
+                Box::pin(set.store_checked(
+                    context,
+                    frame,
+                    target,
+                    (&key, &stored),
+                    &mut new,
+                    &mut buffers,
+                ))
+                .await?
+            };
+            if !is_written {
                 continue;
             }
             // RETURNING sees the new row, and then a join that is still at work sees the old again.

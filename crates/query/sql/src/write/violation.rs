@@ -40,7 +40,11 @@ pub fn with_row(error: Error, context: &Context<'_>, table: &Table, values: &[Va
         }
         text
     });
-    error.with_detail(format!("Failing row contains ({}).", shown.collect::<Vec<_>>().join(", ")))
+    context.disclose(
+        error,
+        table,
+        format!("Failing row contains ({}).", shown.collect::<Vec<_>>().join(", ")),
+    )
 }
 
 pub fn duplicate(
@@ -52,7 +56,7 @@ pub fn duplicate(
     let name = &index.index.name;
     let message = format!("duplicate key value violates unique constraint \"{name}\"");
     let detail = format!("{} already exists.", describe_key(context, table, index, values)?);
-    let error = Error::new(SqlState::UNIQUE_VIOLATION, message).with_detail(detail);
+    let error = context.disclose(Error::new(SqlState::UNIQUE_VIOLATION, message), table, detail);
     Ok(on_table(error.with_constraint(name), context, table))
 }
 

@@ -33,6 +33,8 @@ pub struct TableWriter {
     /// In the order of the table's checks.
     checks: Vec<Derived>,
     generated: Vec<(usize, Derived)>,
+    /// For each column of a domain, what fails on a value that is not of it.
+    domains: Vec<(usize, Expr)>,
     /// The table's own foreign keys.
     pub parents: Vec<Link>,
     /// The foreign keys that point at it.
@@ -92,8 +94,14 @@ impl TableWriter {
             checks
                 .push(Derived { expr, inputs: check.condition.columns.iter().copied().collect() });
         }
-        let mut generated = Vec::new();
+        let (mut generated, mut domains) = (Vec::new(), Vec::new());
         for (position, column) in table.columns.iter().enumerate() {
+            if column.domain.is_some() {
+                domains.push((
+                    position,
+                    binder.in_domain(Expr::slot(row.slot(position), column.ty), column.domain)?,
+                ));
+            }
             let Some(formula) = column.generation() else { continue };
             let expr = binder.formula(&formula.sql, row, Clause::Generated)?;
             let inputs = formula.columns.iter().copied().collect();
@@ -107,6 +115,7 @@ impl TableWriter {
             secondary: table.secondary().map(&mut bind_index).collect::<Result<_>>()?,
             checks,
             generated,
+            domains,
             parents: table.foreign_keys.iter().map(|key| (table, key)).map(link).collect(),
             children: catalog.references_to(table.oid).map(link).collect(),
             names: table
@@ -157,7 +166,9 @@ impl TableWriter {
             .chain(self.generated.iter().map(|(_, derived)| derived.inputs))
             .chain(self.parents.iter().map(|link| link.child_columns))
             .chain(self.children.iter().map(|link| link.parent_columns));
-        !groups.any(|group| group.overlaps(change.written)) && !self.has_triggers()
+        !groups.any(|group| group.overlaps(change.written))
+            && self.domains.is_empty()
+            && !self.has_triggers()
     }
 
     /// Whether a row that `change` has made keeps its NOT NULL and CHECK constraints.
@@ -181,11 +192,24 @@ impl TableWriter {
             .fold(ColumnSet::NONE, |all, group| all | group)
     }
 
+    /// Fills in the generated columns of a new row, or those that `change` affects.
+    pub(super) fn generate(
+        &self,
+        context: &mut Context<'_>,
+        values: &mut [Value],
+        change: Option<&Change>,
+    ) -> Result<()> {
+        for (position, derived) in &self.generated {
+            if change.is_none_or(|it| it.positions.contains(position)) {
+                values[*position] = derived.expr.eval_row(context, values)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Fills in a new row's generated columns, and checks the row by itself.
     pub fn complete(&self, context: &mut Context<'_>, values: &mut [Value]) -> Result<()> {
-        for (position, derived) in &self.generated {
-            values[*position] = derived.expr.eval_row(context, values)?;
-        }
+        self.generate(context, values, None)?;
         match self.flaw(context, values, 0..values.len(), None)? {
             Some(error) => Err(violation::with_row(error, context, &self.table, values)),
             None => Ok(()),
@@ -305,11 +329,7 @@ impl TableWriter {
         buffers: &mut Buffers,
     ) -> Result<()> {
         context.take_turns(WRITE_STEPS).await;
-        for (position, derived) in &self.generated {
-            if change.positions.contains(position) {
-                new[*position] = derived.expr.eval_row(context, new)?;
-            }
-        }
+        self.generate(context, new, Some(change))?;
         let positions = change.positions.iter().copied();
         if let Some(error) = self.flaw(context, new, positions.clone(), Some(change.written))? {
             return Err(Box::pin(self.explain(context, error, change, old.key, new)).await?);
@@ -423,6 +443,9 @@ impl TableWriter {
         written: Option<ColumnSet>,
     ) -> Result<Option<rookery_value::Error>> {
         for position in positions {
+            for (_, rules) in self.domains.iter().filter(|it| it.0 == position) {
+                rules.eval_row(context, values)?;
+            }
             let column = &self.table.columns[position];
             if column.not_null && values[position].is_null() {
                 return Ok(Some(violation::null(context, &self.table, column)));

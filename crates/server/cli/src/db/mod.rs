@@ -34,6 +34,9 @@ pub enum Command {
         /// Whose tokens may reach it [default: the caller's]
         #[arg(long, value_name = "NAME")]
         customer: Option<String>,
+        /// The language by whose rules it orders text, such as en-US or sv [default: by bytes]
+        #[arg(long, value_name = "TAG", value_parser = parse_locale)]
+        locale: Option<String>,
     },
     /// List the databases
     List {
@@ -171,9 +174,12 @@ pub enum By {
 impl Command {
     pub fn run(self, client: &Client) -> Result<Output> {
         match self {
-            Command::Create { name, size, tps, customer } => {
+            Command::Create { name, size, tps, customer, locale } => {
                 let order = CreateDatabase { name, size_bytes: size, tps, customer };
                 let created: CreatedDatabase = client.call(Method::POST, &["databases"], &order)?;
+                if let Some(locale) = locale {
+                    set_locale(&order.name, &created.url, &locale)?;
+                }
                 Ok(Output::new(&created, &created.url))
             }
             Command::List { dropped: true } => dropped::list(client),
@@ -227,6 +233,15 @@ impl Command {
             }
         }
     }
+}
+
+fn set_locale(name: &str, url: &str, locale: &str) -> Result<()> {
+    let statement = format!("ALTER DATABASE \"{name}\" SET rookery.locale = '{locale}'");
+    let server = crate::import::connection::Server::parse(url)?;
+    let set = || anyhow::Ok(server.connect()?.batch_execute(&statement)?);
+    set().with_context(|| {
+        format!("the database was created without its locale; run `{statement}` at {url}")
+    })
 }
 
 pub fn parse_size(text: &str) -> Result<u64, &'static str> {
@@ -320,4 +335,10 @@ mod tests {
             assert!(parse_size(bad).is_err(), "{bad:?}");
         }
     }
+}
+
+fn parse_locale(tag: &str) -> Result<String, String> {
+    rookery_function::check_locale(tag)
+        .map(|()| tag.to_owned())
+        .map_err(|_| "give a language tag, such as en-US".into())
 }

@@ -11,7 +11,7 @@
 //! IMPORT-4. The source is read-only before its last changes are taken.
 
 mod changes;
-mod connection;
+pub mod connection;
 mod follow;
 mod pgoutput;
 mod progress;

@@ -64,7 +64,7 @@ fn strangers_are_refused() {
     assert_eq!(refusal(&url, &["user", "mallory"]), "FATAL 28P01");
     assert_eq!(refusal(&other, &["database", "shop"]), "FATAL 28P01");
     assert_eq!(refusal(&url, &["database", "nowhere"]), "FATAL 3D000");
-    assert_eq!(refusal(&url, &["client_encoding", "LATIN1"]), "FATAL 0A000");
+    assert_eq!(refusal(&url, &["client_encoding", "SJIS"]), "FATAL 0A000");
     assert_eq!(refusal(&url, &["options", "-c no_such=1"]), "FATAL 42704");
 
     let mut wire =

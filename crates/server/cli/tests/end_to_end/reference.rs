@@ -40,7 +40,7 @@ impl Postgres {
         let postgres = Postgres { server: server.spawn().unwrap(), ports, _dir: dir };
         let url = postgres.url("postgres", "postgres");
         eventually("PostgreSQL", || connect(&url).ok());
-        try_sql(&url, "CREATE USER tenant").unwrap();
+        try_sql(&url, "CREATE USER tenant CREATEROLE").unwrap();
         postgres
     }
 

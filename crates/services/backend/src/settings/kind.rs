@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rookery_value::{Error, Result, SqlState, TimeZone, Type, Value, text};
+use rookery_value::{DateStyle, Encoding, Error, Result, SqlState, TimeZone, Type, Value, text};
 
 use super::table::Definition;
 
@@ -26,7 +26,7 @@ pub enum Kind {
     OneOf(&'static [&'static str]),
     /// The part of PostgreSQL's values that Rookery can honour.
     Only(&'static [&'static str]),
-    /// A database has one user, whom a session may name.
+    /// The leader checks it, since that takes the catalog.
     Role,
     Zone,
     Encoding,
@@ -40,7 +40,7 @@ const UNITS_IN_MILLISECONDS: [(&str, u64); 5] =
 const UNITS_IN_KILOBYTES: [(&str, u64); 4] =
     [("TB", 1 << 30), ("GB", 1 << 20), ("MB", 1 << 10), ("kB", 1)];
 
-pub fn canonical(definition: &Definition, value: &str, user: &str) -> Result<String> {
+pub fn canonical(definition: &Definition, value: &str) -> Result<String> {
     let Definition { name, default, kind } = *definition;
     let invalid = || {
         let message = format!("invalid value for parameter \"{name}\": \"{value}\"");
@@ -55,7 +55,7 @@ pub fn canonical(definition: &Definition, value: &str, user: &str) -> Result<Str
             let message = format!("parameter \"{name}\" cannot be changed");
             Err(Error::new(SqlState::CANT_CHANGE_RUNTIME_PARAM, message))
         }
-        Kind::Text | Kind::Names => Ok(value.to_owned()),
+        Kind::Text | Kind::Names | Kind::Role => Ok(value.to_owned()),
         Kind::Flag => flag(value).map(String::from).ok_or_else(invalid),
         Kind::Always if flag(value).ok_or_else(invalid)? == default => Ok(default.to_owned()),
         Kind::Integer(least, most) => {
@@ -66,7 +66,7 @@ pub fn canonical(definition: &Definition, value: &str, user: &str) -> Result<Str
             let number = value.trim().parse().ok().filter(|number: &f64| number.is_finite());
             number.map(|number| number.to_string()).ok_or_else(invalid)
         }
-        Kind::Role if value == user || (name, value) == ("role", "none") => Ok(value.to_owned()),
+
         Kind::Kilobytes => kilobytes(value)
             .map(|size| in_largest_unit(size, &UNITS_IN_KILOBYTES))
             .ok_or_else(invalid),
@@ -84,26 +84,36 @@ pub fn canonical(definition: &Definition, value: &str, user: &str) -> Result<Str
             found => Ok(format!("pg_catalog.{}", found?)),
         },
         Kind::Zone => Ok(zone(value).ok_or_else(invalid)?.name().to_owned()),
-        Kind::Encoding => match value.replace(['-', '_', '\''], "").to_ascii_uppercase().as_str() {
-            "UTF8" | "UNICODE" => Ok("UTF8".to_owned()),
-            // It asks for no conversion, and is what psql sends in the C locale.
-            "SQLASCII" => Ok("SQL_ASCII".to_owned()),
-            _ => Err(unsupported()),
-        },
-        Kind::DateStyle if has_only(value, &["iso", "mdy", "us", "default"]) => {
-            Ok(default.to_owned())
+        // It asks for no conversion, and is what psql sends in the C locale.
+        Kind::Encoding if value.replace(['_', '-', '\''], "").eq_ignore_ascii_case("sqlascii") => {
+            Ok("SQL_ASCII".to_owned())
         }
-        Kind::DateStyle if has_only(value, &["iso", "dmy", "euro", "european"]) => {
-            Ok(DAY_FIRST.to_owned())
-        }
-        Kind::Always | Kind::DateStyle | Kind::Role => Err(unsupported()),
+        Kind::Encoding => Ok(Encoding::named(value).ok_or_else(unsupported)?.name().to_owned()),
+        Kind::DateStyle => date_style(value, default).ok_or_else(invalid),
+        Kind::Always => Err(unsupported()),
     }
 }
 
-pub const DAY_FIRST: &str = "ISO, DMY";
-
-pub fn has_only(list: &str, known: &[&str]) -> bool {
-    list.split(',').all(|word| known.iter().any(|known| known.eq_ignore_ascii_case(word.trim())))
+/// A style and an order, of which one that `list` leaves out stays as in `former`.
+pub fn date_style(list: &str, former: &str) -> Option<String> {
+    let (mut given, mut otherwise) = ([None, None], former.split_once(", ")?);
+    for word in list.split(',').map(str::trim) {
+        let (part, value) = match &*word.to_ascii_lowercase() {
+            "dmy" | "euro" | "european" => (1, "DMY"),
+            "mdy" | "us" | "noneuro" | "noneuropean" => (1, "MDY"),
+            "ymd" => (1, "YMD"),
+            "default" => {
+                otherwise = ("ISO", "MDY");
+                continue;
+            }
+            _ => (0, DateStyle::ALL.iter().find(|it| it.1.eq_ignore_ascii_case(word))?.1),
+        };
+        if given[part].replace(value).is_some_and(|other| other != value) {
+            return None;
+        }
+    }
+    let order = given[1].unwrap_or(if given[0] == Some("German") { "DMY" } else { otherwise.1 });
+    Some(format!("{}, {order}", given[0].unwrap_or(otherwise.0)))
 }
 
 fn flag(value: &str) -> Option<&'static str> {

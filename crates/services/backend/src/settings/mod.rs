@@ -21,6 +21,8 @@ pub use table::REPORTED;
 
 pub const IDEMPOTENCY_KEY: &str = "rookery.idempotency_key";
 pub const RETIRE_CONNECTION: &str = "rookery.retire_connection";
+/// The oid of the role that logged in, unless that is the owner. No client can set it.
+pub const LOGIN: &str = "rookery.login";
 const BYTES_MAX: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +37,8 @@ pub struct Summary {
     pub idle_session_timeout: Option<Duration>,
     pub transaction_timeout: Option<Duration>,
     pub is_read_only: bool,
+    /// If not, the session is its database's owner's.
+    pub has_role: bool,
 }
 
 impl Settings {
@@ -85,7 +89,11 @@ impl<T: AsRef<str>> Settings<T> {
     pub fn with(&self, name: &str, value: Option<&str>) -> Result<Settings> {
         // A setting of the application's own, once it exists, is emptied but never forgotten.
         let value = value.or_else(|| is_custom(name).then_some(""));
-        let kept = self.pairs().filter(|pair| pair.0 != name);
+        // Nor is `role`, which also tells that `session_authorization` has been set.
+        let value = value.or((name == "role").then_some("none"));
+        let resets_role = name == "session_authorization" && self.explicit(name).is_some();
+        let kept = self.pairs().filter(|pair| pair.0 != name && !(resets_role && pair.0 == "role"));
+        let kept = kept.chain(resets_role.then_some(("role", "none")));
         let changed = pack(kept.chain(value.map(|value| (name, value))));
         if changed.0.len() > BYTES_MAX.max(self.0.as_ref().len()) {
             let message = format!("a session's settings may take at most {BYTES_MAX} bytes");
@@ -103,7 +111,9 @@ impl<T: AsRef<str>> Settings<T> {
 
     /// Whether they differ only in order, and in settings of the application's own that are empty.
     pub fn is_like(&self, other: &Settings) -> bool {
-        let counts = |(name, value): &(&str, &str)| !(value.is_empty() && is_custom(name));
+        let counts = |(name, value): &(&str, &str)| {
+            !(value.is_empty() && is_custom(name) || (*name, *value) == ("role", "none"))
+        };
         self.borrowed() == other.borrowed()
             || BTreeSet::from_iter(self.pairs().filter(counts))
                 == other.pairs().filter(counts).collect()
@@ -111,10 +121,9 @@ impl<T: AsRef<str>> Settings<T> {
 
     /// Only those that decide how values are read.
     pub fn for_input(&self) -> Settings {
-        pack(
-            self.pairs()
-                .filter(|pair| matches!(pair.0, "timezone" | "intervalstyle" | "datestyle")),
-        )
+        pack(self.pairs().filter(|pair| {
+            matches!(pair.0, "timezone" | "intervalstyle" | "datestyle" | "client_encoding")
+        }))
     }
 
     pub fn summary(&self) -> Summary {
@@ -129,6 +138,7 @@ impl<T: AsRef<str>> Settings<T> {
                 }
                 "idle_session_timeout" => summary.idle_session_timeout = limit(),
                 "transaction_timeout" => summary.transaction_timeout = limit(),
+                "role" | LOGIN => summary.has_role = true,
                 "transaction_read_only" => read_only = Some(value),
                 "default_transaction_read_only" => read_only = read_only.or(Some(value)),
                 _ => {}
@@ -149,17 +159,42 @@ impl<T: AsRef<str>> Settings<T> {
         user: &str,
         format: Format,
     ) -> Result<Option<String>> {
-        let checked = check(name, value, user)?;
-        match value.filter(|_| name == "datestyle") {
-            // A style alone leaves the order as it is.
-            Some(style) if kind::has_only(style, &["iso"]) => {
-                Ok(self.explicit(name).map(str::to_owned).or(checked))
+        let checked = check(name, value)?;
+        match (name, value) {
+            ("session_authorization", Some(_))
+                if self.explicit(LOGIN).is_some() && value != self.explicit(name) =>
+            {
+                return Err(Error::new(
+                    SqlState::INSUFFICIENT_PRIVILEGE,
+                    "permission denied to set session authorization",
+                ));
             }
-            Some(_) if format < Format::SIX && checked.as_deref() == Some(kind::DAY_FIRST) => {
-                Err(Error::unsupported("DateStyle DMY before `rookery fleet upgrade`"))
+            ("role" | "session_authorization", Some(role))
+                if format < Format::SEVEN && role != user && (name, role) != ("role", "none") =>
+            {
+                return Err(Error::unsupported("another role before `rookery fleet upgrade`"));
             }
-            _ => Ok(checked),
+            _ => {}
         }
+        let checked = value
+            .filter(|_| name == "datestyle")
+            .and_then(|it| kind::date_style(it, self.get(name)?))
+            .or(checked);
+        let needed = match (name, checked.as_deref()) {
+            ("datestyle", Some("ISO, MDY")) | ("client_encoding", Some("UTF8" | "SQL_ASCII")) => {
+                format
+            }
+            ("datestyle", Some("ISO, DMY")) => Format::SIX,
+            ("datestyle" | "client_encoding", Some(_)) => Format::SEVEN,
+            _ => format,
+        };
+        if format < needed {
+            return Err(Error::unsupported(format!(
+                "this {} before `rookery fleet upgrade`",
+                spelling(name)
+            )));
+        }
+        Ok(checked)
     }
 
     /// The settings that decide how values are read and written.
@@ -168,7 +203,15 @@ impl<T: AsRef<str>> Settings<T> {
         for (name, value) in self.pairs() {
             match name {
                 "timezone" if value != "UTC" => settings.zone = TimeZone::named(value)?,
-                "datestyle" => settings.is_day_first = value == kind::DAY_FIRST,
+                "datestyle" => {
+                    (settings.is_day_first, settings.is_year_first) =
+                        (value.ends_with("DMY"), value.ends_with("YMD"));
+                    let style = rookery_value::DateStyle::ALL
+                        .into_iter()
+                        .find(|it| value.starts_with(it.1));
+                    settings.date_style = style.map(|it| it.0).unwrap_or_default();
+                }
+                "client_encoding" => settings.encoding = rookery_value::Encoding::of_setting(value),
                 "extra_float_digits" => settings.extra_float_digits = value.parse().unwrap_or(1),
                 "intervalstyle" if let Some(style) = IntervalStyle::named(value) => {
                     settings.interval_style = style
@@ -200,13 +243,10 @@ pub fn spelling(name: &str) -> &str {
 }
 
 /// Refuses what cannot be set, and returns the value as it will be shown. `None` is a reset.
-pub fn check(name: &str, value: Option<&str>, user: &str) -> Result<Option<String>> {
+pub fn check(name: &str, value: Option<&str>) -> Result<Option<String>> {
     match (table::find(name), value) {
-        (Some(definition), None) if definition.kind == Kind::Role => Ok(None),
-        (Some(definition), None) => {
-            kind::canonical(definition, definition.default, user).map(|_| None)
-        }
-        (Some(definition), Some(value)) => kind::canonical(definition, value, user).map(Some),
+        (Some(definition), None) => kind::canonical(definition, definition.default).map(|_| None),
+        (Some(definition), Some(value)) => kind::canonical(definition, value).map(Some),
         (None, _) if !name.contains('.') || name.starts_with("rookery.") => Err(unrecognized(name)),
         (None, _) if name.split('.').all(is_identifier) => Ok(value.map(String::from)),
         (None, _) => {
@@ -266,7 +306,7 @@ mod tests {
 
     #[test]
     fn what_cannot_be_honoured_is_refused() {
-        assert_eq!(shown("datestyle", "German"), "0A000");
+        assert_eq!(shown("datestyle", "German"), "German, DMY");
         assert_eq!(shown("standard_conforming_strings", "off"), "0A000");
         assert_eq!(shown("statement_timeout", "-1"), "22023");
         assert_eq!(shown("statement_timeout", "1e99d"), "22023");

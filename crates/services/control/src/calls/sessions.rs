@@ -28,7 +28,7 @@ impl Control {
             pid: status.pid,
             node: is_operator.then(|| node.name.as_str().into()),
             client_address: status.client_address.to_string(),
-            application_name: status.application_name,
+            application_name: status.application().into(),
             state: status.state.name().to_owned(),
             query: status.query,
             blocked_by: activity

@@ -57,7 +57,14 @@ fn to_text(value: &Value, ty: Type, settings: &Settings) -> Result<String> {
 
 /// `comma` goes between the outermost items or fields.
 fn to_text_with(comma: &str, value: &Value, ty: Type, settings: &Settings) -> Result<String> {
-    let shown = || text::to_string(value, ty, settings);
+    let shown = || match value {
+        Value::Date(_) | Value::Timestamp(_) => text::to_string(
+            value,
+            ty,
+            &Settings { date_style: Default::default(), ..settings.clone() },
+        ),
+        _ => text::to_string(value, ty, settings),
+    };
     Ok(match value {
         Value::Null => "null".to_owned(),
         Value::Bool(truth) => truth.to_string(),

@@ -77,11 +77,13 @@ fn register_codes(r: &mut Registry) {
     r.function("decode(text, text) -> bytea", pure!(|s: &str, code: &str| decode(s, code)?));
     r.function(
         "convert_to(text, name) -> bytea",
-        pure!(|s: &str, encoding: &str| check_utf8(encoding).map(|()| s.as_bytes())?),
+        pure!(|s: &str, encoding: &str| encoding_named(encoding)?.encode(s)?.into_owned()),
     );
     r.function(
         "convert_from(bytea, name) -> text",
-        pure!(|b: &[u8], encoding: &str| check_utf8(encoding).and_then(|()| text::utf8(b))?),
+        pure!(|b: &[u8], encoding: &str| rookery_value::Value::text(
+            encoding_named(encoding)?.decode(b)?
+        )),
     );
 }
 
@@ -130,11 +132,9 @@ fn set_bit(bytes: &[u8], index: usize, bit: i64) -> Result<Vec<u8>> {
     }
 }
 
-fn check_utf8(encoding: &str) -> Result<()> {
-    match encoding.to_ascii_lowercase().as_str() {
-        "utf8" | "utf-8" | "unicode" => Ok(()),
-        _ => Err(Error::unsupported(format!("encoding \"{encoding}\""))),
-    }
+fn encoding_named(name: &str) -> Result<rookery_value::Encoding> {
+    rookery_value::Encoding::named(name)
+        .ok_or_else(|| Error::unsupported(format!("the encoding {name}")))
 }
 
 fn unknown_code(code: &str) -> Error {

@@ -64,6 +64,6 @@ fn to_upper(c: char) -> char {
     if upper.len() == 1 { upper.next().unwrap_or(c) } else { c }
 }
 
-fn to_lower(c: char) -> char {
+pub fn to_lower(c: char) -> char {
     c.to_lowercase().next().unwrap_or(c)
 }

@@ -508,7 +508,7 @@ fn other_ascii_cases(items: &str) -> String {
     let has = |letter: u8| match list.as_ref().map(Hir::kind) {
         Some(HirKind::Literal(only)) => *only.0 == [letter],
         Some(HirKind::Class(Class::Unicode(class))) => {
-            class.iter().any(|range| (range.start()..=range.end()).contains(&letter.into()))
+            class.iter().any(|range| (range.start()..=range.end()).contains(&char::from(letter)))
         }
         _ => false,
     };

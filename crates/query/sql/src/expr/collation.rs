@@ -1,0 +1,89 @@
+//! Which collation an expression has, by PostgreSQL's rules of derivation.
+
+use rookery_value::Type;
+
+use super::Expr;
+use crate::catalog::{BYTE_COLLATIONS, Oid};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Collation {
+    /// `None` if two have met, and neither prevails.
+    oid: Option<std::num::NonZeroU32>,
+    /// A COLLATE clause gave it, and so it prevails over any column's.
+    pub is_explicit: bool,
+}
+
+impl Default for Collation {
+    fn default() -> Collation {
+        Collation::new(Oid::DEFAULT_COLLATION)
+    }
+}
+
+impl Collation {
+    const FIRST_ASCII: usize = 3;
+
+    pub fn new(oid: Oid) -> Collation {
+        Collation { oid: oid.0.try_into().ok(), is_explicit: false }
+    }
+
+    pub fn explicit(self) -> Collation {
+        Collation { is_explicit: true, ..self }
+    }
+
+    pub fn oid(self) -> Option<Oid> {
+        self.oid.map(|it| Oid(it.get()))
+    }
+
+    /// What a value of this type has, unless a clause or a column gives it another.
+    pub fn of_type(ty: Type) -> Collation {
+        match ty.element().unwrap_or(ty) {
+            Type::Name => Collation::new(Oid::C_COLLATION),
+            _ => Collation::default(),
+        }
+    }
+
+    /// That of a result. Its type's own counts only if it is not computed from text.
+    pub fn of_result(operands: &[Expr], ty: Type) -> Collation {
+        match operands.iter().any(|it| it.ty.element().unwrap_or(it.ty).is_string()) {
+            true => Collation::of(operands),
+            false => Collation::of(operands).meet(Collation::of_type(ty)),
+        }
+    }
+
+    pub fn of(operands: &[Expr]) -> Collation {
+        operands.iter().map(|operand| operand.collation).fold(Collation::default(), Collation::meet)
+    }
+
+    fn meet(self, other: Collation) -> Collation {
+        match (self.position(), other.position()) {
+            _ if self == other => self,
+            _ if self.is_explicit != other.is_explicit => {
+                if self.is_explicit {
+                    self
+                } else {
+                    other
+                }
+            }
+            _ if self == Collation::default() => other,
+            _ if other == Collation::default() => self,
+            // Those that order by bytes are never in conflict.
+            (Some(ours), Some(theirs)) => {
+                if ours > theirs {
+                    self
+                } else {
+                    other
+                }
+            }
+            _ => Collation { oid: None, ..self },
+        }
+    }
+
+    fn position(self) -> Option<usize> {
+        BYTE_COLLATIONS.iter().position(|it| Some(it.0) == self.oid())
+    }
+
+    /// Whether only the letters of ASCII have a case.
+    pub fn is_c(self) -> bool {
+        self.position() >= Some(Collation::FIRST_ASCII)
+    }
+}

@@ -82,6 +82,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The catalog, and constraints in bounded memory](catalog-and-constraints.md)
 - [Changing the schema side by side](changing-the-schema-side-by-side.md)
 - [Functions and triggers](functions-and-triggers.md)
+- [Roles within a database](roles.md)
+- [Collations and domains](collations.md)
 - [Notifications, in memory at the home](notifications.md)
 - [Extensions that are built in](extensions.md)
 - [pg_catalog without storing it](system-tables.md)

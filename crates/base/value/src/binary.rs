@@ -7,9 +7,9 @@ use crate::datetime::{ZonedTime, out_of_range};
 use crate::hstore::Hstore;
 use crate::search::{CONFIGURATIONS, Query, Vector};
 use crate::text::{self, char_byte, char_value};
-use crate::types::oid_alias;
+use crate::types::{oid_alias, range_type};
 use crate::{Array, Date, Error, Interval, MICROS_PER_DAY, Numeric, Result, Settings, SqlState};
-use crate::{Category, Network, Time, Timestamp, Type, Value};
+use crate::{Category, Network, Range, Time, Timestamp, Type, Value};
 
 const JSONB_VERSION: u8 = 1;
 const NULL_LENGTH: i32 = -1;
@@ -68,6 +68,12 @@ pub fn write(value: &Value, ty: Type, out: &mut Vec<u8>) {
         }
         Value::Bytea(_) if ty.category() == Category::Network => {
             out.extend(Network::of(value).into_iter().flat_map(|network| network.to_wire(ty)))
+        }
+        Value::Bytea(_)
+            if ty.subtype().is_some()
+                && let Some(range) = Range::of(value) =>
+        {
+            range.write_binary(ty, out)
         }
         Value::Bytea(bytes) => out.extend_from_slice(bytes),
         Value::Uuid(bytes) => out.extend(bytes),
@@ -220,6 +226,7 @@ fn take_value(bytes: &mut &[u8], ty: Type) -> Result<Value> {
         }
         Type::Enum(_) | Type::Citext => take_text(bytes)?,
         Type::Void => Value::Void,
+        range_type!() => Range::take(bytes, ty)?.into(),
         Type::Record => return Err(Error::unsupported("input of anonymous composite types")),
         Type::Array(element) => take_array(bytes, element.ty())?,
         Type::Int2Vector => take_array(bytes, Type::Int2)?,

@@ -248,7 +248,9 @@ impl<'b> Reader<'_, 'b> {
                 let (bytes, mask) = (self.bytes.split_off(..17)?, self.mask);
                 Value::Uuid(bytes.last_chunk()?.map(|byte| byte ^ mask))
             }
-            Type::Bytea | Type::Inet | Type::Cidr => self.bytea()?.into(),
+            Type::Bytea | Type::Inet | Type::Cidr | crate::types::range_type!() => {
+                self.bytea()?.into()
+            }
             Type::Interval => self.interval()?.into(),
             Type::Jsonb if self.eat(END) => Value::Jsonb(Json::Array(Vec::new()).into()),
             Type::Jsonb => Value::Jsonb(self.json()?.into()),

@@ -21,6 +21,7 @@ pub enum Category {
     Network = b'I',
     Numeric = b'N',
     Pseudo = b'P',
+    Range = b'R',
     String = b'S',
     Timespan = b'T',
     User = b'U',
@@ -197,6 +198,11 @@ types! {
     Regconfig    3734  3735,   4 User     "regconfig"    "regconfig";
     Citext      15000 15001,  -1 String   "citext"       "citext";
     Hstore      15002 15003,  -1 User     "hstore"       "hstore";
+    Int4Range    3904  3905,  -1 Range    "int4range"    "int4range";
+    Int8Range    3926  3927,  -1 Range    "int8range"    "int8range";
+    DateRange    3912  3913,  -1 Range    "daterange"    "daterange";
+    TsRange      3908  3909,  -1 Range    "tsrange"      "tsrange";
+    TstzRange    3910  3911,  -1 Range    "tstzrange"    "tstzrange";
 }
 
 /// The pattern of every type that [`Type::is_oid_alias`].
@@ -211,6 +217,14 @@ macro_rules! oid_alias {
     };
 }
 pub(crate) use oid_alias;
+
+/// The pattern of every type that has a [`Type::subtype`].
+macro_rules! range_type {
+    () => {
+        Type::Int4Range | Type::Int8Range | Type::DateRange | Type::TsRange | Type::TstzRange
+    };
+}
+pub(crate) use range_type;
 
 /// The pattern of the types whose values are held, compared and stored as their one canonical text.
 macro_rules! canonical_text {
@@ -330,6 +344,18 @@ impl Type {
             Type::Array(element) => Some(element.ty()),
             Type::Int2Vector => Some(Type::Int2),
             Type::OidVector => Some(Type::Oid),
+            _ => None,
+        }
+    }
+
+    /// The type of a range's bounds.
+    pub const fn subtype(self) -> Option<Type> {
+        match self {
+            Type::Int4Range => Some(Type::Int4),
+            Type::Int8Range => Some(Type::Int8),
+            Type::DateRange => Some(Type::Date),
+            Type::TsRange => Some(Type::Timestamp),
+            Type::TstzRange => Some(Type::Timestamptz),
             _ => None,
         }
     }

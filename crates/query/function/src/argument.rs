@@ -64,6 +64,7 @@ arguments! {
     &'a str: Value::Text(text) | Value::Bpchar(text) => text.as_str();
     &'a [u8]: Value::Bytea(bytes) => &**bytes;
     Network: packed @ Value::Bytea(_) => Network::of(packed)?;
+    rookery_value::Range: packed @ Value::Bytea(_) => rookery_value::Range::of(packed)?;
     Date: Value::Date(date) => *date;
     Time: Value::Time(time) => *time;
     ZonedTime: Value::Int(packed) => ZonedTime::unpack(*packed);

@@ -17,6 +17,12 @@ pub const ALL: &[Extension] = &[
         functions: "",
     },
     Extension {
+        name: "btree_gist",
+        version: "1.7",
+        comment: "support for indexing common datatypes in GiST",
+        functions: "",
+    },
+    Extension {
         name: "citext",
         version: "1.6",
         comment: "data type for case-insensitive character strings",

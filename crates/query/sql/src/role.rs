@@ -66,6 +66,11 @@ pub fn denied(message: impl Into<String>) -> Error {
 }
 
 pub fn no_such_role(name: &str) -> Error {
+    const PREDEFINED: &str = "pg_checkpoint pg_execute_server_program pg_read_all_settings pg_read_server_files \
+                              pg_stat_scan_tables pg_write_server_files";
+    if PREDEFINED.split(' ').any(|it| it == name) {
+        return Error::unsupported(format!("the role {name}"));
+    }
     Error::new(SqlState::UNDEFINED_OBJECT, format!("role \"{name}\" does not exist"))
 }
 

@@ -23,6 +23,9 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
     /// `None` if the database's owner has logged in, and has set no role.
     fn identity(&self) -> Option<crate::Identity<'_>>;
 
+    /// What a SET without LOCAL has last made of a setting in this step, if there was one. `None` within is a RESET.
+    fn lasting_change(&self, name: &str) -> Option<Option<String>>;
+
     /// The name and the value of each, as SHOW ALL gives them.
     fn all_settings(&self) -> Vec<(&str, &str)>;
 

@@ -122,6 +122,7 @@ impl Session {
 
     /// Returns when the client says goodbye, or with the error that ends the connection.
     pub async fn converse(&mut self) -> Result<()> {
+        self.client.encoding = self.settings.encoding();
         self.settings.report(&mut self.client.output);
         let secret = SecretKey::I32(self.seat.secret);
         self.client.output.send(BackendKeyData::new(self.seat.pid, secret));

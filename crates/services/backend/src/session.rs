@@ -216,6 +216,14 @@ impl rookery_sql::Session for Session<'_, '_> {
         self.search_path.as_ref().unwrap_or(&PUBLIC)
     }
 
+    fn lasting_change(&self, name: &str) -> Option<Option<String>> {
+        self.effects
+            .settings
+            .iter()
+            .find(|it| it.name == name && !it.local)
+            .map(|it| it.value.clone())
+    }
+
     fn identity(&self) -> Option<rookery_sql::Identity<'_>> {
         let get = |name| {
             self.changed

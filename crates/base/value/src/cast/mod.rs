@@ -90,6 +90,7 @@ pub fn is_immutable(from: Type, to: Type) -> bool {
     let is_text = |ty: Type| ty.is_string() || ty == Unknown;
     let has_varying_text = |ty: Type| {
         let ty = ty.element().unwrap_or(ty);
+        let ty = ty.subtype().unwrap_or(ty);
         matches!(ty.category(), Category::DateTime | Category::Timespan)
             || ty.is_oid_alias()
             || ty == Record

@@ -12,8 +12,8 @@ use rookery_budget::checkpoint;
 
 use crate::datetime::ZonedTime;
 use crate::scan::{Scanner, trim};
-use crate::types::oid_alias;
-use crate::{Category, Network};
+use crate::types::{oid_alias, range_type};
+use crate::{Category, Network, Range};
 use crate::{Error, Interval, Json, Result, Settings, SqlState, Text, Type, Typmod, Value, cast};
 
 pub use composite::split_record;
@@ -69,6 +69,7 @@ pub fn parse(text: &str, ty: Type, settings: &Settings) -> Result<Value> {
         Type::Json => Json::check(text).map(|()| Value::text(text))?,
         Type::Jsonb => Value::Jsonb(Json::parse(text)?.into()),
         Type::Void => Value::Void,
+        range_type!() => Range::parse(text, ty, settings)?.into(),
         Type::Citext => Value::Citext(text.into()),
         Type::Bit | Type::Varbit => crate::bits::parse(text)?,
         Type::Jsonpath => crate::json_path::JsonPath::parse(text)?.to_string().into(),
@@ -125,6 +126,12 @@ pub fn write(value: &Value, ty: Type, settings: &Settings, out: &mut Vec<u8>) {
         Value::Bytea(_) if ty.category() == Category::Network => out.extend(
             Network::of(value).into_iter().flat_map(|network| network.show(ty).into_bytes()),
         ),
+        Value::Bytea(_)
+            if ty.subtype().is_some()
+                && let Some(range) = Range::of(value) =>
+        {
+            range.write_text(ty, settings, out)
+        }
         Value::Bytea(bytes) => bytes::write_bytea(bytes, out),
         Value::Uuid(bytes) => bytes::write_uuid(bytes, out),
         Value::Date(date) if settings.date_style != crate::DateStyle::Iso && date.is_finite() => {

@@ -57,6 +57,7 @@ fn takes(parameters: &str, given: &[Type]) -> bool {
     }
     let pattern = |(&name, &given): (&&str, &Type)| match Pattern::named(name) {
         None if name.starts_with("reg") => Some(Pattern::Exactly(Type::Oid)),
+        None if name == "anyrange" && given.subtype().is_some() => Some(Pattern::Any),
         // Only a literal can be of a type that we lack.
         None => (given == Type::Unknown).then_some(Pattern::Any),
         known => known,

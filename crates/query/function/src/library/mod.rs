@@ -13,6 +13,7 @@ mod json;
 mod network;
 mod number;
 mod pgp;
+mod range;
 mod search;
 mod series;
 mod session;
@@ -54,6 +55,7 @@ pub fn register(r: &mut Registry) {
     cipher::register(r);
     collation::register(r);
     pgp::register(r);
+    range::register(r);
 }
 
 fn invalid_parameter(message: impl Into<String>) -> Error {

@@ -88,6 +88,11 @@ impl Binder<'_> {
         names: &[&str],
     ) -> Result<Expr> {
         let types: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
+        if name == "pg_typeof"
+            && arguments.iter().any(|it| matches!(it.as_apply(), Some((Op::Domain(_), _))))
+        {
+            return Err(Error::unsupported("pg_typeof of a domain"));
+        }
         // PostgreSQL has versions of these that ignore case.
         let minds_case = name.starts_with("regexp_")
             || matches!(name, "replace" | "split_part" | "strpos" | "translate");

@@ -68,6 +68,18 @@ impl<'a> Binder<'a> {
         let orders =
             !matches!(call.comparison(), None | Some(Comparison::Equal | Comparison::NotEqual))
                 && !call.name().contains(['~', '*']);
+        // These are held as text, whose order is not PostgreSQL's.
+        if orders
+            && matches!(call.arguments[0], Type::Tsquery | Type::Tsvector | Type::Hstore)
+            && self.view.is_none()
+            && !self.names().is_of_stored_text()
+        {
+            return Err(Error::unsupported(format!(
+                "{} of {}",
+                call.name(),
+                call.arguments[0].name()
+            )));
+        }
         match orders.then(|| self.locale_of(&operands)).transpose()?.flatten() {
             Some(locale) => {
                 operands.into_iter().map(|it| localized("_pg_sort_key", it, locale)).collect()

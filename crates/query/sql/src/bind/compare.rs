@@ -115,7 +115,7 @@ impl Binder<'_> {
             call = resolve_operator(symbol, &[Type::Text; 2])?;
         }
         if let [left, right] = &operands[..] {
-            refuse_dissimilar_rows(left, right).at(location)?;
+            refuse_dissimilar_rows(self.catalog, left, right).at(location)?;
             if call.comparison().is_some()
                 && call.arguments[0].category() == Category::DateTime
                 && types[0] != types[1]
@@ -408,12 +408,19 @@ fn is_beyond_timestamps(moment: &Expr) -> bool {
 }
 
 /// Whole rows are compared as they are, with no casts of their fields.
-fn refuse_dissimilar_rows(left: &Expr, right: &Expr) -> Result<()> {
-    let (Some((Op::Row { types: left, .. }, _)), Some((Op::Row { types: right, .. }, _))) =
-        (left.as_apply(), right.as_apply())
-    else {
-        return Ok(());
+fn refuse_dissimilar_rows(
+    catalog: &crate::catalog::Catalog,
+    left: &Expr,
+    right: &Expr,
+) -> Result<()> {
+    let types = |row: &Expr| match row.as_apply() {
+        Some((Op::Row { types, .. }, _)) => Some(types.to_vec()),
+        _ => Some(catalog.fields(row.ty)?.iter().map(|it| it.ty).collect()),
     };
+    let (Some(left), Some(right)) = (&types(left), &types(right)) else { return Ok(()) };
+    if left.len() != right.len() && left.iter().zip(right).all(|(a, b)| a == b) {
+        return Err(Error::unsupported("comparing rows with different numbers of columns"));
+    }
     let Some(at) = left.iter().zip(right).position(|(left, right)| left != right) else {
         return Ok(());
     };

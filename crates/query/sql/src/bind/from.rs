@@ -89,6 +89,7 @@ impl Binder<'_> {
                 let stored = column.expr.in_slot(slot);
                 computed.push((slot, std::mem::replace(&mut column.expr, stored)));
             }
+            column.expr.collation.is_explicit = false;
         }
         Ok((relation.compute(computed), Item { columns, lockable, ..Item::default() }))
     }

@@ -119,7 +119,8 @@ impl Binder<'_> {
                     && matches!(tree::inner(&cast.arg), Some(NodeEnum::AConst(null)) if null.isnull)
                     && let Some(name) =
                         cast.type_name.as_ref().filter(|it| it.array_bounds.is_empty())
-                    && let Some(ty) = self.own_type(&tree::names(&name.names), name.location) =>
+                    && let Some(ty) = self.own_type(&tree::names(&name.names), name.location)
+                    && self.catalog.domain_of(ty).is_none() =>
             {
                 Ok(Expr::null(ty))
             }

@@ -44,8 +44,8 @@ pub use routine::{
 };
 pub use security::{Acl, AclItem, Privileges, RowPolicy, Securable, Security, privilege};
 pub use table::{
-    Action, Check, Column, ColumnDefault, Constraint, ForeignKey, Formula, Index, IndexPart,
-    KeyConstraint, Materialized, Method, OnCommit, PartSource, Table, Timing, Tuning,
+    Action, Check, Column, ColumnDefault, Constraint, Exclusion, ForeignKey, Formula, Index,
+    IndexPart, KeyConstraint, Materialized, Method, OnCommit, PartSource, Table, Timing, Tuning,
 };
 
 /// Names an object for as long as it lives, through renames and rewrites.

@@ -33,6 +33,7 @@ enum Extension {
         version: u32,
     },
     ColumnDomain(ColumnId, Oid),
+    Exclusion(Oid, super::Exclusion),
 }
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
@@ -54,6 +55,7 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
                 }
                 Extension::ColumnTuning(id, tuning) => table.column_mut(id).tuning = tuning,
                 Extension::Trigger(trigger) => table.triggers.push(*trigger),
+                Extension::Exclusion(index, rule) => table.index_mut(index).exclusion = Some(rule),
                 Extension::SortKeys { index, version } => {
                     let index = table.index_mut(index);
                     index.sort_key_version = Some(version);
@@ -96,7 +98,9 @@ impl Extension {
         match self {
             StaleIndex(_) | AbandonedIndex(_) | ColumnTuning(..) => Format::FIVE,
             Trigger(_) | InvertedIndex { .. } | RowSecurity => Format::SIX,
-            ForcedRowSecurity | Policy(_) | SortKeys { .. } | ColumnDomain(..) => Format::SEVEN,
+            ForcedRowSecurity | Policy(_) | SortKeys { .. } | ColumnDomain(..) | Exclusion(..) => {
+                Format::SEVEN
+            }
         }
     }
 }
@@ -116,6 +120,9 @@ fn extensions_of(table: &Table) -> Vec<Extension> {
         }))
         .chain(
             table.columns.iter().filter_map(|it| Some(Extension::ColumnDomain(it.id, it.domain?))),
+        )
+        .chain(
+            table.indexes.iter().filter_map(|it| Some(Extension::Exclusion(it.oid, it.exclusion?))),
         )
         .chain(table.has_row_security.then_some(Extension::RowSecurity))
         .chain(table.forces_row_security.then_some(Extension::ForcedRowSecurity))

@@ -144,6 +144,15 @@ pub struct Index {
     /// Only a companion has it: see `crate::ddl::collation`.
     #[serde(skip)]
     pub sort_key_version: Option<u32>,
+    #[serde(skip)]
+    pub exclusion: Option<Exclusion>,
+}
+
+/// No two rows may be equal in all parts, but for a last one that is a range, in which they may not overlap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exclusion {
+    /// Where among the parts the range was written, if there is one.
+    pub range_position: Option<u8>,
 }
 
 /// What USING asked for.
@@ -155,15 +164,18 @@ pub enum Method {
     Gin,
     /// It could only make a query faster, so it is kept in the schema and gets no entries.
     Brin,
+    /// The same, unless it is that of an exclusion constraint. Since format 7.
+    Gist,
 }
 
 impl Method {
     /// Each with its oid in `pg_am`, and its name.
-    pub const ALL: [(Method, u32, &str); 4] = [
+    pub const ALL: [(Method, u32, &str); 5] = [
         (Method::Btree, 403, "btree"),
         (Method::Hash, 405, "hash"),
         (Method::Gin, 2742, "gin"),
         (Method::Brin, 3580, "brin"),
+        (Method::Gist, 783, "gist"),
     ];
 
     pub fn oid(self) -> Oid {
@@ -487,6 +499,7 @@ impl Index {
             has_terms: false,
             is_filling: false,
             sort_key_version: None,
+            exclusion: None,
         }
     }
 
@@ -496,7 +509,7 @@ impl Index {
     }
 
     pub fn has_entries(&self) -> bool {
-        self.method.is_ordered() || self.has_terms
+        self.method.is_ordered() || self.has_terms || self.exclusion.is_some()
     }
 
     /// Whether every row has the entries that it should.

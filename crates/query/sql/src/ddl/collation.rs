@@ -169,7 +169,11 @@ impl Editor<'_, '_> {
     }
 
     fn companion(&self, table: &Arc<Table>, index: &Index) -> Result<Option<Index>> {
-        if index.method != Method::Btree || !index.is_valid || index.sort_key_version.is_some() {
+        if index.method != Method::Btree
+            || index.exclusion.is_some()
+            || !index.is_valid
+            || index.sort_key_version.is_some()
+        {
             return Ok(None);
         }
         let mut binder = self.binder();

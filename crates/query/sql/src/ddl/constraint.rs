@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_kv::ColumnId;
+use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, ConstrType, Node};
 use rookery_value::{Error, Result, SqlState, Type};
 
@@ -12,8 +13,8 @@ use super::job::{Job, Task};
 use super::table::admit_tablespace;
 use crate::bind::Clause;
 use crate::catalog::{
-    Action, Check, ForeignKey, Formula, Index, IndexPart, KeyConstraint, Oid, PartSource, Table,
-    Timing,
+    Action, Check, Exclusion, ForeignKey, Formula, Index, IndexPart, KeyConstraint, Method, Oid,
+    PartSource, Table, Timing,
 };
 use crate::tree;
 use crate::write::Link;
@@ -35,7 +36,7 @@ impl Editor<'_, '_> {
             ConstrType::ConstrCheck => self.add_check(table, constraint),
             ConstrType::ConstrPrimary | ConstrType::ConstrUnique => self.add_key(table, constraint),
             ConstrType::ConstrForeign => self.add_foreign_key(table, constraint),
-            ConstrType::ConstrExclusion => Err(Error::unsupported("an exclusion constraint")),
+            ConstrType::ConstrExclusion => self.add_exclusion(table, constraint),
             _ => Err(Error::unsupported("NOT NULL as a constraint of a table")),
         }
     }
@@ -97,6 +98,52 @@ impl Editor<'_, '_> {
             nulls_distinct: !constraint.nulls_not_distinct,
             constraint: key,
             ..Index::new(&constraint.conname, columns.into_iter().map(part).collect())
+        };
+        self.add_index(oid, index)
+    }
+
+    fn add_exclusion(&mut self, oid: Oid, constraint: &ast::Constraint) -> Result<()> {
+        self.names().require_format(Format::SEVEN, "an exclusion constraint")?;
+        let (table, method) = (self.table(oid), self.method_named(&constraint.access_method)?);
+        let (mut parts, mut range) = (Vec::new(), None);
+        for pair in tree::each!(List in constraint.exclusions) {
+            let element = tree::given(tree::each!(IndexElem in pair.items).next())?;
+            let part = self.part(&table, method, element)?;
+            match (tree::dotted(tree::given(pair.items.last())?).pop(), method) {
+                _ if part.descending || part.nulls_first => {
+                    return Err(Error::unsupported("an order in an exclusion constraint"));
+                }
+                (Some("="), Method::Btree | Method::Hash | Method::Gist) => parts.push(part),
+                (Some("&&"), Method::Gist) if range.is_none() => {
+                    range = Some((parts.len() as u8, part))
+                }
+                _ => {
+                    return Err(Error::unsupported(
+                        "in an exclusion constraint, any operator but = and one &&",
+                    ));
+                }
+            }
+        }
+        let (range_position, range) = range.unzip();
+        parts.extend(range);
+        let timing = timing(constraint.deferrable, constraint.initdeferred);
+        let index = Index {
+            method,
+            options: super::storage_options::admit_storage_options(&constraint.options)?,
+            include: columns_named(&table, &constraint.including, "named in key")?,
+            predicate: constraint
+                .where_clause
+                .as_ref()
+                .map(|it| self.index_predicate(&table, it))
+                .transpose()?,
+            constraint: Some(KeyConstraint {
+                oid: Oid::HEAD,
+                primary: false,
+                timing,
+                comment: None,
+            }),
+            exclusion: Some(Exclusion { range_position }),
+            ..Index::new(&constraint.conname, parts)
         };
         self.add_index(oid, index)
     }

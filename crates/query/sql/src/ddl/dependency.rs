@@ -361,17 +361,20 @@ fn users_of(catalog: &Catalog, oid: Oid) -> Vec<Object> {
         users.extend(checks.map(|check| Object::Check(table.oid, check.oid)));
         let computes = |part: &IndexPart| {
             matches!(&part.source, PartSource::Expression(formula) if uses(formula))
-                || (extension, part.class.as_deref()) == (Some("pg_trgm"), Some("gin_trgm_ops"))
+                || extension == Some("pg_trgm")
+                    && part.class.as_ref().is_some_and(|it| it.ends_with("_trgm_ops"))
         };
-        let is_scalar = |part: &IndexPart| {
+        let is_scalar = |method, part: &IndexPart| {
             matches!(part.source, PartSource::Column(id)
-                if part.class.is_none() && !has_default_class(Method::Gin, table.column(id).ty))
+                if part.class.is_none() && !has_default_class(method, table.column(id).ty))
         };
         let indexes = table.indexes.iter().filter(|index| {
             index.predicate.as_ref().is_some_and(uses)
                 || index.parts.iter().any(computes)
-                || (extension, index.method) == (Some("btree_gin"), Method::Gin)
-                    && index.parts.iter().any(is_scalar)
+                || matches!(
+                    (extension, index.method),
+                    (Some("btree_gin"), Method::Gin) | (Some("btree_gist"), Method::Gist)
+                ) && index.parts.iter().any(|it| is_scalar(index.method, it))
         });
         users.extend(indexes.map(|index| Object::Index(table.oid, index.oid)));
     }

@@ -22,6 +22,9 @@ impl Editor<'_, '_> {
             (self.home_of(&path)?, path.relname, self.catalog.new_type_oid()?);
         self.admit_type_name(schema, &name)?;
         let (ty, typmod) = self.binder().type_name(tree::given(create.type_name.as_ref())?)?;
+        if ty.element().unwrap_or(ty).is_row() {
+            return Err(Error::unsupported("a domain over a composite type"));
+        }
         let mut table = Table::new(oid, schema, &name, IndexId::CATALOG);
         column::append(&mut table, "value", ty, typmod)?;
         let collation =

@@ -25,11 +25,19 @@ use crate::tree::{self, each};
 const PARTS_MAX: usize = 32;
 
 impl Editor<'_, '_> {
-    pub fn create_index(&mut self, create: &ast::IndexStmt) -> Result<()> {
-        let name = &create.access_method;
+    pub fn method_named(&self, name: &str) -> Result<Method> {
         let Some((method, ..)) = Method::ALL.into_iter().find(|method| method.2 == name) else {
             return Err(Error::unsupported(format!("index method \"{name}\"")));
         };
+        if method == Method::Gist {
+            self.names().require_format(rookery_runtime::format::Format::SEVEN, "a GiST index")?;
+        }
+        Ok(method)
+    }
+
+    pub fn create_index(&mut self, create: &ast::IndexStmt) -> Result<()> {
+        let name = &create.access_method;
+        let method = self.method_named(name)?;
         if create.unique && method != Method::Btree {
             return Err(Error::unsupported(format!("a unique index of method \"{name}\"")));
         }
@@ -85,7 +93,7 @@ impl Editor<'_, '_> {
         Ok((formula, expr.ty))
     }
 
-    fn part(
+    pub fn part(
         &mut self,
         table: &Arc<Table>,
         method: Method,
@@ -201,7 +209,12 @@ impl Editor<'_, '_> {
             names.extend(candidates.find(|name| !names.contains(name)));
         }
         let names: Vec<&str> = names.iter().map(String::as_str).collect();
-        self.relation_name(table, &names, if index.constraint.is_some() { "key" } else { "idx" })
+        let kind = match index.constraint {
+            Some(_) if index.exclusion.is_some() => "excl",
+            Some(_) => "key",
+            None => "idx",
+        };
+        self.relation_name(table, &names, kind)
     }
 
     /// Moves a table's rows to new storage, under whatever key it now has.

@@ -246,9 +246,23 @@ async fn rewrite(
     fresh.flush(context).await
 }
 
+/// The index's functions are its owner's to choose, so they do not run with the privileges of whoever rebuilds it.
+async fn build(context: &mut Context<'_>, table: &Table, index: &IndexWriter) -> Result<()> {
+    let owner = context.catalog().owner(table.oid);
+    let outer = context.state.nesting.definer.replace(owner);
+    let filled = fill_index(context, table, index).await;
+    context.state.nesting.definer = outer;
+    filled?;
+    if index.index.exclusion.is_some() {
+        index.verify_exclusion(context, table).await
+    } else {
+        Ok(())
+    }
+}
+
 /// In a whole tenant the entries are sorted first, so that they go in together. In a split one each goes
 /// beside its row, whose partition is known only while the scan is at it.
-async fn build(context: &mut Context<'_>, table: &Table, index: &IndexWriter) -> Result<()> {
+async fn fill_index(context: &mut Context<'_>, table: &Table, index: &IndexWriter) -> Result<()> {
     let mut rows = Rows::of(table, table.rows, index.inputs);
     let mut fresh = Fresh::open(context, index.index.entries).await?;
     let (mut key, mut checks) = (Vec::new(), repeat_checks(Some(index)));

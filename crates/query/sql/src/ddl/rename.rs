@@ -33,6 +33,12 @@ impl Editor<'_, '_> {
         }
         if rename.rename_type() == ObjectType::ObjectPolicy {
             let (table, policy) = self.find_policy(tree::given(rename.relation.as_ref())?, old)?;
+            if old == new {
+                return Err(Error::new(
+                    SqlState::DUPLICATE_OBJECT,
+                    format!("policy \"{new}\" already exists"),
+                ));
+            }
             return self
                 .put_policy(table, crate::catalog::RowPolicy { name: new.clone(), ..policy });
         }

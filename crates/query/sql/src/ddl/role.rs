@@ -315,6 +315,10 @@ impl Editor<'_, '_> {
         let (catalog, mut uses) = (&self.catalog, Vec::new());
         let names_it = |it: &crate::catalog::AclItem| [it.grantee, it.grantor].contains(&role);
         for it in catalog.securities().filter(|it| it.owner == role || it.items().any(names_it)) {
+            if matches!(catalog.entry(it.object), Some(crate::catalog::Entry::Schema(own)) if crate::catalog::is_temporary(&own.name))
+            {
+                continue;
+            }
             let relation = if it.owner == role { "owner of" } else { "privileges for" };
             uses.push(format!("{relation} {}", catalog.title(it.object)));
         }

@@ -310,7 +310,7 @@ impl Editor<'_, '_> {
 fn in_order(mut constraints: Vec<ast::Constraint>) -> Vec<ast::Constraint> {
     constraints.sort_by_key(|constraint| match constraint.contype() {
         ConstrType::ConstrPrimary => 1,
-        ConstrType::ConstrUnique => 2,
+        ConstrType::ConstrUnique | ConstrType::ConstrExclusion => 2,
         ConstrType::ConstrForeign => 3,
         _ => 0,
     });

@@ -22,6 +22,8 @@ pub(super) struct Interpreter<'a, 'c> {
     /// A trigger's transition tables.
     pub tables: Vec<Mention>,
     pub cursors: BTreeMap<VariableId, Cursor>,
+    /// For each variable of a domain, what fails on a value that is not of it.
+    pub domains: BTreeMap<VariableId, crate::expr::Expr>,
     pub row_count: u64,
     /// The error that a handler is running for.
     pub caught: Option<Error>,
@@ -58,6 +60,7 @@ impl<'a, 'c> Interpreter<'a, 'c> {
             found,
             tables,
             cursors,
+            domains: BTreeMap::new(),
             row_count,
             caught,
             step,
@@ -76,13 +79,20 @@ impl<'a, 'c> Interpreter<'a, 'c> {
                 Some(self.context.catalog().owner(call.routine.oid));
         }
         for (name, value) in &call.routine.settings {
-            former.push((name, self.context.session.setting(name)));
+            former.push((
+                name,
+                self.context.session.setting(name),
+                self.context.session.lasting_change(name),
+            ));
             self.context.session.set_setting(name, Some(value), true)?;
         }
         let flow = self.steps(&self.program.body).await;
         let result = flow.and_then(|flow| self.conclude(flow));
-        for (name, value) in former {
-            self.context.session.set_setting(name, value.as_deref(), true)?;
+        for (name, value, lasting) in former {
+            // A SET without LOCAL in the body outlasts the call.
+            if result.is_err() || self.context.session.lasting_change(name) == lasting {
+                self.context.session.set_setting(name, value.as_deref(), true)?;
+            }
         }
         result.map_err(|error| self.placed(error))
     }

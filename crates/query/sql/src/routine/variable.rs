@@ -160,7 +160,16 @@ impl Interpreter<'_, '_> {
         let plan = self.plan(query).await?;
         let column = crate::tree::given(plan.columns().and_then(<[_]>::first))?;
         self.variables[id] = Datum { value: Value::Null, ty: column.ty, typmod: column.typmod };
-        let Some(default) = &variable.default else { return Ok(()) };
+        let domain =
+            plan.bound.relations.iter().find(|&&it| self.context.catalog().domain(it).is_some());
+        if domain.is_some() {
+            let rules = self
+                .context
+                .formula_binder()
+                .in_domain(crate::expr::Expr::slot(0, column.ty), domain.copied())?;
+            self.domains.insert(id, rules);
+        }
+        let Some(default) = &variable.default else { return self.admit(id, &Value::Null) };
         let datum = self.evaluate(default).await?;
         self.store(id, &[], datum)
     }
@@ -176,6 +185,11 @@ impl Interpreter<'_, '_> {
         self.store(target.variable, &path, datum)
     }
 
+    fn admit(&mut self, id: VariableId, value: &Value) -> Result<()> {
+        let Some(rules) = self.domains.get(&id) else { return Ok(()) };
+        rules.eval_row(self.context, std::slice::from_ref(value)).map(drop)
+    }
+
     fn store(&mut self, id: VariableId, path: &[Key<'_>], datum: Datum) -> Result<()> {
         let (variable, whole) = (&self.program.variables[id], self.variables[id].clone());
         let value = self.context.replaced(&variable.name, whole, path, datum)?;
@@ -185,6 +199,7 @@ impl Interpreter<'_, '_> {
                 format!("null value cannot be assigned to variable \"{name}\" declared NOT NULL");
             return Err(Error::new(SqlState::NULL_VALUE_NOT_ALLOWED, message));
         }
+        self.admit(id, &value)?;
         self.variables[id].value = value;
         Ok(())
     }

@@ -32,6 +32,9 @@ pub fn tables() -> Vec<SystemTable> {
              typdefault text = null, typacl _text",
             pg_type,
         ),
+fixed(3541, "pg_range", "rngtypid oid, rngsubtype oid, rngmultitypid oid = 0, rngcollation oid = 0, rngsubopc oid = 0,
+             rngcanonical regproc = 0, rngsubdiff regproc = 0",
+|_, sheet| { for (range, bound) in Type::all().filter_map(|ty| Some((ty, ty.subtype()?))) { sheet.push(values![range.oid(), bound.oid()]); } }),
         fixed(
             2601,
             "pg_am",
@@ -126,6 +129,7 @@ fn pg_type(context: &Context<'_>, sheet: &mut Sheet) {
         let kind = match ty.element().unwrap_or(ty) {
             Type::Unknown | Type::Void | Type::Record => "p",
             Type::Enum(_) if !ty.is_array() => "e",
+            _ if ty.subtype().is_some() => "r",
             _ => "b",
         };
         let subscript = ty.element().map_or(Oid(0), |_| oid_of("array_subscript_handler"));
@@ -205,7 +209,9 @@ impl Layout {
     pub fn of(ty: Type) -> Layout {
         let item = if ty.is_array() { ty.element().unwrap_or(ty) } else { ty };
         let alignment = match (item, item.length()) {
-            (Type::Interval | Type::Timetz | Type::Record, _) | (_, 8) => "d",
+            (Type::Interval | Type::Timetz | Type::Record, _)
+            | (Type::Int8Range | Type::TsRange | Type::TstzRange, _)
+            | (_, 8) => "d",
             (_, -1 | 4) => "i",
             _ if ty.is_array() => "i",
             (_, 2) => "s",
@@ -232,6 +238,7 @@ fn codec_name(ty: Type, codec: &str) -> String {
     match ty {
         Array(_) => format!("array_{codec}"),
         Enum(_) => format!("enum_{codec}"),
+        _ if ty.subtype().is_some() => format!("range_{codec}"),
         Numeric | Uuid | Inet | Cidr | Date | Time | Timetz | Timestamp | Timestamptz
         | Interval | Json | Jsonb | Void | Record | Bit | Varbit | Jsonpath | Hstore => {
             format!("{}_{codec}", ty.name())

@@ -26,7 +26,7 @@ pub fn index(context: &Context<'_>, table: &Arc<Table>, index: &Index, pretty: b
             part.collation.as_ref().map(|name| format!(" COLLATE {}", quote_identifier(name)));
         let class = part.class.as_ref().map(|name| {
             let prefix = match &**name {
-                "gin_trgm_ops" => names.extension_prefix("pg_trgm"),
+                "gin_trgm_ops" | "gist_trgm_ops" => names.extension_prefix("pg_trgm"),
                 "citext_pattern_ops" => names.extension_prefix("citext"),
                 _ => None,
             };
@@ -116,6 +116,29 @@ fn nulls(index: &Index) -> &'static str {
     if index.nulls_distinct { "" } else { " NULLS NOT DISTINCT" }
 }
 
+fn exclusion(
+    context: &Context<'_>,
+    table: &Table,
+    index: &Index,
+    range_position: Option<u8>,
+    pretty: bool,
+) -> String {
+    let mut parts =
+        Vec::from_iter(index.parts.iter().map(|it| (index_part(context, table, it, pretty), "=")));
+    if let Some(position) = range_position
+        && let Some((range, _)) = parts.pop()
+    {
+        parts.insert(position.into(), (range, "&&"));
+    }
+    let parts = Vec::from_iter(parts.iter().map(|(part, symbol)| format!("{part} WITH {symbol}")));
+    let predicate = index
+        .predicate
+        .as_ref()
+        .map(|it| format!(" WHERE ({})", spell(context, table, it, pretty)));
+    let rest = included(table, index) + &options(index) + &predicate.unwrap_or_default();
+    format!("EXCLUDE USING {} ({}){rest}", index.method.name(), parts.join(", "))
+}
+
 pub fn constraint(
     context: &Context<'_>,
     table: &Table,
@@ -126,6 +149,9 @@ pub fn constraint(
     let rule = match constraint {
         Constraint::Key(index, key) if key.primary => {
             format!("PRIMARY KEY ({own}){}", included(table, index))
+        }
+        Constraint::Key(index, _) if let Some(rule) = index.exclusion => {
+            exclusion(context, table, index, rule.range_position, pretty)
         }
         Constraint::Key(index, _) => {
             format!("UNIQUE{} ({own}){}", nulls(index), included(table, index))

@@ -354,6 +354,7 @@ fn table_constraints(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet)
     for constraint in table.constraints() {
         let (kind, nulls_distinct) = match constraint {
             Constraint::Key(_, key) if key.primary => ("PRIMARY KEY", None),
+            Constraint::Key(index, _) if index.exclusion.is_some() => continue,
             Constraint::Key(index, _) => ("UNIQUE", Some(yes(index.nulls_distinct))),
             Constraint::Check(_) => ("CHECK", None),
             Constraint::Foreign(_) => ("FOREIGN KEY", None),

@@ -149,6 +149,9 @@ fn query(oid: u32, name: &'static str, columns: &'static str, sql: &'static str)
 
 /// The error for a name that was not found, if it is unsupported and not misspelt.
 pub fn refusal(schema: &str, name: &str) -> Option<Error> {
+    if (schema, name) == ("pg_catalog", "pg_authid") {
+        return Some(crate::role::denied("permission denied for table pg_authid"));
+    }
     is_absent(schema, name).then(|| Error::unsupported(format!("the system table {name}")))
 }
 

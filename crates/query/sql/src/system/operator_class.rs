@@ -6,9 +6,10 @@ use super::{SystemTable, fixed, values};
 use crate::catalog::{Method, Oid};
 
 /// The classes that are no type's default, each with its oid.
-const OTHERS: [(u32, &str, Method, Type); 9] = [
+const OTHERS: [(u32, &str, Method, Type); 10] = [
     (9001, "gin_trgm_ops", Method::Gin, Type::Text),
     (9002, "citext_pattern_ops", Method::Btree, Type::Citext),
+    (9003, "gist_trgm_ops", Method::Gist, Type::Text),
     (4091, "jsonb_path_ops", Method::Gin, Type::Jsonb),
     (4217, "text_pattern_ops", Method::Btree, Type::Text),
     (4218, "varchar_pattern_ops", Method::Btree, Type::Text),
@@ -21,6 +22,7 @@ const FIRST_DEFAULT: u32 = 10000;
 const DEFAULTS_PER_METHOD: u32 = 200;
 const ANYARRAY: u32 = 2277;
 const ANYENUM: u32 = 3500;
+const ANYRANGE: u32 = 3831;
 
 pub fn tables() -> Vec<SystemTable> {
     let columns = "oid oid, opcmethod oid, opcname name, opcnamespace oid = 11, opcowner oid = 10,
@@ -31,6 +33,7 @@ pub fn tables() -> Vec<SystemTable> {
                 let input = match ty {
                     Type::Array(_) => ANYARRAY,
                     Type::Enum(_) => ANYENUM,
+                    Type::Int4Range => ANYRANGE,
                     _ => ty.oid(),
                 };
                 let (oid, name) = (class_oid(method, None, ty), default_name(method, ty));
@@ -51,6 +54,7 @@ fn input_type(ty: Type) -> Type {
         Type::Enum(_) => Type::Enum(0),
         Type::Array(_) => Type::Text.array().unwrap_or(ty),
         _ if ty.is_oid_alias() => Type::Oid,
+        _ if ty.subtype().is_some() => Type::Int4Range,
         _ => ty,
     }
 }
@@ -61,19 +65,28 @@ fn input_types() -> impl Iterator<Item = Type> {
 
 pub fn has_default_class(method: Method, ty: Type) -> bool {
     ty.is_ordered()
-        && (method != Method::Gin
-            || matches!(ty, Type::Jsonb | Type::Tsvector | Type::Hstore | Type::Array(_)))
+        && match method {
+            Method::Gin => {
+                matches!(ty, Type::Jsonb | Type::Tsvector | Type::Hstore | Type::Array(_))
+            }
+            Method::Gist => matches!(
+                input_type(ty),
+                Type::Int4Range | Type::Tsvector | Type::Tsquery | Type::Hstore
+            ),
+            _ => true,
+        }
 }
 
 fn default_name(method: Method, ty: Type) -> String {
     let name = match input_type(ty) {
         Type::Array(_) => "array",
         Type::Enum(_) => "enum",
+        Type::Int4Range => "range",
         other => other.name(),
     };
     match method {
-        Method::Gin if ty == Type::Hstore => "gin_hstore_ops".into(),
-        Method::Brin if name == "inet" => "inet_inclusion_ops".into(),
+        Method::Gin | Method::Gist if ty == Type::Hstore => format!("{}_hstore_ops", method.name()),
+        Method::Brin if matches!(name, "inet" | "range") => format!("{name}_inclusion_ops"),
         Method::Brin => format!("{name}_minmax_ops"),
         _ => format!("{name}_ops"),
     }
@@ -94,10 +107,14 @@ pub fn admit_class(
     has_extension: impl Fn(&str) -> bool,
 ) -> Result<Option<String>> {
     let has_default_class = |method, ty: Type| {
-        has_default_class(method, ty) || ty.is_ordered() && has_extension("btree_gin")
+        has_default_class(method, ty)
+            || ty.is_ordered() && has_extension(&format!("btree_{}", Method::name(method)))
     };
-    if named == Some("gin_trgm_ops") && !has_extension("pg_trgm") {
-        let message = "operator class \"gin_trgm_ops\" does not exist for access method \"gin\"";
+    if let Some(name) = named.filter(|it| it.ends_with("_trgm_ops") && !has_extension("pg_trgm")) {
+        let message = format!(
+            "operator class \"{name}\" does not exist for access method \"{}\"",
+            method.name()
+        );
         return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
     }
     let Some(name) = named else {

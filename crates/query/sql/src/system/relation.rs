@@ -47,7 +47,7 @@ pub fn tables() -> Vec<SystemTable> {
             2610,
             "pg_index",
             "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool,
-             indnullsnotdistinct bool, indisprimary bool, indisexclusion bool = f,
+             indnullsnotdistinct bool, indisprimary bool, indisexclusion bool,
              indimmediate bool, indisclustered bool = f, indisvalid bool, indcheckxmin bool = f,
              indisready bool, indislive bool = t, indisreplident bool = f, indkey int2vector,
              indcollation oidvector, indclass oidvector, indoption int2vector, indexprs text,
@@ -350,6 +350,7 @@ fn pg_index(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         index.unique,
         !index.nulls_distinct,
         index.is_primary(),
+        index.exclusion.is_some(),
         index.timing() == Timing::NotDeferrable,
         index.is_valid,
         !index.is_abandoned,
@@ -388,6 +389,7 @@ pub fn constraint_row(
     };
 
     let (kind, index, key, condition) = match constraint {
+        Constraint::Key(index, _) if index.exclusion.is_some() => ("x", index.oid, None, None),
         Constraint::Key(index, key) => (if key.primary { "p" } else { "u" }, index.oid, None, None),
         Constraint::Check(check) => ("c", Oid(0), None, Some(&check.condition)),
         Constraint::Foreign(key) => ("f", key.parent_index, Some(key), None),

@@ -165,7 +165,7 @@ fn built_in_row(Procedure { oid, name, parameters, result }: &Procedure, sheet: 
     let kind = if is_aggregate(name) { "a" } else { "f" };
     let traits = values![kind, false, false, null, is_set_returning(name), null, "u"];
     let signature = values![parameters.len() as i64, 0, result.oid(), types, null, null, null];
-    sheet.push(owned.into_iter().chain(traits).chain(signature).chain(values![name, null]));
+    sheet.push(owned.into_iter().chain(traits).chain(signature).chain(values![name, null, null]));
 }
 
 fn own_row(context: &Context<'_>, routine: &Routine, sheet: &mut Sheet) {

@@ -76,8 +76,15 @@ impl OnConflict {
                 let error = Error::new(SqlState::SYNTAX_ERROR, message);
                 return Err(error.with_hint("For example, ON CONFLICT (column_name)."));
             }
-            None => target.table.valid_indexes().filter(|index| index.unique).collect(),
+            None => target
+                .table
+                .valid_indexes()
+                .filter(|it| it.unique || it.exclusion.is_some())
+                .collect(),
         };
+        if arbiters.iter().any(|it| it.exclusion.is_some()) {
+            return Err(Error::unsupported("an exclusion constraint as an arbiter of ON CONFLICT"));
+        }
         for id in
             arbiters.iter().filter(|_| clause.infer.is_some()).flat_map(|index| index.inputs())
         {

@@ -26,6 +26,8 @@ pub enum DeferredCheck {
     Unique { table: Oid, index: Oid, parts: Vec<u8>, error: Error },
     /// An AFTER trigger is to fire, with the old row and the new.
     Trigger { table: Oid, trigger: Oid, event: TriggerEvent, rows: [Value; 2] },
+    /// This entry was added under a deferrable exclusion constraint.
+    Exclusion { table: Oid, index: Oid, entry: Vec<u8> },
 }
 
 #[derive(Clone, Default)]
@@ -110,6 +112,7 @@ impl Context<'_> {
         let (DeferredCheck::Orphan { table, .. }
         | DeferredCheck::ParentGone { table, .. }
         | DeferredCheck::Trigger { table, .. }
+        | DeferredCheck::Exclusion { table, .. }
         | DeferredCheck::Unique { table, .. }) = deferred_check;
         self.rely_on(&[table]).await?;
         if self.catalog().entry(table).is_none() {
@@ -149,14 +152,24 @@ impl Context<'_> {
                 )))
                 .await
             }
-            DeferredCheck::Unique { index, parts, error, .. } => {
+            DeferredCheck::Unique { index, parts, .. }
+            | DeferredCheck::Exclusion { index, entry: parts, .. } => {
                 let found = writer.secondary.iter().find(|bound| bound.index.oid == *index);
                 let Some(index) = found else { return Ok(()) };
                 let constraint = index.index.constraint.as_ref();
                 if constraint.is_some_and(|key| self.state.duties.defers(key.oid, key.timing)) {
                     return self.defer(table, &deferred_check).await;
                 }
-                if index.count(self, parts, 2).await? > 1 { Err(error.clone()) } else { Ok(()) }
+                let fault = match &deferred_check {
+                    DeferredCheck::Unique { error, .. } => {
+                        (index.count(self, parts, 2).await? > 1).then(|| error.clone())
+                    }
+                    _ => index
+                        .is_still_excluded(self, parts)
+                        .await?
+                        .then(|| index.conflict(self, &writer.table)),
+                };
+                fault.map_or(Ok(()), Err)
             }
         }
     }

@@ -36,6 +36,8 @@ pub enum Uniqueness {
     ByKey,
     /// A duplicate lands beside it, and must be gone by the time its constraint is checked.
     Eventual,
+    /// The index is that of an exclusion constraint.
+    Exclusive,
 }
 
 impl IndexWriter {
@@ -113,7 +115,11 @@ impl IndexWriter {
         } else {
             key.extend_from_slice(row_key);
             let exempt = !self.index.unique || (has_null && self.index.nulls_distinct);
-            if exempt { Uniqueness::Free } else { Uniqueness::Eventual }
+            match self.index.exclusion {
+                Some(_) => Uniqueness::Exclusive,
+                None if exempt => Uniqueness::Free,
+                None => Uniqueness::Eventual,
+            }
         };
         Ok(Some(Entry { parts_bytes, uniqueness }))
     }

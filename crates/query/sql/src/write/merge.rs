@@ -97,6 +97,11 @@ impl Merge {
                 }
             })?);
         }
+        if each!(MergeWhenClause in merge.merge_when_clauses)
+            .all(|it| it.command_type() == CmdType::CmdNothing)
+        {
+            binder.require_command(&written, &target, privilege::SELECT, &[]);
+        }
         let mut needed = needed(&writer, &target, &matched, &unmatched);
         let checks = [
             binder.row_checks(&target, &[(privilege::INSERT, RowAge::New)])?,

@@ -14,6 +14,7 @@ mod changed;
 mod conflict;
 mod deferred_check;
 mod entry;
+mod exclusion;
 mod insert;
 mod link;
 mod merge;

@@ -20,7 +20,7 @@ use super::trigger::{DELETE, Event, INSERT};
 use super::{WRITE_STEPS, columns_at, violation};
 use crate::Context;
 use crate::bind::{Binder, Clause};
-use crate::catalog::{Catalog, Table, TriggerEvent, row};
+use crate::catalog::{Catalog, Table, Timing, TriggerEvent, row};
 use crate::error::KvResult;
 use crate::expr::Expr;
 use crate::system::Names;
@@ -506,6 +506,21 @@ impl TableWriter {
         match entry.uniqueness {
             Uniqueness::Free => {}
             Uniqueness::ByKey => self.claim(context, index, key, values).await?,
+            Uniqueness::Exclusive if index.index.timing() != Timing::NotDeferrable => {
+                let (table, index, entry) = (self.table.oid, index.index.oid, key.to_vec());
+                context.owe(DeferredCheck::Exclusion { table, index, entry }).await?;
+            }
+            Uniqueness::Exclusive => {
+                if Box::pin(index.is_excluded(context, key)).await? {
+                    let key = violation::describe_key(context, &self.table, index, values)?;
+                    let detail = format!("{key} conflicts with an existing key.");
+                    return Err(context.disclose(
+                        index.conflict(context, &self.table),
+                        &self.table,
+                        detail,
+                    ));
+                }
+            }
             Uniqueness::Eventual => {
                 let parts = &key[..entry.parts_bytes];
                 if index.count(context, parts, 1).await? > 0 {

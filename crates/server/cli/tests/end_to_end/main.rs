@@ -37,6 +37,7 @@ mod protocol;
 mod random;
 mod reference;
 mod relayout;
+mod roles;
 mod script_client;
 mod scripts;
 mod security;

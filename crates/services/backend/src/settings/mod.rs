@@ -248,6 +248,12 @@ pub fn check(name: &str, value: Option<&str>) -> Result<Option<String>> {
         (Some(definition), None) => kind::canonical(definition, definition.default).map(|_| None),
         (Some(definition), Some(value)) => kind::canonical(definition, value).map(Some),
         (None, _) if !name.contains('.') || name.starts_with("rookery.") => Err(unrecognized(name)),
+        (None, Some(value))
+            if matches!(name, "plpgsql.extra_errors" | "plpgsql.variable_conflict")
+                && !matches!(value, "none" | "error") =>
+        {
+            Err(Error::unsupported(format!("the setting {name}")))
+        }
         (None, _) if name.split('.').all(is_identifier) => Ok(value.map(String::from)),
         (None, _) => {
             let message = format!("invalid configuration parameter name \"{name}\"");
@@ -291,7 +297,7 @@ mod tests {
     use super::*;
 
     fn shown(name: &str, value: &str) -> String {
-        check(name, Some(value), "t1").map_or_else(|error| error.state.to_string(), Option::unwrap)
+        check(name, Some(value)).map_or_else(|error| error.state.to_string(), Option::unwrap)
     }
 
     #[test]

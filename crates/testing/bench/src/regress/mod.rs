@@ -108,13 +108,14 @@ pub async fn run(options: Options) -> Result<Report> {
     }
     let api = options.cluster.status().await?.api();
     let run = Run { options: &options, suite, known, api, report: Mutex::default() };
-    let jobs =
-        scripts.iter().flat_map(|script| options.shapes.iter().map(move |&shape| (shape, script)));
-    let jobs = Mutex::new(jobs);
+    // PostgreSQL's roles are the whole server's, so a script runs on one shape at a time.
+    let jobs = Mutex::new(
+        scripts.iter().map(|script| options.shapes.iter().map(move |&shape| (shape, script))),
+    );
     thread::scope(|scope| {
         for _ in 0..options.threads {
             scope.spawn(|| {
-                for (shape, script) in std::iter::from_fn(|| jobs.lock().next()) {
+                for (shape, script) in std::iter::from_fn(|| jobs.lock().next()).flatten() {
                     if let Err(error) = run.try_on(shape, script) {
                         run.report.lock().wrong.push(format!("{script}, {shape:?}: {error:#}"));
                     }
@@ -167,7 +168,14 @@ impl Run<'_> {
         report.wrong.extend((wrong > 0).then(|| format!("{wrong} in {}", path.display())));
         report.counts.entry(shape).or_default().insert(script.to_owned(), counts);
         drop(report);
+        let roles = format!(
+            "select roleid::regrole from pg_auth_members join pg_database on member = datdba where datname = '{name}'"
+        );
+        let roles = server.rows(&roles)?;
         server.rows(&format!("drop database {name} with (force)"))?;
+        for role in roles.into_iter().flatten().flatten() {
+            server.rows(&format!("drop role {role}"))?;
+        }
         played.and(self.api.drop_database(&name))
     }
 
@@ -181,9 +189,11 @@ impl Run<'_> {
         let user = tenant.config().get_user().context("a tenant has a user")?;
         let password = self.options.postgres.config().get_password().unwrap_or_default();
         let password = String::from_utf8_lossy(password).replace('\'', "''");
-        server.rows(&format!("create user \"{user}\" password '{password}'"))?;
+        server.rows(&format!("create user \"{user}\" createrole password '{password}'"))?;
         server.rows(&format!("create database {name} owner \"{user}\""))?;
-        Ok(self.options.postgres.sibling(user, name))
+        let superuser =
+            self.options.postgres.config().get_user().context("name PostgreSQL's user")?;
+        Ok(self.options.postgres.sibling(superuser, name))
     }
 
     fn play(

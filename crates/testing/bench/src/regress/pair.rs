@@ -25,17 +25,40 @@ const UNDO: &str = "rollback to regress_step; release regress_step";
 patterns! {
     // These mean something else under a savepoint, or inside a block of ours.
     CONTROLS_TRANSACTION = r"(?i)(\A|;)\s*(begin|start|commit|end|rollback|abort|savepoint|release|prepare\s+transaction|(re)?set\s+(local\s+)?transaction)";
+    MAY_RESET_USER = r"(?i)authorization|discard\s+all";
+    CREATES_ROLE = r#"(?i)\Acreate\s+(?:role|user|group)\s+(\w+|"[^"]+")"#;
 }
 
 pub struct Pair {
     rookery: Wire,
     postgres: Wire,
+    owner: String,
 }
 
 impl Pair {
+    /// `postgres` is a superuser's URL. That acts as the owner, who can then become any role, as a tenant's can.
     pub fn connect(rookery: &Database, postgres: &Database) -> io::Result<Pair> {
         let connect = |database| Wire::connect_with(database, &SETTINGS);
-        Ok(Pair { rookery: connect(rookery)?, postgres: connect(postgres)? })
+        let owner = rookery.config().get_user().unwrap_or_default().to_owned();
+        let mut pair = Pair { rookery: connect(rookery)?, postgres: connect(postgres)?, owner };
+        pair.leave_superuser()?;
+        Ok(pair)
+    }
+
+    fn leave_superuser(&mut self) -> io::Result<()> {
+        let change = format!("set_config('session_authorization', '{}', false)", self.owner);
+        self.postgres
+            .rows(&format!("select {change} where current_setting('is_superuser') = 'on'"))
+            .map(drop)
+    }
+
+    /// Keeps the owner no superuser, and a member of every role.
+    fn follow_roles(&mut self, sql: &str) -> io::Result<()> {
+        if let Some(role) = CREATES_ROLE.captures(sql) {
+            self.postgres
+                .ask(&format!("grant {} to {}", &role[1], self.owner), Protocol::Simple)?;
+        }
+        if MAY_RESET_USER.is_match(sql) { self.leave_superuser() } else { Ok(()) }
     }
 
     /// Returns PostgreSQL's answer too, if it was asked.
@@ -54,6 +77,9 @@ impl Pair {
             Some(_) if can_wrap && self.are_both(Block::Outside) => Some(self.try_and_undo(ask)?),
             _ => Some(ask(&mut self.postgres)?),
         };
+        if given.state().is_none() && expected.as_ref().is_some_and(|it| it.state().is_none()) {
+            self.follow_roles(&statement.sql)?;
+        }
         if is_marked && self.are_both(Block::Open) {
             self.tell_both(KEEP)?;
         } else if is_marked && !self.are_both(Block::Failed) {

@@ -18,7 +18,7 @@ type Items<'a> = Vec<Cow<'a, Json>>;
 
 pub fn register(r: &mut Registry) {
     let exists: ScalarBody = |_, values, context| {
-        run(values, context, |found, is_whole, is_strict| {
+        walk(values, context, true, |found, is_whole, is_strict| {
             Ok((is_whole || !is_strict && !found.is_empty()).then_some(!found.is_empty()).into())
         })
     };
@@ -75,6 +75,15 @@ fn run<T>(
     context: &mut dyn Context,
     conclude: impl FnOnce(Vec<Json>, bool, bool) -> Result<T>,
 ) -> Result<T> {
+    walk(values, context, false, conclude)
+}
+
+fn walk<T>(
+    values: &[Value],
+    context: &mut dyn Context,
+    wants_any: bool,
+    conclude: impl FnOnce(Vec<Json>, bool, bool) -> Result<T>,
+) -> Result<T> {
     let (document, path): (&Json, JsonPath) = (take(values.first())?, take(values.get(1))?);
     let variables: Option<&Json> = take(values.get(2))?;
     if !matches!(variables, None | Some(Json::Object(_))) {
@@ -82,7 +91,13 @@ fn run<T>(
     }
     let (is_lax, effort, mut found) = (!path.is_strict, context.effort(), Vec::new());
     let mut walk = Walk { document, variables, is_lax, forgives: is_lax, last: 0, effort };
-    let outcome = walk.items(&path.root, document, &mut found);
+    let outcome = match &path.root {
+        // PostgreSQL then passes over what is no number.
+        Path::Signed { operand, .. } if wants_any && is_lax => walk
+            .operand(operand, document, true)
+            .map(|all| found.extend(all.into_iter().filter(|it| matches!(**it, Json::Number(_))))),
+        root => walk.items(root, document, &mut found),
+    };
     if let Err(error) = &outcome
         && !(is_silent(values) && is_of_data(error))
     {

@@ -122,6 +122,14 @@ impl Action {
 }
 
 impl Prepared {
+    /// The first that its text names.
+    pub(crate) fn domain<'a>(
+        &self,
+        catalog: &'a crate::catalog::Catalog,
+    ) -> Option<&'a Arc<crate::catalog::Domain>> {
+        self.bound.relations.iter().find_map(|&it| catalog.domain(it))
+    }
+
     pub fn id(&self) -> QueryId {
         self.id
     }

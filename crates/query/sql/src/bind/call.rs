@@ -88,9 +88,7 @@ impl Binder<'_> {
         names: &[&str],
     ) -> Result<Expr> {
         let types: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
-        if name == "pg_typeof"
-            && arguments.iter().any(|it| matches!(it.as_apply(), Some((Op::Domain(_), _))))
-        {
+        if name == "pg_typeof" && arguments.iter().any(super::domain::is_of_domain) {
             return Err(Error::unsupported("pg_typeof of a domain"));
         }
         // PostgreSQL has versions of these that ignore case.

@@ -32,7 +32,7 @@ impl Binder<'_> {
             }
             Some(ty) if self.catalog.domain_of(ty).is_some() => {
                 return Err(Error::unsupported(
-                    "a domain other than as the type of a table's column or in a cast",
+                    "a domain other than as the type of a table's column, a variable or a cast",
                 ));
             }
             _ if name.setof || name.pct_type => return Err(Error::unsupported("SETOF or %TYPE")),

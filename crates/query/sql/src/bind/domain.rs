@@ -56,3 +56,11 @@ impl<'a> Binder<'a> {
         Ok(if domain.value.collation.is_some() { checked.collated(collation) } else { checked })
     }
 }
+
+pub(super) fn is_of_domain(expr: &Expr) -> bool {
+    match expr.as_apply() {
+        Some((Op::Domain(_), _)) => true,
+        Some((Op::Coalesce, all)) => all.iter().all(is_of_domain),
+        _ => false,
+    }
+}

@@ -269,9 +269,13 @@ async fn fill_index(context: &mut Context<'_>, table: &Table, index: &IndexWrite
     let mut sorter = context.kv.spread().is_none().then(|| ByteSorter::new(context));
     while let Some((row_key, _)) = rows.next_with(context, &mut checks).await? {
         let terms = index.term_entries(context, &rows.values, &row_key)?;
-        let unique_bytes = index
-            .entry(context, &rows.values, &row_key, &mut key)?
-            .map(|entry| if entry.uniqueness == Uniqueness::Free { 0 } else { entry.parts_bytes });
+        let unique_bytes = index.entry(context, &rows.values, &row_key, &mut key)?.map(|entry| {
+            if matches!(entry.uniqueness, Uniqueness::Free | Uniqueness::Exclusive) {
+                0
+            } else {
+                entry.parts_bytes
+            }
+        });
         for key in terms.iter().chain(unique_bytes.is_some().then_some(&key)) {
             let entry =
                 NewEntry { key, row_key: &row_key, unique_bytes: unique_bytes.unwrap_or(0) };

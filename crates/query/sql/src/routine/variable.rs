@@ -160,13 +160,13 @@ impl Interpreter<'_, '_> {
         let plan = self.plan(query).await?;
         let column = crate::tree::given(plan.columns().and_then(<[_]>::first))?;
         self.variables[id] = Datum { value: Value::Null, ty: column.ty, typmod: column.typmod };
-        let domain =
-            plan.bound.relations.iter().find(|&&it| self.context.catalog().domain(it).is_some());
-        if domain.is_some() {
-            let rules = self
-                .context
-                .formula_binder()
-                .in_domain(crate::expr::Expr::slot(0, column.ty), domain.copied())?;
+        if let Some(domain) = plan.domain(self.context.catalog()) {
+            let mut binder = self.context.formula_binder();
+            let value = crate::expr::Expr::slot(
+                binder.add_table(&domain.as_table(), None).slot(0),
+                column.ty,
+            );
+            let rules = binder.in_domain(value, Some(domain.oid))?;
             self.domains.insert(id, rules);
         }
         let Some(default) = &variable.default else { return self.admit(id, &Value::Null) };

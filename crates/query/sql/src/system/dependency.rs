@@ -64,6 +64,7 @@ pub fn described(entry: &Entry) -> Option<(Oid, Option<&str>)> {
     Some(match entry {
         Entry::Enumeration(own) => (PG_TYPE, own.comment.as_deref()),
         Entry::Composite(own) => (PG_TYPE, own.comment.as_deref()),
+        Entry::Domain(own) => (PG_TYPE, own.comment.as_deref()),
         Entry::Collation(own) => (PG_COLLATION, own.comment.as_deref()),
         Entry::Routine(own) => (PG_PROC, own.comment.as_deref()),
         Entry::Extension(own) => (PG_EXTENSION, own.comment.as_deref()),

@@ -25,7 +25,9 @@ const UNDO: &str = "rollback to regress_step; release regress_step";
 patterns! {
     // These mean something else under a savepoint, or inside a block of ours.
     CONTROLS_TRANSACTION = r"(?i)(\A|;)\s*(begin|start|commit|end|rollback|abort|savepoint|release|prepare\s+transaction|(re)?set\s+(local\s+)?transaction)";
-    MAY_RESET_USER = r"(?i)authorization|discard\s+all";
+    MAY_RESET_USER = r"(?i)authorization|discard\s+all|bypassrls";
+    // A tenant's owner may say it.
+    NEEDS_SUPERUSER = r"(?is)\A(create|alter)\s+(role|user)\s.*\s(no)?bypassrls";
     CREATES_ROLE = r#"(?i)\Acreate\s+(?:role|user|group)\s+(\w+|"[^"]+")"#;
 }
 
@@ -72,6 +74,9 @@ impl Pair {
             self.tell_both(MARK)?;
         }
         let given = ask(&mut self.rookery)?;
+        if given.state().is_none() && NEEDS_SUPERUSER.is_match(&statement.sql) {
+            self.postgres.rows("reset session authorization")?;
+        }
         let expected = match given.state() {
             Some(NOT_SUPPORTED) => None,
             Some(_) if can_wrap && self.are_both(Block::Outside) => Some(self.try_and_undo(ask)?),

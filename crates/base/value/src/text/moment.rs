@@ -294,7 +294,9 @@ impl<'a> Fields<'a> {
             }
             word if FILLERS.split(' ').any(|filler| filler == word) => Ok(()),
             word => match month_named(word) {
-                Some(_) if !self.admits_month_name() => Err(Fault::Syntax),
+                Some(_) if !self.admits_month_name() && !settings.is_year_first => {
+                    Err(Fault::Syntax)
+                }
                 Some(month) => {
                     set(&mut self.month_name, month).and(self.scan_rest_of_date(scanner))
                 }

@@ -148,11 +148,16 @@ pub(super) async fn fill_batch(
         context.take_turns(WRITE_STEPS).await;
         let (mut values, mut key) = (vec![Value::Null; table.columns.len()], Vec::new());
         row::decode(table, stored, own.inputs, &mut values)?;
-        let terms = own.term_entries(context, &values, row_key)?;
-        wanted.extend(terms.into_iter().map(|key| (key, row_key, Vec::new())));
-        wanted.extend(
-            own.entry(context, &values, row_key, &mut key)?.map(|_| (key, row_key, values)),
+        // As its owner, like any build of an index.
+        let owner = context.catalog().owner(table.oid);
+        let outer = context.state.nesting.definer.replace(owner);
+        let (terms, entry) = (
+            own.term_entries(context, &values, row_key),
+            own.entry(context, &values, row_key, &mut key),
         );
+        context.state.nesting.definer = outer;
+        wanted.extend(terms?.into_iter().map(|key| (key, row_key, Vec::new())));
+        wanted.extend(entry?.map(|_| (key, row_key, values)));
     }
     let access = Access::EXCLUSIVE;
     let read =

@@ -85,6 +85,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Functions and triggers](functions-and-triggers.md)
 - [Roles within a database](roles.md)
 - [Collations and domains](collations.md)
+- [Ranges and exclusion](ranges.md)
 - [Notifications, in memory at the home](notifications.md)
 - [Extensions that are built in](extensions.md)
 - [pg_catalog without storing it](system-tables.md)

@@ -10,5 +10,5 @@ exist, so equality, hashing, uniqueness and placement never depend on the librar
 an upgrade would then move primary keys between partitions. The twin is never unique, and records its version, so it can be thrown away and rebuilt.
 The libraries are pinned, and a test holds a digest of sort keys, which fails if they change under the same version.
 
-**A domain is a property of a column or a cast,** and values have the type beneath it. That covers schemas, at no cost to anything that handles values. A domain anywhere
+**A domain is a property of a column, a variable or a cast,** and values have the type beneath it. That covers schemas, at no cost to anything that handles values. A domain anywhere
 else would lose its checks in silence, and is refused.

@@ -143,6 +143,8 @@ mod tests {
         let round_trip = |is_stale, is_abandoned| {
             let index = |oid| Index { oid: Oid(oid), ..Index::new("i", Vec::new()) };
             let entry = Entry::Table(Arc::new(Table {
+                forces_row_security: false,
+                policies: Vec::new(),
                 oid: Oid::FIRST_USER,
                 schema: Oid::PUBLIC,
                 name: "t".into(),

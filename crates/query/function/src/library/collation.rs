@@ -35,8 +35,10 @@ pub fn register(r: &mut Registry) {
     r.function(
         "_pg_tagged(asgiven, text) -> bytea",
         pure!(|value: &Value, locale: &str| {
-            [&sort_key(value, locale)?, &[0][..], value.as_str().unwrap_or_default().as_bytes()]
-                .concat()
+            let (Value::Text(text) | Value::Bpchar(text) | Value::Citext(text)) = value else {
+                return Err(crate::argument::mistyped());
+            };
+            [&sort_key(value, locale)?, &[0][..], text.as_bytes()].concat()
         }),
     );
     r.function(
@@ -178,6 +180,6 @@ mod tests {
             }
         }
         let digest = data_encoding::HEXLOWER.encode(&digest.finalize()[..8]);
-        assert_eq!((SORT_KEY_VERSION, &*digest), (1, "DIGEST"));
+        assert_eq!((SORT_KEY_VERSION, &*digest), (1, "252c3db0fda7f645"));
     }
 }

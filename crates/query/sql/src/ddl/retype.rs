@@ -48,12 +48,13 @@ impl Editor<'_, '_> {
         }
         changes.sort_by_key(|change| change.0);
         let rewrites = |(position, new, using): &&(usize, Column, Option<&Node>)| {
-            let mut indexed = old.indexes.iter().flat_map(|index| index.formulas());
+            let indexed = old.indexes.iter().flat_map(|index| index.formulas());
+            let mut formulas = indexed.chain(old.checks.iter().map(|check| &check.condition));
             using.is_some()
                 || new.domain.is_some()
                 || !holds_as_is(&old.columns[*position], new.ty, new.typmod)
                 || old.columns[*position].collation != new.collation
-                    && indexed.any(|formula| formula.columns.contains(&new.id))
+                    && formulas.any(|formula| formula.columns.contains(&new.id))
         };
         let rewritten: Vec<_> = changes.iter().filter(rewrites).collect();
         let fill = {

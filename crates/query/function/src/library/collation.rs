@@ -29,7 +29,10 @@ pub fn register(r: &mut Registry) {
     );
     r.function(
         "_pg_sort_keys(asgiven, text) -> _bytea",
-        pure!(|value: &Value, locale: &str| keyed(value, locale)?),
+        pure!(|value: &Value, locale: &str| match value {
+            Value::Array(array) if array.element.is_string() => keyed(value, locale)?,
+            _ => return Err(Error::unsupported("ANY or ALL of rows under an ICU collation")),
+        }),
     );
     // For choosing the least or the greatest text, and then getting it back.
     r.function(

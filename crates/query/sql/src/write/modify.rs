@@ -115,7 +115,7 @@ impl Modify {
             .as_ref()
             .filter(|set| set.checks.is_empty())
             .and_then(|set| Trial::new(&plan, &writer, set, &returning));
-        Ok(Modify { writer, target, plan, assignments, returning, trial })
+        Ok(Modify { writer, target, plan, assignments, returning, trial, carried })
     }
 
     pub fn command(&self) -> &'static str {

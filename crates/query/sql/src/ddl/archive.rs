@@ -20,10 +20,11 @@ const LEFTOVER_PREFIX: &str = "pg_temp_restored_";
 /// A restore does this too, since backups of format 1 kept what depended on temporary objects.
 pub fn remove_temporary(rows: &mut Vec<Pair>) -> Result<BTreeSet<IndexId>> {
     let whole = Catalog::decode(rows)?;
-    let is_passing = |schema: Oid| is_temporary(&whole.schema(schema).name);
+    let is_passing = |schema: Oid| matches!(whole.entry(schema), Some(Entry::Schema(it)) if is_temporary(&it.name));
     let goes = |entry: &&Entry| match entry {
         Entry::Schema(schema) => is_passing(schema.oid),
         Entry::Extension(extension) => is_passing(extension.schema),
+        Entry::Collation(collation) => is_passing(collation.schema),
         _ => entry.names().first().is_some_and(|&(schema, _)| is_passing(schema)),
     };
     let mut catalog = whole.clone();

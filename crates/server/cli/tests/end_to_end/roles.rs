@@ -180,3 +180,18 @@ fn each_server_decrypts_what_the_other_encrypted() {
         }
     }
 }
+
+#[test]
+fn a_restored_copy_keeps_locale_and_policies_but_no_roles_password() {
+    let cluster = Cluster::start();
+    let url = cluster.run("db create shop --size 1GB --tps 1000 --locale sv");
+    sql(&url, &format!("CREATE ROLE clerk; {NOTES}"));
+    load(&url, &script("access.sql"));
+    cluster
+        .run(&format!("fleet backups --to {}/backups --every never", cluster.dir.path().display()));
+    cluster.run("db backup shop");
+    let copy = cluster.run("db restore copy --from shop");
+    let probe = "SET ROLE clerk; SELECT name, 'a' < 'B' FROM shop.item ORDER BY name";
+    assert_eq!(sql(&copy, probe), "Äpfel|t\nbirne|t\nZaun|t");
+    assert_eq!(state(connect(&url_of(&copy, "ann:secret"))), "28P01");
+}

@@ -107,6 +107,10 @@ pub(crate) enum Op {
     /// From format 6, as is the next.
     ExportView,
     ImportView(u128),
+    /// From format 7 (DISK-7).
+    DiskNeed {
+        commits: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -139,6 +143,7 @@ pub(crate) enum Answer {
     ScanStarts(Vec<ScanStart>),
     /// With the rows that others have claimed, and those of them that may have ended.
     Claimed(Vec<Sighting>, Vec<(ByteBuf, Vec<GlobalTxnId>)>),
+    DiskNeed(rookery_transaction::DiskNeed),
 }
 
 /// Left to itself, serde would copy rows one byte at a time.
@@ -377,6 +382,7 @@ impl Op {
             Op::ClaimIdempotencyKey(key) => {
                 at.claim_idempotency_key(&key).await.map(Answer::Growth)
             }
+            Op::DiskNeed { commits } => Ok(Answer::DiskNeed(at.disk_need(commits))),
             Op::Flush => Ok(Answer::Done),
             Op::Reconfirm => at.reconfirm().await.map(done),
             Op::Certify => at.certify().await.map(done),

@@ -3,16 +3,25 @@
 //! A transaction adds up what it writes, and the anchor has a census of the other partitions that is
 //! about a second old. That is enough to let most transactions through. One that comes near the limit
 //! has the partitions counted afresh before it commits, and none is refused on an old count.
+//!
+//! No one partition knows what the transaction needs of a disk either. Once it has added much, they are asked (DISK-7).
 
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, IndexId, Savepoint};
+use rookery_runtime::format::Format;
 
 use crate::Coordinator;
+use crate::branches::Branches;
+use crate::op::{Answer, Op};
 use crate::site::CoordinatorState;
 
 /// More than a tenant is likely to grow between one census and the next.
 const NEAR_BYTES: i64 = 64 << 20;
+/// A transaction that adds less commits without asking. It is a small part of the least reserve.
+const DISK_CHECK_BYTES_MIN: i64 = 128 << 10;
+/// One that goes on asks whenever it has added this much more.
+const DISK_CHECK_INTERVAL_BYTES: i64 = 2 << 20;
 
 /// What one transaction adds to its tenant.
 pub(crate) struct Growth {
@@ -23,11 +32,22 @@ pub(crate) struct Growth {
     saved: Vec<i64>,
     /// What the tenant had room for when that was last worked out.
     room_bytes: Option<i64>,
+    /// Added since the disks were checked, whatever was freed.
+    unchecked_bytes: i64,
 }
 
 impl Growth {
     pub fn new(size_bytes: Option<u64>) -> Growth {
-        Growth { size_bytes, bytes: 0, saved: Vec::new(), room_bytes: None }
+        Growth { size_bytes, bytes: 0, saved: Vec::new(), room_bytes: None, unchecked_bytes: 0 }
+    }
+
+    /// Whether [`Branches::check_disks`] is to be called now.
+    pub fn take_disk_check(&mut self, commits: bool) -> bool {
+        let is_due = self.unchecked_bytes >= DISK_CHECK_INTERVAL_BYTES || commits;
+        if is_due {
+            self.unchecked_bytes = 0;
+        }
+        is_due && self.size_bytes.is_some() && self.bytes >= DISK_CHECK_BYTES_MIN
     }
 
     /// Returns whether that is a change.
@@ -62,6 +82,7 @@ impl Growth {
             Box::pin(self.recount(total, coordinator, site)).await?;
         }
         self.free(index, -bytes);
+        self.unchecked_bytes += bytes.max(0);
         Ok(())
     }
 
@@ -108,5 +129,21 @@ impl Growth {
 
     pub fn restore(&mut self, savepoint: Savepoint) {
         self.bytes = self.saved[savepoint.0 - 1];
+    }
+}
+
+impl Branches {
+    /// DISK-7.
+    pub async fn check_disks(&mut self, commits: bool) -> kv::Result<()> {
+        let writers = self.members_that(|_, member| member.wrote);
+        if writers.len() < 2 || self.terms.coordinator.format() < Format::SEVEN {
+            return Ok(());
+        }
+        let need = |answer| match answer {
+            Answer::DiskNeed(need) => need,
+            _ => unreachable!("it was asked for"),
+        };
+        let answers = self.broadcast(&writers, Op::DiskNeed { commits }).await?;
+        self.terms.site.leader.check_disks_for(&Vec::from_iter(answers.into_iter().map(need)))
     }
 }

@@ -315,6 +315,9 @@ impl SplitTransaction {
     pub async fn pass_gate(&mut self) -> kv::Result<()> {
         if !self.has_passed_gate {
             self.growth.check(&self.coordinator, &self.site).await?;
+            if self.growth.take_disk_check(true) {
+                Box::pin(self.branches().await?.check_disks(true)).await?;
+            }
             self.branches().await?.pass_gate().await?;
             self.has_passed_gate = true;
         }
@@ -331,6 +334,9 @@ impl SplitTransaction {
     }
 
     async fn grow(&mut self, index: IndexId, bytes: i64) -> kv::Result<()> {
+        if self.growth.take_disk_check(false) {
+            Box::pin(async { self.enter_to_write().await?.0.check_disks(false).await }).await?;
+        }
         self.growth.add(index, bytes, (&self.coordinator, &self.site)).await
     }
 

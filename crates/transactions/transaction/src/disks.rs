@@ -12,6 +12,8 @@
 //!         not take them would end the node, and has to come in parts.
 //! DISK-6. Restores run at all nodes at once, and faster than the room is reported. So each node lets them
 //!         take only a small part of it at a time.
+//! DISK-7. Partitions with different leaders may share a disk, and each leader would grant all of its room.
+//!         So the anchor of a transaction that adds much to several also judges the sum of its parts.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
@@ -21,8 +23,9 @@ use rookery_kv as kv;
 use rookery_multiraft::State;
 use rookery_runtime::NodeId;
 use rookery_storage::Room;
+use serde::{Deserialize, Serialize};
 
-use crate::buffer::Pending;
+use crate::buffer::{Pending, Run};
 use crate::staging::measure;
 use crate::{Leader, LocalTransaction};
 
@@ -70,6 +73,14 @@ struct Demand {
     grows: bool,
 }
 
+/// DISK-7. What one part of a transaction needs of each of its voters' disks, and their reports may not show yet.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DiskNeed {
+    voters: Vec<NodeId>,
+    bytes: u64,
+    held_bytes: u64,
+}
+
 impl Demand {
     fn of_bulk(bytes: u64) -> Demand {
         Demand { bytes, held_bytes: u64::MAX, grows: true }
@@ -115,6 +126,34 @@ impl Disks {
 
     fn admit(&self, nodes: &[NodeId], demand: Demand) -> kv::Result<()> {
         let mut known = self.known.lock();
+        self.judge(&known, nodes, demand)?;
+        for node in nodes {
+            known.entry(*node).and_modify(|disk| disk.pledge(demand));
+        }
+        Ok(())
+    }
+
+    /// DISK-7. It pledges nothing, since each part is admitted by its own leader too.
+    fn judge_together(&self, parts: &[DiskNeed]) -> kv::Result<()> {
+        let mut sums = BTreeMap::new();
+        for part in parts {
+            for &node in &part.voters {
+                let sum =
+                    sums.entry(node).or_insert(Demand { bytes: 0, held_bytes: 0, grows: true });
+                sum.bytes += part.bytes;
+                sum.held_bytes += part.held_bytes;
+            }
+        }
+        let known = self.known.lock();
+        sums.into_iter().try_for_each(|(node, sum)| self.judge(&known, &[node], sum))
+    }
+
+    fn judge(
+        &self,
+        known: &BTreeMap<NodeId, Disk>,
+        nodes: &[NodeId],
+        demand: Demand,
+    ) -> kv::Result<()> {
         let is_short = |node: &&NodeId| known.get(node).is_some_and(|it| !it.takes(demand));
         if let Some(node) = nodes.iter().find(is_short) {
             if !self.is_refusing.swap(true, Relaxed) {
@@ -124,9 +163,6 @@ impl Disks {
                 "a disk that holds the database is nearly full; delete rows, or ask the operator for room"
                     .into(),
             ));
-        }
-        for node in nodes {
-            known.entry(*node).and_modify(|disk| disk.pledge(demand));
         }
         Ok(())
     }
@@ -215,6 +251,11 @@ impl Leader {
         self.disks.admit_restored(&self.state().members.voters, COPIES_OF_LOGGED * bytes)
     }
 
+    /// DISK-7.
+    pub fn check_disks_for(&self, parts: &[DiskNeed]) -> kv::Result<()> {
+        self.disks.judge_together(parts)
+    }
+
     /// Admits the keys of deletes that are about to be logged, or to be published from a staged run.
     pub(crate) fn admit_deletes(&self, logged_bytes: u64, published_bytes: u64) -> kv::Result<()> {
         if logged_bytes + published_bytes <= SMALL_DELETE_BYTES_MAX {
@@ -237,7 +278,25 @@ impl Leader {
     }
 }
 
+/// An index that is empty takes the first run over where it lies.
+fn are_copied<'a>(runs: impl Iterator<Item = &'a Run>, state: &State) -> bool {
+    let has_rows = |index| state.sizes.get(index).is_some_and(|size| size.rows > 0);
+    runs.enumerate().any(|(earlier, run)| earlier > 0 || run.bounds.keys().any(has_rows))
+}
+
 impl LocalTransaction {
+    /// DISK-7. Publishing its runs counts only if it `commits` now.
+    pub fn disk_need(&self, commits: bool) -> DiskNeed {
+        let (layers, state) = (&self.buffer.layers, self.leader.state());
+        let (_, buffered_bytes) = measure(layers.iter().flat_map(|layer| layer.writes()));
+        let mut bytes = COPIES_OF_LOGGED * (buffered_bytes + self.staging.in_flight_bytes as u64);
+        if commits && are_copied(layers.iter().flat_map(|layer| &layer.runs), &state) {
+            bytes += COPIES_OF_PUBLISHED * self.staging.put_bytes();
+        }
+        let held_bytes = state.stored_bytes() + self.staging.put_bytes() + buffered_bytes;
+        DiskNeed { voters: state.members.voters.to_vec(), bytes, held_bytes }
+    }
+
     /// Comes before a commit or a prepare is proposed, and after all its writes.
     pub(crate) fn check_disks(&mut self) -> kv::Result<()> {
         let (staged_bytes, staged_key_bytes) =
@@ -257,10 +316,7 @@ impl LocalTransaction {
         if removes && all.net_bytes <= 0 && logged_bytes + staged_bytes <= incidental_bytes {
             return Ok(()); // DISK-4
         }
-        // An index that is empty takes the first run over where it lies.
-        let has_rows = |index| state.sizes.get(index).is_some_and(|size| size.rows > 0);
-        let is_copied =
-            all.runs.len() > 1 || all.runs.iter().any(|it| it.bounds.keys().any(has_rows));
+        let is_copied = are_copied(all.runs.iter(), &state);
         let published_bytes = if is_copied { staged_bytes } else { 0 };
         let grows = all.net_bytes > 0 || all.changes_schema;
         self.leader.admit_writes(&state, logged_bytes, published_bytes, grows)

@@ -83,7 +83,7 @@ pub use anchor_guard::AnchorGuard;
 pub use capture::SnapshotStep;
 pub use checksum::{Checks, Checksum, Difference, Pass, Slice};
 pub use counters::Counters;
-pub use disks::Disks;
+pub use disks::{DiskNeed, Disks};
 pub use forwarded::{Forwarded, Returned};
 pub use handover::{Draining, LeadershipPin, MovePriority, PresentLeaders};
 pub use idle::{IDLE_AFTER, IDLE_NOTICE_INTERVAL, OVERTAKE_AFTER};

@@ -47,7 +47,7 @@ const STORE_PAUSES_MAX: usize = 20;
 pub(crate) struct Staging {
     /// Entries that may not be in view yet, oldest first, with their sizes.
     in_flight: VecDeque<(oneshot::Receiver<()>, usize)>,
-    in_flight_bytes: usize,
+    pub in_flight_bytes: usize,
     /// Those entries write no index but these.
     indexes: Vec<IndexId>,
     /// Covers the buffer and those entries, once they are large enough to matter.

@@ -147,7 +147,7 @@ fn tell(outcome: Result<Answer, Failure>) -> String {
     }
 }
 
-async fn reshape(fleet: &Fleet, partition: PartitionId, machines: &[usize]) {
+pub async fn reshape(fleet: &Fleet, partition: PartitionId, machines: &[usize]) {
     let voters: Vec<NodeId> = machines.iter().map(|&machine| fleet.id(machine)).collect();
     fleet
         .insist("move", || fleet.stack.reshape(fleet, partition, voters.clone(), Some(voters[0])))

@@ -240,6 +240,29 @@ fn any_replicas_full_disk_refuses_growth_first_and_deletes_never() {
     }
 }
 
+/// DISK-7. Each part has a leader of its own, and would fit by itself.
+#[test]
+fn a_load_is_refused_if_its_parts_together_exceed_the_room() {
+    play(async |scene| {
+        let mut session = scene.create(1, 1000 * MB, MACHINES).await;
+        scene.stack.settled(&scene.fleet, 1).await.unwrap();
+        for (first, partition) in scene.fleet.stack.partitions(1).into_iter().enumerate() {
+            let machines = [0, 1, 2].map(|it| (first + it) % MACHINES);
+            crate::story::reshape(&scene.fleet, partition, &machines).await;
+        }
+        scene.set_room(1, 6 << 20).await;
+        let lines = |rows| format!("{}\n", "x".repeat(1000)).repeat(rows);
+        assert_eq!(session.state_after_copy("t (body)", lines(3000)).await, "53100");
+        scene.fleet.outside.sleep(REST).await;
+        assert_eq!(session.state_after(&add(300)).await, "53100");
+        scene.fleet.outside.sleep(REST).await;
+        assert_eq!(session.state_after_copy("t (body)", lines(1000)).await, "ok");
+        scene.set_room(1, 2 << 20).await;
+        assert_eq!(session.state_after_copy("t (body)", lines(1000)).await, "53100");
+        assert_eq!(session.count("t").await, Some(1000));
+    });
+}
+
 /// Among other tenants, a transaction is staged half a megabyte at a time.
 #[test]
 fn a_large_transaction_of_a_small_database_logs_nothing_in_the_reserve() {

@@ -122,6 +122,19 @@ impl SqlSession {
         answer.map_or_else(|error| error.code().unwrap().code().into(), |()| "ok".into())
     }
 
+    /// The same, of a `COPY` of these lines.
+    #[cfg(test)]
+    pub async fn state_after_copy(&mut self, table: &str, lines: String) -> String {
+        self.connect().await.unwrap();
+        let copy = async move |client: &Client| {
+            let mut sink = pin!(client.copy_in(&format!("COPY {table} FROM STDIN")).await?);
+            futures::SinkExt::send(&mut sink, bytes::Bytes::from(lines)).await?;
+            sink.finish().await
+        };
+        let answer = self.send(copy).await.unwrap();
+        answer.map_or_else(|error| error.code().unwrap().code().into(), |_| "ok".into())
+    }
+
     pub async fn count(&mut self, table: &str) -> Option<u64> {
         self.connect().await.ok()?;
         let counted = self.query(&format!("SELECT count(*) FROM {table}"), false).await.ok()?;

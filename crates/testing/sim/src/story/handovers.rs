@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, join_all};
-use rookery_kv::{
-    self as kv, Access, Direction, IndexId, IndexSize, KeyRange, Scan, Sees, Transaction,
-};
+use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, Scan, Sees, Transaction};
 use rookery_transaction::{GlobalTxnId, Leader};
 
 use super::differences::alerts;
@@ -167,7 +165,7 @@ fn a_part_of_a_transaction_reads_nothing_without_locks_once_the_layout_has_chang
     });
 }
 
-/// BULK-2. The home takes no batch for a while, so all that are on their way wait there.
+/// BULK-2. The target takes no batch for a while, so all that are on their way wait there.
 #[test]
 fn a_node_has_one_batch_of_large_rows_on_its_way_at_a_time() {
     const ROW_BYTES: i64 = 4 << 20;
@@ -181,17 +179,27 @@ fn a_node_has_one_batch_of_large_rows_on_its_way_at_a_time() {
             session.run_script(&fill).await.unwrap();
         }
         let home = leader(&fleet, 0).await;
+        let large_rows = |leader: &Leader| {
+            let shadows = leader.state().sizes.clone().into_iter().filter(|it| it.0.is_shadow());
+            let rows = shadows.map(|(_, size)| size.bytes.abs() / ROW_BYTES);
+            Vec::from_iter(rows.filter(|&rows| rows > 0))
+        };
         let watching = async {
-            let is_under_way = |(index, size): &(&IndexId, &IndexSize)| {
-                index.is_shadow() && size.bytes <= -ROW_BYTES
-            };
-            while home.state().sizes.iter().filter(is_under_way).count() < 4 {
-                fleet.outside.sleep(Duration::from_millis(1)).await;
+            while large_rows(&home).is_empty() {
+                fleet.outside.sleep(Duration::from_micros(100)).await;
             }
-            let mut obstacle = home.begin(None).unwrap();
+            let leaders = fleet.machines().flat_map(|it| fleet.node(it).unwrap().cluster.leaders());
+            let mut others = leaders.filter(|it| it.partition() != home.partition());
+            let target = others.find(|it| it.state().shadowing.is_some()).unwrap();
+            while large_rows(&target).len() < 4 {
+                fleet.outside.sleep(Duration::from_micros(100)).await;
+            }
+            let mut obstacle = target.begin(None).unwrap();
             obstacle.enter_move().await.unwrap();
             fleet.outside.sleep(Duration::from_secs(2)).await;
-            assert_eq!(home.waits(Duration::ZERO).len(), 1);
+            assert_eq!(target.waits(Duration::ZERO).len(), 1);
+            let [marked, arrived] = [&home, &target].map(|it| large_rows(it).iter().sum::<i64>());
+            assert_eq!(marked, arrived + 1);
         };
         join(split(&fleet, Cut::by_row(vec![0, 1])), watching).await;
         session.run_script("DROP TABLE t0, t1, t2, t3").await.unwrap();

@@ -90,6 +90,11 @@ impl Processes {
         Ok(self.pids.iter().map(cpu_of).collect())
     }
 
+    /// To files and pipes, and by `writev` to sockets. A process that has gone counts for nothing.
+    pub fn written_bytes(&self) -> u64 {
+        self.pids.iter().flat_map(|&pid| Process::new(pid)?.io()).map(|io| io.wchar).sum()
+    }
+
     pub fn resident_bytes_of_each(&self) -> Result<Vec<u64>> {
         let resident_bytes_of = |&pid: &i32| {
             let memory = Process::new(pid).and_then(|process| process.statm());

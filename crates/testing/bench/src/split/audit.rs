@@ -1,23 +1,40 @@
 //! Holds every row of the tenant against what was loaded and what the clients were told.
 //!
-//! Each table is read whole. Its indexes are tried on a sample: the children of some parents are
+//! Each table is read whole, many slices at once. Its indexes are tried on a sample: the children of some parents are
 //! listed, and must be those that the table had.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 use std::pin::pin;
+use std::sync::Arc;
 
 use anyhow::Result;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio_postgres::Client;
 
-use super::client::{Outcome, Transfer};
+use super::client::{Outcome, RECONNECT_PATIENCE, Transfer};
 use super::schema::{Schema, Table};
+use crate::database::Database;
 
 const SAMPLED_CHILDREN: i64 = 4000;
 const SAMPLED_NUMBERS: i64 = 500;
+const SLICE_BYTES: usize = 64 << 20;
+
+/// For each parent of the sample, the sum of its children's ids.
+type Children = BTreeMap<i64, i64>;
+
+/// What was found among some of the rows that were loaded.
+#[derive(Default)]
+struct Slice {
+    wrong: usize,
+    missing: usize,
+    children: Children,
+}
 
 pub struct Audit<'a> {
     schema: Schema,
+    database: &'a Database,
+    readers: usize,
     client: &'a Client,
     /// In order of id, from zero.
     transfers: &'a [Transfer],
@@ -27,15 +44,18 @@ pub struct Audit<'a> {
     faults: BTreeMap<String, u64>,
 }
 
-impl<'a> Audit<'a> {
+impl Audit<'_> {
     /// Returns a sentence for each kind of thing that is wrong.
     pub async fn run(
         schema: Schema,
-        client: &'a Client,
-        transfers: &'a [Transfer],
+        database: &Database,
+        readers: usize,
+        transfers: &[Transfer],
     ) -> Result<Vec<String>> {
         let (is_entered, gains, faults) = (vec![false; transfers.len()], [].into(), [].into());
-        let mut audit = Audit { schema, client, transfers, is_entered, gains, faults };
+        let client = &database.connect_within(RECONNECT_PATIENCE).await?;
+        let mut audit =
+            Audit { schema, database, readers, client, transfers, is_entered, gains, faults };
         // Entries first, since they say which transfers happened.
         for table in Table::ALL.into_iter().rev() {
             audit.table(table).await?;
@@ -53,32 +73,28 @@ impl<'a> Audit<'a> {
 
     async fn table(&mut self, table: Table) -> Result<()> {
         let (name, loaded) = (table.name(), self.schema.rows(table));
-        let stride = (loaded / SAMPLED_CHILDREN) | 1;
-        let (mut is_seen, mut children) = (vec![false; loaded as usize], BTreeMap::<_, i64>::new());
-        let mut note = Vec::new();
-        let mut rows = pin!(self.client.query_raw(&format!("SELECT * FROM {name}"), [0; 0]).await?);
-        while let Some(row) = rows.try_next().await? {
-            let (id, parent, number): (i64, i64, i64) = (row.get(0), row.get(1), row.get(2));
-            if parent % stride == 0 {
-                *children.entry(parent).or_default() += id;
-            }
-            let is_right = match is_seen.get_mut(id as usize) {
-                None => table == Table::Entry && self.enter(number, parent),
-                Some(is_seen) => {
-                    note.clear();
-                    self.schema.append_note(table, id, &mut note);
-                    let gain = self.gains.get(&id).filter(|_| table == Table::Account);
-                    !std::mem::replace(is_seen, true)
-                        && parent == self.schema.parent(table, id)
-                        && number == Schema::number(table, id) + gain.unwrap_or(&0)
-                        && row.get::<_, &str>(3).as_bytes() == note
-                }
-            };
-            if !is_right {
-                self.count(1, &format!("rows of {name} are wrong, there twice, or were refused"));
+        let (schema, mut found) = (self.schema, Slice::default());
+        for unloaded in ["id < 0".to_owned(), format!("id >= {loaded}")] {
+            let query = format!("SELECT * FROM {name} WHERE {unloaded}");
+            let mut rows = pin!(self.client.query_raw(&query, [0; 0]).await?);
+            while let Some(row) = rows.try_next().await? {
+                found.sample(loaded, row.get(1), row.get(0));
+                found.wrong +=
+                    usize::from(table != Table::Entry || !self.enter(row.get(2), row.get(1)));
             }
         }
-        let missing = is_seen.iter().filter(|&&it| !it).count();
+        let (gains, database) = (Arc::new(self.gains.clone()), self.database);
+        let read =
+            |ids| tokio::spawn(Slice::read(schema, database.clone(), table, ids, gains.clone()));
+        let mut slices = stream::iter(schema.slices(0..loaded, SLICE_BYTES).map(read))
+            .buffer_unordered(self.readers);
+        let Slice { mut wrong, mut missing, mut children } = found;
+        while let Some(slice) = slices.next().await {
+            let slice = slice??;
+            (wrong, missing) = (wrong + slice.wrong, missing + slice.missing);
+            slice.children.into_iter().for_each(|it| *children.entry(it.0).or_default() += it.1);
+        }
+        self.count(wrong, &format!("rows of {name} are wrong, there twice, or were refused"));
         self.count(missing, &format!("rows of {name} are missing"));
         let list =
             format!("SELECT sum(id)::bigint FROM {name} WHERE {} = $1", table.parent_column());
@@ -115,6 +131,43 @@ impl<'a> Audit<'a> {
     fn count(&mut self, count: usize, fault: &str) {
         if count > 0 {
             *self.faults.entry(fault.to_owned()).or_default() += count as u64;
+        }
+    }
+}
+
+impl Slice {
+    async fn read(
+        schema: Schema,
+        database: Database,
+        table: Table,
+        ids: Range<i64>,
+        gains: Arc<HashMap<i64, i64>>,
+    ) -> Result<Slice> {
+        let client = database.connect_within(RECONNECT_PATIENCE).await?;
+        let query = format!("SELECT * FROM {} WHERE id >= $1 AND id < $2", table.name());
+        let mut rows = pin!(client.query_raw(&query, [ids.start, ids.end]).await?);
+        let (mut slice, mut note) = (Slice::default(), Vec::new());
+        let mut is_seen = vec![false; (ids.end - ids.start) as usize];
+        while let Some(row) = rows.try_next().await? {
+            let (id, parent, number): (i64, i64, i64) = (row.get(0), row.get(1), row.get(2));
+            slice.sample(schema.rows(table), parent, id);
+            note.clear();
+            schema.append_note(table, id, &mut note);
+            let gain = gains.get(&id).filter(|_| table == Table::Account);
+            let is_right = ids.contains(&id)
+                && !std::mem::replace(&mut is_seen[(id - ids.start) as usize], true)
+                && parent == schema.parent(table, id)
+                && number == Schema::number(table, id) + gain.unwrap_or(&0)
+                && row.get::<_, &str>(3).as_bytes() == note;
+            slice.wrong += usize::from(!is_right);
+        }
+        Ok(Slice { missing: is_seen.iter().filter(|&&it| !it).count(), ..slice })
+    }
+
+    /// Of a table that was loaded with so many `rows`.
+    fn sample(&mut self, rows: i64, parent: i64, child: i64) {
+        if parent % ((rows / SAMPLED_CHILDREN) | 1) == 0 {
+            *self.children.entry(parent).or_default() += child;
         }
     }
 }

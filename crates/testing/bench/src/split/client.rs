@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
@@ -14,6 +14,7 @@ use tokio_postgres::{Client, Statement};
 use super::schema::{BRANCHES, Schema, Table};
 use crate::database::{Database, Setback};
 use crate::driver::Arrivals;
+use crate::latency::{Latencies, Percentiles};
 
 pub const RECONNECT_PATIENCE: Duration = Duration::from_secs(120);
 const CROSS_BRANCH_SHARE: f64 = 0.05;
@@ -25,6 +26,8 @@ pub struct Traffic {
     pub arrivals: Option<Mutex<Arrivals>>,
     pub next_id: AtomicI64,
     pub is_over: AtomicBool,
+    /// Of the transactions that have ended in this second, and how many of them met an error.
+    pub second: Mutex<(Latencies, usize)>,
 }
 
 /// One attempt, which moves a unit of money. A retry has a new id, so that a refusal which was
@@ -105,11 +108,29 @@ pub async fn serve(traffic: Arc<Traffic>, seed: u64) -> Result<History> {
             if outcome != Outcome::Refused {
                 let met_error = attempt > 0 || outcome == Outcome::Unknown;
                 history.timings.push(Timing { due, ended: Instant::now(), met_error });
+                let (latencies, errors) = &mut *traffic.second.lock();
+                latencies.record(due.elapsed());
+                *errors += usize::from(met_error);
                 break;
             }
         }
     }
     Ok(history)
+}
+
+/// Prints a line each second, with the Unix time, by which it can be matched with the nodes' logs.
+pub async fn tell_each_second(traffic: Arc<Traffic>) {
+    let mut seconds = tokio::time::interval(Duration::from_secs(1));
+    seconds.tick().await;
+    while !traffic.is_over.load(Ordering::Relaxed) {
+        seconds.tick().await;
+        let (latencies, errors) = std::mem::take(&mut *traffic.second.lock());
+        let Percentiles { count, p50_ms, p99_ms, max_ms, .. } = latencies.percentiles();
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        eprintln!(
+            "{now} tps {count} p50 {p50_ms:.0} p99 {p99_ms:.0} max {max_ms:.0} errors {errors}"
+        );
+    }
 }
 
 /// Mostly of one branch. Low branches are the busier, and so are low ids.

@@ -1,11 +1,12 @@
 //! How fast a tenant's rows move to a new layout, and what its clients notice meanwhile.
 //!
-//! The tenant is loaded (`schema`), put under a steady load (`client`), and given one layout after
+//! The tenant is loaded (`load`), put under a steady load (`client`), and given one layout after
 //! another, each after a rest. At the end every row is checked (`audit`). It needs only the API, so
 //! the cluster may be anywhere, and its machines may fail meanwhile.
 
 mod audit;
 mod client;
+mod load;
 mod schema;
 
 use std::collections::BTreeSet;
@@ -23,10 +24,12 @@ use tokio::time::{Instant, sleep};
 
 use self::audit::Audit;
 use self::client::{History, Outcome, RECONNECT_PATIENCE, Timing, Traffic};
+use self::load::Load;
 use self::schema::Schema;
 use crate::driver::Arrivals;
 use crate::latency::{Latencies, Percentiles};
 use crate::local::{Api, LocalCluster, Program};
+use crate::process::Processes;
 use crate::report;
 
 const TENANT_SIZE_BYTES: u64 = 1 << 40;
@@ -42,9 +45,9 @@ pub struct Options {
     dir: Option<PathBuf>,
     #[command(flatten)]
     rookery: Program,
-    /// The API of any other cluster. Turn its autopilot off first.
-    #[arg(long, requires = "token")]
-    api: Option<String>,
+    /// The API of any other cluster, at several of its nodes if one may fail. Turn its autopilot off first.
+    #[arg(long, requires = "token", value_delimiter = ',')]
+    api: Vec<String>,
     #[arg(long, env = "ROOKERY_TOKEN", hide_env_values = true)]
     token: Option<String>,
     /// HOST:PORT of each node that clients may connect to [default: the tenant's own address]
@@ -60,6 +63,15 @@ pub struct Options {
     note_bytes: usize,
     #[arg(long, default_value_t = 4)]
     entries_per_account: u32,
+    /// Load it into so many partitions, by hash, as a tenant that no one disk holds must be.
+    #[arg(long, default_value_t = 1)]
+    load_into: usize,
+    /// Connections that fill each table of a split tenant, and that check it at the end.
+    #[arg(long, default_value_t = 4)]
+    loaders: usize,
+    /// Print the latency of each second.
+    #[arg(long)]
+    each_second: bool,
     /// How many it is to have, one order after another.
     #[arg(long, value_delimiter = ',', default_value = "4,8,1")]
     partitions: Vec<usize>,
@@ -99,33 +111,71 @@ struct Order {
     partitions: usize,
     samples: [Sample; 3],
     ended: Instant,
+    /// What the nodes had spent at the start of the rest, at the order, and at its end.
+    spent: [Spent; 3],
+}
+
+/// By the nodes of a local cluster, so far.
+#[derive(Clone, Copy)]
+struct Spent {
+    cpu_seconds: f64,
+    written_megabytes: f64,
+}
+
+/// A cluster's APIs, and its processes if it is local.
+struct Cluster {
+    apis: Vec<Api>,
+    nodes: Processes,
+}
+
+impl Cluster {
+    fn spent(&self) -> Result<Spent> {
+        let written_megabytes = self.nodes.written_bytes() as f64 / 1e6;
+        Ok(Spent { cpu_seconds: self.nodes.cpu()?.as_secs_f64(), written_megabytes })
+    }
+
+    /// At the first API that answers.
+    fn call<T>(&self, call: impl Fn(&Api) -> Result<T>) -> Result<T> {
+        let next = |outcome: Result<T>, api| outcome.or_else(|_| call(api));
+        block_in_place(|| self.apis[1..].iter().fold(call(&self.apis[0]), next))
+    }
 }
 
 pub async fn run(options: Options) -> Result<Report> {
-    let api = options.connect().await?;
-    let mut database = api.create(&options.name, TENANT_SIZE_BYTES, TENANT_TPS)?;
+    let cluster = options.connect().await?;
+    let mut database = cluster.apis[0].create(&options.name, TENANT_SIZE_BYTES, TENANT_TPS)?;
     if !options.gateways.is_empty() {
         database = database.behind(&options.gateways)?;
     }
     let (bytes, entries) = (options.megabytes * 1_000_000, options.entries_per_account.into());
     let (schema, began) = (Schema::of_size(bytes, options.note_bytes, entries), Instant::now());
-    schema.load(&database).await?;
+    database.connect_within(RECONNECT_PATIENCE).await?.batch_execute(load::TABLES).await?;
+    let loaders = (options.load_into > 1).then_some(options.loaders);
+    if loaders.is_some() {
+        options.split(&cluster, options.load_into, json!("hash")).await?;
+    }
+    Load { schema, database: &database, loaders }.run().await?;
     let load_seconds = began.elapsed().as_secs_f64();
     eprintln!("the load took {load_seconds:.0} s");
 
     let arrivals = (options.rate > 0).then(|| Arrivals::new(options.rate, options.seed).into());
-    let (next_id, is_over) = Default::default();
-    let traffic = Arc::new(Traffic { schema, database, arrivals, next_id, is_over });
+    let (next_id, is_over, second) = Default::default();
+    let traffic = Arc::new(Traffic { schema, database, arrivals, next_id, is_over, second });
+    if options.each_second {
+        tokio::spawn(client::tell_each_second(traffic.clone()));
+    }
     let serve = |number| client::serve(traffic.clone(), options.seed << 32 | u64::from(number));
     let (mut clients, mut orders) =
         (JoinSet::from_iter((0..options.clients).map(serve)), Vec::new());
     for &partitions in &options.partitions {
         tokio::select! {
-            order = options.give(&api, partitions) => orders.push(order?),
+            order = options.give(&cluster, partitions) => orders.push(order?),
             Some(ended) = clients.join_next() => bail!(ended?.err().expect("it is not over")),
         }
     }
+    sleep(Duration::from_secs(options.rest_seconds)).await;
     traffic.is_over.store(true, Ordering::Relaxed);
+    let after_rests = orders.iter().skip(1).map(|it| it.spent[1]).chain([cluster.spent()?]);
 
     let mut all = History::default();
     while let Some(history) = clients.join_next().await {
@@ -138,48 +188,63 @@ pub async fn run(options: Options) -> Result<Report> {
     let count = |outcome| all.transfers.iter().filter(|it| it.outcome == outcome).count();
     let mut report = Report {
         load_seconds,
-        orders: orders.iter().map(|order| OrderFigures::new(order, &all.timings)).collect(),
+        orders: orders
+            .iter()
+            .zip(after_rests)
+            .map(|it| OrderFigures::new(it.0, it.1, &all.timings))
+            .collect(),
         acknowledged: count(Outcome::Acknowledged),
         unknown: count(Outcome::Unknown),
         wrong: Vec::new(),
     };
     // The audit of a large tenant is long, and the figures should not be lost with it.
     eprintln!("{}\nchecking every row", serde_json::to_string(&report.orders)?);
-    let client = traffic.database.connect_within(RECONNECT_PATIENCE).await?;
-    report.wrong = Audit::run(schema, &client, &all.transfers).await?;
+    report.wrong = Audit::run(schema, &traffic.database, options.loaders, &all.transfers).await?;
     Ok(report)
 }
 
 impl Options {
-    async fn connect(&self) -> Result<Api> {
+    async fn connect(&self) -> Result<Cluster> {
         let Some(dir) = self.dir.clone() else {
-            let given = self.api.as_ref().zip(self.token.as_ref());
-            return given
-                .map(|it| Api::new(it.0, it.1))
-                .context("give --dir, or --api and --token");
+            let token = self.token.as_ref().filter(|_| !self.api.is_empty());
+            let token = token.context("give --dir, or --api and --token")?;
+            let apis = self.api.iter().map(|url| Api::new(url, token)).collect();
+            return Ok(Cluster { apis, nodes: Processes::new(Vec::new()) });
         };
         let cluster = LocalCluster { dir, rookery: self.rookery.clone() };
         let status = cluster.all_up().await?;
         cluster.operate(&status, "fleet autopilot off").await?;
-        Ok(status.api())
+        Ok(Cluster { apis: vec![status.api()], nodes: status.processes()? })
     }
 
-    async fn give(&self, api: &Api, partitions: usize) -> Result<Order> {
+    async fn give(&self, cluster: &Cluster, partitions: usize) -> Result<Order> {
         sleep(WARM_UP.min(Duration::from_secs(self.rest_seconds))).await;
-        let rested = self.sample(api).await?;
+        let (rested, at_rest) = (self.sample(cluster).await?, cluster.spent()?);
         sleep(Duration::from_secs(self.rest_seconds)).await;
-        let given = self.sample(api).await?;
         let by = if self.by_hash { json!("hash") } else { json!({ "layout": Schema::layout() }) };
-        block_in_place(|| {
-            api.start_split(&self.name, &json!({ "partitions": partitions, "by": by }))
-        })?;
+        let (at_order, ([given, running], ended)) =
+            (cluster.spent()?, self.split(cluster, partitions, by).await?);
+        let spent = [at_rest, at_order, cluster.spent()?];
+        Ok(Order { partitions, samples: [rested, given, running], ended, spent })
+    }
+
+    /// Returns the samples from before it and from just before its end, and when that was.
+    async fn split(
+        &self,
+        cluster: &Cluster,
+        partitions: usize,
+        by: Value,
+    ) -> Result<([Sample; 2], Instant)> {
+        let (given, order) =
+            (self.sample(cluster).await?, json!({ "partitions": partitions, "by": by }));
+        cluster.call(|api| api.start_split(&self.name, &order))?;
         let (mut running, mut told) = (given.clone(), given.0);
         loop {
-            let (now, shown) = self.sample(api).await?;
+            let (now, shown) = self.sample(cluster).await?;
             if shown.moves_running == 0 && shown.moves_done > given.1.moves_done {
                 ensure!(shown.partitions.len() == partitions, "the split has ended too soon");
                 eprintln!("to {partitions} took {:.1?}", now - given.0);
-                return Ok(Order { partitions, samples: [rested, given, running], ended: now });
+                return Ok(([given, running], now));
             }
             if now - told >= PROGRESS_INTERVAL {
                 ensure!(shown.moves_running > 0, "the split was called off; see the nodes' logs");
@@ -192,10 +257,10 @@ impl Options {
     }
 
     /// It sits out a failover.
-    async fn sample(&self, api: &Api) -> Result<Sample> {
+    async fn sample(&self, cluster: &Cluster) -> Result<Sample> {
         let give_up = Instant::now() + RECONNECT_PATIENCE;
         loop {
-            match block_in_place(|| api.show(&self.name)) {
+            match cluster.call(|api| api.show(&self.name)) {
                 Err(_) if Instant::now() < give_up => sleep(POLL_PAUSE).await,
                 shown => return Ok((Instant::now(), serde_json::from_value(shown?)?)),
             }
@@ -220,6 +285,10 @@ struct OrderFigures {
     giving_nodes: usize,
     before: SpanFigures,
     during: SpanFigures,
+    /// These are zero unless the cluster is local. The first is beyond what the nodes take at rest.
+    cpu_seconds: f64,
+    /// Until it was done, and until the end of the next rest, which has the compactions that it left.
+    written_megabytes: [f64; 2],
 }
 
 #[derive(Serialize)]
@@ -234,10 +303,21 @@ struct SpanFigures {
 }
 
 impl OrderFigures {
-    fn new(Order { partitions, samples, ended }: &Order, timings: &[Timing]) -> OrderFigures {
+    fn new(
+        Order { partitions, samples, ended, spent }: &Order,
+        after_rest: Spent,
+        timings: &[Timing],
+    ) -> OrderFigures {
         let [rested, given, running] = samples;
         let leaders = given.1.partitions.iter().map(|it| it["leader"].to_string());
+        let cores_at_rest =
+            (spent[1].cpu_seconds - spent[0].cpu_seconds) / (given.0 - rested.0).as_secs_f64();
         OrderFigures {
+            cpu_seconds: spent[2].cpu_seconds
+                - spent[1].cpu_seconds
+                - cores_at_rest * (*ended - given.0).as_secs_f64(),
+            written_megabytes: [spent[2], after_rest]
+                .map(|it| it.written_megabytes - spent[1].written_megabytes),
             partitions: *partitions,
             megabytes: given.1.used_bytes as f64 / 1e6,
             giving_nodes: BTreeSet::from_iter(leaders).len(),
@@ -276,7 +356,8 @@ impl report::Report for Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "        seconds    tps  crossing{}  pause ms  errors", Percentiles::HEADING)?;
-        for OrderFigures { partitions, megabytes, giving_nodes, before, during } in &self.orders {
+        for order in &self.orders {
+            let OrderFigures { partitions, megabytes, giving_nodes, before, during, .. } = order;
             let rate = megabytes / during.seconds;
             writeln!(f, "  rest  {before}\n{:<8}{during}", format!("to {partitions}"))?;
             writeln!(
@@ -284,6 +365,14 @@ impl fmt::Display for Report {
                 "        {megabytes:.0} MB at {rate:.1} MB/s, or {:.1} from each of {giving_nodes} nodes",
                 rate / *giving_nodes as f64
             )?;
+            let ([written, in_all], cpu_ms) =
+                (order.written_megabytes, order.cpu_seconds * 1e3 / megabytes);
+            if written > 0.0 {
+                writeln!(
+                    f,
+                    "        {cpu_ms:.0} ms of CPU a MB; {written:.0} MB written, and {in_all:.0} after a rest"
+                )?;
+            }
         }
         let Report { acknowledged, unknown, load_seconds, .. } = self;
         writeln!(f, "The load took {load_seconds:.0} s.")?;

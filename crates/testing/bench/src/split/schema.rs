@@ -4,19 +4,12 @@
 //! row by row without being remembered.
 
 use std::io::Write;
-use std::pin::pin;
-use std::time::Instant;
+use std::ops::Range;
 
-use anyhow::Result;
 use bytes::Bytes;
-use futures::SinkExt;
-use futures::future::try_join_all;
-use futures::stream::{self, StreamExt};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
-
-use crate::database::Database;
 
 pub const OPENING_BALANCE: i64 = 1000;
 pub const BRANCHES: i64 = 256;
@@ -25,22 +18,6 @@ const ACCOUNTS_PER_CUSTOMER: i64 = 2;
 const ROW_OVERHEAD_BYTES: u64 = 55;
 /// A row's parent is any of this many that were made at about the same time.
 const CONTEMPORARIES: i64 = 1 << 17;
-const COPY_CHUNK_BYTES: usize = 1 << 20;
-const CHUNKS_AHEAD_MAX: usize = 4;
-
-const TABLES: &str = "
-    CREATE TABLE branch (id bigint PRIMARY KEY);
-    INSERT INTO branch SELECT generate_series(0, 255);
-    CREATE TABLE customer (id bigserial PRIMARY KEY, branch_id bigint, number bigint, note text);
-    CREATE TABLE account (id bigserial PRIMARY KEY, customer_id bigint, balance bigint, note text);
-    CREATE TABLE entry (id bigserial PRIMARY KEY, account_id bigint, transfer bigint, note text)";
-/// They come after the rows, which is quicker. The foreign keys are checked only for new rows.
-const CONSTRAINTS: &str = "
-    CREATE UNIQUE INDEX ON customer (number);
-    CREATE INDEX ON entry (transfer);
-    ALTER TABLE customer ADD FOREIGN KEY (branch_id) REFERENCES branch NOT VALID;
-    ALTER TABLE account ADD FOREIGN KEY (customer_id) REFERENCES customer NOT VALID;
-    ALTER TABLE entry ADD FOREIGN KEY (account_id) REFERENCES account NOT VALID";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Table {
@@ -119,34 +96,18 @@ impl Schema {
         text.extend_from_within(start..);
     }
 
-    pub async fn load(self, database: &Database) -> Result<()> {
-        database.connect().await?.batch_execute(TABLES).await?;
-        try_join_all(Table::ALL.map(|table| self.load_table(database, table))).await?;
-        Ok(database.connect().await?.batch_execute(CONSTRAINTS).await?)
+    /// Cuts some ids into ranges whose rows take about `bytes`.
+    pub fn slices(self, ids: Range<i64>, bytes: usize) -> impl Iterator<Item = Range<i64>> {
+        let rows = bytes / self.line_bytes() + 1;
+        ids.clone().step_by(rows).map(move |first| first..ids.end.min(first + rows as i64))
     }
 
-    /// It is one COPY, since a table that is empty takes its rows without a second write.
-    async fn load_table(self, database: &Database, table: Table) -> Result<()> {
-        let (client, name, rows) = (database.connect().await?, table.name(), self.rows(table));
-        let (began, chunk_rows) = (Instant::now(), COPY_CHUNK_BYTES / (self.note_bytes + 32) + 1);
-        let chunks = (0..rows).step_by(chunk_rows).map(|first| {
-            let ids = first..rows.min(first + chunk_rows as i64);
-            tokio::task::spawn_blocking(move || self.lines(table, ids))
-        });
-        let mut chunks = stream::iter(chunks).buffered(CHUNKS_AHEAD_MAX);
-        let mut copy = pin!(client.copy_in(&format!("COPY {name} FROM STDIN")).await?);
-        while let Some(chunk) = chunks.next().await {
-            copy.send(chunk?).await?;
-        }
-        copy.finish().await?;
-        eprintln!("{rows} rows of {name} are in after {:.0?}", began.elapsed());
-        client.batch_execute(&format!("SELECT setval('{name}_id_seq', {rows} + 1)")).await?;
-        let index = format!("CREATE INDEX ON {name} ({})", table.parent_column());
-        Ok(client.batch_execute(&index).await?)
+    fn line_bytes(self) -> usize {
+        self.note_bytes + 32
     }
 
-    fn lines(self, table: Table, ids: std::ops::Range<i64>) -> Bytes {
-        let mut text = Vec::with_capacity(2 * COPY_CHUNK_BYTES);
+    pub fn lines(self, table: Table, ids: Range<i64>) -> Bytes {
+        let mut text = Vec::with_capacity((ids.end - ids.start) as usize * self.line_bytes());
         for id in ids {
             let (parent, number) = (self.parent(table, id), Schema::number(table, id));
             write!(text, "{id}\t{parent}\t{number}\t").expect("memory takes it");

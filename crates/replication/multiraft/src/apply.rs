@@ -24,6 +24,8 @@ use crate::state::{Prefix, decode};
 use crate::{Change, Command, Commit, Position, RunId, State};
 
 const PUBLISH_BATCH_BYTES: usize = 1 << 20;
+/// Such entries go to the store one by one, since the commits of all partitions wait for each write.
+const LARGE_ENTRY_BYTES: usize = 32 << 10;
 
 pub(crate) struct Applier<'a> {
     pub partition: PartitionId,
@@ -37,6 +39,10 @@ impl Applier<'_> {
     pub fn apply(&mut self, entries: &[Entry]) -> storage::Result<usize> {
         let mut commands = 0;
         for entry in entries {
+            if entry.data.len() >= LARGE_ENTRY_BYTES && self.batch.size_bytes() >= LARGE_ENTRY_BYTES
+            {
+                self.write_out()?;
+            }
             let (Position { term, index }, partition) = (self.state.applied, self.partition);
             assert_eq!(entry.index, index + 1, "APPLY-1: a gap in {partition}");
             assert!(entry.term >= term, "APPLY-1: the terms of {partition} go back");
@@ -132,6 +138,9 @@ impl Applier<'_> {
         // Range tombstones slow every read, so an index that is empty gets none.
         if was_adopted || holds_rows {
             prefix.erase(self.batch);
+        }
+        if let Some(shadowing) = self.state.shadowing.filter(|_| index.is_shadow() && holds_rows) {
+            self.rows().pages(shadowing.run, index.live()).erase(self.batch); // PAGE-4
         }
     }
 

@@ -218,7 +218,7 @@ pub enum Change<'a> {
 /// A staged put or delete ends with a cell in this column, which no table has. A staged patch has
 /// no such cell, so the store's ordinary merge folds it into whatever was staged before it.
 const MARK: ColumnId = ColumnId(u16::MAX);
-const PUT_MARK: &[u8] = &[0xff, 0xff, 0x03, 0x01];
+pub(crate) const PUT_MARK: &[u8] = &[0xff, 0xff, 0x03, 0x01];
 pub(crate) const DELETE_MARK: &[u8] = &[0xff, 0xff, 0x03, 0x00];
 
 impl<'a> Change<'a> {

@@ -5,8 +5,8 @@
 //!
 //! OVERLAY-1. A key with a mark has no row. Any other entry is a patch over the index's row, or the
 //!            whole row if the index has none. Only [`View`] reads so, and every reader has a view.
-//! OVERLAY-2. A write goes to the index as ever, and still reads nothing (APPLY-4). A put or a delete also
-//!            deletes the key's entry, and a patch is also laid over the entry.
+//! OVERLAY-2. A write goes to the index as ever, and still reads nothing (APPLY-4). A delete also
+//!            deletes the key's entry, a put empties it (PAGE-2), and a patch is also laid over it.
 //! OVERLAY-3. Folding gives the index what a reader would find. So it changes no content, needs no lock,
 //!            and may be done twice. Each replica keeps its own cursor, and erases the overlay behind it.
 //! OVERLAY-4. An index has one overlay at most, and adopts no run meanwhile. A move begins only when
@@ -61,7 +61,8 @@ pub(crate) fn lay_over<'a>(row: Option<&'a [u8]>, entry: &'a [u8]) -> Option<Cow
 pub(crate) fn write_through(batch: &mut StoreBatch, at: &Prefix, key: &[u8], change: Change<'_>) {
     match change {
         Change::Patch(_) => push(batch, at, key, change),
-        Change::Put(_) | Change::Delete => push(batch, at, key, Change::Delete),
+        Change::Put(_) => push(batch, at, key, Change::Put(&[])),
+        Change::Delete => push(batch, at, key, Change::Delete),
     }
 }
 
@@ -124,6 +125,9 @@ impl Applier<'_> {
                 false => view.get_beneath(Space::Committed(index), key, Reach::Disk),
             };
             folded = beneath.map(|row| {
+                if entry.is_empty() && row.is_some() {
+                    return;
+                }
                 let row = lay_over(row.as_deref(), entry);
                 push(self.batch, &rows, key, row.as_deref().map_or(Change::Delete, Change::Put));
             });
@@ -135,7 +139,10 @@ impl Applier<'_> {
             return Ok(());
         };
         if bytes_before / ERASED_AT_ONCE_BYTES < bytes / ERASED_AT_ONCE_BYTES {
-            let overlay = self.rows().run(run).index(index);
+            let (overlay, pages) =
+                (self.rows().run(run).index(index), self.rows().pages(run, index));
+            self.batch.push_under(pages.bytes(), StoreWrite::DeleteRange { start: &[], end });
+            let end = &view.start_of_page(&pages, end)?; // PAGE-4
             self.batch.push_under(overlay.bytes(), StoreWrite::DeleteRange { start: &[], end });
         }
         self.set_cursor(run, index, Change::Put(&[&bytes.to_le_bytes(), end].concat()));
@@ -147,6 +154,7 @@ impl Applier<'_> {
         let Some(run) = self.state.overlay(index) else { return false };
         self.state.adopted.remove(&index.shadow());
         self.rows().run(run).index(index).erase(self.batch);
+        self.rows().pages(run, index).erase(self.batch);
         self.set_cursor(run, index, Change::Delete);
         true
     }
@@ -238,8 +246,22 @@ mod tests {
         fn move_some(&mut self, id: u64) {
             self.step(&ShadowStep::Begin(Shadowing::new(id)));
             let mut next = self.rows.clone();
+            let paged =
+                Vec::from_iter(next.extract_if(.., |_, _| self.draw(2) == 0).map(|it| it.0));
+            let marks = Vec::from_iter(paged.iter().map(|key| (&key[..], Shadowing::MARK)));
+            for (key, page) in Shadowing::pages(INDEX, &marks) {
+                let writes =
+                    vec![Write { index: Shadowing::PAGES, key: &key, change: Change::Put(&page) }];
+                let growth = vec![(INDEX.shadow(), IndexSize::default())];
+                self.apply(&Command::Commit(Commit { writes, growth, ..Commit::default() }));
+            }
             for key in 0..KEYS {
-                if self.draw(2) == 0 {
+                if paged.contains(&vec![key]) {
+                    if self.draw(4) == 0 {
+                        self.write(INDEX.shadow(), &[key], Change::Put(Shadowing::VOID));
+                        next.insert(vec![key], self.rows[&[key][..]].clone());
+                    }
+                } else if self.draw(2) == 0 {
                     let arrives = next.remove(&[key][..]).is_none().then(|| self.cell());
                     self.write(
                         INDEX.shadow(),
@@ -280,7 +302,7 @@ mod tests {
         }
     }
 
-    /// OVERLAY-1 to OVERLAY-4. Keys leave and return, move after move.
+    /// OVERLAY-1 to OVERLAY-4, PAGE-1 to PAGE-4. Keys leave and return, move after move.
     #[test]
     fn a_view_shows_the_same_rows_however_far_they_are_folded() {
         for seed in 0..200 {
@@ -308,6 +330,11 @@ mod tests {
                     }
                     model.check();
                 }
+                let run = Prefix::rows(PartitionId(1), model.state.generation)
+                    .run(Shadowing::new(id).run);
+                let mut left = StoreBatch::default();
+                crate::job::erase_if_used(&run, &model.store, &mut left).unwrap();
+                assert!(left.is_empty(), "a move has left something behind");
             }
         }
     }

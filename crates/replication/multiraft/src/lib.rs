@@ -28,6 +28,7 @@ mod goal;
 mod group_commit;
 mod host;
 mod job;
+mod mark_pages;
 mod members;
 mod message;
 mod outbox;

@@ -26,7 +26,7 @@ use rookery_storage as storage;
 use serde::{Deserialize, Serialize};
 
 use crate::apply::{Applier, push};
-use crate::command::DELETE_MARK;
+use crate::command::{DELETE_MARK, PUT_MARK};
 use crate::state::{Prefix, decode};
 use crate::{Change, RunId, Write};
 
@@ -69,6 +69,10 @@ impl Shadowing {
     /// These two end with the move. They are in place of shadows that are never built.
     pub const CHANGES: IndexId = IndexId(1).shadow();
     pub const CURSORS: IndexId = IndexId(2).shadow();
+    /// From format 7: see `mark_pages`.
+    pub const PAGES: IndexId = IndexId(4).shadow();
+    /// PAGE-3.
+    pub const VOID: &[u8] = PUT_MARK;
     /// What a mark ends with.
     pub const MARK: &[u8] = DELETE_MARK;
 
@@ -227,6 +231,6 @@ impl Applier<'_> {
 }
 
 /// A large row's pieces never change without the row itself.
-fn is_tracked(index: IndexId) -> bool {
+pub(crate) fn is_tracked(index: IndexId) -> bool {
     index == IndexId::CATALOG || (IndexId::FIRST_USER..IndexId::FIRST_SHADOW).contains(&index)
 }

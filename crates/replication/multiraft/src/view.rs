@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use rookery_kv::{Direction, IndexId, KeyRange, Pair};
 use rookery_layout::PartitionId;
-use rookery_storage::{self as storage, Order, Reach, Snapshot, Store};
+use rookery_storage::{self as storage, Order, Reach, Snapshot, Store, Visit};
 
 use crate::fold::lay_over;
 use crate::state::Prefix;
@@ -35,6 +35,7 @@ pub enum Space {
     Staged(RunId, IndexId),
 }
 
+type Scan<'a> = dyn Fn(&KeyRange, &mut Visit<'_>) -> storage::Result<()> + 'a;
 type VisitBoth<'a> = dyn FnMut(&[u8], Option<&[u8]>, Option<&[u8]>) -> ControlFlow<()> + 'a;
 
 impl Clone for View {
@@ -90,6 +91,12 @@ impl View {
     ) -> storage::Result<Option<Vec<u8>>> {
         let value =
             self.snapshot.read_recursive().get(self.prefix(space).then(key).bytes(), reach)?;
+        if let Some(pages) = self.pages(space) {
+            return match value {
+                Some(own) => Ok(Shadowing::unless_void(&own).map(Vec::from)),
+                None => self.paged_mark(&pages, key, reach), // PAGE-2
+            };
+        }
         Ok(if self.is_adopted(space) {
             value.and_then(|it| unmark(&it).map(Vec::from))
         } else {
@@ -152,7 +159,6 @@ impl View {
         self.visit_both(spaces, range, Direction::Forward, Reach::Disk, &mut visit)
     }
 
-    /// A merge join. A scan cannot be paused, so the entries are read ahead, a page at a time.
     fn visit_both(
         &self,
         [rows, entries]: [Space; 2],
@@ -161,54 +167,41 @@ impl View {
         reach: Reach,
         visit: &mut VisitBoth<'_>,
     ) -> storage::Result<()> {
-        let (mut rest, mut ahead) = (range.clone(), ENTRIES_AHEAD_MIN);
-        let (mut bytes, mut ends) = (Vec::new(), Vec::new());
-        while !rest.is_empty() {
-            let mut through = None;
-            self.visit_beneath(entries, &rest, direction, reach, |key, entry| {
-                let start = bytes.len();
-                bytes.extend_from_slice(key);
-                bytes.extend_from_slice(entry);
-                ends.push((start, start + key.len(), bytes.len()));
-                if ends.len() < ahead && bytes.len() < SCAN_BYTES_MAX {
-                    return ControlFlow::Continue(());
-                }
-                through = Some(key.to_vec());
-                ControlFlow::Break(())
-            })?;
-            let covered = match through {
-                Some(through) => rest.take_through(&through, direction),
-                None => std::mem::replace(&mut rest, KeyRange::EMPTY),
-            };
-            let mut page =
-                ends.iter().map(|it| (&bytes[it.0..it.1], &bytes[it.1..it.2])).peekable();
-            let mut visit_row = |key: &[u8], row: &[u8]| {
-                let is_before = |next: &(&[u8], _)| match direction {
-                    Direction::Forward => next.0 < key,
-                    Direction::Backward => next.0 > key,
-                };
-                while let Some((key, entry)) = page.next_if(is_before) {
-                    visit(key, None, Some(entry))?;
-                }
-                visit(key, Some(row), page.next_if(|next| next.0 == key).map(|next| next.1))
-            };
-            let mut flow = ControlFlow::Continue(());
-            self.visit_beneath(rows, &covered, direction, reach, |key, row| {
-                flow = visit_row(key, row);
-                flow
-            })?;
-            if flow.is_break() || page.any(|(key, entry)| visit(key, None, Some(entry)).is_break())
-            {
-                break;
+        let scan = |space| {
+            move |range: &KeyRange, visit: &mut Visit<'_>| {
+                self.visit_beneath(space, range, direction, reach, visit)
             }
-            bytes.clear();
-            ends.clear();
-            ahead = ahead.saturating_mul(4);
-        }
-        Ok(())
+        };
+        merge_join([&scan(rows), &scan(entries)], range, direction, visit)
     }
 
     fn visit_beneath(
+        &self,
+        space: Space,
+        range: &KeyRange,
+        direction: Direction,
+        reach: Reach,
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> storage::Result<()> {
+        let Some(pages) = self.pages(space) else {
+            return self.visit_stored(space, range, direction, reach, visit);
+        };
+        // PAGE-2.
+        merge_join(
+            [
+                &|range, visit| self.visit_pages(&pages, range, direction, reach, visit),
+                &|range, visit| self.visit_stored(space, range, direction, reach, visit),
+            ],
+            range,
+            direction,
+            &mut |key, mark, own| match own.map_or(mark, Shadowing::unless_void) {
+                Some(entry) => visit(key, entry),
+                None => ControlFlow::Continue(()),
+            },
+        )
+    }
+
+    fn visit_stored(
         &self,
         space: Space,
         range: &KeyRange,
@@ -279,6 +272,58 @@ impl View {
             }
         }
     }
+}
+
+/// A scan cannot be paused, so the entries are read ahead, some at a time.
+fn merge_join(
+    [rows, entries]: [&Scan<'_>; 2],
+    range: &KeyRange,
+    direction: Direction,
+    visit: &mut VisitBoth<'_>,
+) -> storage::Result<()> {
+    let (mut rest, mut ahead) = (range.clone(), ENTRIES_AHEAD_MIN);
+    let (mut bytes, mut ends) = (Vec::new(), Vec::new());
+    while !rest.is_empty() {
+        let mut through = None;
+        entries(&rest, &mut |key, entry| {
+            let start = bytes.len();
+            bytes.extend_from_slice(key);
+            bytes.extend_from_slice(entry);
+            ends.push((start, start + key.len(), bytes.len()));
+            if ends.len() < ahead && bytes.len() < SCAN_BYTES_MAX {
+                return ControlFlow::Continue(());
+            }
+            through = Some(key.to_vec());
+            ControlFlow::Break(())
+        })?;
+        let covered = match through {
+            Some(through) => rest.take_through(&through, direction),
+            None => std::mem::replace(&mut rest, KeyRange::EMPTY),
+        };
+        let mut page = ends.iter().map(|it| (&bytes[it.0..it.1], &bytes[it.1..it.2])).peekable();
+        let mut visit_row = |key: &[u8], row: &[u8]| {
+            let is_before = |next: &(&[u8], _)| match direction {
+                Direction::Forward => next.0 < key,
+                Direction::Backward => next.0 > key,
+            };
+            while let Some((key, entry)) = page.next_if(is_before) {
+                visit(key, None, Some(entry))?;
+            }
+            visit(key, Some(row), page.next_if(|next| next.0 == key).map(|next| next.1))
+        };
+        let mut flow = ControlFlow::Continue(());
+        rows(&covered, &mut |key, row| {
+            flow = visit_row(key, row);
+            flow
+        })?;
+        if flow.is_break() || page.any(|(key, entry)| visit(key, None, Some(entry)).is_break()) {
+            break;
+        }
+        bytes.clear();
+        ends.clear();
+        ahead = ahead.saturating_mul(4);
+    }
+    Ok(())
 }
 
 /// An index that adopted a run holds staged changes among the plain rows written since.

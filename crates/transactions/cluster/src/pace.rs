@@ -6,7 +6,8 @@
 //! p99 of the last second or so is well above calm, and grows by a fifth whenever it is not.
 //!
 //! What tenants were promised is a limit, though, and not calm. So while nearly all transactions commit well
-//! within it there is *room*, and the rate grows whatever the statements' p99 does.
+//! within it there is *room*, and the rate grows whatever the statements' p99 does. It grows by as much as
+//! their latency could, which is safe unless latency rises faster than the rate: at 20 ms of 40 it doubles.
 //!
 //! A copy never stops altogether. If the p99 stays high at the least rate, copying is not the cause,
 //! and calm rises to meet it. A repair that lasts is a danger, so repairs go before moves, and have a
@@ -36,9 +37,10 @@ const WINDOW: std::ops::Range<Duration> = Duration::from_millis(250)..Duration::
 const IDLE_SAMPLES_MAX: u32 = 5;
 
 /// Of the limit of 50 ms, this leaves the rest to the network and to waiting for a connection.
-const TRANSACTION_WITH_ROOM_MAX: Duration = Duration::from_millis(30);
+const TRANSACTION_WITH_ROOM_MAX: Duration = Duration::from_millis(40);
 /// There is room if no more than one in so many transactions takes longer.
 const TRANSACTIONS_PER_SLOW_ONE: u32 = 200;
+const GROWTH_MAX: f64 = 2.0;
 
 /// Latencies are counted by *level*. Each doubling, from a microsecond up, is this many of them.
 const LEVELS_PER_DOUBLING: u32 = 8;
@@ -53,10 +55,12 @@ const CALM_LEARNING_RATE: f64 = 0.125;
 /// One window's p99 is ten statements, and says little by itself.
 const PRESENT_LEARNING_RATE: f64 = 0.4;
 
+/// How many latencies there have been at each level.
+struct Histogram([AtomicU32; LEVELS]);
+
 pub struct CopyThrottle {
-    statements: [AtomicU32; LEVELS],
-    transactions: AtomicU32,
-    slow_transactions: AtomicU32,
+    statements: Histogram,
+    transactions: Histogram,
     throttle: Mutex<Throttle>,
 }
 
@@ -84,30 +88,52 @@ impl Default for CopyThrottle {
             window_bytes,
         };
         CopyThrottle {
-            statements: [const { AtomicU32::new(0) }; LEVELS],
-            transactions: AtomicU32::new(0),
-            slow_transactions: AtomicU32::new(0),
+            statements: Histogram([const { AtomicU32::new(0) }; LEVELS]),
+            transactions: Histogram([const { AtomicU32::new(0) }; LEVELS]),
             throttle: throttle.into(),
         }
     }
 }
 
-impl CopyThrottle {
-    /// Notes how long a tenant's statement took.
-    pub fn observe(&self, latency: Duration) {
+impl Histogram {
+    fn add(&self, latency: Duration) {
         let micros = (latency.as_micros() as u64).max(LEVELS_PER_DOUBLING.into());
         let doublings = micros.ilog2();
         let part = (micros >> (doublings - LEVELS_PER_DOUBLING.ilog2())) as u32;
         let level = doublings * LEVELS_PER_DOUBLING + part % LEVELS_PER_DOUBLING;
-        self.statements[(level as usize).min(LEVELS - 1)].fetch_add(1, Relaxed);
+        self.0[(level as usize).min(LEVELS - 1)].fetch_add(1, Relaxed);
+    }
+
+    fn count(&self) -> u32 {
+        self.0.iter().map(|count| count.load(Relaxed)).sum()
+    }
+
+    /// Empties it, and returns the level that no more than one in `odds` were above, if there were any.
+    fn take_tail(&self, odds: u32) -> Option<f64> {
+        let (samples, mut faster, mut tail) = (self.count(), 0, None);
+        for (level, count) in self.0.iter().enumerate() {
+            if faster < samples - samples / odds {
+                tail = Some(level as f64);
+            }
+            faster += count.swap(0, Relaxed);
+        }
+        tail
+    }
+}
+
+fn micros(level: f64) -> f64 {
+    (level / f64::from(LEVELS_PER_DOUBLING)).exp2()
+}
+
+impl CopyThrottle {
+    /// Notes how long a tenant's statement took.
+    pub fn observe(&self, latency: Duration) {
+        self.statements.add(latency);
     }
 
     /// Notes how long a transaction took, up to its commit.
     pub fn observe_transaction(&self, latency: Duration) {
-        self.transactions.fetch_add(1, Relaxed);
-        if latency > TRANSACTION_WITH_ROOM_MAX {
-            self.slow_transactions.fetch_add(1, Relaxed);
-        }
+        self.transactions.add(latency);
     }
 
     /// How much a copy should take in one go. Statements may wait behind all of it.
@@ -136,41 +162,34 @@ impl CopyThrottle {
     pub(crate) fn review(&self, now: Moment) {
         let mut throttle = self.throttle.lock();
         let window = now - throttle.window_began;
-        let samples: u32 = self.statements.iter().map(|count| count.load(Relaxed)).sum();
+        let samples = self.statements.count();
         if window < if samples < SAMPLES_MIN { WINDOW.end } else { WINDOW.start } {
             return;
         }
-        let (mut faster, mut p99_level) = (0, 0.0);
-        for (level, count) in self.statements.iter().enumerate() {
-            if faster < samples - samples / 100 {
-                p99_level = level as f64;
-            }
-            faster += count.swap(0, Relaxed);
-        }
+        let p99_level = self.statements.take_tail(100).unwrap_or_default();
         let copied = std::mem::take(&mut throttle.window_bytes) as f64 / window.as_secs_f64();
         throttle.window_began = now;
-        let [all, slow] =
-            [&self.transactions, &self.slow_transactions].map(|it| it.swap(0, Relaxed));
-        let has_room = all > slow.saturating_mul(TRANSACTIONS_PER_SLOW_ONE);
+        let room = |level: f64| TRANSACTION_WITH_ROOM_MAX.as_micros() as f64 / micros(level + 1.0);
+        let room =
+            self.transactions.take_tail(TRANSACTIONS_PER_SLOW_ONE).map(room).filter(|&it| it > 1.0);
         throttle.bytes_per_second = match samples {
             ..=IDLE_SAMPLES_MAX => BYTES_PER_SECOND_MAX,
-            _ => throttle.next_rate(p99_level, copied, has_room),
+            _ => throttle.next_rate(p99_level, copied, room),
         };
     }
 }
 
 impl Throttle {
-    fn next_rate(&mut self, p99_level: f64, copied_per_second: f64, has_room: bool) -> f64 {
+    fn next_rate(&mut self, p99_level: f64, copied_per_second: f64, room: Option<f64>) -> f64 {
         // A node that was idle, as a new leader's may have been, has yet to learn what calm is.
         let is_unchecked =
             copied_per_second > 0.0 && self.bytes_per_second > BYTES_PER_SECOND_FIRST;
-        if self.levels.is_none() && is_unchecked && !has_room {
+        if self.levels.is_none() && is_unchecked && room.is_none() {
             return BYTES_PER_SECOND_MIN;
         }
         let (calm_level, present_level) = self.levels.get_or_insert((p99_level, p99_level));
         *present_level += (p99_level - *present_level) * PRESENT_LEARNING_RATE;
         *calm_level = calm_level.min(*present_level + LEVELS_BELOW_CALM_MAX);
-        let micros = |level: f64| (level / f64::from(LEVELS_PER_DOUBLING)).exp2();
         let is_high = |level: f64| {
             level > *calm_level + LEVELS_TOLERATED
                 && micros(level) > micros(*calm_level) + MICROS_TOLERATED
@@ -183,7 +202,7 @@ impl Throttle {
         // A rate that the copies do not reach would have to fall a long way before they felt it.
         let rate = match is_disturbed {
             _ if copied_per_second == 0.0 => BYTES_PER_SECOND_FIRST,
-            _ if has_room => self.bytes_per_second * 1.2,
+            _ if let Some(room) = room => self.bytes_per_second * room.min(GROWTH_MAX),
             // The average still has a spike in it, which has been answered already.
             true if has_eased => self.bytes_per_second,
             true => self.bytes_per_second.min(copied_per_second) / 1.5,
@@ -202,6 +221,8 @@ mod tests {
     struct Node {
         pace: CopyThrottle,
         now: Moment,
+        /// Its transactions take as long as its statements.
+        commits: bool,
     }
 
     impl Node {
@@ -217,6 +238,9 @@ mod tests {
                 let latency = Duration::from_secs_f64(latency_ms(mib) / 1000.0);
                 (0..if latency.is_zero() { 0 } else { 2000 })
                     .for_each(|_| self.pace.observe(latency));
+                if self.commits {
+                    self.pace.observe_transaction(latency);
+                }
                 (self.now, total_mib) = (self.now.max(end), total_mib + mib);
                 self.pace.review(self.now);
             }
@@ -259,14 +283,14 @@ mod tests {
     fn a_copy_takes_the_room_that_transactions_have_under_the_limit() {
         let (mut node, latency_ms) = (Node::default(), |mib: f64| 4.0 + mib / 8.0);
         node.run(10, false, latency_ms);
-        let mut rates = vec![0.0];
-        for second in 0..100 {
-            node.pace
-                .observe_transaction(Duration::from_secs_f64(latency_ms(rates[second]) / 1000.0));
+        node.commits = true;
+        let mut rates = Vec::new();
+        for _ in 0..100 {
             rates.push(node.run(1, true, latency_ms));
         }
         let rate = rates.iter().sum::<f64>() / 100.0;
-        assert!((130.0..220.0).contains(&rate), "{rate}");
+        assert!(rate > 200.0 && rates[6] > 200.0, "{rates:?}");
+        assert!(rates.iter().all(|&it| latency_ms(it) < 42.0), "{rates:?}");
     }
 
     #[test]

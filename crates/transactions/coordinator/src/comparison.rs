@@ -28,6 +28,7 @@ use rookery_runtime::Moment;
 use rookery_transaction::{HashPage, IndexKey, Leader, Presence, Shadowing};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use tokio::sync::mpsc;
 
 use crate::Coordinator;
 use crate::branches::Branches;
@@ -39,7 +40,7 @@ const TURN: Duration = Duration::from_secs(5);
 /// What a round trip counts for, in rows.
 const ROUND_TRIP_ROWS: usize = 256;
 /// Reading a byte costs a node much less than copying it.
-const READ_BYTES_PER_COPIED_BYTE: usize = 8;
+const READ_BYTES_PER_COPIED_BYTE: usize = 16;
 const INDEXES_AT_ONCE: usize = 4;
 
 /// How far the comparison of one move has come.
@@ -71,7 +72,6 @@ pub(crate) enum Ask {
 /// The rows of an index and of its shadow, at one partition.
 struct Stream {
     partition: PartitionId,
-    index: IndexId,
     /// What has been fetched and not yet compared.
     page: HashPage,
 }
@@ -132,14 +132,62 @@ impl Coordinator {
         &self,
         transition: &Arc<Transition>,
         shadowing: Shadowing,
-        (index, mut start): IndexKey,
+        (index, start): IndexKey,
         until: Moment,
     ) -> kv::Result<(IndexId, Outcome, usize)> {
-        let mut streams = streams(transition, index, &start);
-        let (mut rows_max, mut rows) = (self.batch_rows_max.load(Ordering::Relaxed), 0);
+        if self.env.now() >= until {
+            return Ok((index, Outcome::GoesOnAt(start), 0));
+        }
+        let open = |partition| {
+            let (sender, pages) = mpsc::channel(1);
+            let page = HashPage { next: Some(start.clone()), ..HashPage::default() };
+            let fetching = self.fetch_pages(partition, shadowing, (index, start.clone()), sender);
+            (fetching, (Stream { partition, page }, pages))
+        };
+        let (fetching, (streams, pages)): (Vec<_>, _) =
+            transition.shadowed_at(index).into_iter().map(open).unzip();
+        tokio::select! {
+            biased;
+            Err(error) = try_join_all(fetching) => Err(error),
+            turn = self.compare_pages(transition, (index, start), streams, pages, until) => turn,
+        }
+    }
+
+    /// All partitions read at once, and ahead of what is being compared.
+    async fn fetch_pages(
+        &self,
+        partition: PartitionId,
+        shadowing: Shadowing,
+        (index, start): IndexKey,
+        pages: mpsc::Sender<HashPage>,
+    ) -> kv::Result<()> {
+        let (mut next, mut rows_max) = (Some(start), self.batch_rows_max.load(Ordering::Relaxed));
+        while let Some(start) = next {
+            let request = Request::Compare(Ask::Page(shadowing, (index, start), rows_max));
+            let page: HashPage = self.ask(partition, &request).await?;
+            (next, rows_max) = (page.next.clone(), rows_max.saturating_mul(2));
+            pages.send(page).await.map_err(|_| kv::Error::Interrupted)?;
+        }
+        Ok(())
+    }
+
+    async fn compare_pages(
+        &self,
+        transition: &Arc<Transition>,
+        (index, mut start): IndexKey,
+        mut streams: Vec<Stream>,
+        mut pages: Vec<mpsc::Receiver<HashPage>>,
+        until: Moment,
+    ) -> kv::Result<(IndexId, Outcome, usize)> {
+        let mut rows = 0;
         while self.env.now() < until {
-            rows += ROUND_TRIP_ROWS + self.refill(&mut streams, shadowing, rows_max).await?;
-            rows_max = rows_max.saturating_mul(2);
+            rows += ROUND_TRIP_ROWS;
+            for (Stream { page, .. }, pages) in streams.iter_mut().zip(&mut pages) {
+                if page.rows.is_empty() && page.written.is_empty() && page.next.is_some() {
+                    *page = pages.recv().await.ok_or(kv::Error::Interrupted)?;
+                    rows += page.rows.len();
+                }
+            }
             if streams.iter().any(|it| it.page.is_replaced) {
                 return Ok((index, Outcome::Alike, rows));
             }
@@ -154,23 +202,6 @@ impl Coordinator {
             }
         }
         Ok((index, Outcome::GoesOnAt(start), rows))
-    }
-
-    /// Fetches the next page of each stream that has run out, and says how many rows they have.
-    async fn refill(
-        &self,
-        streams: &mut [Stream],
-        shadowing: Shadowing,
-        rows_max: usize,
-    ) -> kv::Result<usize> {
-        let refill = async |stream: &mut Stream| {
-            let is_used_up = stream.page.rows.is_empty() && stream.page.written.is_empty();
-            let Some(start) = stream.page.next.take_if(|_| is_used_up) else { return Ok(0) };
-            let request = Request::Compare(Ask::Page(shadowing, (stream.index, start), rows_max));
-            stream.page = self.ask(stream.partition, &request).await?;
-            kv::Result::Ok(stream.page.rows.len())
-        };
-        Ok(try_join_all(streams.iter_mut().map(&refill)).await?.into_iter().sum())
     }
 }
 
@@ -191,7 +222,7 @@ impl Branches {
             let Reply::Hashes(pages) = reply else { unreachable!("they were asked for") };
             for (&mut (index, ref mut found), page) in found.iter_mut().zip(pages) {
                 if transition.shadowed_at(index).contains(&partition) {
-                    found.extend(Stream { partition, index, page }.take_before(None));
+                    found.extend(Stream { partition, page }.take_before(None));
                 }
             }
         }
@@ -216,15 +247,6 @@ impl Ask {
             }
         }
     }
-}
-
-fn streams(transition: &Transition, index: IndexId, start: &ByteBuf) -> Vec<Stream> {
-    let stream = |partition| Stream {
-        partition,
-        index,
-        page: HashPage { next: Some(start.clone()), ..HashPage::default() },
-    };
-    transition.shadowed_at(index).into_iter().map(stream).collect()
 }
 
 impl Stream {

@@ -21,7 +21,7 @@ impl Leader {
     pub async fn fold(&self, (rows_max, cost_bytes_max): (usize, usize)) -> kv::Result<usize> {
         self.await_store().await;
         let view = self.view(&mut *self.lock()?);
-        let cost_bytes_max = cost_bytes_max.min(2 * ENTRY_COST_BYTES);
+        let cost_bytes_max = cost_bytes_max.min(4 * ENTRY_COST_BYTES);
         let slice = move || {
             let (mut slices, mut rows, mut cost_bytes) = (Vec::new(), 0, 0);
             for index in view.state.overlaid().take(SLICES_AT_ONCE_MAX) {

@@ -219,7 +219,8 @@ impl LocalTransaction {
     async fn get_unlocked(&mut self, index: IndexId, key: &[u8]) -> kv::Result<Option<Vec<u8>>> {
         self.staging.await_index(index).await?;
         let view = self.acquire(LockRequest::key(index, key, Access::UNLOCKED)).await?;
-        self.reader(&view, Sees::Everything).get_inline(index, key).await
+        let row = self.reader(&view, Sees::Everything).get_inline(index, key).await?;
+        Ok(row.filter(|row| row != Shadowing::VOID))
     }
 
     /// Gives each of some different keys of shadows this entry, or none. It deletes the pieces of the
@@ -305,6 +306,21 @@ impl LocalTransaction {
             IndexSize { rows: after.rows - before.rows, bytes: after.bytes - before.bytes };
         let (claim, old) =
             (LockRequest::key(index, key, Access::UNLOCKED), old.unwrap_or_default());
-        self.write(claim, (key, old), new.map_or(Pending::Delete, Pending::Put), growth).await
+        let write = match new {
+            Some(new) => Pending::Put(new),
+            None if self.is_in_a_page(index, key).await? => Pending::Put(Shadowing::VOID.into()),
+            None => Pending::Delete,
+        };
+        self.write(claim, (key, old), write, growth).await
+    }
+
+    /// PAGE-3. Its page has just been read, if there is one, so it is mostly in memory.
+    async fn is_in_a_page(&mut self, shadow: IndexId, key: &[u8]) -> kv::Result<bool> {
+        let (view, key) = (self.peek()?, key.to_vec());
+        let look = move |reach| view.is_in_a_page(shadow, &key, reach);
+        match look(Reach::Memory) {
+            Ok(is_there) => Ok(is_there),
+            Err(_) => self.leader.env.offload(move || look(Reach::Disk)).await.map_err(disk_error),
+        }
     }
 }

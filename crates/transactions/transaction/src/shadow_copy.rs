@@ -19,7 +19,7 @@ use rookery_kv::{
 };
 use rookery_layout::{Destination, PartitionId, Placement, Transition};
 use rookery_multiraft::{Change, Commit, Shadowing, Space, View, Write};
-use rookery_runtime::format;
+use rookery_runtime::format::{self, Format};
 use rookery_storage::{self as storage, Reach};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -397,19 +397,26 @@ fn repeated(view: &View, stream: CopyStream, keys: Vec<Key>) -> storage::Result<
     let (mut rest, mut found) = (&keys[..], Vec::new());
     while let Some((first, last)) = rest.first().zip(rest.last()) {
         let range = KeyRange { start: first.to_vec(), end: Some(KeyRange::successor(last)) };
-        let mut passed = 0;
-        let stopped_at = walk(view, stream.index, range, |key, _, entry| {
+        let (mut passed, mut has_stopped) = (0, false);
+        let mut visit = |key: &[u8], entry: Option<&[u8]>| {
             let before = rest.iter().take_while(|it| it[..] < *key).count();
             (rest, passed) = (&rest[before..], if before == 0 { passed + 1 } else { 0 });
             if rest.first().is_some_and(|next| next[..] == *key) {
-                if entry.is_some() || stream.source != view.partition {
-                    found.push((Key::from_slice(key), entry.is_some()));
-                }
+                found.push((Key::from_slice(key), entry.is_some()));
                 (rest, passed) = (&rest[1..], 0);
             }
-            Ok(if passed < 4 * ROWS_BEFORE_SEEK { Step::Next } else { Step::Stop })
-        })?;
-        if stopped_at.is_none() {
+            has_stopped = passed >= 4 * ROWS_BEFORE_SEEK;
+            if has_stopped { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        if stream.source == view.partition {
+            let shadow = Space::Committed(stream.index.shadow());
+            view.visit(shadow, &range, Direction::Forward, Reach::Disk, |key, entry| {
+                visit(key, Some(entry))
+            })?;
+        } else {
+            view.visit_with_shadow(stream.index, &range, |key, _, entry| visit(key, entry))?;
+        }
+        if !has_stopped {
             break;
         }
     }
@@ -425,7 +432,12 @@ fn encode_entry(
     let (index, key) = (stream.index.shadow(), stream.cursor_key());
     let cursor = cells::single(&format::encode(&cursor));
     let put = |index, (key, row)| Write { index, key, change: Change::Put(row) };
-    let writes = rows.iter().map(|&pair| put(index, pair));
+    let are_paged =
+        leader.format() >= Format::SEVEN && rows.iter().all(|it| Shadowing::is_mark(it.1));
+    let (marks, others) = rows.split_at(if are_paged { rows.len() } else { 0 });
+    let pages = Shadowing::pages(stream.index, marks);
+    let pages = pages.iter().map(|(key, page)| put(Shadowing::PAGES, (&key[..], &page[..])));
+    let writes = others.iter().map(|&pair| put(index, pair)).chain(pages);
     let writes = writes.chain([put(Shadowing::CURSORS, (&key, &cursor))]).collect();
     let sizes = rows.iter().map(|(key, entry)| growth(key, entry));
     let add = |sum: IndexSize, it: IndexSize| IndexSize {

@@ -18,9 +18,11 @@ use rookery_storage::{self as storage, Reach};
 use serde::{Deserialize, Serialize};
 
 use crate::overflow::{assembled_bytes, only_pointers};
+use crate::shadow_lookahead::Lookahead;
 
 /// No table has this column.
 const DEPARTURE: ColumnId = ColumnId(u16::MAX - 1);
+const DEPARTURE_BYTES_MAX: usize = 24;
 /// A seek costs about as much as reading this many rows.
 pub(crate) const ROWS_BEFORE_SEEK: usize = 16;
 
@@ -46,7 +48,9 @@ struct Departure {
 /// partition that is assigned the mark to fill that in.
 pub fn mark(row: Option<&[u8]>, to: PartitionId) -> Vec<u8> {
     let mut mark = row.map(only_pointers).unwrap_or_default();
-    let departure = format::encode(&Departure { to, row_bytes: row.map(row_bytes) });
+    let mut departure = Vec::with_capacity(DEPARTURE_BYTES_MAX);
+    format::append(&mut departure, &Departure { to, row_bytes: row.map(row_bytes) });
+    mark.reserve(departure.len() + 2 * Shadowing::MARK.len());
     cells::push(&mut mark, (DEPARTURE, Some(&departure)));
     mark.extend_from_slice(Shadowing::MARK);
     mark
@@ -60,6 +64,12 @@ fn departure(entry: &[u8]) -> Option<Departure> {
 /// `None` unless the entry is a mark.
 pub(crate) fn marked_for(entry: &[u8]) -> Option<PartitionId> {
     departure(entry).map(|it| it.to)
+}
+
+/// Whether an entry is the mark that this row would get now.
+pub(crate) fn is_mark_of(entry: &[u8], row: &[u8]) -> bool {
+    departure(entry).is_some_and(|it| it.row_bytes == Some(row_bytes(row)))
+        && only_pointers(entry) == only_pointers(row)
 }
 
 fn row_bytes(row: &[u8]) -> u64 {
@@ -80,13 +90,14 @@ pub(crate) fn growth(key: &[u8], entry: &[u8]) -> IndexSize {
 pub(crate) struct Placer<'a> {
     view: &'a View,
     transition: &'a Transition,
+    parents: Lookahead<'a>,
     /// The last parent that was looked for, since siblings come together.
     last: Option<([IndexId; 2], Vec<u8>, Option<PartitionId>)>,
 }
 
 impl<'a> Placer<'a> {
     pub fn new(view: &'a View, transition: &'a Transition) -> Placer<'a> {
-        Placer { view, transition, last: None }
+        Placer { view, transition, parents: Lookahead::new(view), last: None }
     }
 
     /// It is [`Destination::Beside`] only a parent that other partitions must be asked about.
@@ -106,8 +117,8 @@ impl<'a> Placer<'a> {
             Some((last, key, found)) if (*last, key) == ([index, *parent], parent_key) => *found,
             _ => {
                 let get = |index| self.view.get(Space::Committed(index), parent_key, Reach::Disk);
-                let found = match get(parent.shadow())? {
-                    Some(entry) => Some(marked_for(&entry).unwrap_or(here)),
+                let found = match self.parents.entry(*parent, parent_key)? {
+                    Some(entry) => Some(marked_for(entry).unwrap_or(here)),
                     None if transition.is_beside_parents(index, here) => Some(here),
                     None if !transition.to.partitions.contains(&here) => None,
                     None => get(*parent)?.map(|_| here),

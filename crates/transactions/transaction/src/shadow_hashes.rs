@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, Direction, IndexId, KeyRange};
-use rookery_layout::Transition;
+use rookery_layout::{Placement, Transition};
 use rookery_multiraft::{Shadowing, Space, View};
 use rookery_storage::{self as storage, Reach};
 use serde::{Deserialize, Serialize};
@@ -16,9 +16,10 @@ use serde_bytes::ByteBuf;
 
 use crate::overflow::hash_assembled;
 use crate::read::disk_error;
-use crate::shadow_entry::{Step, marked_for, walk};
+use crate::shadow_entry::{Step, is_mark_of, walk};
+use crate::shadow_lookahead::Lookahead;
 use crate::shadow_notes::{is_noted, is_replaced};
-use crate::{CopyBatch, IndexKey, Leader, LocalTransaction, Presence, mark};
+use crate::{CopyBatch, IndexKey, Leader, LocalTransaction, Presence};
 
 const PAGE_BYTES_MAX: usize = 256 << 10;
 /// What a key takes in a page, or in the memory of whoever asked, besides its bytes.
@@ -76,7 +77,7 @@ impl Leader {
         let view = self.view_of_round(shadowing).await?;
         let (transition, round) = (self.transition(&view).await?, shadowing.open_round);
         let read = move || {
-            let teller = Teller { view: &view, transition: &transition, since: round, index };
+            let teller = Teller::new(&view, &transition, round, index);
             let (mut page, cost_bytes) = read_page(teller, start.clone(), limits)?;
             list_written(&view, (round, index), &start, &mut page)?;
             Ok((page, cost_bytes))
@@ -103,11 +104,10 @@ impl LocalTransaction {
         let transition = self.leader.transition(&view).await?;
         let page = move |keys: &[IndexKey]| {
             let mut page = HashPage::default();
+            let mut teller = Teller::new(&view, &transition, round + 1, keys[0].0);
             for &(index, ref key) in keys {
                 let get = |index| view.get(Space::Committed(index), key, Reach::Disk);
                 let (row, entry) = (get(index)?, get(index.shadow())?);
-                let teller =
-                    Teller { view: &view, transition: &transition, since: round + 1, index };
                 page.rows.extend(
                     teller.tell(key, row.as_deref(), entry.as_deref())?.map(|it| (key.clone(), it)),
                 );
@@ -123,46 +123,56 @@ impl LocalTransaction {
 }
 
 /// Says how the keys of one index stand. It blocks.
-#[derive(Clone, Copy)]
 struct Teller<'a> {
     view: &'a View,
     transition: &'a Transition,
     /// The first round that may not have been caught up with.
     since: u32,
     index: IndexId,
+    placement: &'a Placement,
+    /// The index is copied, or no row of it may stay.
+    tells_all: bool,
+    parents: Lookahead<'a>,
 }
 
-impl Teller<'_> {
+impl<'a> Teller<'a> {
+    fn new(view: &'a View, transition: &'a Transition, since: u32, index: IndexId) -> Teller<'a> {
+        let tells_all = transition.is_copied(index) != [false; 2]
+            || !transition.holds(view.partition, index)[1];
+        let (placement, parents) = (transition.to.placement(index), Lookahead::new(view));
+        Teller { view, transition, since, index, placement, tells_all, parents }
+    }
+
     /// `None` if the key has nothing to do with the move.
     fn tell(
-        &self,
+        &mut self,
         key: &[u8],
         row: Option<&[u8]>,
         entry: Option<&[u8]>,
     ) -> storage::Result<Option<u64>> {
         let index = self.index;
-        let (presence, holder, row) = match (row, entry, entry.and_then(marked_for)) {
-            (Some(row), None, _) if self.tells_of_staying(key)? => (Presence::Stays, index, row),
-            (_, None, _) => return Ok(None),
-            (Some(row), Some(entry), Some(to)) if entry == mark(Some(row), to) => {
-                (Presence::Leaves, index, row)
+        let (presence, holder, row) = match (row, entry) {
+            (Some(row), None) if self.tells_of_staying(key)? => (Presence::Stays, index, row),
+            (_, None) => return Ok(None),
+            (Some(row), Some(entry)) if is_mark_of(entry, row) => (Presence::Leaves, index, row),
+            (None, Some(entry)) if !Shadowing::is_mark(entry) => {
+                (Presence::Arrives, index.shadow(), entry)
             }
-            (None, Some(entry), None) => (Presence::Arrives, index.shadow(), entry),
             _ => (Presence::Absent, index, &[][..]),
         };
         Ok(Some(hash_assembled(self.view, (holder, key), row)? << 2 | presence as u64))
     }
 
-    fn tells_of_staying(&self, key: &[u8]) -> storage::Result<bool> {
-        let (Teller { view, transition, index, .. }, here) = (*self, self.view.partition);
-        if transition.is_copied(index) != [false; 2] || !transition.holds(here, index)[1] {
+    fn tells_of_staying(&mut self, key: &[u8]) -> storage::Result<bool> {
+        if self.tells_all {
             return Ok(true);
         }
-        let Some((parent, key)) = transition.to.placement(index).parent_of_key(key) else {
-            return Ok(transition.to.owner_of_key(index, key).is_some_and(|owner| owner != here));
+        let Some((parent, key)) = self.placement.parent_of_key(key) else {
+            let owner = self.transition.to.owner_of_key(self.index, key);
+            return Ok(owner.is_some_and(|owner| owner != self.view.partition));
         };
-        let entry = view.get(Space::Committed(parent.shadow()), key, Reach::Disk)?;
-        Ok(entry.is_some_and(|it| Shadowing::is_mark(&it)) && !self.is_noted(parent, key)?)
+        let parent_leaves = self.parents.entry(parent, key)?.is_some_and(Shadowing::is_mark);
+        Ok(parent_leaves && !self.is_noted(parent, key)?)
     }
 
     fn is_noted(&self, index: IndexId, key: &[u8]) -> storage::Result<bool> {
@@ -172,7 +182,7 @@ impl Teller<'_> {
 }
 
 fn read_page(
-    teller @ Teller { view, transition, index, .. }: Teller<'_>,
+    mut teller @ Teller { view, transition, index, .. }: Teller<'_>,
     start: Vec<u8>,
     (rows_max, cost_bytes_max): (usize, usize),
 ) -> storage::Result<(HashPage, usize)> {

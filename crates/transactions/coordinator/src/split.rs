@@ -333,10 +333,15 @@ impl SplitTransaction {
         Ok(())
     }
 
-    async fn grow(&mut self, index: IndexId, bytes: i64) -> kv::Result<()> {
+    async fn check_disks_if_due(&mut self) -> kv::Result<()> {
         if self.growth.take_disk_check(false) {
             Box::pin(async { self.enter_to_write().await?.0.check_disks(false).await }).await?;
         }
+        Ok(())
+    }
+
+    async fn grow(&mut self, index: IndexId, bytes: i64) -> kv::Result<()> {
+        self.check_disks_if_due().await?;
         self.growth.add(index, bytes, (&self.coordinator, &self.site)).await
     }
 
@@ -716,6 +721,7 @@ impl Transaction for SplitTransaction {
         else {
             return Ok(false);
         };
+        self.check_disks_if_due().await?;
         // One by one, an earlier row's error comes before that of the row which does not fit.
         if self.grow(index, rows.size().bytes).await.is_err() {
             return Ok(false);

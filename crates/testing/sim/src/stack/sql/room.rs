@@ -250,16 +250,18 @@ fn a_load_is_refused_if_its_parts_together_exceed_the_room() {
             let machines = [0, 1, 2].map(|it| (first + it) % MACHINES);
             crate::story::reshape(&scene.fleet, partition, &machines).await;
         }
-        scene.set_room(1, 6 << 20).await;
         let lines = |rows| format!("{}\n", "x".repeat(1000)).repeat(rows);
-        assert_eq!(session.state_after_copy("t (body)", lines(3000)).await, "53100");
-        scene.fleet.outside.sleep(REST).await;
-        assert_eq!(session.state_after(&add(300)).await, "53100");
-        scene.fleet.outside.sleep(REST).await;
-        assert_eq!(session.state_after_copy("t (body)", lines(1000)).await, "ok");
-        scene.set_room(1, 2 << 20).await;
-        assert_eq!(session.state_after_copy("t (body)", lines(1000)).await, "53100");
-        assert_eq!(session.count("t").await, Some(1000));
+        assert_eq!(session.state_after_copy("t (body)", lines(1500)).await, "ok");
+        // The larger parts are staged, and then copied when they are published.
+        for (spare_bytes, rows) in [(8 << 20, 4500), (512 << 10, 240)] {
+            scene.set_room(1, spare_bytes).await;
+            assert_eq!(session.state_after_copy("t (body)", lines(rows)).await, "53100");
+            scene.fleet.outside.sleep(REST).await;
+            assert_eq!(session.state_after(&add(rows / 10)).await, "53100");
+            scene.fleet.outside.sleep(REST).await;
+            assert_eq!(session.state_after_copy("t (body)", lines(rows / 3)).await, "ok");
+        }
+        assert_eq!(session.count("t").await, Some(3080));
     });
 }
 

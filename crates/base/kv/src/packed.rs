@@ -22,6 +22,12 @@ impl PackedRows {
         self.places.push([start, start + key.len(), self.bytes.len()]);
     }
 
+    pub fn append(&mut self, other: &PackedRows) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&other.bytes);
+        self.places.extend(other.places.iter().map(|place| place.map(|it| start + it)));
+    }
+
     /// Keys and rows, in the order in which they came.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         self.places.iter().map(|&[key, row, end]| (&self.bytes[key..row], &self.bytes[row..end]))

@@ -73,6 +73,8 @@ struct Shares {
     /// Instead of those of the targets, if the index is copied to them all.
     common: Option<PackedRows>,
     cost_bytes: usize,
+    /// Of the rows that were dealt.
+    count: usize,
 }
 
 /// One stream's work at its source between two reports. Its stages run side by side.
@@ -272,6 +274,7 @@ impl<'a> Pipeline<'a> {
             .boxed()
         };
         let (mut dealing, mut is_read) = (FuturesOrdered::new(), false);
+        let mut held = None::<Batch<'a, Shares>>;
         loop {
             tokio::select! {
                 biased;
@@ -279,10 +282,24 @@ impl<'a> Pipeline<'a> {
                     is_read = batch.is_none();
                     dealing.extend(batch.map(deal));
                 }
-                Some(dealt) = dealing.next() => pass_on(&next, dealt?).await?,
+                Some(dealt) = dealing.next() => {
+                    let batch = dealt?.after(held.take());
+                    match self.is_worth_a_commit(&batch) {
+                        true => pass_on(&next, batch).await?,
+                        false => held = Some(batch),
+                    }
+                }
                 else => return Ok(()),
             }
         }
+    }
+
+    /// Most of the rows that were read may have turned out to stay.
+    fn is_worth_a_commit(&self, batch: &Batch<'_, Shares>) -> bool {
+        batch.is_last
+            || batch.large_turn.is_some()
+            || batch.rows.count >= self.coordinator.batch_rows_max.load(Ordering::Relaxed) / 2
+            || batch.rows.cost_bytes >= self.coordinator.cluster.pace().burst_bytes() / 2
     }
 
     /// BULK-1.
@@ -372,6 +389,23 @@ pub(crate) fn parent_of(destination: &Destination) -> Option<IndexKey> {
     destination.parent().map(|(index, key)| (index, key.to_vec().into()))
 }
 
+impl Batch<'_, Shares> {
+    /// One batch in place of this and the one before it.
+    fn after(self, earlier: Option<Self>) -> Self {
+        let Some(Batch { range: KeyRange { start, .. }, mut rows, .. }) = earlier else {
+            return self;
+        };
+        for (&partition, entries) in &self.rows.entries {
+            rows.entries.entry(partition).or_default().append(entries);
+        }
+        self.rows.common.inspect(|common| rows.common.get_or_insert_default().append(common));
+        rows.cost_bytes += self.rows.cost_bytes;
+        rows.count += self.rows.count;
+        let range = KeyRange { start, end: self.range.end };
+        Batch { range, rows, is_last: self.is_last, large_turn: self.large_turn }
+    }
+}
+
 impl Shares {
     fn new(
         transition: &Transition,
@@ -382,6 +416,7 @@ impl Shares {
         let (mut shares, mut holders) = (Shares::default(), transition.shadowed_at(index));
         holders.retain(|it| transition.has_row(*it, index, source));
         let targets = transition.targets(index).len();
+        shares.count = destinations.len();
         for ((key, row), destination) in rows.iter().zip(destinations) {
             let to = match destination {
                 Destination::Everywhere => {
@@ -404,7 +439,10 @@ impl Shares {
             if !holders.contains(&to) {
                 shares.add(to, key, row);
             }
-            shares.cost_bytes += CopyBatch::cost_bytes(key, row);
+            // Reading has been charged for already.
+            if holders[..] != [to] {
+                shares.cost_bytes += CopyBatch::cost_bytes(key, row);
+            }
         }
         shares
     }

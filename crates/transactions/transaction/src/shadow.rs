@@ -21,6 +21,7 @@ use crate::outcome::decode;
 use crate::overflow::{has_pointers, piece_keys, whole_bytes};
 use crate::read::{Reader, disk_error};
 use crate::shadow_entry::{growth, marked_for};
+use crate::shadow_lookahead::Lookahead;
 use crate::{Leader, LocalTransaction, Presence, mark};
 
 pub(crate) const STEP: &[u8] = b"";
@@ -33,7 +34,7 @@ const COMPARISON: &[u8] = b"";
 /// An answer with keys or rows ends once it has this much.
 pub(crate) const ANSWER_BYTES_MAX: usize = 1 << 20;
 const LOOKUP_THREADS_MAX: usize = 8;
-const LOOKUPS_PER_THREAD_MIN: usize = 512;
+const LOOKUPS_PER_THREAD_MIN: usize = 128;
 
 pub type IndexKey = (IndexId, ByteBuf);
 
@@ -189,10 +190,11 @@ impl LocalTransaction {
             let plain = keys.iter().map(|it| is_plain(it.0).then(|| it.clone()));
             let (view, keys) = (view.clone(), Vec::from_iter(plain));
             self.leader.env.offload(move || {
-                let (mut found, mut bytes) = (Vec::new(), 0);
+                let (mut found, mut bytes, mut entries) = (Vec::new(), 0, Lookahead::new(&view));
                 for key in keys {
-                    let get = |(index, key): IndexKey| {
-                        view.get(Space::Committed(index), &key, Reach::Disk)
+                    let get = |(index, key): IndexKey| match index.is_shadow() {
+                        true => Ok(entries.get(index, &key)?.map(Vec::from)),
+                        false => view.get(Space::Committed(index), &key, Reach::Disk),
                     };
                     let kept = key.map(get).transpose()?.map(|it| it.map(keep).unwrap_or_default());
                     bytes += kept.as_ref().map_or(0, size_bytes);

@@ -10,6 +10,7 @@
 //!         or to none. So a source has a cursor too. Before it, the marks say where rows go. From it on,
 //!         one attempt decides, and any other that began from the same cursor fails before it sends.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -75,6 +76,14 @@ pub struct Stretch {
     pub passed_cost_bytes: usize,
 }
 
+/// How a partition takes a batch in.
+enum Intake {
+    /// For the log.
+    Entries(Vec<Vec<u8>>),
+    /// To be assigned one by one. Those that have an entry already are left out.
+    Rows { rows: PackedRows, repeated: Vec<(Key, bool)> },
+}
+
 impl CopyStream {
     fn index_key(&self) -> [u8; 8] {
         Shadowing::replacement_key(self.shadowing.open_round, self.index)
@@ -89,6 +98,29 @@ impl CopyBatch {
     /// What copying a row counts for, against a node's pace and the size of a batch.
     pub fn cost_bytes(key: &[u8], row: &[u8]) -> usize {
         key.len() + whole_bytes(row) + ROW_OVERHEAD_BYTES
+    }
+
+    /// Its range must start at the partition's cursor. It blocks.
+    fn prepare(self, leader: &Leader, view: &View, is_source: bool) -> storage::Result<Intake> {
+        let (CopyBatch { stream, range, .. }, cursor) = (&self, &self.range.start[..]);
+        let mut rows = Vec::from_iter(self.rows.iter().filter(|(key, _)| **key >= *cursor)); // COPY-1
+        let is_covered = rows.last().is_none_or(|(key, _)| range.contains(key));
+        assert!(is_covered, "COPY-1: a row lies beyond the cursor that goes with it");
+        let keys = Vec::from_iter(rows.iter().map(|it| it.0).take_while(|_| self.may_repeat_keys));
+        let repeated = repeated(view, *stream, &keys)?;
+        // Only a source has the rows that its marks are made from.
+        let is_ready = |entry: &[u8]| {
+            let is_small = entry.len() <= INLINE_ROW_BYTES_MAX && !has_pointers(entry);
+            is_small && (is_source || !Shadowing::is_mark(entry))
+        };
+        if repeated.is_empty() && rows.iter().all(|(_, entry)| is_ready(entry)) {
+            return Ok(Intake::Entries(encode_entries(leader, *stream, &rows, range.end.clone())));
+        }
+        let taken = BTreeSet::from_iter(repeated.iter().filter(|it| it.1).map(|it| &it.0[..]));
+        rows.retain(|row| !taken.contains(row.0));
+        let mut packed = PackedRows::default();
+        rows.into_iter().for_each(|(key, entry)| packed.push(key, entry));
+        Ok(Intake::Rows { rows: packed, repeated })
     }
 }
 
@@ -267,29 +299,20 @@ impl Leader {
         if !range.contains(&cursor) {
             return if cursor < range.start { Err(kv::Error::Interrupted) } else { Ok(()) };
         }
-        let shadow = stream.index.shadow();
-        let mut rows = Vec::from_iter(packed.iter().filter(|(key, _)| **key >= *cursor)); // COPY-1
-        let is_covered = rows.last().is_none_or(|(key, _)| range.contains(key));
-        assert!(is_covered, "COPY-1: a row lies beyond the cursor that goes with it");
-        if may_repeat_keys {
-            let view = transaction.peek()?;
-            let keys = Vec::from_iter(rows.iter().map(|&(key, _)| Key::from_slice(key)));
-            let look = move || repeated(&view, stream, keys);
-            let changed = Shadowing::changed_keys_prefix(stream.shadowing.open_round, stream.index);
-            for (key, has_entry) in self.env.offload(look).await.map_err(disk_error)? {
-                transaction.put_record(Shadowing::CHANGES, &[&changed, &key[..]].concat(), &());
-                rows.retain(|row| !has_entry || *row.0 != *key);
-            }
-        }
-        // Only a source has the rows that its marks are made from.
-        let is_ready = |entry: &[u8]| {
-            let is_small = entry.len() <= INLINE_ROW_BYTES_MAX && !has_pointers(entry);
-            is_small && (expected.is_some() || !Shadowing::is_mark(entry))
+        let (leader, view, end) = (self.clone(), transaction.peek()?, range.end.clone());
+        let (range, is_source) = (KeyRange { start: cursor, ..range }, expected.is_some());
+        let batch = CopyBatch { stream, range, rows: packed, may_repeat_keys };
+        let intake = self.env.offload(move || batch.prepare(&leader, &view, is_source));
+        let (rows, repeated) = match intake.await.map_err(disk_error)? {
+            Intake::Entries(entries) => return transaction.commit_copy(stream, entries).await,
+            Intake::Rows { rows, repeated } => (rows, repeated),
         };
-        if !transaction.has_writes() && rows.iter().all(|(_, entry)| is_ready(entry)) {
-            return transaction.commit_copy(stream, &rows, range.end).await;
+        let changed = Shadowing::changed_keys_prefix(stream.shadowing.open_round, stream.index);
+        for (key, _) in repeated {
+            transaction.put_record(Shadowing::CHANGES, &[&changed, &key[..]].concat(), &());
         }
-        for (key, entry) in rows {
+        let shadow = stream.index.shadow();
+        for (key, entry) in rows.iter() {
             transaction
                 .assign(&[(shadow, key.to_vec().into())], vec![Some(entry.to_vec().into())])
                 .await?;
@@ -300,7 +323,7 @@ impl Leader {
                 }
             }
         }
-        transaction.put_record(Shadowing::CURSORS, &stream.cursor_key(), &range.end);
+        transaction.put_record(Shadowing::CURSORS, &stream.cursor_key(), &end);
         transaction.commit(None).await
     }
 
@@ -324,31 +347,12 @@ impl LocalTransaction {
         Ok(cursor.unwrap_or(Some(Vec::new())))
     }
 
-    /// Logs the rows as they are, in several entries at once. Any first few of those may be all
-    /// that commits, so each has its own cursor.
     async fn commit_copy(
         mut self,
         stream: CopyStream,
-        mut rest: &[(&[u8], &[u8])],
-        end: Cursor,
+        mut entries: Vec<Vec<u8>>,
     ) -> kv::Result<()> {
-        let (leader, mut entries) = (self.leader.clone(), Vec::new());
-        let last = loop {
-            let mut cost_bytes = 0;
-            let fitting = rest.iter().take_while(|(key, row)| {
-                let room = cost_bytes < ENTRY_COST_BYTES;
-                cost_bytes += CopyBatch::cost_bytes(key, row);
-                room
-            });
-            let rows;
-            (rows, rest) = rest.split_at(fitting.count());
-            match rest.first() {
-                Some((next, _)) => {
-                    entries.push(encode_entry(&leader, stream, rows, Some(next.to_vec())))
-                }
-                None => break encode_entry(&leader, stream, rows, end),
-            }
-        };
+        let (leader, last) = (self.leader.clone(), entries.pop().expect("it has a cursor"));
         let applied = {
             let shared = leader.lock()?;
             shared.check_unwounded(self.owner())?;
@@ -393,8 +397,8 @@ fn all_stay(view: &View, transition: &Transition, index: IndexId) -> storage::Re
 
 /// Those of a batch's `keys` that this partition knows from elsewhere, and whether each has an entry.
 /// They are in order. It blocks.
-fn repeated(view: &View, stream: CopyStream, keys: Vec<Key>) -> storage::Result<Vec<(Key, bool)>> {
-    let (mut rest, mut found) = (&keys[..], Vec::new());
+fn repeated(view: &View, stream: CopyStream, keys: &[&[u8]]) -> storage::Result<Vec<(Key, bool)>> {
+    let (mut rest, mut found) = (keys, Vec::new());
     while let Some((first, last)) = rest.first().zip(rest.last()) {
         let range = KeyRange { start: first.to_vec(), end: Some(KeyRange::successor(last)) };
         let (mut passed, mut has_stopped) = (0, false);
@@ -421,6 +425,31 @@ fn repeated(view: &View, stream: CopyStream, keys: Vec<Key>) -> storage::Result<
         }
     }
     Ok(found)
+}
+
+/// Any first few of them may be all that commits, so each has its own cursor.
+fn encode_entries(
+    leader: &Leader,
+    stream: CopyStream,
+    mut rest: &[(&[u8], &[u8])],
+    end: Cursor,
+) -> Vec<Vec<u8>> {
+    let mut entries = Vec::new();
+    loop {
+        let mut cost_bytes = 0;
+        let fitting = rest.iter().take_while(|(key, row)| {
+            let room = cost_bytes < ENTRY_COST_BYTES;
+            cost_bytes += CopyBatch::cost_bytes(key, row);
+            room
+        });
+        let rows;
+        (rows, rest) = rest.split_at(fitting.count());
+        let Some((next, _)) = rest.first() else {
+            entries.push(encode_entry(leader, stream, rows, end));
+            return entries;
+        };
+        entries.push(encode_entry(leader, stream, rows, Some(next.to_vec())));
+    }
 }
 
 fn encode_entry(

@@ -117,7 +117,7 @@ impl<'a> Placer<'a> {
             Some((last, key, found)) if (*last, key) == ([index, *parent], parent_key) => *found,
             _ => {
                 let get = |index| self.view.get(Space::Committed(index), parent_key, Reach::Disk);
-                let found = match self.parents.entry(*parent, parent_key)? {
+                let found = match self.parents.get(parent.shadow(), parent_key)? {
                     Some(entry) => Some(marked_for(entry).unwrap_or(here)),
                     None if transition.is_beside_parents(index, here) => Some(here),
                     None if !transition.to.partitions.contains(&here) => None,

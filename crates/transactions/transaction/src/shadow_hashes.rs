@@ -3,7 +3,8 @@
 //!
 //! It reads the store, and believes neither the counts of rows nor the cursors of the copy.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -16,9 +17,10 @@ use serde_bytes::ByteBuf;
 
 use crate::overflow::hash_assembled;
 use crate::read::disk_error;
+use crate::shadow::in_parts;
 use crate::shadow_entry::{Step, is_mark_of, walk};
 use crate::shadow_lookahead::Lookahead;
-use crate::shadow_notes::{is_noted, is_replaced};
+use crate::shadow_notes::is_replaced;
 use crate::{CopyBatch, IndexKey, Leader, LocalTransaction, Presence};
 
 const PAGE_BYTES_MAX: usize = 256 << 10;
@@ -102,23 +104,34 @@ impl LocalTransaction {
     ) -> kv::Result<Vec<HashPage>> {
         let view = self.peek()?;
         let transition = self.leader.transition(&view).await?;
-        let page = move |keys: &[IndexKey]| {
-            let mut page = HashPage::default();
-            let mut teller = Teller::new(&view, &transition, round + 1, keys[0].0);
-            for &(index, ref key) in keys {
-                let get = |index| view.get(Space::Committed(index), key, Reach::Disk);
-                let (row, entry) = (get(index)?, get(index.shadow())?);
-                page.rows.extend(
-                    teller.tell(key, row.as_deref(), entry.as_deref())?.map(|it| (key.clone(), it)),
-                );
-                page.written.extend(teller.is_noted(index, key)?.then(|| key.clone()));
+        let page = |keys: &[IndexKey]| {
+            let (view, transition, keys) = (view.clone(), transition.clone(), keys.to_vec());
+            self.leader.env.offload(move || {
+                let (mut page, mut entries) = (HashPage::default(), Lookahead::new(&view));
+                let mut teller = Teller::new(&view, &transition, round + 1, keys[0].0);
+                for (index, key) in keys {
+                    let row = view.get(Space::Committed(index), &key, Reach::Disk)?;
+                    let told =
+                        teller.tell(&key, row.as_deref(), entries.get(index.shadow(), &key)?)?;
+                    page.rows.extend(told.map(|it| (key.clone(), it)));
+                    page.written.extend(teller.is_noted(index, &key)?.then_some(key));
+                }
+                Ok(page)
+            })
+        };
+        let of_indexes = keys.chunk_by(|one, next| one.0 == next.0);
+        let mut pages = Vec::new();
+        for parts in Vec::from_iter(of_indexes.map(|keys| Vec::from_iter(in_parts(keys).map(page))))
+        {
+            let mut whole = HashPage::default();
+            for part in parts {
+                let part = part.await.map_err(disk_error)?;
+                whole.rows.extend(part.rows);
+                whole.written.extend(part.written);
             }
-            Ok(page)
-        };
-        let read = move || {
-            keys.chunk_by(|one, next| one.0 == next.0).map(page).collect::<storage::Result<_>>()
-        };
-        self.leader.env.offload(read).await.map_err(disk_error)
+            pages.push(whole);
+        }
+        Ok(pages)
     }
 }
 
@@ -126,13 +139,14 @@ impl LocalTransaction {
 struct Teller<'a> {
     view: &'a View,
     transition: &'a Transition,
-    /// The first round that may not have been caught up with.
-    since: u32,
     index: IndexId,
     placement: &'a Placement,
     /// The index is copied, or no row of it may stay.
     tells_all: bool,
     parents: Lookahead<'a>,
+    /// Of each round that may not have been caught up with.
+    notes: Vec<(u32, Lookahead<'a>)>,
+    replaced: BTreeMap<(u32, IndexId), bool>,
 }
 
 impl<'a> Teller<'a> {
@@ -140,7 +154,10 @@ impl<'a> Teller<'a> {
         let tells_all = transition.is_copied(index) != [false; 2]
             || !transition.holds(view.partition, index)[1];
         let (placement, parents) = (transition.to.placement(index), Lookahead::new(view));
-        Teller { view, transition, since, index, placement, tells_all, parents }
+        let rounds = since..=view.state.shadowing.map_or(0, |it| it.open_round);
+        let (notes, replaced) =
+            (rounds.map(|it| (it, Lookahead::new(view))).collect(), BTreeMap::new());
+        Teller { view, transition, index, placement, tells_all, parents, notes, replaced }
     }
 
     /// `None` if the key has nothing to do with the move.
@@ -171,13 +188,22 @@ impl<'a> Teller<'a> {
             let owner = self.transition.to.owner_of_key(self.index, key);
             return Ok(owner.is_some_and(|owner| owner != self.view.partition));
         };
-        let parent_leaves = self.parents.entry(parent, key)?.is_some_and(Shadowing::is_mark);
+        let parent_leaves = self.parents.get(parent.shadow(), key)?.is_some_and(Shadowing::is_mark);
         Ok(parent_leaves && !self.is_noted(parent, key)?)
     }
 
-    fn is_noted(&self, index: IndexId, key: &[u8]) -> storage::Result<bool> {
-        let mut rounds = self.since..=self.view.state.shadowing.map_or(0, |it| it.open_round);
-        rounds.try_fold(false, |any, round| Ok(any || is_noted(self.view, round, index, key)?))
+    fn is_noted(&mut self, index: IndexId, key: &[u8]) -> storage::Result<bool> {
+        for &mut (round, ref mut notes) in &mut self.notes {
+            let is_replaced = match self.replaced.entry((round, index)) {
+                Entry::Occupied(known) => *known.get(),
+                Entry::Vacant(unknown) => *unknown.insert(is_replaced(self.view, round, index)?),
+            };
+            let note = [&Shadowing::changed_keys_prefix(round, index), key].concat();
+            if is_replaced || notes.get(Shadowing::CHANGES, &note)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 

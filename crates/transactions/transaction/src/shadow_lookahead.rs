@@ -1,4 +1,4 @@
-//! Looking many keys up in a shadow, where they tend to come in order.
+//! Looking many keys up in a shadow or in a move's notes, where they tend to come in order.
 //!
 //! It reads a stretch of entries ahead, as a file system does. The next stretch is twice as long if this one
 //! has saved more lookups than it cost, and otherwise half.
@@ -6,7 +6,7 @@
 use std::ops::{ControlFlow, RangeInclusive};
 
 use rookery_kv::{Direction, IndexId, KeyRange, PackedRows};
-use rookery_multiraft::{Shadowing, Space, View};
+use rookery_multiraft::{Space, View};
 use rookery_storage::{self as storage, Reach};
 
 const AHEAD_BYTES: RangeInclusive<usize> = 512..=256 << 10;
@@ -15,7 +15,7 @@ const BYTES_PER_LOOKUP: usize = 4 << 10;
 
 pub(crate) struct Lookahead<'a> {
     view: &'a View,
-    /// All that the shadow of this index has in this range is among the `entries`.
+    /// All that this index has in this range is among the `entries`.
     known: (IndexId, KeyRange),
     entries: PackedRows,
     ahead_bytes: usize,
@@ -28,8 +28,8 @@ impl<'a> Lookahead<'a> {
         Lookahead { view, known, entries, ahead_bytes: 0, saved_lookups: 0 }
     }
 
-    /// The entry that an index's shadow has for a key. A row that arrives is given as empty. It blocks.
-    pub fn entry(&mut self, index: IndexId, key: &[u8]) -> storage::Result<Option<&[u8]>> {
+    /// It blocks.
+    pub fn get(&mut self, index: IndexId, key: &[u8]) -> storage::Result<Option<&[u8]>> {
         if self.known.0 == index && self.known.1.contains(key) {
             self.saved_lookups += 1;
         } else {
@@ -46,14 +46,14 @@ impl<'a> Lookahead<'a> {
         self.known.1 = KeyRange::EMPTY;
         self.entries.clear();
         let (rest, mut end, mut bytes) = (KeyRange { start: start.to_vec(), end: None }, None, 0);
-        let shadow = Space::Committed(index.shadow());
-        self.view.visit(shadow, &rest, Direction::Forward, Reach::Disk, |key, entry| {
+        let space = Space::Committed(index);
+        self.view.visit(space, &rest, Direction::Forward, Reach::Disk, |key, entry| {
             if bytes >= self.ahead_bytes {
                 end = Some(key.to_vec());
                 return ControlFlow::Break(());
             }
             bytes += key.len() + entry.len();
-            self.entries.push(key, if Shadowing::is_mark(entry) { entry } else { &[] });
+            self.entries.push(key, entry);
             ControlFlow::Continue(())
         })?;
         self.known = (index, KeyRange { end, ..rest });

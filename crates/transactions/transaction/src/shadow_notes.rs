@@ -16,6 +16,7 @@ use serde_bytes::ByteBuf;
 use crate::read::disk_error;
 use crate::shadow::{ANSWER_BYTES_MAX, in_parts};
 use crate::shadow_entry::{Placer, Step, walk};
+use crate::shadow_lookahead::Lookahead;
 use crate::{IndexKey, LocalTransaction};
 
 const COUNTED_AT_ONCE_MAX: usize = 4096;
@@ -115,8 +116,10 @@ impl LocalTransaction {
             let (view, transition, keys) = (view.clone(), transition.clone(), keys.to_vec());
             self.leader.env.offload(move || {
                 let (mut placer, mut kept) = (Placer::new(&view, &transition), Vec::new());
+                let mut entries = Lookahead::new(&view);
                 for key in keys {
-                    if !is_settled(&view, &transition, &mut placer, round, &key)? {
+                    let has_entry = entries.get(key.0.shadow(), &key.1)?.is_some();
+                    if has_entry || !is_settled(&view, &transition, &mut placer, round, &key)? {
                         kept.push(key);
                     }
                 }
@@ -181,7 +184,7 @@ impl LocalTransaction {
     }
 }
 
-/// NOTES-1.
+/// NOTES-1, for a key without an entry.
 fn is_settled(
     view: &View,
     transition: &Transition,
@@ -190,7 +193,7 @@ fn is_settled(
     noted @ &(index, ref key): &IndexKey,
 ) -> storage::Result<bool> {
     let (get, here) = (|index| view.get(Space::Committed(index), key, Reach::Disk), view.partition);
-    if transition.is_copied(index) != [false; 2] || get(index.shadow())?.is_some() {
+    if transition.is_copied(index) != [false; 2] {
         return Ok(false);
     }
     // A row that was read at two sources may have been taken for this one's (CATCH-UP-2).
@@ -214,16 +217,6 @@ fn is_settled(
 fn note(view: &View, round: u32, index: IndexId, key: &[u8]) -> storage::Result<Option<Vec<u8>>> {
     let key = [&Shadowing::changed_keys_prefix(round, index), key].concat();
     view.get(Space::Committed(Shadowing::CHANGES), &key, Reach::DiskInPassing)
-}
-
-/// Whether a round has written the key, or has replaced its index. It blocks.
-pub(crate) fn is_noted(
-    view: &View,
-    round: u32,
-    index: IndexId,
-    key: &[u8],
-) -> storage::Result<bool> {
-    Ok(note(view, round, index, key)?.is_some() || is_replaced(view, round, index)?)
 }
 
 pub(crate) fn is_replaced(view: &View, round: u32, index: IndexId) -> storage::Result<bool> {

@@ -166,7 +166,7 @@ fn a_bulk_copy_slows_writers_that_insert_just_ahead_of_it() {
 fn a_bulk_copy_of_wide_rows_slows_nobody_who_appends_small_ones() {
     const DOCS: &str = "CREATE TABLE docs (id serial PRIMARY KEY, doc text);
         INSERT INTO docs (doc) SELECT repeat('x', 32000) FROM generate_series(1, 1200)";
-    const APPEND: &str = "INSERT INTO docs (doc) SELECT '' FROM generate_series(1, 20)";
+    const APPEND: &str = "BEGIN; INSERT INTO docs (doc) SELECT '' FROM generate_series(1, 40)";
     once((Workload::Sql, 0), async |fleet| {
         let (mut session, home) = (connect(&fleet, 3, DOCS).await, leader(&fleet, 0).await);
         let appending = async {
@@ -177,7 +177,9 @@ fn a_bulk_copy_of_wide_rows_slows_nobody_who_appends_small_ones() {
             while is_in_first_round(&home) {
                 assert!(!home.is_throttled(), "it is slowed for nothing");
                 session.run_script(APPEND).await.unwrap();
-                fleet.outside.sleep(20 * INSTANT).await;
+                // This leaves no room under the limit, which keeps the copy slow.
+                fleet.outside.sleep(40 * INSTANT).await;
+                session.run_script("COMMIT").await.unwrap();
             }
             assert!(fleet.outside.now() - began > Duration::from_secs(4), "too short to be judged");
         };

@@ -34,6 +34,7 @@ mod message;
 mod outbox;
 mod outside;
 mod overlay;
+mod parcels;
 mod peers;
 mod quarantines;
 mod record;

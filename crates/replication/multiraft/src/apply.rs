@@ -74,7 +74,6 @@ impl Applier<'_> {
                 self.state.timestamp = self.state.timestamp.max(timestamp);
             }
             Command::Checksum(_) => {}
-            Command::Unpack(index) => self.unpack(index)?,
             Command::Fold { index, end } => self.fold(index, end.map(|end| &end[..]))?,
             Command::Stage { run, writes } => {
                 self.state.staged.insert(run, false);

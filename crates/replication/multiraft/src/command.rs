@@ -35,7 +35,6 @@ pub enum Command<'a> {
         index: IndexId,
         end: Option<&'a serde_bytes::Bytes>,
     },
-    Unpack(IndexId),
 }
 
 /// What an encoded [`Command::Fold`] starts with.
@@ -78,14 +77,14 @@ impl<'a> Command<'a> {
         match self {
             Command::Commit(commit) | Command::CommitAt(_, commit) => &commit.writes,
             Command::Stage { writes, .. } => writes,
-            Command::Checksum(_) | Command::Fold { .. } | Command::Unpack(_) => &[],
+            Command::Checksum(_) | Command::Fold { .. } => &[],
         }
     }
 
     /// Whether an encoded command publishes staged runs or folds, which may take long however small it is.
     pub(crate) fn publishes(bytes: &[u8]) -> bool {
         Command::head(bytes).is_some_and(|(runs, _)| !runs.is_empty())
-            || format::decode::<u32>(bytes).is_ok_and(|variant| variant >= FOLD_VARIANT)
+            || format::decode::<u32>(bytes).is_ok_and(|variant| variant == FOLD_VARIANT)
     }
 
     pub(crate) fn part(bytes: &[u8]) -> Part {

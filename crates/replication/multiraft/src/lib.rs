@@ -34,7 +34,6 @@ mod message;
 mod outbox;
 mod outside;
 mod overlay;
-mod parcels;
 mod peers;
 mod quarantines;
 mod record;

@@ -114,22 +114,7 @@ impl CopyBatch {
             is_small && (is_source || !Shadowing::is_mark(entry))
         };
         if repeated.is_empty() && rows.iter().all(|(_, entry)| is_ready(entry)) {
-            let file_bytes = std::env::var("FILE_MIB")
-                .ok()
-                .and_then(|it| it.parse::<i64>().ok())
-                .map(|it| it << 20);
-            let size = view.state.sizes.get(&stream.index.shadow()).copied().unwrap_or_default();
-            let before = size.bytes + 32 * size.rows;
-            let after =
-                before + rows.iter().map(|it| (it.0.len() + it.1.len() + 32) as i64).sum::<i64>();
-            let file_bytes =
-                file_bytes.filter(|_| !is_source && !self.may_repeat_keys && before > 1 << 20);
-            let mut entries =
-                encode_entries(leader, *stream, &rows, range.end.clone(), file_bytes.is_some());
-            if file_bytes.is_some_and(|it| range.end.is_none() || before / it < after / it) {
-                entries.push(format::encode(&rookery_multiraft::Command::Unpack(stream.index)));
-            }
-            return Ok(Intake::Entries(entries));
+            return Ok(Intake::Entries(encode_entries(leader, *stream, &rows, range.end.clone())));
         }
         let taken = BTreeSet::from_iter(repeated.iter().filter(|it| it.1).map(|it| &it.0[..]));
         rows.retain(|row| !taken.contains(row.0));
@@ -448,7 +433,6 @@ fn encode_entries(
     stream: CopyStream,
     mut rest: &[(&[u8], &[u8])],
     end: Cursor,
-    parcel: bool,
 ) -> Vec<Vec<u8>> {
     let mut entries = Vec::new();
     loop {
@@ -461,10 +445,10 @@ fn encode_entries(
         let rows;
         (rows, rest) = rest.split_at(fitting.count());
         let Some((next, _)) = rest.first() else {
-            entries.push(encode_entry(leader, stream, rows, end, parcel));
+            entries.push(encode_entry(leader, stream, rows, end));
             return entries;
         };
-        entries.push(encode_entry(leader, stream, rows, Some(next.to_vec()), parcel));
+        entries.push(encode_entry(leader, stream, rows, Some(next.to_vec())));
     }
 }
 
@@ -473,7 +457,6 @@ fn encode_entry(
     stream: CopyStream,
     rows: &[(&[u8], &[u8])],
     cursor: Cursor,
-    parcel: bool,
 ) -> Vec<u8> {
     let (index, key) = (stream.index.shadow(), stream.cursor_key());
     let cursor = cells::single(&format::encode(&cursor));
@@ -483,15 +466,7 @@ fn encode_entry(
     let (marks, others) = rows.split_at(if are_paged { rows.len() } else { 0 });
     let pages = Shadowing::pages(stream.index, marks);
     let pages = pages.iter().map(|(key, page)| put(Shadowing::PAGES, (&key[..], &page[..])));
-    let (packed, others) = others.split_at(if parcel { others.len() } else { 0 });
-    let mut parcel = Vec::new();
-    packed
-        .iter()
-        .flat_map(|it| [it.0, it.1])
-        .for_each(|it| cells::push(&mut parcel, (kv::ColumnId(0), Some(it))));
-    let name = packed.first().map(|it| [&stream.index.0.to_be_bytes(), it.0].concat());
-    let parcel = name.iter().map(|name| put(Shadowing::PARCELS, (&name[..], &parcel[..])));
-    let writes = others.iter().map(|&pair| put(index, pair)).chain(pages).chain(parcel);
+    let writes = others.iter().map(|&pair| put(index, pair)).chain(pages);
     let writes = writes.chain([put(Shadowing::CURSORS, (&key, &cursor))]).collect();
     let sizes = rows.iter().map(|(key, entry)| growth(key, entry));
     let add = |sum: IndexSize, it: IndexSize| IndexSize {

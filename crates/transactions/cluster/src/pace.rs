@@ -28,6 +28,8 @@ const BYTES_PER_SECOND_MAX: f64 = 1024.0 * MIB;
 /// However many copies share the rate, none waits so long that its other side gives up.
 const WAIT_MAX: Duration = Duration::from_millis(500);
 const BURST: Duration = Duration::from_millis(12);
+/// Less would cost more in messages and commits than in rows.
+const BURST_BYTES_MIN: usize = 256 << 10;
 const BURST_BYTES_MAX: usize = 2 << 20;
 
 /// The rate is reviewed after this many statements, or after this long with fewer.
@@ -139,7 +141,7 @@ impl CopyThrottle {
     /// How much a copy should take in one go. Statements may wait behind all of it.
     pub fn burst_bytes(&self) -> usize {
         let bytes = self.throttle.lock().bytes_per_second * BURST.as_secs_f64();
-        (bytes as usize).min(BURST_BYTES_MAX)
+        (bytes as usize).clamp(BURST_BYTES_MIN, BURST_BYTES_MAX)
     }
 
     /// Charges for a piece of a copy that began at `began`, and says when the next may.

@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::Result;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio_postgres::Client;
 
@@ -98,12 +99,19 @@ impl Audit<'_> {
         self.count(missing, &format!("rows of {name} are missing"));
         let list =
             format!("SELECT sum(id)::bigint FROM {name} WHERE {} = $1", table.parent_column());
-        let list = self.client.prepare(&list).await?;
-        for (parent, sum) in children {
-            let listed: Option<i64> = self.client.query_one(&list, &[&parent]).await?.get(0);
-            let fault = format!("parents have the wrong children in the index of {name}");
-            self.count(usize::from(listed != Some(sum)), &fault);
-        }
+        let children = Vec::from_iter(children);
+        let count_wrong = async |sample: &[(i64, i64)]| {
+            let (client, mut wrong) = (database.connect_within(RECONNECT_PATIENCE).await?, 0);
+            let list = client.prepare(&list).await?;
+            for (parent, sum) in sample {
+                let listed: Option<i64> = client.query_one(&list, &[parent]).await?.get(0);
+                wrong += usize::from(listed != Some(*sum));
+            }
+            anyhow::Ok(wrong)
+        };
+        let samples = children.chunks(children.len() / self.readers + 1);
+        let wrong = try_join_all(samples.map(&count_wrong)).await?.into_iter().sum();
+        self.count(wrong, &format!("parents have the wrong children in the index of {name}"));
         Ok(())
     }
 

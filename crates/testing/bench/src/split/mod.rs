@@ -11,6 +11,7 @@ mod schema;
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -67,8 +68,8 @@ pub struct Options {
     #[arg(long, default_value_t = 1)]
     load_into: usize,
     /// Connections that fill each table of a split tenant, and that check it at the end.
-    #[arg(long, default_value_t = 4)]
-    loaders: usize,
+    #[arg(long, default_value = "8")]
+    loaders: NonZeroUsize,
     /// Print the latency of each second.
     #[arg(long)]
     each_second: bool,
@@ -150,7 +151,7 @@ pub async fn run(options: Options) -> Result<Report> {
     let (bytes, entries) = (options.megabytes * 1_000_000, options.entries_per_account.into());
     let (schema, began) = (Schema::of_size(bytes, options.note_bytes, entries), Instant::now());
     database.connect_within(RECONNECT_PATIENCE).await?.batch_execute(load::TABLES).await?;
-    let loaders = (options.load_into > 1).then_some(options.loaders);
+    let loaders = (options.load_into > 1).then_some(options.loaders.get());
     if loaders.is_some() {
         options.split(&cluster, options.load_into, json!("hash")).await?;
     }
@@ -199,7 +200,8 @@ pub async fn run(options: Options) -> Result<Report> {
     };
     // The audit of a large tenant is long, and the figures should not be lost with it.
     eprintln!("{}\nchecking every row", serde_json::to_string(&report.orders)?);
-    report.wrong = Audit::run(schema, &traffic.database, options.loaders, &all.transfers).await?;
+    report.wrong =
+        Audit::run(schema, &traffic.database, options.loaders.get(), &all.transfers).await?;
     Ok(report)
 }
 

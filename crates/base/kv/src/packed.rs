@@ -33,10 +33,10 @@ impl PackedRows {
         self.places.iter().map(|&[key, row, end]| (&self.bytes[key..row], &self.bytes[row..end]))
     }
 
-    /// The rows must have come in the order of their keys.
-    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        let at = self.places.binary_search_by(|it| self.bytes[it[0]..it[1]].cmp(key)).ok()?;
-        Some(&self.bytes[self.places[at][1]..self.places[at][2]])
+    /// The first from `key` on. They must have come in the order of their keys.
+    pub fn seek(&self, key: &[u8]) -> Option<(&[u8], &[u8])> {
+        let at = self.places.partition_point(|it| self.bytes[it[0]..it[1]] < *key);
+        self.places.get(at).map(|&[key, row, end]| (&self.bytes[key..row], &self.bytes[row..end]))
     }
 
     /// In the order of their keys, unless two have the same.

@@ -289,6 +289,12 @@ mod tests {
                     self.rows.get(&[key][..])
                 );
             }
+            let mut entries = crate::Lookahead::new(&view);
+            for key in (start..KEYS).chain(0..start) {
+                let entry =
+                    view.get(Space::Committed(INDEX.shadow()), &[key], Reach::Disk).unwrap();
+                assert_eq!(entries.get(INDEX.shadow(), &[key]).unwrap(), entry.as_deref());
+            }
             let range =
                 KeyRange { start: vec![start], end: Some(vec![start + 1 + self.draw(KEYS)]) };
             let mut rows =

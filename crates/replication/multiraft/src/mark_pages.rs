@@ -6,7 +6,7 @@
 //! PAGE-1. A *page* has consecutive marks of one index, and lies under the last of their keys. An index's
 //!         pages do not overlap (COPY-1), and never change.
 //! PAGE-2. A key's entry is its own row in the shadow if it has one, and otherwise its mark in a page.
-//!         Only [`View`] reads so. The same holds once the shadow is an overlay.
+//!         Only [`View`] and `lookahead` read so. The same holds once the shadow is an overlay.
 //! PAGE-3. So a mark in a page is taken back by a row that is *void*, and never by a delete. A patch that is
 //!         laid over a void is the whole entry.
 //! PAGE-4. No row is erased while a page has its key, and the pages end with their shadow or overlay.
@@ -59,6 +59,11 @@ fn marks(page: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     std::iter::from_fn(move || cells.next()?.1.zip(cells.next()?.1))
 }
 
+pub(crate) fn mark_in<'a>(page: &'a [u8], key: &[u8]) -> Option<&'a [u8]> {
+    // Neighbours begin alike, so this spares most of them a comparison.
+    marks(page).find(|it| it.0.last() == key.last() && it.0 == key).map(|it| it.1)
+}
+
 impl Prefix {
     /// Under that of a replica's rows.
     pub fn pages(self, run: RunId, index: IndexId) -> Prefix {
@@ -92,9 +97,7 @@ impl View {
         key: &[u8],
         reach: Reach,
     ) -> storage::Result<Option<Vec<u8>>> {
-        let find = |page: &[u8]| {
-            marks(page).find(|it| it.0 >= key).filter(|it| it.0 == key).map(|it| it.1.to_vec())
-        };
+        let find = |page: &[u8]| mark_in(page, key).map(Vec::from);
         Ok(self.read_page(pages, key, reach, find)?.flatten())
     }
 

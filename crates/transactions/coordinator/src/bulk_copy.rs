@@ -11,6 +11,8 @@
 //!         a time, from before it is read until it is delivered, to one target after another.
 //! BULK-3. A stream ends at the key that was its source's last when it began, or it would follow rows
 //!         that are appended for ever. Those are noted in the open round (MOVE-1).
+//! BULK-4. A few batches are on their way at once, so that a target finds its next waiting, and none waits for
+//!         another. One that overtakes is refused (COPY-1), and is sent again when the earlier ones are through.
 //!
 //! A row that has changed may end up anywhere, or twice. The next round's catch-up mends that.
 
@@ -19,8 +21,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, OptionFuture, try_join_all};
 use futures::stream::{self, FuturesOrdered, StreamExt, TryStreamExt};
 use rookery_kv::{self as kv, IndexId, KeyRange, PackedRows};
 use rookery_layout::{Destination, PartitionId, Transition};
@@ -40,6 +43,8 @@ use crate::{Coordinator, Progress, SEARCH_MAX, decode_reply};
 pub(crate) const STREAMS_PER_NODE_MAX: usize = 4;
 /// Looking for parents is the slowest stage of a stream.
 const BATCHES_DEALT_AT_ONCE_MAX: usize = 3;
+/// BULK-4.
+const BATCHES_SENT_AT_ONCE_MAX: usize = 3;
 /// More than a batch of ordinary rows has.
 pub(crate) const LARGE_BYTES: usize = 4 << 20;
 /// It leaves room for the rest of a batch.
@@ -75,6 +80,12 @@ struct Shares {
     cost_bytes: usize,
     /// Of the rows that were dealt.
     count: usize,
+}
+
+/// A batch, as each target that is to hear of it gets it.
+struct Delivery<'a> {
+    shares: Vec<(PartitionId, KeyRange, Arc<PackedRows>)>,
+    large_turn: Option<SemaphorePermit<'a>>,
 }
 
 /// One stream's work at its source between two reports. Its stages run side by side.
@@ -182,12 +193,8 @@ impl Coordinator {
         Ok(Copied { rows: rows_read().saturating_sub(rows_before), is_complete })
     }
 
-    /// A batch may be one very wide row, so it is kept only as encoded, in a buffer that need not grow.
-    async fn send(&self, target: PartitionId, batch: CopyBatch) -> kv::Result<()> {
-        let mut request = Vec::with_capacity(batch.rows.size().bytes as usize + FRAMING_BYTES);
-        format::append(&mut request, &Request::AcceptCopy(batch));
-        let call =
-            self.cluster.call(target, &[], ServiceId::Participant, request.into(), SEARCH_MAX);
+    async fn send(&self, target: PartitionId, request: Bytes) -> kv::Result<()> {
+        let call = self.cluster.call(target, &[], ServiceId::Participant, request, SEARCH_MAX);
         let reply = call.await.and_then(|(_, reply)| decode_reply(&reply));
         reply.map_err(|_| kv::Error::LeaderLost)?
     }
@@ -338,7 +345,7 @@ impl<'a> Pipeline<'a> {
             let marks = batch.rows.entries.remove(&self.stream.source).unwrap_or_default();
             let undecided = self.decided.as_ref().map(|decided| decided.max(&batch.range.start));
             if let Some(expected) = undecided.filter(|it| batch.range.contains(it)) {
-                let marks = self.batch(batch.range.clone(), marks);
+                let marks = self.batch(batch.range.clone(), marks.into());
                 self.site.leader.mark_for_copy(marks, expected).await?;
             }
             pass_on(&next, batch).await?;
@@ -353,29 +360,77 @@ impl<'a> Pipeline<'a> {
         targets: &[PartitionId],
         start: Vec<u8>,
     ) -> kv::Result<bool> {
+        let (env, cluster) = (&self.coordinator.env, &self.coordinator.cluster);
         let (mut starts, mut is_complete) = (vec![start; targets.len()], false);
-        while let Some(Batch { range, mut rows, is_last, large_turn }) = batches.recv().await {
-            let (began, mut sends) = (self.coordinator.env.now(), Vec::new());
-            for (&target, start) in targets.iter().zip(&mut starts) {
-                let (share, common) = (rows.entries.remove(&target), &rows.common);
-                if is_last || share.is_some() || common.is_some() {
-                    let start = std::mem::replace(start, range.end.clone().unwrap_or_default());
-                    let range = KeyRange { start, end: range.end.clone() };
-                    sends.push(async move {
-                        let share = common.clone().or(share).unwrap_or_default();
-                        self.coordinator.send(target, self.batch(range, share)).await
-                    });
+        let (mut sending, mut is_all) = (FuturesOrdered::new(), false);
+        let mut rest = None::<BoxFuture<'_, ()>>;
+        loop {
+            let may_send = !is_all && rest.is_none() && sending.len() < BATCHES_SENT_AT_ONCE_MAX;
+            tokio::select! {
+                biased;
+                Some((delivery, sent)) = sending.next() => match sent {
+                    // BULK-4. The later ones are seen to their end first, since one may hold the cursor's lock.
+                    Err(kv::Error::Interrupted) => {
+                        let later: Vec<(Delivery<'a>, _)> = sending.by_ref().collect().await;
+                        self.send(delivery).await.1?;
+                        for (delivery, _) in later {
+                            self.send(delivery).await.1?;
+                        }
+                    }
+                    sent => sent?,
+                },
+                Some(()) = OptionFuture::from(rest.as_mut()) => rest = None,
+                batch = batches.recv(), if may_send => {
+                    is_all = batch.is_none();
+                    if let Some(batch) = batch {
+                        is_complete = batch.range.end.is_none();
+                        rest = Some(cluster.rest_after_copying(env.now(), batch.rows.cost_bytes).boxed());
+                        sending.push_back(self.send(self.address(batch, targets, &mut starts)).boxed());
+                    }
                 }
+                else => return Ok(is_complete),
             }
-            let at_once = if large_turn.is_some() { 1 } else { targets.len().max(1) };
-            stream::iter(sends).buffer_unordered(at_once).try_collect::<()>().await?;
-            is_complete = range.end.is_none();
-            self.coordinator.cluster.rest_after_copying(began, rows.cost_bytes).await;
         }
-        Ok(is_complete)
     }
 
-    fn batch(&self, range: KeyRange, rows: PackedRows) -> CopyBatch {
+    fn address(
+        &self,
+        batch: Batch<'a, Shares>,
+        targets: &[PartitionId],
+        starts: &mut [Vec<u8>],
+    ) -> Delivery<'a> {
+        let (Batch { range, mut rows, is_last, large_turn }, mut shares) = (batch, Vec::new());
+        let common = rows.common.map(Arc::new);
+        for (&target, start) in targets.iter().zip(starts) {
+            let share = common.clone().or(rows.entries.remove(&target).map(Arc::new));
+            if is_last || share.is_some() {
+                let start = std::mem::replace(start, range.end.clone().unwrap_or_default());
+                shares.push((
+                    target,
+                    KeyRange { start, end: range.end.clone() },
+                    share.unwrap_or_default(),
+                ));
+            }
+        }
+        Delivery { shares, large_turn }
+    }
+
+    async fn send(&self, delivery: Delivery<'a>) -> (Delivery<'a>, kv::Result<()>) {
+        let send = |(target, range, rows): (PartitionId, KeyRange, Arc<PackedRows>)| async move {
+            // It may be one very wide row, so the buffer must not have to grow.
+            let mut request = Vec::with_capacity(
+                rows.size().bytes as usize + 16 * rows.size().rows as usize + FRAMING_BYTES,
+            );
+            format::append(&mut request, &Request::AcceptCopy(self.batch(range, rows)));
+            self.coordinator.send(target, request.into()).await
+        };
+        let at_once = if delivery.large_turn.is_some() { 1 } else { delivery.shares.len().max(1) };
+        let sends = stream::iter(Vec::from_iter(delivery.shares.iter().cloned().map(send)));
+        let sent = sends.buffer_unordered(at_once).try_collect::<()>().await;
+        (delivery, sent)
+    }
+
+    fn batch(&self, range: KeyRange, rows: Arc<PackedRows>) -> CopyBatch {
         let may_repeat_keys = self.transition.may_repeat_keys(self.stream.index);
         CopyBatch { stream: self.stream, range, rows, may_repeat_keys }
     }

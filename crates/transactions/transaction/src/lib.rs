@@ -68,7 +68,6 @@ mod shadow;
 mod shadow_copy;
 mod shadow_entry;
 mod shadow_hashes;
-mod shadow_lookahead;
 mod shadow_notes;
 mod soft_locks;
 mod spill;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rookery_kv::{self as kv, Access, IndexId, IndexSize, Sees};
 use rookery_layout::Transition;
-use rookery_multiraft::{ShadowStep, Shadowing, Space, View};
+use rookery_multiraft::{Lookahead, ShadowStep, Shadowing, Space, View};
 use rookery_storage::{self as storage, Reach};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -21,7 +21,6 @@ use crate::outcome::decode;
 use crate::overflow::{has_pointers, piece_keys, whole_bytes};
 use crate::read::{Reader, disk_error};
 use crate::shadow_entry::{growth, marked_for};
-use crate::shadow_lookahead::Lookahead;
 use crate::{Leader, LocalTransaction, Presence, mark};
 
 pub(crate) const STEP: &[u8] = b"";

@@ -12,13 +12,12 @@ use std::ops::ControlFlow;
 
 use rookery_kv::{ColumnId, Direction, IndexId, IndexSize, KeyRange, cells};
 use rookery_layout::{Destination, PartitionId, Transition};
-use rookery_multiraft::{Shadowing, Space, View};
+use rookery_multiraft::{Lookahead, Shadowing, Space, View};
 use rookery_runtime::format;
 use rookery_storage::{self as storage, Reach};
 use serde::{Deserialize, Serialize};
 
 use crate::overflow::{assembled_bytes, only_pointers};
-use crate::shadow_lookahead::Lookahead;
 
 /// No table has this column.
 const DEPARTURE: ColumnId = ColumnId(u16::MAX - 1);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use rookery_kv::{self as kv, Direction, IndexId, KeyRange};
 use rookery_layout::{Placement, Transition};
-use rookery_multiraft::{Shadowing, Space, View};
+use rookery_multiraft::{Lookahead, Shadowing, Space, View};
 use rookery_storage::{self as storage, Reach};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -19,7 +19,6 @@ use crate::overflow::hash_assembled;
 use crate::read::disk_error;
 use crate::shadow::in_parts;
 use crate::shadow_entry::{Step, is_mark_of, walk};
-use crate::shadow_lookahead::Lookahead;
 use crate::shadow_notes::is_replaced;
 use crate::{CopyBatch, IndexKey, Leader, LocalTransaction, Presence};
 

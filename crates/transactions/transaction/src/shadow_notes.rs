@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use rookery_kv::{self as kv, Direction, IndexId, KeyRange};
 use rookery_layout::{Destination, Transition};
-use rookery_multiraft::{Shadowing, Space, View};
+use rookery_multiraft::{Lookahead, Shadowing, Space, View};
 use rookery_storage::{self as storage, Reach};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -16,7 +16,6 @@ use serde_bytes::ByteBuf;
 use crate::read::disk_error;
 use crate::shadow::{ANSWER_BYTES_MAX, in_parts};
 use crate::shadow_entry::{Placer, Step, walk};
-use crate::shadow_lookahead::Lookahead;
 use crate::{IndexKey, LocalTransaction};
 
 const COUNTED_AT_ONCE_MAX: usize = 4096;

@@ -1,5 +1,6 @@
 //! The tenant's clients, which send transfers as interactive transactions.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
@@ -26,6 +27,8 @@ pub struct Traffic {
     pub arrivals: Option<Mutex<Arrivals>>,
     pub next_id: AtomicI64,
     pub is_over: AtomicBool,
+    /// How often each error was met.
+    pub errors: Mutex<BTreeMap<String, usize>>,
     /// Of the transactions that have ended in this second, and how many of them met an error.
     pub second: Mutex<(Latencies, usize)>,
 }
@@ -102,7 +105,7 @@ pub async fn serve(traffic: Arc<Traffic>, seed: u64) -> Result<History> {
         for attempt in 0.. {
             let id = traffic.next_id.fetch_add(1, Ordering::Relaxed);
             let mut transfer = Transfer { id, from, to, outcome: Outcome::Refused };
-            attempt_in(&mut session, &traffic.database, &mut transfer).await?;
+            attempt_in(&mut session, &traffic, &mut transfer).await?;
             let outcome = transfer.outcome;
             history.transfers.push(transfer);
             if outcome != Outcome::Refused {
@@ -144,7 +147,7 @@ fn pick(schema: Schema, random: &mut SmallRng) -> [i64; 2] {
 
 async fn attempt_in(
     session: &mut Option<Session>,
-    database: &Database,
+    Traffic { database, errors, .. }: &Traffic,
     transfer: &mut Transfer,
 ) -> Result<()> {
     let sent = async {
@@ -154,6 +157,7 @@ async fn attempt_in(
         }
     };
     let Err(error) = sent.await else { return Ok(()) };
+    *errors.lock().entry(format!("{error:#}")).or_default() += 1;
     let error: tokio_postgres::Error = error.downcast()?;
     match Setback::of(&error) {
         Setback::Fatal => return Err(error.into()),

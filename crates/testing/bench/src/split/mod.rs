@@ -160,8 +160,9 @@ pub async fn run(options: Options) -> Result<Report> {
     eprintln!("the load took {load_seconds:.0} s");
 
     let arrivals = (options.rate > 0).then(|| Arrivals::new(options.rate, options.seed).into());
-    let (next_id, is_over, second) = Default::default();
-    let traffic = Arc::new(Traffic { schema, database, arrivals, next_id, is_over, second });
+    let (next_id, is_over, errors, second) = Default::default();
+    let traffic =
+        Arc::new(Traffic { schema, database, arrivals, next_id, is_over, errors, second });
     if options.each_second {
         tokio::spawn(client::tell_each_second(traffic.clone()));
     }
@@ -184,6 +185,7 @@ pub async fn run(options: Options) -> Result<Report> {
         all.transfers.extend(transfers);
         all.timings.extend(timings);
     }
+    traffic.errors.lock().iter().for_each(|(error, count)| eprintln!("{count} times: {error}"));
     all.transfers.sort_unstable_by_key(|transfer| transfer.id);
     all.timings.sort_unstable_by_key(|timing| timing.ended);
     let count = |outcome| all.transfers.iter().filter(|it| it.outcome == outcome).count();

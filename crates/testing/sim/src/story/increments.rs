@@ -173,7 +173,7 @@ fn a_source_keeps_to_what_its_first_attempt_decided() {
             let (range, mut rows) =
                 (KeyRange { start: Vec::new(), end: Some(vec![2]) }, PackedRows::default());
             rows.push(&[0], &mark(Some(&row), decided));
-            let batch = CopyBatch { stream, range, rows, may_repeat_keys: false };
+            let batch = CopyBatch { stream, range, rows: rows.into(), may_repeat_keys: false };
             assert_eq!(home.mark_for_copy(batch, &[]).await, outcome);
         }
         let (cursor, mut all) = (home.copy_cursor(stream).await.unwrap(), KeyRange::ALL);

@@ -37,7 +37,7 @@ const WAITERS_MAX: usize = 1024;
 const FETCH_PATIENCE: Duration = Duration::from_secs(2);
 /// The pause between rounds that nobody waits for, so that a burst of changes comes as one page.
 const FOLLOW_PAUSE: Duration = Duration::from_millis(50);
-/// How long a change to a tenant may stay unflushed. Flushing the store is not cheap.
+/// How long a change to a tenant may stay unflushed. Every few flushes cause a compaction.
 const FLUSH_DELAY: Duration = Duration::from_secs(5);
 const SURVEY_PAUSE_PER_TENANT: Duration = Duration::from_micros(100);
 
@@ -111,9 +111,14 @@ impl State {
         if !self.labels.is_empty() {
             self.labels.remove(&Label::of(&former));
         }
-        for partition in &former.partitions {
-            self.own.remove(&partition.id);
-            self.split.remove(&partition.id);
+        // The feed has only each name's latest record. So after a rewind, the former state's record under
+        // its new name may come first.
+        for index in [&mut self.own, &mut self.split] {
+            for partition in &former.partitions {
+                if index.get(&partition.id).is_some_and(|it| it.name == former.name) {
+                    index.remove(&partition.id);
+                }
+            }
         }
         Some(former)
     }
@@ -511,7 +516,7 @@ impl Mirror {
 || matches!(change, Change::FleetSettings(it) if it.archives_logs())
         }) {
             self.local_state.flush().await?;
-        } else {
+        } else if !changes.iter().all(|change| self.only_moves_leaders(change)) {
             self.unflushed.notify_one();
         }
         let suspends = changes.iter().any(|change| matches!(change, Change::Suspension(_)));
@@ -531,6 +536,13 @@ impl Mirror {
             self.suspensions.notify_one();
         }
         Ok(())
+    }
+
+    /// The autopilot does that all day, and a node that forgets it loses only a hint.
+    fn only_moves_leaders(&self, change: &Change) -> bool {
+        let Change::Tenant(new) = change else { return false };
+        let old = self.read().tenants.get(&new.name).cloned();
+        old.is_some_and(|old| old.without_leaders() == new.without_leaders())
     }
 
     async fn flush_lazily(self: Arc<Self>) {
@@ -564,4 +576,22 @@ fn writes_for(changes: &[Change], cursor: Version, base: Base) -> Writes {
     }
     writes.put(Keyspace::Cursor, &[], &cursor);
     writes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_that_is_replaced_leaves_the_partitions_that_another_name_has_by_then() {
+        let [before, dropped] = ["shop", "shop.dropped"]
+            .map(|name| Arc::new(TenantRecord::example(name, 1, NodeId(1))));
+        let mut state = State {
+            tenants: [(before.name.clone(), before)].into(),
+            own: [(PartitionId(1), dropped)].into(),
+            ..State::default()
+        };
+        assert!(state.remove_tenant("shop").is_some());
+        assert!(state.own.contains_key(&PartitionId(1)));
+    }
 }

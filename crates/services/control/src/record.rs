@@ -116,6 +116,32 @@ pub struct PartitionRecord {
 }
 
 impl TenantRecord {
+    #[cfg(test)]
+    pub(crate) fn example(name: &str, id: u64, node: NodeId) -> TenantRecord {
+        let home = PartitionRecord {
+            id: PartitionId(id),
+            replicas: vec![node],
+            moving: None,
+            abandoned: Vec::new(),
+            retired_at: None,
+        };
+        TenantRecord {
+            name: name.into(),
+            id: TenantId(id),
+            quota: Quota { size_bytes: 100 << 20, tps: 1 },
+            customer: None,
+            verifier: Verifier::default(),
+            former_verifiers: Vec::new(),
+            partitions: vec![home],
+            splitting: false,
+            schemes_ordered: 0,
+            moves_done: 0,
+            ordered_at: UnixMicros::default(),
+            migration: None,
+            backup_job: None,
+        }
+    }
+
     /// A new one for every tenant, so a name that was dropped and created again is told apart
     /// from its former self before any password is checked.
     pub fn user(&self) -> String {
@@ -140,6 +166,19 @@ impl TenantRecord {
     /// Whether it is only kept so that it can be brought back.
     pub fn is_dropped(&self) -> bool {
         self.name.contains(DROPPED_MARK)
+    }
+
+    /// All but what says which of its replicas lead.
+    pub(crate) fn without_leaders(&self) -> TenantRecord {
+        let mut record = TenantRecord { moves_done: 0, ..self.clone() };
+        for PartitionRecord { replicas, moving, .. } in &mut record.partitions {
+            replicas.sort_unstable();
+            moving.take_if(|it| {
+                it.voters.sort_unstable();
+                it.voters == *replicas
+            });
+        }
+        record
     }
 
     /// Its name, or the one that it had until it was dropped.

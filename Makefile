@@ -153,6 +153,10 @@ bench-load: build
 bench-queries: build
 	@scripts/bench-queries $(BENCH)
 
+# A tenant of 1.5 GB is split in four and then in five, under load. Larger: BENCH=15000
+bench-split: build
+	@scripts/repartition $(BENCH)
+
 # Data eight times the nodes' memory, under a skewed load for 20 minutes. It needs 20 GB of real disk.
 bench-overflow: build
 	target/release/rookery-bench overflow --dir /var/tmp/rookery-bench --seconds 1200 $(BENCH)

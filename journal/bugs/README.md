@@ -290,3 +290,4 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A dump compared `citext` as `text`](dump-compared-citext-as-text.md)
 - [The last commits before a rewind or a drop could not be restored at once](last-commits-before-a-rewind.md)
 - [Volatile calls were made too seldom, and a notification too often](volatile-calls-and-lost-replies.md)
+- [The parts of a load were each granted all of a disk's room](parts-of-a-load-shared-a-disk.md)

@@ -26,14 +26,15 @@ pub const TABLES: &str = "
     CREATE TABLE customer (id bigserial PRIMARY KEY, branch_id bigint, number bigint, note text);
     CREATE TABLE account (id bigserial PRIMARY KEY, customer_id bigint, balance bigint, note text);
     CREATE TABLE entry (id bigserial PRIMARY KEY, account_id bigint, transfer bigint, note text)";
-/// These come after the rows, which is quicker.
+/// A whole tenant builds these quickest after its rows are in, and a split one along with them.
 const INDEXES: [&str; 3] = [
-    "CREATE INDEX ON customer (branch_id); CREATE UNIQUE INDEX ON customer (number)",
+    "CREATE INDEX ON customer (branch_id)",
     "CREATE INDEX ON account (customer_id)",
     "CREATE INDEX ON entry (account_id); CREATE INDEX ON entry (transfer)",
 ];
-/// They are checked only for new rows.
-const FOREIGN_KEYS: &str = "
+/// The foreign keys are checked only for new rows.
+const CONSTRAINTS: &str = "
+    CREATE UNIQUE INDEX ON customer (number);
     ALTER TABLE customer ADD FOREIGN KEY (branch_id) REFERENCES branch NOT VALID;
     ALTER TABLE account ADD FOREIGN KEY (customer_id) REFERENCES customer NOT VALID;
     ALTER TABLE entry ADD FOREIGN KEY (account_id) REFERENCES account NOT VALID";
@@ -50,15 +51,19 @@ impl Load<'_> {
     /// The [`TABLES`] must exist.
     pub async fn run(self) -> Result<()> {
         try_join_all(Table::ALL.map(|table| self.fill(table))).await?;
-        Ok(self.database.connect().await?.batch_execute(FOREIGN_KEYS).await?)
+        Ok(self.database.connect().await?.batch_execute(CONSTRAINTS).await?)
     }
 
     async fn fill(self, table: Table) -> Result<()> {
         let (client, name) = (self.database.connect().await?, table.name());
         let (began, rows) = (Instant::now(), self.schema.rows(table));
         match self.loaders {
-            None => self.copy(&client, table, 0..rows).await?,
+            None => {
+                self.copy(&client, table, 0..rows).await?;
+                client.batch_execute(INDEXES[table as usize]).await?;
+            }
             Some(loaders) => {
+                client.batch_execute(INDEXES[table as usize]).await?;
                 let slices = Mutex::new(self.schema.slices(0..rows, SLICE_BYTES));
                 let next = || slices.lock().next();
                 try_join_all((0..loaders).map(|_| self.copy_each(table, next))).await?;
@@ -66,7 +71,7 @@ impl Load<'_> {
         }
         eprintln!("{rows} rows of {name} are in after {:.0?}", began.elapsed());
         client.batch_execute(&format!("SELECT setval('{name}_id_seq', {rows} + 1)")).await?;
-        Ok(client.batch_execute(INDEXES[table as usize]).await?)
+        Ok(())
     }
 
     async fn copy_each(self, table: Table, next: impl Fn() -> Option<Range<i64>>) -> Result<()> {

@@ -64,7 +64,8 @@ pub struct Options {
     note_bytes: usize,
     #[arg(long, default_value_t = 4)]
     entries_per_account: u32,
-    /// Load it into so many partitions, by hash, as a tenant that no one disk holds must be.
+    /// Load it into so many partitions, as a tenant that no one disk holds must be. They are filled by hash,
+    /// and the families are then brought together.
     #[arg(long, default_value_t = 1)]
     load_into: usize,
     /// Connections that fill each table of a split tenant, and that check it at the end.
@@ -156,6 +157,9 @@ pub async fn run(options: Options) -> Result<Report> {
         options.split(&cluster, options.load_into, json!("hash")).await?;
     }
     Load { schema, database: &database, loaders }.run().await?;
+    if loaders.is_some() && !options.by_hash {
+        options.split(&cluster, options.load_into, json!({ "layout": Schema::layout() })).await?;
+    }
     let load_seconds = began.elapsed().as_secs_f64();
     eprintln!("the load took {load_seconds:.0} s");
 

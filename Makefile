@@ -95,6 +95,11 @@ sim: build
 	scripts/sweep cells $(SIM)
 	scripts/sweep churn $(SIM)
 
+# 1,000 real processes with 200,000 tenants lose a zone, and heal. It needs root. For fewer: NODES=150
+thousand-nodes: build
+	@scripts/install-prerequisites network
+	scripts/thousand-nodes
+
 # Fleets of 100 to 1,000 simulated nodes, with a thousand tenants for each. The largest takes
 # over an hour and about 30 GB. For fewer tenants: make scale SCALE="--tenants-per-node 50"
 scale: build
@@ -133,6 +138,17 @@ regress: build
 # Rookery beside PostgreSQL, for about an hour on 16 cores. Shorter: make bench BENCH="--seconds 10"
 bench: build
 	target/release/rookery-bench race --dir /tmp/rookery-bench --chart docs/speed.svg $(BENCH)
+
+# What a transaction costs beside PostgreSQL, on the main job and at four peaks, for about an hour on 16 cores.
+# To add another build, and compare medians with it: make bench-cpu EARLIER=OTHER/rookery
+bench-cpu: build
+	@scripts/install-prerequisites network
+	for run in 1 2 3; do for rookery in $(EARLIER) target/release/rookery; do \
+	    target/release/rookery-bench fleet larkspur --rookery $$rookery --part rate --first-rate 15000 --trials 1 --seconds 60 && \
+	    target/release/rookery-bench race --rookery $$rookery --dir /tmp/rookery-bench --rtt 0 --runs 1 \
+	        --sides rookery,direct --workloads select-only,simple-update,tpcb-like,tpcc $(BENCH) || exit; \
+	done; done
+	scripts/medians $(EARLIER) target/release/rookery
 
 # How well tenants are cut, for 45 minutes on 16 cores. For some of it: make cuts CUTS="shares rivals"
 cuts: build

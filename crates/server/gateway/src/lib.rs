@@ -47,9 +47,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::poll_fn;
 use rookery_admission::Shares;
 use rookery_auth::{Certificates, Origin, PreAuthLimiter};
 use rookery_backend::Backend;
+use rookery_budget::prefetch::PrefetchList;
 use rookery_cluster::Cluster;
 use rookery_control::{Connections, Control, Strikes, Tenants};
 use rookery_runtime::panic::Panicked;
@@ -75,6 +77,9 @@ const MEMORY_PER_STATISTICS: u64 = 128;
 const SESSIONS_PER_STRANGER: usize = 2;
 /// From a connection's first byte until it is authenticated.
 const STARTUP_LIMIT: Duration = Duration::from_secs(30);
+/// A shutdown ends sessions by turns, since each of their clients logs in again elsewhere.
+const CLOSING_INTERVAL: Duration = Duration::from_millis(4);
+const CLOSING_TURNS_MAX: usize = 500;
 /// How long a shutdown waits for open transactions.
 const SHUTDOWN_LIMIT: Duration = Duration::from_secs(5);
 
@@ -175,10 +180,15 @@ impl Gateway {
             return;
         };
         let mut session = Session::new(self.clone(), client, admission);
-        let share = session.share.clone();
+        let (share, blocks) = (session.share.clone(), PrefetchList::default());
         let ending = {
-            let conversation = pin!(session.converse());
-            self.env.contain(pin!(share.run(conversation))).await
+            let conversation = pin!(session.converse(&blocks));
+            let mut conversation = pin!(share.run(conversation));
+            let conversation = pin!(poll_fn(|context| {
+                blocks.prefetch_to_write();
+                conversation.as_mut().poll(context)
+            }));
+            self.env.contain(conversation).await
         };
         let reason = match ending {
             Ok(ending) => ending.err(),
@@ -205,7 +215,11 @@ impl Gateway {
     /// Refuses new sessions, ends each of the others with 57P01 as soon as it is between
     /// transactions, and returns when none is left or a few seconds have passed.
     pub async fn shut_down(&self) {
-        self.registry.close();
+        let signals = self.registry.close();
+        for some in signals.chunks(1 + signals.len() / CLOSING_TURNS_MAX) {
+            some.iter().for_each(|signal| signal.close());
+            self.env.sleep(CLOSING_INTERVAL).await;
+        }
         let _ = self.env.timeout(SHUTDOWN_LIMIT, self.registry.emptied()).await;
     }
 }

@@ -9,6 +9,7 @@ use std::{io, thread};
 use async_task::Runnable;
 use futures::future::{BoxFuture, poll_fn};
 use rand::RngCore;
+use rookery_budget::prefetch::Lines;
 use rookery_budget::{Budget, uninterruptible};
 use rookery_runtime::{Env, Lane, Moment, UnixMicros};
 use rustix::thread::gettid;
@@ -66,6 +67,10 @@ impl Env for ServerEnv {
         Box::pin(tokio::time::sleep(duration))
     }
 
+    fn next_tick(&self, period: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep_until(self.scheduler.next_multiple_of(period).into()))
+    }
+
     fn spawn_boxed(&self, mut task: BoxFuture<'static, ()>) {
         self.scheduler.spawn(poll_fn(move |context| poll_vital(&mut task, context)));
     }
@@ -117,6 +122,7 @@ fn vital<T>(work: impl FnOnce() -> T) -> T {
 }
 
 pub fn poll_vital<T>(task: &mut BoxFuture<'_, T>, context: &mut Context<'_>) -> Poll<T> {
+    Lines::of(&**task).prefetch_to_write();
     // A call to this very node is polled from within its caller, which may be a statement.
     vital(|| uninterruptible(|| task.as_mut().poll(context)))
 }

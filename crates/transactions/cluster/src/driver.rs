@@ -68,6 +68,10 @@ pub(crate) async fn run(
             }
         }
         let now = env.now();
+        host.prefetch(batch.iter().filter_map(|event| match event {
+            Event::Propose { partition, .. } | Event::Confirm { partition, .. } => Some(*partition),
+            _ => None,
+        }));
         for event in batch.drain(..) {
             host.step(now, event);
         }
@@ -120,7 +124,7 @@ async fn tick(cluster: Arc<Cluster>) {
                 cluster.call_lost.notified().await;
             }
         };
-        cluster.env.timeout(TICK, change).await.ok();
+        futures::future::select(std::pin::pin!(change), cluster.env.next_tick(TICK)).await;
     }
 }
 

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rookery_budget::prefetch::Lines;
 use rookery_control::{Connections, Entered, NAME_LIFETIME, Names, Tenant};
 use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId, SharedEnv};
@@ -152,7 +153,7 @@ impl Pools {
 
     async fn keep_reviewing(self: Arc<Self>) {
         loop {
-            self.env.sleep(REVIEW_INTERVAL).await;
+            self.env.next_tick(REVIEW_INTERVAL).await;
             let now = self.env.now();
             self.surpluses.lock().retain(|_, it| now - it.compared_at < COMPARISON_INTERVAL);
             let pools = Vec::from_iter(self.all.lock().iter().map(|(key, it)| (key.0, it.clone())));
@@ -209,6 +210,10 @@ impl Pools {
 }
 
 impl Membership {
+    pub fn lines(&self) -> Lines {
+        Lines::of(&self.pool.is_misplaced)
+    }
+
     /// Whether a session of this pool would be better off at another node.
     pub fn is_misplaced(&self) -> bool {
         self.pool.is_misplaced.load(Relaxed) || self.is_crowded()

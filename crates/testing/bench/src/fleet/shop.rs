@@ -121,6 +121,8 @@ struct Pages {
     rewritten: Vec<bool>,
     /// Each with the id that it was given.
     in_doubt: Vec<(i64, Payment)>,
+    /// Payments that have begun, and were not seen to commit.
+    unfinished: usize,
 }
 
 impl Pages {
@@ -139,6 +141,7 @@ impl Books {
             expected,
             rewritten: vec![false; tenant.accounts],
             in_doubt: Vec::new(),
+            unfinished: 0,
         };
         Ok(Books {
             owner: tenant.name.clone(),
@@ -149,6 +152,11 @@ impl Books {
             document_bytes: tenant.document_bytes,
             pages: Mutex::new(pages),
         })
+    }
+
+    /// The payments that failed after their BEGIN was answered, if none is under way.
+    pub fn interrupted(&self) -> usize {
+        self.pages.lock().unfinished
     }
 
     /// Settles what is in doubt, and adds to `wrong` whatever the database has otherwise.
@@ -288,6 +296,7 @@ impl Teller {
             return Ok(Attempt::Done);
         };
         session.command("BEGIN").await?;
+        books.pages.lock().unfinished += 1;
         let amount = payment.amount.to_be_bytes();
         let row = session.query(CREDIT, &[&key, &amount]).await?;
         let payments = books.check(&row, floor + 1)?;
@@ -303,6 +312,7 @@ impl Teller {
             }
             committed => committed?,
         }
+        books.pages.lock().unfinished -= 1;
         books.pages.lock().enter(payment);
         books.saw(account, payments);
         Ok(Attempt::Done)

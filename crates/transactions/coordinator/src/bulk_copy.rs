@@ -78,7 +78,7 @@ struct Shares {
     /// Instead of those of the targets, if the index is copied to them all.
     common: Option<PackedRows>,
     cost_bytes: usize,
-    /// Of the rows that were dealt.
+    /// Of the rows that move.
     count: usize,
 }
 
@@ -471,12 +471,12 @@ impl Shares {
         let (mut shares, mut holders) = (Shares::default(), transition.shadowed_at(index));
         holders.retain(|it| transition.has_row(*it, index, source));
         let targets = transition.targets(index).len();
-        shares.count = destinations.len();
         for ((key, row), destination) in rows.iter().zip(destinations) {
             let to = match destination {
                 Destination::Everywhere => {
                     shares.common.get_or_insert_default().push(key, row);
                     shares.cost_bytes += targets * CopyBatch::cost_bytes(key, row);
+                    shares.count += 1;
                     if !transition.to.partitions.contains(&source) {
                         shares.add(source, key, &mark(Some(row), transition.to.partitions[0]));
                     }
@@ -497,6 +497,7 @@ impl Shares {
             // Reading has been charged for already.
             if holders[..] != [to] {
                 shares.cost_bytes += CopyBatch::cost_bytes(key, row);
+                shares.count += 1;
             }
         }
         shares

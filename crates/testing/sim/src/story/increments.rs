@@ -186,6 +186,50 @@ fn a_source_keeps_to_what_its_first_attempt_decided() {
     });
 }
 
+/// PAGE-2, PAGE-4. The first row's mark is discarded with its shadow. The second row leaves, and is made anew.
+#[test]
+fn a_mark_in_a_page_hides_only_the_row_that_it_was_made_for() {
+    let other = PartitionId(99);
+    once((Workload::Kv, 0), async move |fleet| {
+        let (home, shadowing, row) =
+            (leader(&fleet, 0).await, Shadowing::new(1), cells::single(b"row"));
+        let insert = async |key: u8| {
+            let mut transaction = home.begin(None).unwrap();
+            transaction.insert(INDEX, &[key], row.clone()).await.unwrap();
+            transaction.commit(None).await.unwrap();
+        };
+        let discard = async |index| {
+            let mut transaction = home.begin(None).unwrap();
+            transaction.discard(index);
+            transaction.commit(None).await.unwrap();
+        };
+        let keys = [0, 1].map(|key| (INDEX, vec![key].into()));
+        let present = async || home.begin(None).unwrap().has_rows(&keys).await.unwrap();
+        let send_away = async |start: Vec<u8>, key: u8| {
+            let (stream, mut rows) =
+                (CopyStream { shadowing, index: INDEX, source: HOME }, PackedRows::default());
+            rows.push(&[key], &mark(Some(&row), other));
+            let range = KeyRange { start: start.clone(), end: Some(vec![key + 1]) };
+            let batch = CopyBatch { stream, range, rows: rows.into(), may_repeat_keys: false };
+            home.mark_for_copy(batch, &start).await.unwrap();
+        };
+        join(insert(0), insert(1)).await;
+        take_step(&home, ShadowStep::Begin(shadowing), None).await;
+        send_away(Vec::new(), 0).await;
+        discard(INDEX.shadow()).await;
+        send_away(vec![1], 1).await;
+        let (gained, lost) = Default::default();
+        take_step(&home, ShadowStep::HandOver { gained, lost, overlaid: vec![INDEX] }, None).await;
+        assert_eq!(present().await, [true, false]);
+        insert(1).await;
+        assert!(home.state().is_folding(), "the row came too late");
+        assert_eq!(present().await, [true, true]);
+        home.fold((9, 1 << 20)).await.unwrap();
+        assert_eq!((home.state().is_folding(), present().await), (false, vec![true, true]));
+        discard(INDEX).await;
+    });
+}
+
 /// SHADOW-6, MOVE-11. Its record says that the very order is under way, with nothing left to copy.
 #[test]
 fn a_move_that_an_earlier_build_began_starts_again() {

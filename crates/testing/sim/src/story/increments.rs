@@ -22,6 +22,9 @@ use crate::scenario::Workload;
 use crate::stack::{Cut, Place};
 
 const INDEX: IndexId = IndexId(99);
+const UNLINK: &str = "ALTER TABLE notes DROP CONSTRAINT notes_item_fkey";
+const LINK: &str = "ALTER TABLE notes ADD CONSTRAINT notes_item_fkey FOREIGN KEY (item)
+    REFERENCES items ON DELETE CASCADE NOT VALID";
 /// Longer than a follower puts off applying.
 const SETTLING: Duration = Duration::from_secs(5);
 
@@ -100,9 +103,6 @@ fn a_family_that_returns_brings_no_deleted_row_back() {
 /// other families. The notes themselves are never written.
 #[test]
 fn children_end_up_with_parents_that_come_and_go_during_a_move() {
-    const UNLINK: &str = "ALTER TABLE notes DROP CONSTRAINT notes_item_fkey";
-    const LINK: &str = "ALTER TABLE notes ADD CONSTRAINT notes_item_fkey FOREIGN KEY (item)
-        REFERENCES items ON DELETE CASCADE NOT VALID";
     for seed in schedules() {
         once((Workload::Sql, seed), async move |fleet| {
             let mut session = connect(&fleet, 3, &fill(100..112, "item % 4", 6)).await;
@@ -146,6 +146,32 @@ fn children_end_up_with_parents_that_come_and_go_during_a_move() {
                 .unwrap();
         });
     }
+}
+
+/// SHADOW-5. The notes have been copied after their item. It is deleted, and some rounds later is made anew
+/// in a family that stays. Meanwhile an open write keeps the move from ending.
+#[test]
+fn a_parent_that_is_made_anew_and_stays_fetches_its_children_back() {
+    let add =
+        |id| format!("INSERT INTO items (id, birth, twin, family) VALUES ({id}, -{id}, {id}, 0)");
+    once((Workload::Sql, 0), async move |fleet| {
+        let mut session = connect(&fleet, 3, &fill(100..101, "1", 60)).await;
+        let (mut writer, home) = (connect(&fleet, 3, "SELECT").await, leader(&fleet, 0).await);
+        let round = || home.state().shadowing.map_or(0, |it| it.open_round);
+        let meddling = async {
+            await_that(&fleet, || round() > 0).await;
+            session.run_script(UNLINK).await.unwrap();
+            writer.run_script(&format!("BEGIN; {}", add(101))).await.unwrap();
+            await_that(&fleet, || round() > 1).await;
+            session.run_script("DELETE FROM items WHERE id = 100").await.unwrap();
+            let deleted_in = round();
+            await_that(&fleet, || round() > deleted_in + 1).await;
+            writer.run_script(&format!("{}; COMMIT", add(100))).await.unwrap();
+        };
+        join(split(&fleet, by_family([0, 1, 1, 1])), meddling).await;
+        assert_eq!(session.count("notes WHERE item = 100").await, Some(60));
+        session.run_script(&format!("{LINK}; DELETE FROM items WHERE id >= 100")).await.unwrap();
+    });
 }
 
 /// COPY-3. The first attempt has sent one row elsewhere than the second would, and has kept one.

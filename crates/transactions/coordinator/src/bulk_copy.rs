@@ -345,7 +345,7 @@ impl<'a> Pipeline<'a> {
             let marks = batch.rows.entries.remove(&self.stream.source).unwrap_or_default();
             let undecided = self.decided.as_ref().map(|decided| decided.max(&batch.range.start));
             if let Some(expected) = undecided.filter(|it| batch.range.contains(it)) {
-                let marks = self.batch(batch.range.clone(), marks.into());
+                let marks = self.batch(batch.range.clone(), marks);
                 self.site.leader.mark_for_copy(marks, expected).await?;
             }
             pass_on(&next, batch).await?;
@@ -421,7 +421,8 @@ impl<'a> Pipeline<'a> {
             let mut request = Vec::with_capacity(
                 rows.size().bytes as usize + 16 * rows.size().rows as usize + FRAMING_BYTES,
             );
-            format::append(&mut request, &Request::AcceptCopy(self.batch(range, rows)));
+            let batch = self.batch(range, Arc::unwrap_or_clone(rows));
+            format::append(&mut request, &Request::AcceptCopy(batch));
             self.coordinator.send(target, request.into()).await
         };
         let at_once = if delivery.large_turn.is_some() { 1 } else { delivery.shares.len().max(1) };
@@ -430,7 +431,7 @@ impl<'a> Pipeline<'a> {
         (delivery, sent)
     }
 
-    fn batch(&self, range: KeyRange, rows: Arc<PackedRows>) -> CopyBatch {
+    fn batch(&self, range: KeyRange, rows: PackedRows) -> CopyBatch {
         let may_repeat_keys = self.transition.may_repeat_keys(self.stream.index);
         CopyBatch { stream: self.stream, range, rows, may_repeat_keys }
     }

@@ -58,7 +58,7 @@ pub struct CopyBatch {
     /// The rows are the target's whole share of this, but for those that are noted in the open round.
     pub range: KeyRange,
     /// As entries of the shadow.
-    pub rows: Arc<PackedRows>,
+    pub rows: PackedRows,
     /// Another source may have sent the same keys. The row that came first then stays, and the key is
     /// noted as written, so that the next round finds out whether both sources still have it.
     pub may_repeat_keys: bool,

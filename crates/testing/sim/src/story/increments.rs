@@ -199,7 +199,7 @@ fn a_source_keeps_to_what_its_first_attempt_decided() {
             let (range, mut rows) =
                 (KeyRange { start: Vec::new(), end: Some(vec![2]) }, PackedRows::default());
             rows.push(&[0], &mark(Some(&row), decided));
-            let batch = CopyBatch { stream, range, rows: rows.into(), may_repeat_keys: false };
+            let batch = CopyBatch { stream, range, rows, may_repeat_keys: false };
             assert_eq!(home.mark_for_copy(batch, &[]).await, outcome);
         }
         let (cursor, mut all) = (home.copy_cursor(stream).await.unwrap(), KeyRange::ALL);
@@ -236,7 +236,7 @@ fn a_mark_in_a_page_hides_only_the_row_that_it_was_made_for() {
                 (CopyStream { shadowing, index: INDEX, source: HOME }, PackedRows::default());
             rows.push(&[key], &mark(Some(&row), other));
             let range = KeyRange { start: start.clone(), end: Some(vec![key + 1]) };
-            let batch = CopyBatch { stream, range, rows: rows.into(), may_repeat_keys: false };
+            let batch = CopyBatch { stream, range, rows, may_repeat_keys: false };
             home.mark_for_copy(batch, &start).await.unwrap();
         };
         join(insert(0), insert(1)).await;

@@ -345,7 +345,7 @@ fn a_target_takes_each_row_of_a_bulk_copy_once_and_only_in_its_round() {
                 (KeyRange { start, end: Some(vec![keys.end]) }, PackedRows::default());
             keys.for_each(|key| rows.push(&[key], &cells::single(b"row")));
             let stream = CopyStream { shadowing, index, source: HOME };
-            let batch = CopyBatch { stream, range, rows: rows.into(), may_repeat_keys: false };
+            let batch = CopyBatch { stream, range, rows, may_repeat_keys: false };
             let taken = leader.accept_copy(batch, |_| async { Ok(Vec::new()) }).await;
             (taken.is_ok(), leader.state().sizes[&index.shadow()].rows)
         };

@@ -142,6 +142,7 @@ fn parts(step: &Step) -> (String, Vec<&Plan>, Vec<&Expr>) {
         Step::Values(values) if values.slots.is_empty() => ("Result", Vec::new()),
         Step::Values(_) => ("Values Scan", Vec::new()),
         Step::Recursion(plan) => ("Recursive Union", plans([&plan.initial, &plan.step])),
+        Step::Append(plan) if !plan.order.is_empty() => ("Merge Append", plans(&plan.arms)),
         Step::Append(plan) => ("Append", plans(&plan.arms)),
         Step::Combine(plan) if plan.intersect => ("Intersect", plans([&plan.left, &plan.right])),
         Step::Combine(plan) => ("Except", plans([&plan.left, &plan.right])),
@@ -181,12 +182,12 @@ fn scan_title(scan: &Scan) -> String {
     let table = &scan.row.table;
     let filter = if scan.filter.is_empty() { "" } else { " with filter" };
     let Some(position) = scan.path.index else {
-        return format!("Seq Scan on {}{filter}", table.name);
+        let kind = if scan.path.spans[0].equal.is_empty() { "Seq" } else { "Tid" };
+        return format!("{kind} Scan on {}{filter}", table.name);
     };
     let backward = if scan.path.direction == Direction::Backward { " Backward" } else { "" };
     let span = |span: &Span| {
-        let has_range = span.lower.is_some() || span.upper.is_some();
-        format!("{} equal{}", span.equal.len(), if has_range { ", range" } else { "" })
+        format!("{} equal{}", span.equal.len(), if span.has_range() { ", range" } else { "" })
     };
     let spans = match &scan.path.spans[..] {
         [] => "terms".to_owned(),

@@ -13,7 +13,7 @@ use rookery_value::Value;
 use super::path::{
     self, Choice, EDGE_SHARES, EQUAL_ROWS_MAX, EQUAL_SHARE, LIST_ITEMS, Restriction,
 };
-use super::{Edge, IndexShape, Limit, Path, Planner, Span, TableSource};
+use super::{Edge, Feedback, IndexShape, Limit, Path, Planner, Span, TableSource};
 use crate::catalog::Oid;
 use crate::expr::{Comparison, Expr, Op, SlotSet};
 use crate::statistics::{Distribution, Statistics};
@@ -56,7 +56,13 @@ pub enum Test {
 #[derive(Default)]
 pub struct Doubts {
     pub tables: BTreeSet<Oid>,
+    /// Those of which a range is presumed to be short, and which are not worth a sample until one has proved long.
+    pub presumed: BTreeSet<Oid>,
     pub questions: Vec<Question>,
+    /// Conditions on parameters alone, of which it would help to know whether they hold.
+    pub truths: Vec<Expr>,
+    /// In place of those, the answers. The plan is right only for runs that have the same.
+    pub assumed: Option<Vec<(Expr, bool)>>,
     /// Whether some scan does more than look up whole keys, and whether one reads a whole index.
     pub reads_range: bool,
     pub reads_everything: bool,
@@ -69,12 +75,13 @@ pub(super) struct Selectivity<'a> {
     pub statistics: Option<Arc<Statistics>>,
     pub rows: f64,
     /// Whether a choice depends on the answers.
-    is_decisive: bool,
+    pub is_decisive: bool,
 }
 
 impl Doubts {
-    pub fn may_matter(&self) -> bool {
-        self.reads_range && !self.tables.is_empty()
+    pub fn may_matter(&self, feedback: &Feedback) -> bool {
+        self.reads_range
+            && (!self.tables.is_empty() || !self.truths.is_empty() || feedback.has_overrun())
     }
 }
 
@@ -215,7 +222,10 @@ impl Selectivity<'_> {
         };
         let of_span = |span: &Span| {
             let next = shape.parts.get(span.equal.len());
-            let edges = next.map(|it| self.of_edges(it, span.lower.as_ref(), span.upper.as_ref()));
+            let edges = next.map(|it| match span.is_not_null {
+                true => 1.0 - self.of_choice(it, &Choice::Null),
+                false => self.of_edges(it, span.lower.as_ref(), span.upper.as_ref()),
+            });
             span.equal.iter().zip(&shape.parts).map(of_equal).chain(edges).product::<f64>()
         };
         let entries = match shape.predicate.is_empty() {

@@ -140,6 +140,11 @@ pub trait Network: Send + Sync + 'static {
     /// The near nodes that this one has a link to at the moment, itself included, in order of id.
     fn linked(&self) -> Vec<NodeInfo>;
 
+    /// Only their ids, which is much cheaper.
+    fn linked_ids(&self) -> Vec<NodeId> {
+        self.linked().iter().map(|node| node.id).collect()
+    }
+
     fn cell(&self) -> Option<CellId>;
 
     /// Whether this node belongs to a cluster, and so links to no other's nodes. One that does not

@@ -8,7 +8,9 @@
 //! SLOW-2. A node that relapses is held twice as long as the last time.
 //! SLOW-3. After verdicts on spells that ended by themselves at once, the next needs more rounds.
 //! SLOW-4. A node that carries more than its peers needs more rounds, since balancing may cure it.
-//! SLOW-5. One that is also nearly full is overloaded, and its delays are no sign that it is slow.
+//! SLOW-5. One that is also nearly full is overloaded, and its delays are no sign that it is slow. Nor are
+//!         those of one that fills its cores by itself, with whatever work.
+//! SLOW-6. Other tasks do not make a node slow whose tenants are served about as quickly as its peers'.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -33,6 +35,8 @@ const RECOVERY_SHARE: f32 = 0.7;
 const BUSY_UTILIZATION_MIN: f32 = 0.35;
 const OVERLOADED_UTILIZATION_MIN: f32 = 0.7;
 const BUSIER_FACTOR: f32 = 1.1;
+/// SLOW-6.
+const FELT_FACTOR_MIN: f32 = 1.25;
 
 /// What was measured of one node in one round. Times are in seconds.
 #[derive(Clone, Copy, Debug, Default)]
@@ -52,6 +56,8 @@ pub struct Vitals {
     /// The share of its active tenants that were over the limit, for whatever reason.
     pub over_limit: f32,
     pub utilization: f32,
+    /// The share of its cores that its own process used.
+    pub own_use: f32,
     /// What its tenants ask of it, as a share of its cores.
     pub demand: f32,
 }
@@ -100,6 +106,7 @@ struct Hold {
 impl Vitals {
     pub fn note_processors(&mut self, cpu: &CpuUse) {
         (self.stolen, self.utilization) = (cpu.stolen_share, cpu.utilization());
+        self.own_use = cpu.own_cores / cpu.cores;
         (self.others, self.yields_to_others) = (cpu.others_share(), cpu.yields_to_others());
     }
 
@@ -176,7 +183,8 @@ impl Health {
             let is_overloaded = is_busier
                 && vitals.utilization >= OVERLOADED_UTILIZATION_MIN
                 && median(peers().map(|it| it.utilization * BUSIER_FACTOR))
-                    < Some(vitals.utilization);
+                    < Some(vitals.utilization)
+                || vitals.own_use >= OVERLOADED_UTILIZATION_MIN;
             let slowness = diagnose(vitals, peers, strictness).filter(|it| {
                 !is_overloaded
                     || matches!(it.symptom, Symptom::Flush | Symptom::Stolen | Symptom::Others)
@@ -264,12 +272,14 @@ fn diagnose<'a, Peers: Iterator<Item = &'a Vitals>>(
     let more_demand = (vitals.demand - median(peers().map(|it| it.demand))?).max(0.0);
     let (own_overhead, has_several_peers) =
         (more_demand * (OVERHEAD_MAX - 1.0), peers().count() > 1);
+    let service_times = vitals.service_time.zip(median(peers().filter_map(|it| it.service_time)));
+    let serves_well = service_times.is_some_and(|(own, peers)| own <= peers * FELT_FACTOR_MIN);
     Symptom::ALL.into_iter().find_map(|symptom| {
         let (own, peers) =
             (symptom.read(vitals)?, median(peers().filter_map(|it| symptom.read(it)))?);
         let own = if symptom == Symptom::Others { own - own_overhead } else { own };
         let matters = match symptom {
-            Symptom::Others => vitals.yields_to_others && has_several_peers,
+            Symptom::Others => vitals.yields_to_others && has_several_peers && !serves_well,
             Symptom::ServiceTime => vitals.is_strained(),
             _ => true,
         };

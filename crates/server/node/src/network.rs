@@ -176,6 +176,13 @@ impl Network for TcpNetwork {
         nodes
     }
 
+    fn linked_ids(&self) -> Vec<NodeId> {
+        let mut ids =
+            Vec::from_iter(self.peers.read().iter().filter(|it| it.1.is_near()).map(|it| *it.0));
+        ids.insert(ids.partition_point(|&id| id < self.id), self.id);
+        ids
+    }
+
     fn cell(&self) -> Option<CellId> {
         self.info.read().cell
     }

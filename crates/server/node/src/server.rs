@@ -185,7 +185,7 @@ impl Server {
         let mut sharing = None;
         let serve_shared = async {
             let Some(ports) = shared else { return pending().await };
-            let is_cut_off = move || network.linked().len() * 2 <= seeds;
+            let is_cut_off = move || network.linked_ids().len() * 2 <= seeds;
             let (joined, [sql, api], dns_sockets) =
                 spawn_blocking(move || Sharing::join(ports, is_cut_off)).await??;
             sharing = Some(joined);

@@ -31,7 +31,7 @@ use crate::port::Port;
 use crate::{SharedPorts, dns};
 
 /// The longest that a thread waits before it looks at whether it should go on.
-const TURN: Duration = Duration::from_millis(200);
+const TURN: Duration = Duration::from_millis(400);
 /// How long a node that is cut off leaves a connection to the others.
 pub const DEFERENCE: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);

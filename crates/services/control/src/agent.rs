@@ -274,7 +274,7 @@ impl Agent {
     }
 
     pub fn linked(&self) -> BTreeSet<NodeId> {
-        self.cluster.network().linked().iter().map(|node| node.id).collect()
+        self.cluster.network().linked_ids().into_iter().collect()
     }
 
     /// How each node is doing at this moment, given those that have been silent for long.

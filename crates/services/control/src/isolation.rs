@@ -139,9 +139,18 @@ impl Agent {
 
     /// At this moment.
     pub fn is_in_minority(&self) -> bool {
+        if self.reaches_all() {
+            return false;
+        }
         let members = Vec::from_iter(self.mirror.read().members.keys().copied());
         let (reached, missed) = self.count_reached(&members);
         missed > 0 && reached <= missed
+    }
+
+    /// Whether it is linked to every node on the roster.
+    pub fn reaches_all(&self) -> bool {
+        let linked = self.cluster.network().linked_ids();
+        self.mirror.read().members.keys().all(|id| linked.binary_search(id).is_ok())
     }
 
     pub fn cell_mates(&self) -> Vec<NodeId> {

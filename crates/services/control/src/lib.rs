@@ -42,6 +42,7 @@ mod rebuilding;
 mod record;
 mod revocations;
 mod salvage;
+mod stopping;
 mod strays;
 mod strikes;
 mod tenants;

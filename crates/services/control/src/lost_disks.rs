@@ -75,6 +75,9 @@ pub fn advice(names: &[impl AsRef<str>]) -> String {
 impl Agent {
     /// The disks that do not answer, while a peer does under the same name.
     fn former_disks(&self) -> Vec<NodeInfo> {
+        if self.reaches_all() {
+            return Vec::new();
+        }
         let (linked, me) = (self.cluster.network().linked(), self.cluster.network().me());
         let is_replaced = |disk: &&NodeInfo| {
             linked.binary_search_by_key(&disk.id, |node| node.id).is_err()

@@ -90,7 +90,7 @@ pub(crate) async fn run(
 }
 
 async fn tick(cluster: Arc<Cluster>) {
-    let linked = || Vec::from_iter(cluster.network.linked().iter().map(|node| node.id));
+    let linked = || cluster.network.linked_ids();
     let mut reporter = Reporter::default();
     for ticks in 1_u64.. {
         let told = linked();

@@ -1,16 +1,19 @@
 //! Leaders that are in memory though nobody uses them, and waking one ahead of its first request.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_layout::PartitionId;
 use rookery_multiraft::{Event, IDLE_AFTER};
 use rookery_transaction::Leader;
 
-use crate::{Cluster, RETIRING_INTERVAL};
+use crate::Cluster;
 
 /// In one call.
 const IDLE_HANDOVERS_MAX: u32 = 256;
+/// Nobody waits for them, so they are spread over the autopilot's round, and busy tenants notice none.
+const IDLE_HANDOVER_INTERVAL: Duration = Duration::from_millis(7);
 
 impl Cluster {
     /// Starts the election that a request from this node would start here. It sends no request.
@@ -25,7 +28,7 @@ impl Cluster {
     pub async fn hand_over_idle(self: Arc<Self>) {
         let idle = self.leaders().into_iter().filter(|it| self.is_unused(it));
         let hand_over = async |(turn, leader): (u32, Arc<Leader>)| {
-            self.env.sleep(RETIRING_INTERVAL * turn).await;
+            self.env.sleep(IDLE_HANDOVER_INTERVAL * turn).await;
             if self.is_unused(&leader) && leader.reprieve().is_zero() {
                 let _draining = leader.drain();
                 self.hand_over(&leader, Vec::new()).await;

@@ -428,7 +428,7 @@ impl Cluster {
     /// Lets running transactions finish, hands over every leadership, and seeks no more.
     pub async fn retire(&self) {
         let leaders = self.leaders();
-        self.give_up_leading(false).await;
+        self.give_up_leading(&BTreeMap::new(), false).await;
         self.await_readers(leaders).await;
         // The heirs need the last entries and the word to campaign before this node goes, and the
         // readers their last answers.
@@ -436,7 +436,7 @@ impl Cluster {
     }
 
     /// Hands every leadership over, and seeks no more. Only a node that goes on running for a while `carries` open transactions.
-    pub async fn give_up_leading(&self, carries: bool) {
+    pub async fn give_up_leading(&self, heirs: &BTreeMap<PartitionId, NodeId>, carries: bool) {
         self.tell(Event::Retire);
         let (mut leaders, now) = (self.leaders(), self.env.now());
         // Their pools need the longest to follow.
@@ -448,7 +448,8 @@ impl Cluster {
             let draining = if carries { leader.drain().carrying() } else { leader.drain() };
             draining.finish(RETIRING_DRAIN_MAX).await;
             // Voters are in the order of their placement, which spreads the heirs.
-            let heir = leader.voters().into_iter().find(|&it| it != self.network.me());
+            let next = || leader.voters().into_iter().find(|&it| it != self.network.me());
+            let heir = heirs.get(&leader.partition()).copied().or_else(next);
             self.carry_and_hand_over(leader, Vec::from_iter(heir)).await;
         };
         let turns = (0..).zip(&leaders);

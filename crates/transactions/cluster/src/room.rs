@@ -13,6 +13,8 @@ use crate::Cluster;
 /// A report may be lost, so it is repeated after so many ticks.
 const TICKS_PER_REPORT_MAX: u64 = 10;
 const TICKS_PER_AMPLE_REPORT_MAX: u64 = 100;
+/// In a large cell the same report is repeated less often, since it wakes each peer.
+const TICKS_PER_AMPLE_HEARER: u64 = 10;
 /// A change is news once it is this part of what was left.
 const NEWS_DIVISOR: u64 = 32;
 
@@ -28,7 +30,9 @@ impl Reporter {
         let (Some(room), me) = (cluster.room(), cluster.network.me()) else { return };
         cluster.disks.hear(me, room);
         let Room { spare_bytes, reserve_bytes, is_exhausted } = room;
-        let pause = if room.is_ample() { TICKS_PER_AMPLE_REPORT_MAX } else { TICKS_PER_REPORT_MAX };
+        let ample_pause =
+            TICKS_PER_AMPLE_REPORT_MAX.max(TICKS_PER_AMPLE_HEARER * linked.len() as u64);
+        let pause = if room.is_ample() { ample_pause } else { TICKS_PER_REPORT_MAX };
         let is_known = self.last.as_ref().is_some_and(|(said, hearers, at)| {
             said.abs_diff(spare_bytes) <= said.unsigned_abs() / NEWS_DIVISOR
                 && hearers == linked

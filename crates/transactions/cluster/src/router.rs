@@ -186,7 +186,7 @@ impl Cluster {
     }
 
     pub(crate) fn is_linked(&self, node: NodeId) -> bool {
-        self.network.linked().iter().any(|linked| linked.id == node)
+        self.network.linked_ids().contains(&node)
     }
 
     /// Every gateway asks in the same order, so they mostly start one election and not several.

@@ -15,6 +15,7 @@ const WELL: Vitals = Vitals {
     service_time: Some(0.018),
     over_limit: 0.0,
     utilization: 0.4,
+    own_use: 0.3,
     demand: 0.2,
 };
 const FAR: Vitals = Vitals { round_trip: Some(0.007), ..WELL };
@@ -77,9 +78,12 @@ fn a_node_is_slow_if_another_task_takes_two_fifths_of_its_processors_and_not_of_
     for (processors, waiting_threads, is_slow) in
         [(4.0, 0.3, true), (32.0, 1.0, true), (32.0, 0.1, false)]
     {
-        let ill = Vitals { round_trip: Some(0.003), ..on(processors, 0.55, waiting_threads) };
-        let found = verdicts(|node, _| if node == 3 { ill } else { on(processors, 0.15, 0.1) });
-        assert_eq!(found, Vec::from_iter(is_slow.then(|| (6, vec![3]))));
+        let unfelt = Vitals { round_trip: Some(0.003), ..on(processors, 0.55, waiting_threads) };
+        let felt = Vitals { service_time: Some(0.024), ..unfelt };
+        let found =
+            |ill| verdicts(|node, _| if node == 3 { ill } else { on(processors, 0.15, 0.1) });
+        assert_eq!(found(felt), Vec::from_iter(is_slow.then(|| (6, vec![3]))));
+        assert_eq!(found(unfelt), []);
     }
     assert_eq!(verdicts(|node, _| on(32.0, 0.95, node as f32)), [], "they share one full machine");
 }
@@ -161,6 +165,11 @@ fn a_node_that_its_own_tenants_overload_is_strained_and_not_slow() {
         assert_eq!(health.is_strained(NodeId(3)), second >= 6);
     });
     assert_eq!(verdicts(one(full, |_| true)), [(6, vec![3])], "but one that a neighbour fills is");
+}
+
+#[test]
+fn a_node_that_is_busy_with_other_work_than_its_tenants_is_not_slow() {
+    assert_eq!(verdicts(one(Vitals { own_use: 0.8, utilization: 0.9, ..FAR }, |_| true)), []);
 }
 
 #[test]

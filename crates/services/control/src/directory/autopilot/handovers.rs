@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use rookery_layout::PartitionId;
 use rookery_packer::{
     self as packer, Condition, Handover, Host, Led, Mobility, Motive, PRESSED_UTILIZATION, Phase,
@@ -35,6 +34,8 @@ const DISPLACEMENT_MEMORY: Duration = Duration::from_secs(3600);
 const FREE_BYTES_DIVISOR: u64 = 8;
 /// In one round, and the busiest first.
 const HANDOVERS_MAX: usize = 256;
+/// All at once, they would hold up the tenants of the nodes that take them.
+const HANDOVER_INTERVAL: Duration = Duration::from_millis(7);
 
 /// What has been ordered lately.
 #[derive(Default)]
@@ -108,13 +109,10 @@ impl DirectoryLeader {
         }
         self.take_back(&takers).await?;
         let orders = chosen.iter().map(|Handover { partition, voters, .. }| {
-            let (record, id) = &owners[*partition];
-            self.order_packing(record, *id, voters.clone())
+            let (record, id) = owners[*partition].clone();
+            (record, id, voters.clone())
         });
-        for error in join_all(orders).await.into_iter().filter_map(Result::err) {
-            tracing::debug!(%error, "a handover will be planned again");
-        }
-        self.nudge_steward();
+        self.cluster().env().spawn(self.clone().give_orders(orders.collect(), HANDOVER_INTERVAL));
         for (action, reason) in self.explain_handovers(&chosen) {
             self.log_decision(action, reason).await?;
         }

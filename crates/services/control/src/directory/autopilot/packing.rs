@@ -332,7 +332,7 @@ impl DirectoryLeader {
         }
     }
 
-    async fn give_orders(self, orders: Vec<Order>, interval: Duration) {
+    pub(super) async fn give_orders(self, orders: Vec<Order>, interval: Duration) {
         let give = async |(turn, (record, id, voters)): (u32, Order)| {
             if !interval.is_zero() {
                 self.cluster().env().sleep(interval * turn).await;

@@ -25,7 +25,8 @@ const API: &str = "http://127.0.0.1:7100";
 const API_PORT: usize = 7100;
 const CALLS_AT_ONCE: usize = 48;
 const START_PATIENCE: Duration = Duration::from_secs(60);
-const POLL_PAUSE: Duration = Duration::from_millis(100);
+/// Each status costs every node some work.
+const POLL_PAUSE: Duration = Duration::from_millis(500);
 
 pub struct Cluster {
     dir: PathBuf,

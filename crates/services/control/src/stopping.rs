@@ -1,0 +1,48 @@
+//! Who takes over the leaderships of a node that is about to stop.
+//!
+//! Each goes to the follower that leads fewest. So in a rolling restart they fill the node that was restarted last,
+//! and none ends up with twice its share.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rookery_runtime::NodeInfo;
+
+use crate::Control;
+use crate::agent::{self, Report, Request};
+
+const REPORT_PATIENCE: Duration = Duration::from_millis(500);
+
+impl Control {
+    /// Open transactions are carried, so the node must go on running for a while.
+    pub async fn give_up_leading(&self) {
+        let (cluster, env, mut peers) = (&self.cluster, self.cluster.env(), self.agent.mates());
+        let associates = cluster.associates().await;
+        peers.retain(|it| {
+            it.id != cluster.network().me()
+                && associates.contains(&it.id)
+                && !self.agent.is_slow(it.id)
+        });
+        let count = async |peer: NodeInfo| {
+            let report =
+                agent::ask::<Report>(cluster, &peer, &Request::Report, REPORT_PATIENCE).await;
+            Some((peer.id, report.ok()?.leaders))
+        };
+        let mut led = BTreeMap::from_iter(
+            join_all(peers.into_iter().map(&count)).await.into_iter().flatten(),
+        );
+        let (mut leaders, mut heirs) = (cluster.leaders(), BTreeMap::new());
+        // Tenants of one age are often of one size.
+        leaders.sort_by_cached_key(|_| env.random_u64());
+        for leader in leaders {
+            let voters = leader.voters();
+            let followers = led.iter_mut().filter(|(node, _)| voters.contains(node));
+            if let Some((&heir, count)) = followers.min_by_key(|(_, count)| **count) {
+                *count += 1;
+                heirs.insert(leader.partition(), heir);
+            }
+        }
+        cluster.give_up_leading(&heirs, true).await;
+    }
+}

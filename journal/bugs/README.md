@@ -4,6 +4,7 @@ Worst kind first. Each file says how its bug showed, its cause, its fix, its tes
 and so is any narrower case that a fix has left. [early.md](early.md) has the bugs up to 371472b, and [what-the-fixes-cost.md](../what-the-fixes-cost.md) the price of the later fixes.
 
 ## Lost rows, commits, databases or backups
+- [An old disk was proved by its repair](old-disk-was-proved-by-its-repair.md)
 - [A split lost the rows of a run that only the next leader had adopted](run-adopted-by-some-replicas.md)
 - [After a split, an insert took a key that was in use](fresh-keys-at-a-handover.md)
 - [A reader that gave way twice forgot what it had read](reader-gave-way-twice.md)

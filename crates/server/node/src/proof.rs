@@ -4,6 +4,7 @@
 //! the process, is gone when the machine restarts, and is in no snapshot of a volume.
 //!
 //! - The stamp is kept after its write is durable, and before anybody is told so.
+//! - Only a stamp of this process is. A repair at the start writes none, and leaves that of a disk which may be old.
 //! - The file is named after the node, so every directory that holds a copy of it meets the same one.
 //! - Each run makes the file anew, and holds a lock on it. One that still runs can neither vouch for a
 //!   copy, since it may go on promising things, nor write to its successor's file.
@@ -69,7 +70,7 @@ fn check_in(
     let origin = found.judge(kept).unwrap_or(files);
     let kept = if origin == DiskOrigin::Proved { found } else { kept.voided() };
     let proof = Mutex::new(Proof::create(&path, kept)?);
-    Ok((Arc::new(ProvedLog { log, path, proof }), origin))
+    Ok((Arc::new(ProvedLog { log, found, path, proof }), origin))
 }
 
 /// Removes the file, and returns the stamp that it had. Whatever fails afterwards, no proof is left
@@ -117,6 +118,8 @@ impl Proof {
 
 struct ProvedLog {
     log: Arc<dyn Log>,
+    /// What the disk had at the start.
+    found: Stamp,
     path: PathBuf,
     proof: Mutex<Proof>,
 }
@@ -124,8 +127,11 @@ struct ProvedLog {
 impl Log for ProvedLog {
     fn write(&self, writes: Vec<LogWrite>) -> Result<()> {
         self.log.write(writes)?;
-        let mut proof = self.proof.lock();
-        let kept = proof.keep(Stamp::read(&*self.log), &self.path);
+        let (mut proof, stamp) = (self.proof.lock(), Stamp::read(&*self.log));
+        if stamp == self.found {
+            return Ok(());
+        }
+        let kept = proof.keep(stamp, &self.path);
         kept.map_err(|error| Error::Io(format!("in {SHARED_MEMORY}: {error}")))
     }
 
@@ -179,6 +185,21 @@ mod tests {
         write(&*frozen, 3, 1);
         drop(frozen);
         assert_eq!(start(&copy).1, DiskOrigin::Copy);
+    }
+
+    #[test]
+    fn an_old_disk_is_not_proved_by_its_repair() {
+        let memory = tempfile::tempdir().unwrap();
+        let start = |disk: &Arc<MemoryLog>| {
+            check_in(memory.path(), NodeId(1), disk.clone(), DiskOrigin::LastUsed).unwrap()
+        };
+        let disk = Arc::new(MemoryLog::default());
+        write(&*start(&disk).0, 1, 1);
+        let old = Arc::new(disk.copy());
+        write(&*start(&disk).0, 2, 1);
+
+        start(&old).0.write(vec![LogWrite::Erase { group: GroupId(7) }]).unwrap();
+        assert_eq!(start(&old).1, DiskOrigin::Copy);
     }
 
     #[test]

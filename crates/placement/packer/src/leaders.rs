@@ -31,7 +31,7 @@ const RELIEF_SHARE_MIN: f32 = 0.15;
 /// One that is both does less than it is asked to, by an unknown amount, and so is to get down to this.
 const UNSWAMPED_UTILIZATION: f32 = 0.55;
 /// A new load that takes a node above this is expected to strain it.
-const SURGING_UTILIZATION: f32 = 0.75;
+pub(crate) const SURGING_UTILIZATION: f32 = 0.75;
 /// A node that is busier takes nothing for balance.
 const FULL_UTILIZATION: f32 = 0.85;
 /// Of a leader's work, what stays at a node that has its connections.

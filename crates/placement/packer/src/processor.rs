@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Phase;
 use crate::demand::CORES_CEILING;
+use crate::leaders::SURGING_UTILIZATION;
 
 /// A machine's use wavers by ten points from round to round, so it is taken over about a minute.
 const LASTING_ROUNDS: u32 = 25;
@@ -138,9 +139,16 @@ impl Processors {
 
     /// `None` while the load is growing, and it is not yet known what there is to balance.
     pub fn phase(&self) -> Option<Phase> {
-        let is_new = NEW_LOAD_ROUNDS.contains(&self.rounds_since_surge);
-        let is_known = self.rounds_since_surge >= NEW_LOAD_ROUNDS.start;
+        let is_new = self.rounds_since_surge < NEW_LOAD_ROUNDS.end;
+        let is_known =
+            self.rounds_since_surge >= NEW_LOAD_ROUNDS.start - u32::from(self.is_peaking());
         is_known.then_some(if is_new { Phase::NewLoad } else { Phase::LastingLoad })
+    }
+
+    /// Whether a load that has only just come has nearly filled a machine.
+    pub fn is_peaking(&self) -> bool {
+        self.rounds_since_surge < NEW_LOAD_ROUNDS.start
+            && self.latest.values().any(|it| it.attributable > SURGING_UTILIZATION)
     }
 
     pub fn retain(&mut self, is_member: impl Fn(NodeId) -> bool) {

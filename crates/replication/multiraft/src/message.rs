@@ -52,7 +52,7 @@ pub(crate) enum Message {
         hears_you: bool,
         /// Whether the sender is able and willing to lead.
         fit: bool,
-        /// Whether its log is quick just now.
+        /// Whether its log is quick just now, and it has caught up since its start.
         quick: bool,
         /// Of the bars on its disk, unless those are being changed.
         quarantines: Option<Digest>,

@@ -139,6 +139,10 @@ pub(crate) struct PeerReports {
 }
 
 impl PeerReports {
+    pub fn is_current(&self, node: NodeId) -> bool {
+        self.current.contains(&node)
+    }
+
     pub fn has_heard(&self, node: NodeId) -> bool {
         self.logs.iter().any(|&(reporter, _)| reporter == node)
     }
@@ -459,12 +463,13 @@ impl Rejoin {
         }
     }
 
-    /// Takes the partitions that wait for nobody. `is_dispensable` says whether the replica here is whole,
+    /// Takes the partitions that wait for nobody, each in its turn. `is_dispensable` says whether the replica here is whole,
     /// and that member away (P16).
     pub fn take_finished(
         &mut self,
         quarantines: &Quarantines,
         is_dispensable: impl Fn(PartitionId, NodeId) -> bool,
+        mut has_turn: impl FnMut(PartitionId, &PeerReports) -> bool,
     ) -> Vec<(PartitionId, PeerReports)> {
         let mut open = std::mem::take(&mut self.open);
         let finished = open.extract_if(.., |&partition, it| {
@@ -473,7 +478,9 @@ impl Rejoin {
                     && quarantines.on(node).is_none()
                     && self.has_current_majority(it, quarantines)
             };
-            self.awaited(it, quarantines).all(is_passed_over) && self.doubted(it).next().is_none()
+            self.awaited(it, quarantines).all(is_passed_over)
+                && self.doubted(it).next().is_none()
+                && has_turn(partition, it)
         });
         let finished = Vec::from_iter(finished);
         self.open = open;
@@ -488,7 +495,7 @@ impl Rejoin {
         finished
     }
 
-    pub fn open(&self) -> impl Iterator<Item = PartitionId> {
+    pub fn open(&self) -> impl ExactSizeIterator<Item = PartitionId> {
         self.open.keys().copied()
     }
 

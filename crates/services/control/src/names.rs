@@ -109,7 +109,7 @@ pub struct Candidacy {
 /// Later ones make better answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Role {
-    /// It is held slow, so it should not be elected.
+    /// It is held slow or has just restarted, so it should not be elected.
     Slow,
     Other,
     /// Its gateway asks its own replica first, which is then elected if the group has no leader.
@@ -518,7 +518,7 @@ impl Names {
         let cluster = &self.agent.cluster;
         let role = match cluster.leader(partition) {
             Some(leader) => Role::Leader { term: leader.term() },
-            None if self.agent.is_slow(cluster.network().me()) => Role::Slow,
+            None if self.is_slow() || cluster.is_cold() => Role::Slow,
             None if cluster.asks_itself_first(partition) => Role::AsksItselfFirst,
             None => Role::Other,
         };
@@ -544,23 +544,32 @@ impl Names {
         self.can_serve().then_some(()).ok_or_else(refusal)
     }
 
-    /// Those of `nodes` that answer, in the same order.
+    /// Those of `nodes` that answer, in the same order. Once most have, a leader among them, the rest are not waited for.
     async fn poll(
         &self,
         nodes: &[NodeInfo],
         partition: Option<PartitionId>,
     ) -> Vec<(NodeInfo, Candidacy)> {
         let cell_rpc = CellRequest::Candidacy(partition);
-        let ask = |node| self.agent.send_errand::<Candidacy>(node, &cell_rpc, NODE_PATIENCE);
-        let answers = join_all(nodes.iter().map(ask)).await;
-        let (addresses, mut candidates) = (&mut self.cache.lock().addresses, Vec::new());
-        for (node, answer) in nodes.iter().zip(answers) {
+        let (mut answers, mut candidates) = (FuturesUnordered::new(), Vec::new());
+        for node in nodes {
+            let answer = self.agent.send_errand::<Candidacy>(node, &cell_rpc, NODE_PATIENCE);
+            answers.push(async move { (node, answer.await) });
+        }
+        while let Some((node, answer)) = answers.next().await {
+            let addresses = &mut self.cache.lock().addresses;
             addresses.remove(&node.id);
             if let Ok(candidacy) = answer {
                 insert_bounded(addresses, ADDRESSES_MAX, node.id, candidacy.address);
                 candidates.push((node.clone(), candidacy));
             }
+            let has_leader =
+                candidates.iter().any(|(_, it)| matches!(it.role, Role::Leader { .. }));
+            if has_leader && 2 * candidates.len() > nodes.len() {
+                break;
+            }
         }
+        candidates.sort_by_key(|(node, _)| nodes.iter().position(|it| it.id == node.id));
         candidates
     }
 

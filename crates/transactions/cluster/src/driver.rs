@@ -77,6 +77,9 @@ pub(crate) async fn run(
         if cluster.is_short_of_memory.load(Relaxed) != host.is_short_of_memory() {
             cluster.is_short_of_memory.store(host.is_short_of_memory(), Relaxed);
         }
+        if cluster.is_cold() && !host.is_cold() {
+            cluster.is_warm.store(true, Relaxed);
+        }
         // An alarm that is too early does no harm, so most deadlines need no timer of their own.
         if let Some(deadline) = host.deadline()
             && alarm.as_ref().is_none_or(|&(set_for, _)| deadline < set_for)

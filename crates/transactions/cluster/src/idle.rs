@@ -1,6 +1,7 @@
 //! Leaders that are in memory though nobody uses them, and waking one ahead of its first request.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -16,6 +17,11 @@ const IDLE_HANDOVERS_MAX: u32 = 256;
 const IDLE_HANDOVER_INTERVAL: Duration = Duration::from_millis(7);
 
 impl Cluster {
+    /// Whether this node has restarted and is still busy catching up, so that others had better lead.
+    pub fn is_cold(&self) -> bool {
+        !self.is_warm.load(Relaxed)
+    }
+
     /// Starts the election that a request from this node would start here. It sends no request.
     pub fn wake(&self, partition: PartitionId) {
         if self.asks_itself_first(partition) && self.leader(partition).is_none() {

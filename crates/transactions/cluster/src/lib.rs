@@ -96,6 +96,7 @@ pub struct Cluster {
     format: Arc<AtomicU8>,
     present_leaders: Arc<OnceLock<Arc<dyn PresentLeaders>>>,
     is_short_of_memory: AtomicBool,
+    is_warm: AtomicBool,
     failure: OnceLock<storage::Error>,
     failing: Notify,
 }
@@ -138,6 +139,7 @@ impl Cluster {
             format: Arc::new(Format::BASE.0.into()),
             present_leaders: Arc::default(),
             is_short_of_memory: false.into(),
+            is_warm: AtomicBool::new(false),
             failure: OnceLock::new(),
             failing: Notify::new(),
         });

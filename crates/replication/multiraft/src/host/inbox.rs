@@ -79,7 +79,7 @@ impl Host {
     /// So does one that is not known to hear it.
     pub(super) fn send_pulses(&mut self, linked: &[NodeId]) {
         let (me, now) = (self.out.me, self.out.now);
-        let news = (self.out.fit, self.out.log.is_quick(now), self.durable_digest());
+        let news = (self.out.fit, self.is_quick(), self.durable_digest());
         if self.pulsed.replace(news) != Some(news) {
             self.due.news_until = now + NEWS_REPEATED_FOR;
         }
@@ -92,8 +92,12 @@ impl Host {
         }
     }
 
+    fn is_quick(&self) -> bool {
+        self.out.log.is_quick(self.out.now) && !self.is_cold()
+    }
+
     pub(super) fn pulse(&mut self, to: NodeId) {
-        let (fit, quick) = (self.out.fit, self.out.log.is_quick(self.out.now));
+        let (fit, quick) = (self.out.fit, self.is_quick());
         let (hears_you, quarantines) = (self.out.peers.is_heard(to), self.durable_digest());
         let (next_within, write) =
             (self.due.pulse_to_all - self.out.now, self.out.log.marked_write());
@@ -341,7 +345,11 @@ impl Host {
                 && !self.out.peers.is_alive(node)
                 && self.slots.get(&partition).is_some_and(|slot| slot.record().is_whole())
         };
-        let finished = self.rejoin.take_finished(&self.out.quarantines, is_dispensable);
+        let has_turn = |partition, reports: &_| {
+            let held = self.slots.get(&partition).map(Slot::record).filter(|it| it.is_whole());
+            held.is_none_or(|record| self.warmup.admits(record.last(), reports, &self.out))
+        };
+        let finished = self.rejoin.take_finished(&self.out.quarantines, is_dispensable, has_turn);
         for (partition, mut peer_reports) in finished {
             let (term, last, known_since) = match self.slots.get(&partition).map(Slot::record) {
                 Some(record) => (record.term, record.last(), record.members.made_at()),

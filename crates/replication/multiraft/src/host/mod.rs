@@ -12,6 +12,7 @@ mod slots;
 mod succession;
 #[cfg(test)]
 mod trio;
+mod warmup;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -39,6 +40,7 @@ pub use held_log::HeldLog;
 use inbox::Question;
 pub use salvage::{Candidate, Claim};
 use slots::{Bootstrap, Input, Slot};
+use warmup::Warmup;
 
 /// How often the shell sends [`Event::Tick`].
 pub const TICK: Duration = Duration::from_millis(100);
@@ -244,6 +246,7 @@ pub struct Host {
     loaded: usize,
     loaded_max: usize,
     rejoin: Rejoin,
+    warmup: Warmup,
     /// This process made the node's identity, so it remembers all that the node ever promised.
     newborn: bool,
     /// The number of the log write that holds the latest bars.
@@ -322,6 +325,7 @@ impl Host {
             loaded: 0,
             loaded_max: 0,
             rejoin: Rejoin::new(me, survey.sightings, survey.told),
+            warmup: Warmup::new(!survey.records.is_empty(), now),
             newborn: origin == DiskOrigin::New,
             bars_write: 0,
             sightings_write: 0,
@@ -497,6 +501,11 @@ impl Host {
     /// Whether its disk is known to be current, and could prove that after a restart.
     pub fn is_current(&self) -> bool {
         self.newborn || self.out.log.marked_write() > 0
+    }
+
+    /// Whether it has restarted, and is still busy catching up.
+    pub fn is_cold(&self) -> bool {
+        self.warmup.is_cold()
     }
 
     /// No majority counts on a learner, and it is filled at the pace of a move.
@@ -742,8 +751,12 @@ impl Host {
         if is_due(&mut self.due.pulse, now, PULSE_INTERVAL - TICK / 2) {
             self.send_pulses(linked);
         }
-        if now >= self.due.rejoin {
+        let has_caught_up = self.is_cold() && self.is_caught_up();
+        if self.warmup.tick(now, has_caught_up, self.rejoin.open().len()) || now >= self.due.rejoin
+        {
             self.finish_recalls();
+        }
+        if now >= self.due.rejoin {
             self.ask_recall();
         }
         if self.uncompared.is_empty() && is_due(&mut self.due.comparison, now, COMPARISON_INTERVAL)

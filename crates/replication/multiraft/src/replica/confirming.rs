@@ -98,7 +98,8 @@ impl Replica {
         let others = || members.voters.iter().copied().filter(|&voter| voter != me);
         let cost = |&node: &NodeId| {
             let round_trip = out.peers.round_trip(node);
-            if out.outbox.has_envelope_for(node) { round_trip / 2 } else { round_trip }
+            let time = if out.outbox.has_envelope_for(node) { round_trip / 2 } else { round_trip };
+            (!out.peers.is_quick(node), time)
         };
         rounds.asked.clear();
         let mut suffices = now < rounds.ask_all_at;

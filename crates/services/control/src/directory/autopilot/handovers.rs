@@ -81,6 +81,9 @@ impl DirectoryLeader {
         let is_tightening = self.packing().calm.is_time_to_tighten(now);
         let is_emptying = is_tightening && !self.being_emptied().is_empty();
         let phase = self.directory.census.lock().processors.phase();
+        if self.directory.census.lock().processors.is_peaking() {
+            self.monitor().handovers.balance_at = now;
+        }
         let (may_balance, is_any_slow) = {
             let super::Monitor { health, handovers, .. } = &mut *self.monitor();
             let memory = |it: &Handed| it.displaced_from.map_or(REST, |_| DISPLACEMENT_MEMORY);

@@ -61,7 +61,9 @@ impl DirectoryLeader {
         let (now, is_on) = (self.cluster().env().now(), self.is_autopilot_on().await?);
         // The packer would plan from leaders that are about to change.
         let has_handed_over = is_on && self.hand_over_leaders().await?;
-        if has_handed_over || now < *plan_at {
+        // On a full machine a plan takes seconds, which the next round's handovers would wait for.
+        let is_peaking = self.directory.census.lock().processors.is_peaking();
+        if has_handed_over || is_peaking || now < *plan_at {
             return Ok(());
         }
         *plan_at = now + self.agent().mirror.survey_pause();

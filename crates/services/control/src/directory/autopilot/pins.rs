@@ -36,8 +36,13 @@ impl Pins {
             *sum *= MEMORY;
             *sum >= FORGOTTEN_BELOW
         };
+        self.with_sessions = nodes.iter().filter(|it| it.1.sessions > 0).map(|it| it.0).collect();
+        // It has restarted, and its pools are elsewhere. A node that is swamped may not answer at all.
+        let has_none = |node: &NodeId| {
+            !self.with_sessions.contains(node) && nodes.iter().any(|it| it.0 == *node)
+        };
         self.tenants.retain(|_, Entries { all, pinned }| {
-            pinned.retain(|_, sum| decay(sum));
+            pinned.retain(|node, sum| decay(sum) && !has_none(node));
             decay(all)
         });
         for (node, readings) in nodes {
@@ -47,7 +52,6 @@ impl Pins {
                 *entries.pinned.entry(*node).or_default() += entered.pinned as f32;
             }
         }
-        self.with_sessions = nodes.iter().filter(|it| it.1.sessions > 0).map(|it| it.0).collect();
     }
 
     pub fn node_of(&self, home: PartitionId) -> Option<NodeId> {

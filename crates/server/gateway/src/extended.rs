@@ -13,6 +13,7 @@ use pgwire::messages::extendedquery::{
 };
 use rookery_backend::protocol::Work;
 use rookery_backend::wire::{Formats, Preface};
+use rookery_budget::prefetch::Lines;
 use rookery_syntax::Class;
 use rookery_value::{Error, Result, Type};
 
@@ -55,7 +56,10 @@ impl Session {
     pub fn bind(&mut self, body: BytesMut) -> Result<()> {
         let bind: Bind = message::decode(body)?;
         let statement = bind.statement_name.unwrap_or_default();
-        let prepared = self.statements.get(&statement)?.clone();
+        let prepared = self.statements.get(&statement)?;
+        Lines::of_arc(prepared).prefetch_to_write();
+        prepared.description().inspect(|it| Lines::of(&it.parameters[..]).prefetch());
+        let prepared = prepared.clone();
         let (given, required) = (bind.parameters.len(), prepared.declared.len());
         let argument_formats = Formats::new(&bind.parameter_format_codes)?;
         argument_formats.check(given, "parameters")?;
@@ -239,7 +243,8 @@ fn own_tag(class: &Class, rows: u64) -> Option<String> {
 
 /// Whether these frames run that portal, and do nothing before but describe.
 fn runs_next<'a>(portal: &str, frames: impl Iterator<Item = (u8, &'a [u8])>) -> bool {
-    let names = |body: &[u8]| matches!(body.strip_prefix(portal.as_bytes()), Some([0, ..]));
+    let names =
+        |body: &[u8]| body.iter().take(portal.len() + 1).eq(portal.as_bytes().iter().chain(&[0]));
     matches!(frames.take(2).find(|frame| frame.0 != b'D'), Some((b'E', body)) if names(body))
 }
 

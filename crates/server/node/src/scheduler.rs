@@ -41,7 +41,7 @@ use tokio::task::coop::has_budget_remaining;
 use crate::batching::{Batching, LoadMeter};
 use crate::spares::Spares;
 use crate::watchdog::{Thread, Watchdog};
-use crate::{priority, thread_clock};
+use crate::{priority, process, thread_clock};
 
 /// Several times what it costs to wake a thread.
 const ROUND_MAX: Duration = Duration::from_micros(300);
@@ -50,6 +50,10 @@ const PRECEDENCE_MAX: Duration = Duration::from_micros(600);
 /// One in so many workers, and at least one of several, is kept from deferred tasks.
 const WORKERS_PER_KEPT: usize = 4;
 const WATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// Each look takes a core from a worker. So the watch looks less often while it finds nothing to do,
+/// unless a round has lately outlasted even that interval.
+const CALM_WATCH_INTERVAL: Duration = Duration::from_millis(3);
+const WARY_PERIOD: Duration = Duration::from_millis(100);
 /// How often a worker sees to it that no other is on its core.
 const PLACEMENT_INTERVAL: Duration = Duration::from_millis(2);
 /// The SQL engine's limits on nesting are set for this.
@@ -237,8 +241,16 @@ impl Scheduler {
         priority::wake_promptly();
         let mut watchdog = Watchdog::new(self.desks.len());
         let mut load = LoadMeter::default();
+        let (mut is_calm, mut wary_until) = (true, Duration::ZERO);
         loop {
-            thread::sleep(WATCH_INTERVAL);
+            thread::sleep(if is_calm { CALM_WATCH_INTERVAL } else { WATCH_INTERVAL });
+            let longest_round = self.longest_round();
+            if longest_round >= CALM_WATCH_INTERVAL || !watchdog.is_idle() {
+                wary_until = self.now() + WARY_PERIOD;
+            }
+            is_calm = longest_round < WATCH_INTERVAL
+                && self.deferred.is_empty()
+                && self.now() >= wary_until;
             load.update(&self.batching, self.now(), self.mean_busy_time());
             self.replace_overrunning(&mut watchdog, spares);
             let mut crew = self.crew.lock();
@@ -291,6 +303,12 @@ impl Scheduler {
         began != RESTING && self.now_nanos() < began + age.as_nanos() as u64
     }
 
+    /// Of those under way.
+    fn longest_round(&self) -> Duration {
+        let began = self.desks.iter().map(|desk| desk.round_began_nanos.load(Relaxed)).min();
+        Duration::from_nanos(self.now_nanos().saturating_sub(began.unwrap_or(RESTING)))
+    }
+
     fn is_anyone_within(&self, age: Duration) -> bool {
         self.desks.iter().any(|desk| self.is_within(desk, age))
     }
@@ -314,6 +332,7 @@ impl WorkerLocal {
     /// Returns only if another thread has taken over.
     fn work(mut self) {
         let (scheduler, desk, thread) = (self.scheduler, self.desk(), Thread::current());
+        process::cache_more_blocks();
         *desk.thread.lock() = Some(thread.clone());
         desk.is_in_deferred_round.store(false, SeqCst);
         let (mut deferred_due, mut batch_began) = (Duration::ZERO, Duration::ZERO);

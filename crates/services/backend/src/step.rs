@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture};
 use rookery_admission::{Permit, RequestKind};
+use rookery_budget::prefetch::Lines;
 use rookery_budget::{Budget, Reservation, Stop, reserve};
 use rookery_coordinator::Begun;
 use rookery_kv as kv;
@@ -15,7 +16,7 @@ use rookery_memory::Shortage;
 use rookery_runtime::panic::Panicked;
 use rookery_runtime::{Caller, Link, Moment, boxed};
 use rookery_sql::{self as sql, kv_error};
-use rookery_transaction::{CommitRecord, Leader, NOTE_BYTES_MAX};
+use rookery_transaction::{CommitRecord, GlobalTxnId, Leader, NOTE_BYTES_MAX};
 use rookery_value::{Error, Result, SqlState};
 
 use crate::Backend;
@@ -29,6 +30,7 @@ use crate::protocol::{
 use crate::resend::{self, Repetition, Resent};
 use crate::rows::{Portal, Stream};
 use crate::session::Session;
+use crate::supervision::STOP_GRACE;
 use crate::trace::Traced;
 use crate::work::Worker;
 
@@ -40,8 +42,6 @@ const REPLY_BYTES: usize = 256;
 /// A larger request is charged to its tenant, though the link that it came over allocated it.
 const UNCHARGED_REQUEST_BYTES_MAX: usize = 32 << 10;
 const MEMORY_PAUSE: Duration = Duration::from_secs(1);
-/// A step that is stopped waits this long to be confirmed, without which its transaction is lost.
-const STOP_GRACE: Duration = Duration::from_secs(2);
 /// A partition that is slower than this to hear of a rollback to a savepoint hears with the next step.
 const UNDO_MAX: Duration = Duration::from_secs(1);
 
@@ -101,7 +101,8 @@ pub(crate) struct Open {
     /// Unless it leaves the shelf before.
     pub report_idle_at: Moment,
     pub kv: Traced,
-    _listed: Listed,
+    /// A lone query is listed only if it waits or takes locks.
+    listed: Option<Listed>,
     /// `None` while a step runs.
     pub permit: Option<Permit>,
     pub budget: Budget,
@@ -288,7 +289,7 @@ impl Backend {
             open = self.run(advisory_locks, step, draft) => open?,
             never = consent.require_if_long(self) => match never {},
         };
-        let (budget, writes) = (open.budget.clone(), open.kv.has_writes());
+        let (budget, writes, is_local) = (open.budget.clone(), open.kv.has_writes(), open.is_local);
         let mut permission = Ok(());
         if consent.need == Need::Always && draft.reply.result.is_ok() && writes {
             let asking = Box::pin(consent.obtain(self));
@@ -316,7 +317,7 @@ impl Backend {
             let outcome = match writes {
                 true => commit.await,
                 false => self
-                    .unless_stopped(id, &budget, STOP_GRACE, commit)
+                    .await_confirmation(id, &budget, is_local, commit)
                     .await
                     .unwrap_or_else(|error| Err(error.into())),
             };
@@ -330,7 +331,7 @@ impl Backend {
         {
             let confirm = pin!(open.kv.confirm());
             let confirm = budget.charge_polls(confirm);
-            self.unless_stopped(id, &budget, STOP_GRACE, confirm).await?.map_err(kv_error)?;
+            self.await_confirmation(id, &budget, is_local, confirm).await?.map_err(kv_error)?;
         }
         let stays = match reply.result {
             Ok(_) => !matches!(then, Then::Leave),
@@ -398,7 +399,6 @@ impl Backend {
         if holds_locks {
             advisory_locks.require()?;
         }
-        let lost = || kv_error(kv::Error::LeaderLost);
         let begins = step.transaction.is_none();
         let mut open = match step.transaction {
             Some(transaction) => self.take(transaction, step)?,
@@ -413,6 +413,8 @@ impl Backend {
         // A step that only ends the transaction is never held up (R10).
         let mut permit = open.permit.take_if(|_| !matches!(step.work, Work::Nothing));
         let (budget, mut resent) = (open.budget.clone(), open.resent.take());
+        let list = || self.owners.list(owner, step.session.pid, ());
+        let mut listed = open.listed.take();
         let (witness, known_layout) = (step.witness.map(|term| (caller.node, term)), step.layout);
         let mut worker =
             Worker { open: &mut open, session: &mut session, wire, begins, witness, known_layout };
@@ -423,18 +425,18 @@ impl Backend {
         };
         let result = {
             let work = pin!(OptionFuture::from(Some(work)));
+            let loss = await_loss(caller, &leader, owner, || _ = listed.get_or_insert_with(list));
             tokio::select! {
                 biased;
                 result = self.until_stopped(step.id, &budget, work) => result,
-                () = caller.link.broken() => return Err(lost().into()),
-                () = leader.loses(owner) => return Err(lost().into()),
+                () = loss => return Err(kv_error(kv::Error::LeaderLost).into()),
             }
         };
         let finished_bytes = session.effects.finished.iter().map(|it| it.wire_bytes).sum();
         let result = settle(result, resent.is_some(), wire, finished_bytes)
             .map_err(|it| failure(it, true))?;
-        open.resent = resent;
-        open.permit = open.permit.take().or(permit);
+        open.listed = listed.or_else(|| (!open.kv.kv_ref().needs_no_locks()).then(list));
+        (open.resent, open.permit) = (resent, open.permit.take().or(permit));
         if let Some(partition) = open.pin_anchor(&result, &mut session.effects.is_relocatable) {
             let effects = Effects { hint: session.into_effects().hint, ..Effects::default() };
             return Err(Box::new(Reply { effects, ..Reply::elsewhere(partition) }));
@@ -479,6 +481,7 @@ impl Backend {
             let was_evicted = self.open_txns.was_evicted(transaction);
             if was_evicted { Stop::Evicted.into() } else { kv_error(kv::Error::LeaderLost) }
         })?;
+        Lines::of(&*open).prefetch_to_write();
         open.budget.resume();
         open.last_step = step.id;
         open.resent.take_if(|_| !matches!(step.work, Work::Continue));
@@ -506,7 +509,8 @@ impl Backend {
         };
         step.witness.inspect(|&term| kv.hear_witness(caller.node, term));
         let mut open = Box::new(Open {
-            _listed: self.owners.list(kv.owner(), advisory_locks.pid, ()),
+            listed: (!matches!(step.then, Then::Commit(None)) || kv.is_split())
+                .then(|| self.owners.list(kv.owner(), advisory_locks.pid, ())),
             kv: Traced::new(kv, self.traces.sample(account.tenant)),
             attachment: leader.attachment(),
             leader: leader.clone(),
@@ -569,6 +573,7 @@ impl Backend {
         let (permit, writes, began) =
             (open.permit.take().filter(Permit::is_small), receipt.is_some(), self.env.now());
         let outcome = open.kv.commit(receipt, &open.state).await;
+        Lines::of(&*open).prefetch_to_write();
         let now = self.env.now();
         if let Some(permit) = permit {
             self.delays.commits.count(now - began);
@@ -612,6 +617,16 @@ fn settle(
             *wire = wire[..finished_bytes].to_vec();
             Ok(Err(stop.into()))
         }
+    }
+}
+
+/// B3. It runs beside a step's work, and so calls `on_wait` only if that waits.
+async fn await_loss(caller: &Caller, leader: &Leader, owner: GlobalTxnId, on_wait: impl FnOnce()) {
+    on_wait();
+    tokio::select! {
+        biased;
+        () = caller.link.broken() => {}
+        () = leader.loses(owner) => {}
     }
 }
 

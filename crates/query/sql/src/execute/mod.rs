@@ -10,8 +10,8 @@
 //! Steps stream unless they must hold rows back. Those that do charge the frame for the memory,
 //! and most of them `spill` to disk when it runs short. What a recursion has seen and
 //! subqueries' sets do not, and fail with 53200 at the limit. Every step counts its rows towards
-//! giving other tenants a turn. In a split tenant a scan sends its filter, and the sort or the
-//! grouping just above it, to the partitions that have the rows (`pushdown`, `fragment`).
+//! giving other tenants a turn. A long scan hands its filter, and the sort or the
+//! grouping above it, to other threads or to the partitions that have the rows (`morsels`, `pipeline`).
 
 mod byte_sort;
 mod explain;
@@ -22,8 +22,10 @@ mod hash;
 mod join;
 mod key_table;
 mod lock;
+mod morsels;
 mod pages;
 mod parallel;
+mod pipeline;
 mod postings;
 mod pushdown;
 mod range;
@@ -76,6 +78,11 @@ trait Operator: Send {
     /// If its last row stands for several that it has grouped, the states of their aggregates.
     fn states(&self) -> &[Value] {
         &[]
+    }
+
+    /// Passes over the first of `count` rows as far as it can do so without making them, and says how many.
+    async fn skip(&mut self, _count: usize, _: &mut Context<'_>, _: &mut Frame) -> Result<usize> {
+        Ok(0)
     }
 
     /// Makes it as good as new, if that is cheaper than opening another.
@@ -139,6 +146,9 @@ impl Plan {
             Step::Computed(plan) => Box::new(source::Computing::new(plan)),
             Step::Replay(plan) => Box::new(source::Replaying::new(plan)),
             Step::Recursion(plan) => Box::new(set::Recursing::new(plan)),
+            Step::Append(plan) if !plan.order.is_empty() => {
+                Box::new(set::Merging::new(plan, appetite))
+            }
             Step::Append(plan) => Box::new(set::Appending::new(plan, appetite)),
             Step::Combine(plan) => Box::new(set::Combining::new(plan)),
             Step::Join(plan) => Box::new(join::Joining::new(plan, appetite)),
@@ -150,7 +160,7 @@ impl Plan {
             Step::Distinct(plan) => Box::new(stream::Deduplicating::new(plan, appetite)),
             Step::Limit(plan) => Box::new(stream::Limiting::new(plan, appetite)),
             Step::Group(plan) => Box::new(group::Grouper::new(plan, appetite)),
-            Step::Window(plan) => Box::new(window::Windowing::new(plan)),
+            Step::Window(plan) => Box::new(window::Windowing::new(plan, appetite)),
             Step::Sort(plan) => Box::new(sort::Sorting::new(plan, appetite)),
             Step::ReadAhead(plan) => Box::new(read_ahead::ReadingAhead::new(plan, appetite)),
             Step::Lock(plan) => Box::new(lock::Locking::new(plan, appetite)),
@@ -188,7 +198,7 @@ impl Cursor {
     #[inline]
     fn note(&mut self, found: bool, frame: &mut Frame) -> bool {
         match found {
-            true => frame.count_row(self.step),
+            true => frame.count_rows(self.step, 1),
             false => self.has_ended = true,
         }
         found

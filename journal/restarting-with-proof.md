@@ -38,5 +38,17 @@ MODEL-3 now asks for service without any one zone after mere kills, and failed i
 
 ## What it costs
 - The last row. Before, only a process that went on running in such a machine was believed, and one that restarted there was not.
-- Two nodes that both return to disks which they left, or that were both forgotten, now serve if the third is away. Before, they waited for it.
-- A run without proof under an earlier build begins no epoch. So the first hole is open for a disk that was left before the upgrade, if its machine has been on since.
+- [Two disks that were both given up](#two-disks-that-were-both-given-up) now serve if the third is away. Before, they waited for it.
+
+## What a review found
+- [An old disk was proved by its repair](bugs/old-disk-was-proved-by-its-repair.md).
+- A run without proof under an earlier build begins no epoch, so one left disk still lost a commit. We had taken that for too rare to close. The format in force is no test, since a left disk learns that from its peers.
+  A disk now notes when it has caught up from all while format 7 is in force, and passes nobody over before.
+- A node that has gone on, and then hears from anybody that it was barred, now recalls again without its proof.
+
+## Two disks that were both given up
+In the first history A and C are killed, B is cut off, and A and C start again on machines that stayed on. They must serve: both are current, and they are a majority.
+In the second, while A and C are dead, C is forgotten, and A is forgotten too, or runs on another machine, on a copy or on an empty disk. B commits. Then it is cut off as before, and the first A and C start.
+Nothing has touched their disks or their machines' memory, and they hear only each other. So they serve in the second too.
+
+Counting only a peer that has not restarted since it last heard from all would close this. But then two kills during a zone's outage need an operator again.

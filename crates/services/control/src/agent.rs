@@ -137,6 +137,8 @@ pub struct Agent {
     pub slow_nodes: Mutex<(Vec<NodeId>, Moment)>,
     /// It may have salvaged a partition, in this run or the last, and not told the directory.
     pub may_hold_alone: AtomicBool,
+    /// See [`Agent::note_epochs`].
+    pub epochs_hold: AtomicBool,
     /// Its former disks that are no partition's members any more, whatever the records say.
     pub rebuilt: Mutex<BTreeSet<NodeId>>,
     /// The nodes whose mirrors the directory waits for, which this node has salvaged (RECOVER-2).
@@ -217,6 +219,8 @@ impl Agent {
         let forgotten: BTreeSet<NodeId> =
             local_state.load(Keyspace::Forgotten)?.pop().unwrap_or_default();
         forgotten.iter().for_each(|&node| cluster.note_forgotten_earlier(node));
+        let epochs_hold = local_state.load(Keyspace::Epochs)?.pop().unwrap_or(false);
+        cluster.set_epochs_hold(epochs_hold);
         let returners =
             Mutex::new(local_state.load(Keyspace::Returners)?.pop().unwrap_or_default());
         let founder = Bootstrapper::new(&local_state, absent_seeds)?;
@@ -239,6 +243,7 @@ impl Agent {
             probes: Arc::default(),
             slow_nodes: Mutex::default(),
             may_hold_alone: true.into(),
+            epochs_hold: epochs_hold.into(),
             rebuilt: Mutex::default(),
             awaited_mirrors: Mutex::default(),
             forgotten,
@@ -326,6 +331,7 @@ impl Agent {
     }
 
     pub async fn report(&self) -> Report {
+        self.note_epochs().await;
         let status = self.cluster.status().await;
         let mut waiting_for = match self.explain_wait(&status) {
             None => self.unmet_duty().await,

@@ -346,6 +346,7 @@ impl Host {
         let has_waited = self.due.links.is_some_and(|due| self.out.now >= due);
         let is_dispensable = |partition, node| {
             has_waited
+                && self.epochs_hold
                 && !self.out.peers.is_alive(node)
                 && self.slots.get(&partition).is_some_and(|slot| slot.record().is_whole())
         };
@@ -598,6 +599,34 @@ mod tests {
             host.rejoin.hear(PARTITION, other, ReplicaReport::from(&record));
             assert_eq!(host.status().awaited.contains(&gone), has_been_current);
         }
+    }
+
+    /// It has restarted with proof, and the second voter has reported. The third is away.
+    fn beside_an_absentee(epochs_hold: bool) -> Host {
+        let members = Members { voters: VOTERS.into(), since: 1, ..Members::default() };
+        let record = Record::at(Position::BIRTH, members);
+        let report = ReplicaReport { is_current: true, ..ReplicaReport::from(&record) };
+        let survey = StartupScan { records: vec![(PARTITION, record)], ..StartupScan::default() };
+        let mut host = Host::new(VOTERS[0], DiskOrigin::Proved, survey, 0, Moment::default());
+        host.step(Moment::default(), Event::EpochsHold(epochs_hold));
+        host.receive_message(VOTERS[1], recalled(vec![(PARTITION, report)]));
+        host.step(Moment(LINKING_MAX), Event::Tick { linked: VOTERS[..2].into() });
+        host
+    }
+
+    #[test]
+    fn a_disk_that_an_earlier_build_may_have_left_waits_for_all() {
+        assert_eq!(
+            [true, false].map(|it| beside_an_absentee(it).status().caught_up),
+            [true, false]
+        );
+    }
+
+    #[test]
+    fn a_node_that_has_gone_on_by_proof_recalls_again_once_it_hears_that_it_was_given_up() {
+        let mut host = beside_an_absentee(true);
+        host.merge_bars(&Quarantines::default().against(VOTERS[0], Quarantine::Forgotten));
+        assert_eq!(host.status().awaited, VOTERS[1..]);
     }
 
     #[test]

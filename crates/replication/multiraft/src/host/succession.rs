@@ -136,7 +136,7 @@ impl Host {
     }
 
     /// RUN-3.
-    fn outbid(&mut self, number: u64) {
+    pub(super) fn outbid(&mut self, number: u64) {
         tracing::warn!(
             "this node has run on another disk, or still does; it recalls what it promised there"
         );

@@ -10,6 +10,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What a restarted node believes from its own disk](what-a-disk-is-believed-on.md)
 - [Going on by proof](going-on-by-proof.md)
 - [Restarting while a zone is down](restarting-with-proof.md)
+- [Stopping and starting by degrees](restarts-by-degrees.md)
 - [What erases a replica, and why forgetting a node is not final](what-erases-a-replica.md)
 - [Going on without a disk](disks-given-up.md)
 - [A cell that is given up stays out](a-cell-that-is-given-up-stays-out.md)
@@ -52,6 +53,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What binds a split tenant](what-binds-a-split.md)
 - [What a split costs a transaction](cheap-split-transactions.md)
 - [A move copies differences, and lays them over the indexes](moving-differences.md)
+- [Marks in pages, and why a move's rows are not ingested](pages-of-marks.md)
 - [A new layout is built beside the old one, and then handed over to](rebuilding-beside.md)
 - [Rows moved in ordinary transactions](moving-rows.md)
 
@@ -88,6 +90,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The catalog, and constraints in bounded memory](catalog-and-constraints.md)
 - [Changing the schema side by side](changing-the-schema-side-by-side.md)
 - [Functions and triggers](functions-and-triggers.md)
+- [Roles within a database](roles.md)
+- [Collations and domains](collations.md)
+- [Ranges and exclusion](ranges.md)
 - [Notifications, in memory at the home](notifications.md)
 - [Extensions that are built in](extensions.md)
 - [pg_catalog without storing it](system-tables.md)

@@ -4,6 +4,7 @@ Worst kind first. Each file says how its bug showed, its cause, its fix, its tes
 and so is any narrower case that a fix has left. [early.md](early.md) has the bugs up to 371472b, and [what-the-fixes-cost.md](../what-the-fixes-cost.md) the price of the later fixes.
 
 ## Lost rows, commits, databases or backups
+- [An old disk was proved by its repair](old-disk-was-proved-by-its-repair.md)
 - [A split lost the rows of a run that only the next leader had adopted](run-adopted-by-some-replicas.md)
 - [After a split, an insert took a key that was in use](fresh-keys-at-a-handover.md)
 - [A reader that gave way twice forgot what it had read](reader-gave-way-twice.md)
@@ -293,5 +294,6 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A dump compared `citext` as `text`](dump-compared-citext-as-text.md)
 - [The last commits before a rewind or a drop could not be restored at once](last-commits-before-a-rewind.md)
 - [Volatile calls were made too seldom, and a notification too often](volatile-calls-and-lost-replies.md)
+- [The parts of a load were each granted all of a disk's room](parts-of-a-load-shared-a-disk.md)
 - [A former leader ran against its own transferee](rival-of-its-own-transferee.md)
 - [Idle tenants kept dead log on the disk](dead-log-beside-idle-tenants.md)

@@ -23,9 +23,21 @@ impl PackedRows {
         self.places.push([start, start + key.len(), self.bytes.len()]);
     }
 
+    pub fn append(&mut self, other: &PackedRows) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&other.bytes);
+        self.places.extend(other.places.iter().map(|place| place.map(|it| start + it)));
+    }
+
     /// Keys and rows, in the order in which they came.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         self.places.iter().map(|&[key, row, end]| (&self.bytes[key..row], &self.bytes[row..end]))
+    }
+
+    /// The first from `key` on. They must have come in the order of their keys.
+    pub fn seek(&self, key: &[u8]) -> Option<(&[u8], &[u8])> {
+        let at = self.places.partition_point(|it| self.bytes[it[0]..it[1]] < *key);
+        self.places.get(at).map(|&[key, row, end]| (&self.bytes[key..row], &self.bytes[row..end]))
     }
 
     /// The key of the row that came after `count` others.

@@ -28,6 +28,8 @@ mod goal;
 mod group_commit;
 mod host;
 mod job;
+mod lookahead;
+mod mark_pages;
 mod members;
 mod message;
 mod outbox;
@@ -55,6 +57,7 @@ pub use host::{
     Candidate, Claim, Disposal, Effect, Event, HeldLog, Host, Lag, SLICE_REPLICAS_MAX, Status, TICK,
 };
 pub use job::{Done, Job, Purpose};
+pub use lookahead::Lookahead;
 pub use members::{MemberChange, Members, Swap};
 pub use message::Envelope;
 pub use quarantines::{Quarantine, Quarantines, Returns};

@@ -11,6 +11,8 @@
 //!         a time, from before it is read until it is delivered, to one target after another.
 //! BULK-3. A stream ends at the key that was its source's last when it began, or it would follow rows
 //!         that are appended for ever. Those are noted in the open round (MOVE-1).
+//! BULK-4. A few batches are on their way at once, so that a target finds its next waiting, and none waits for
+//!         another. One that overtakes is refused (COPY-1), and is sent again when the earlier ones are through.
 //!
 //! A row that has changed may end up anywhere, or twice. The next round's catch-up mends that.
 
@@ -19,8 +21,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, OptionFuture, try_join_all};
 use futures::stream::{self, FuturesOrdered, StreamExt, TryStreamExt};
 use rookery_kv::{self as kv, IndexId, KeyRange, PackedRows};
 use rookery_layout::{Destination, PartitionId, Transition};
@@ -40,6 +43,8 @@ use crate::{Coordinator, Progress, SEARCH_MAX, decode_reply};
 pub(crate) const STREAMS_PER_NODE_MAX: usize = 4;
 /// Looking for parents is the slowest stage of a stream.
 const BATCHES_DEALT_AT_ONCE_MAX: usize = 3;
+/// BULK-4.
+const BATCHES_SENT_AT_ONCE_MAX: usize = 3;
 /// More than a batch of ordinary rows has.
 pub(crate) const LARGE_BYTES: usize = 4 << 20;
 /// It leaves room for the rest of a batch.
@@ -73,6 +78,14 @@ struct Shares {
     /// Instead of those of the targets, if the index is copied to them all.
     common: Option<PackedRows>,
     cost_bytes: usize,
+    /// Of the rows that move.
+    count: usize,
+}
+
+/// A batch, as each target that is to hear of it gets it.
+struct Delivery<'a> {
+    shares: Vec<(PartitionId, KeyRange, Arc<PackedRows>)>,
+    large_turn: Option<SemaphorePermit<'a>>,
 }
 
 /// One stream's work at its source between two reports. Its stages run side by side.
@@ -180,12 +193,8 @@ impl Coordinator {
         Ok(Copied { rows: rows_read().saturating_sub(rows_before), is_complete })
     }
 
-    /// A batch may be one very wide row, so it is kept only as encoded, in a buffer that need not grow.
-    async fn send(&self, target: PartitionId, batch: CopyBatch) -> kv::Result<()> {
-        let mut request = Vec::with_capacity(batch.rows.size().bytes as usize + FRAMING_BYTES);
-        format::append(&mut request, &Request::AcceptCopy(batch));
-        let call =
-            self.cluster.call(target, &[], ServiceId::Participant, request.into(), SEARCH_MAX);
+    async fn send(&self, target: PartitionId, request: Bytes) -> kv::Result<()> {
+        let call = self.cluster.call(target, &[], ServiceId::Participant, request, SEARCH_MAX);
         let reply = call.await.and_then(|(_, reply)| decode_reply(&reply));
         reply.map_err(|_| kv::Error::LeaderLost)?
     }
@@ -272,6 +281,7 @@ impl<'a> Pipeline<'a> {
             .boxed()
         };
         let (mut dealing, mut is_read) = (FuturesOrdered::new(), false);
+        let mut held = None::<Batch<'a, Shares>>;
         loop {
             tokio::select! {
                 biased;
@@ -279,10 +289,24 @@ impl<'a> Pipeline<'a> {
                     is_read = batch.is_none();
                     dealing.extend(batch.map(deal));
                 }
-                Some(dealt) = dealing.next() => pass_on(&next, dealt?).await?,
+                Some(dealt) = dealing.next() => {
+                    let batch = dealt?.after(held.take());
+                    match self.is_worth_a_commit(&batch) {
+                        true => pass_on(&next, batch).await?,
+                        false => held = Some(batch),
+                    }
+                }
                 else => return Ok(()),
             }
         }
+    }
+
+    /// Most of the rows that were read may have turned out to stay.
+    fn is_worth_a_commit(&self, batch: &Batch<'_, Shares>) -> bool {
+        batch.is_last
+            || batch.large_turn.is_some()
+            || batch.rows.count >= self.coordinator.batch_rows_max.load(Ordering::Relaxed) / 2
+            || batch.rows.cost_bytes >= self.coordinator.cluster.pace().burst_bytes() / 2
     }
 
     /// BULK-1.
@@ -336,26 +360,75 @@ impl<'a> Pipeline<'a> {
         targets: &[PartitionId],
         start: Vec<u8>,
     ) -> kv::Result<bool> {
+        let (env, cluster) = (&self.coordinator.env, &self.coordinator.cluster);
         let (mut starts, mut is_complete) = (vec![start; targets.len()], false);
-        while let Some(Batch { range, mut rows, is_last, large_turn }) = batches.recv().await {
-            let (began, mut sends) = (self.coordinator.env.now(), Vec::new());
-            for (&target, start) in targets.iter().zip(&mut starts) {
-                let (share, common) = (rows.entries.remove(&target), &rows.common);
-                if is_last || share.is_some() || common.is_some() {
-                    let start = std::mem::replace(start, range.end.clone().unwrap_or_default());
-                    let range = KeyRange { start, end: range.end.clone() };
-                    sends.push(async move {
-                        let share = common.clone().or(share).unwrap_or_default();
-                        self.coordinator.send(target, self.batch(range, share)).await
-                    });
+        let (mut sending, mut is_all) = (FuturesOrdered::new(), false);
+        let mut rest = None::<BoxFuture<'_, ()>>;
+        loop {
+            let may_send = !is_all && rest.is_none() && sending.len() < BATCHES_SENT_AT_ONCE_MAX;
+            tokio::select! {
+                biased;
+                Some((delivery, sent)) = sending.next() => match sent {
+                    // BULK-4. The later ones are seen to their end first, since one may hold the cursor's lock.
+                    Err(kv::Error::Interrupted) => {
+                        let later: Vec<(Delivery<'a>, _)> = sending.by_ref().collect().await;
+                        self.send(delivery).await.1?;
+                        for (delivery, _) in later {
+                            self.send(delivery).await.1?;
+                        }
+                    }
+                    sent => sent?,
+                },
+                Some(()) = OptionFuture::from(rest.as_mut()) => rest = None,
+                batch = batches.recv(), if may_send => {
+                    is_all = batch.is_none();
+                    if let Some(batch) = batch {
+                        is_complete = batch.range.end.is_none();
+                        rest = Some(cluster.rest_after_copying(env.now(), batch.rows.cost_bytes).boxed());
+                        sending.push_back(self.send(self.address(batch, targets, &mut starts)).boxed());
+                    }
                 }
+                else => return Ok(is_complete),
             }
-            let at_once = if large_turn.is_some() { 1 } else { targets.len().max(1) };
-            stream::iter(sends).buffer_unordered(at_once).try_collect::<()>().await?;
-            is_complete = range.end.is_none();
-            self.coordinator.cluster.rest_after_copying(began, rows.cost_bytes).await;
         }
-        Ok(is_complete)
+    }
+
+    fn address(
+        &self,
+        batch: Batch<'a, Shares>,
+        targets: &[PartitionId],
+        starts: &mut [Vec<u8>],
+    ) -> Delivery<'a> {
+        let (Batch { range, mut rows, is_last, large_turn }, mut shares) = (batch, Vec::new());
+        let common = rows.common.map(Arc::new);
+        for (&target, start) in targets.iter().zip(starts) {
+            let share = common.clone().or(rows.entries.remove(&target).map(Arc::new));
+            if is_last || share.is_some() {
+                let start = std::mem::replace(start, range.end.clone().unwrap_or_default());
+                shares.push((
+                    target,
+                    KeyRange { start, end: range.end.clone() },
+                    share.unwrap_or_default(),
+                ));
+            }
+        }
+        Delivery { shares, large_turn }
+    }
+
+    async fn send(&self, delivery: Delivery<'a>) -> (Delivery<'a>, kv::Result<()>) {
+        let send = |(target, range, rows): (PartitionId, KeyRange, Arc<PackedRows>)| async move {
+            // It may be one very wide row, so the buffer must not have to grow.
+            let mut request = Vec::with_capacity(
+                rows.size().bytes as usize + 16 * rows.size().rows as usize + FRAMING_BYTES,
+            );
+            let batch = self.batch(range, Arc::unwrap_or_clone(rows));
+            format::append(&mut request, &Request::AcceptCopy(batch));
+            self.coordinator.send(target, request.into()).await
+        };
+        let at_once = if delivery.large_turn.is_some() { 1 } else { delivery.shares.len().max(1) };
+        let sends = stream::iter(Vec::from_iter(delivery.shares.iter().cloned().map(send)));
+        let sent = sends.buffer_unordered(at_once).try_collect::<()>().await;
+        (delivery, sent)
     }
 
     fn batch(&self, range: KeyRange, rows: PackedRows) -> CopyBatch {
@@ -370,6 +443,23 @@ async fn pass_on<T>(next: &mpsc::Sender<T>, batch: T) -> kv::Result<()> {
 
 pub(crate) fn parent_of(destination: &Destination) -> Option<IndexKey> {
     destination.parent().map(|(index, key)| (index, key.to_vec().into()))
+}
+
+impl Batch<'_, Shares> {
+    /// One batch in place of this and the one before it.
+    fn after(self, earlier: Option<Self>) -> Self {
+        let Some(Batch { range: KeyRange { start, .. }, mut rows, .. }) = earlier else {
+            return self;
+        };
+        for (&partition, entries) in &self.rows.entries {
+            rows.entries.entry(partition).or_default().append(entries);
+        }
+        self.rows.common.inspect(|common| rows.common.get_or_insert_default().append(common));
+        rows.cost_bytes += self.rows.cost_bytes;
+        rows.count += self.rows.count;
+        let range = KeyRange { start, end: self.range.end };
+        Batch { range, rows, is_last: self.is_last, large_turn: self.large_turn }
+    }
 }
 
 impl Shares {
@@ -387,6 +477,7 @@ impl Shares {
                 Destination::Everywhere => {
                     shares.common.get_or_insert_default().push(key, row);
                     shares.cost_bytes += targets * CopyBatch::cost_bytes(key, row);
+                    shares.count += 1;
                     if !transition.to.partitions.contains(&source) {
                         shares.add(source, key, &mark(Some(row), transition.to.partitions[0]));
                     }
@@ -404,7 +495,11 @@ impl Shares {
             if !holders.contains(&to) {
                 shares.add(to, key, row);
             }
-            shares.cost_bytes += CopyBatch::cost_bytes(key, row);
+            // Reading has been charged for already.
+            if holders[..] != [to] {
+                shares.cost_bytes += CopyBatch::cost_bytes(key, row);
+                shares.count += 1;
+            }
         }
         shares
     }

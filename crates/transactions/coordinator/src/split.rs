@@ -302,6 +302,9 @@ impl SplitTransaction {
     pub async fn pass_gate(&mut self) -> kv::Result<()> {
         if !self.has_passed_gate {
             self.growth.check(&self.coordinator, &self.site).await?;
+            if self.growth.take_disk_check(true) {
+                Box::pin(self.branches().await?.check_disks(true)).await?;
+            }
             self.branches().await?.pass_gate().await?;
             self.has_passed_gate = true;
         }
@@ -317,7 +320,15 @@ impl SplitTransaction {
         Ok(())
     }
 
+    async fn check_disks_if_due(&mut self) -> kv::Result<()> {
+        if self.growth.take_disk_check(false) {
+            Box::pin(async { self.enter_to_write().await?.0.check_disks(false).await }).await?;
+        }
+        Ok(())
+    }
+
     async fn grow(&mut self, index: IndexId, bytes: i64) -> kv::Result<()> {
+        self.check_disks_if_due().await?;
         self.growth.add(index, bytes, (&self.coordinator, &self.site)).await
     }
 
@@ -704,6 +715,7 @@ impl Transaction for SplitTransaction {
         else {
             return Ok(false);
         };
+        self.check_disks_if_due().await?;
         // One by one, an earlier row's error comes before that of the row which does not fit.
         if self.grow(index, rows.size().bytes).await.is_err() {
             return Ok(false);

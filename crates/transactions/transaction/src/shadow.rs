@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rookery_kv::{self as kv, Access, IndexId, IndexSize, Sees};
 use rookery_layout::Transition;
-use rookery_multiraft::{ShadowStep, Shadowing, Space, View};
+use rookery_multiraft::{Lookahead, ShadowStep, Shadowing, Space, View};
 use rookery_storage::{self as storage, Reach};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -33,7 +33,7 @@ const COMPARISON: &[u8] = b"";
 /// An answer with keys or rows ends once it has this much.
 pub(crate) const ANSWER_BYTES_MAX: usize = 1 << 20;
 const LOOKUP_THREADS_MAX: usize = 8;
-const LOOKUPS_PER_THREAD_MIN: usize = 512;
+const LOOKUPS_PER_THREAD_MIN: usize = 128;
 
 pub type IndexKey = (IndexId, ByteBuf);
 
@@ -189,10 +189,11 @@ impl LocalTransaction {
             let plain = keys.iter().map(|it| is_plain(it.0).then(|| it.clone()));
             let (view, keys) = (view.clone(), Vec::from_iter(plain));
             self.leader.env.offload(move || {
-                let (mut found, mut bytes) = (Vec::new(), 0);
+                let (mut found, mut bytes, mut entries) = (Vec::new(), 0, Lookahead::new(&view));
                 for key in keys {
-                    let get = |(index, key): IndexKey| {
-                        view.get(Space::Committed(index), &key, Reach::Disk)
+                    let get = |(index, key): IndexKey| match index.is_shadow() {
+                        true => Ok(entries.get(index, &key)?.map(Vec::from)),
+                        false => view.get(Space::Committed(index), &key, Reach::Disk),
                     };
                     let kept = key.map(get).transpose()?.map(|it| it.map(keep).unwrap_or_default());
                     bytes += kept.as_ref().map_or(0, size_bytes);
@@ -219,7 +220,8 @@ impl LocalTransaction {
     async fn get_unlocked(&mut self, index: IndexId, key: &[u8]) -> kv::Result<Option<Vec<u8>>> {
         self.staging.await_index(index).await?;
         let view = self.acquire(LockRequest::key(index, key, Access::UNLOCKED)).await?;
-        self.reader(&view, Sees::Everything).get_inline(index, key).await
+        let row = self.reader(&view, Sees::Everything).get_inline(index, key).await?;
+        Ok(row.filter(|row| row != Shadowing::VOID))
     }
 
     /// Gives each of some different keys of shadows this entry, or none. It deletes the pieces of the
@@ -305,6 +307,21 @@ impl LocalTransaction {
             IndexSize { rows: after.rows - before.rows, bytes: after.bytes - before.bytes };
         let (claim, old) =
             (LockRequest::key(index, key, Access::UNLOCKED), old.unwrap_or_default());
-        self.write(claim, (key, old), new.map_or(Pending::Delete, Pending::Put), growth).await
+        let write = match new {
+            Some(new) => Pending::Put(new),
+            None if self.is_in_a_page(index, key).await? => Pending::Put(Shadowing::VOID.into()),
+            None => Pending::Delete,
+        };
+        self.write(claim, (key, old), write, growth).await
+    }
+
+    /// PAGE-3. Its page has just been read, if there is one, so it is mostly in memory.
+    async fn is_in_a_page(&mut self, shadow: IndexId, key: &[u8]) -> kv::Result<bool> {
+        let (view, key) = (self.peek()?, key.to_vec());
+        let look = move |reach| view.is_in_a_page(shadow, &key, reach);
+        match look(Reach::Memory) {
+            Ok(is_there) => Ok(is_there),
+            Err(_) => self.leader.env.offload(move || look(Reach::Disk)).await.map_err(disk_error),
+        }
     }
 }

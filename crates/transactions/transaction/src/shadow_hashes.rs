@@ -3,22 +3,24 @@
 //!
 //! It reads the store, and believes neither the counts of rows nor the cursors of the copy.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, Direction, IndexId, KeyRange};
-use rookery_layout::Transition;
-use rookery_multiraft::{Shadowing, Space, View};
+use rookery_layout::{Placement, Transition};
+use rookery_multiraft::{Lookahead, Shadowing, Space, View};
 use rookery_storage::{self as storage, Reach};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::overflow::hash_assembled;
 use crate::read::disk_error;
-use crate::shadow_entry::{Step, marked_for, walk};
-use crate::shadow_notes::{is_noted, is_replaced};
-use crate::{CopyBatch, IndexKey, Leader, LocalTransaction, Presence, mark};
+use crate::shadow::in_parts;
+use crate::shadow_entry::{Step, is_mark_of, walk};
+use crate::shadow_notes::is_replaced;
+use crate::{CopyBatch, IndexKey, Leader, LocalTransaction, Presence};
 
 const PAGE_BYTES_MAX: usize = 256 << 10;
 /// What a key takes in a page, or in the memory of whoever asked, besides its bytes.
@@ -76,7 +78,7 @@ impl Leader {
         let view = self.view_of_round(shadowing).await?;
         let (transition, round) = (self.transition(&view).await?, shadowing.open_round);
         let read = move || {
-            let teller = Teller { view: &view, transition: &transition, since: round, index };
+            let teller = Teller::new(&view, &transition, round, index);
             let (mut page, cost_bytes) = read_page(teller, start.clone(), limits)?;
             list_written(&view, (round, index), &start, &mut page)?;
             Ok((page, cost_bytes))
@@ -101,78 +103,111 @@ impl LocalTransaction {
     ) -> kv::Result<Vec<HashPage>> {
         let view = self.peek()?;
         let transition = self.leader.transition(&view).await?;
-        let page = move |keys: &[IndexKey]| {
-            let mut page = HashPage::default();
-            for &(index, ref key) in keys {
-                let get = |index| view.get(Space::Committed(index), key, Reach::Disk);
-                let (row, entry) = (get(index)?, get(index.shadow())?);
-                let teller =
-                    Teller { view: &view, transition: &transition, since: round + 1, index };
-                page.rows.extend(
-                    teller.tell(key, row.as_deref(), entry.as_deref())?.map(|it| (key.clone(), it)),
-                );
-                page.written.extend(teller.is_noted(index, key)?.then(|| key.clone()));
+        let page = |keys: &[IndexKey]| {
+            let (view, transition, keys) = (view.clone(), transition.clone(), keys.to_vec());
+            self.leader.env.offload(move || {
+                let (mut page, mut entries) = (HashPage::default(), Lookahead::new(&view));
+                let mut teller = Teller::new(&view, &transition, round + 1, keys[0].0);
+                for (index, key) in keys {
+                    let row = view.get(Space::Committed(index), &key, Reach::Disk)?;
+                    let told =
+                        teller.tell(&key, row.as_deref(), entries.get(index.shadow(), &key)?)?;
+                    page.rows.extend(told.map(|it| (key.clone(), it)));
+                    page.written.extend(teller.is_noted(index, &key)?.then_some(key));
+                }
+                Ok(page)
+            })
+        };
+        let of_indexes = keys.chunk_by(|one, next| one.0 == next.0);
+        let mut pages = Vec::new();
+        for parts in Vec::from_iter(of_indexes.map(|keys| Vec::from_iter(in_parts(keys).map(page))))
+        {
+            let mut whole = HashPage::default();
+            for part in parts {
+                let part = part.await.map_err(disk_error)?;
+                whole.rows.extend(part.rows);
+                whole.written.extend(part.written);
             }
-            Ok(page)
-        };
-        let read = move || {
-            keys.chunk_by(|one, next| one.0 == next.0).map(page).collect::<storage::Result<_>>()
-        };
-        self.leader.env.offload(read).await.map_err(disk_error)
+            pages.push(whole);
+        }
+        Ok(pages)
     }
 }
 
 /// Says how the keys of one index stand. It blocks.
-#[derive(Clone, Copy)]
 struct Teller<'a> {
     view: &'a View,
     transition: &'a Transition,
-    /// The first round that may not have been caught up with.
-    since: u32,
     index: IndexId,
+    placement: &'a Placement,
+    /// The index is copied, or no row of it may stay.
+    tells_all: bool,
+    parents: Lookahead<'a>,
+    /// Of each round that may not have been caught up with.
+    notes: Vec<(u32, Lookahead<'a>)>,
+    replaced: BTreeMap<(u32, IndexId), bool>,
 }
 
-impl Teller<'_> {
+impl<'a> Teller<'a> {
+    fn new(view: &'a View, transition: &'a Transition, since: u32, index: IndexId) -> Teller<'a> {
+        let tells_all = transition.is_copied(index) != [false; 2]
+            || !transition.holds(view.partition, index)[1];
+        let (placement, parents) = (transition.to.placement(index), Lookahead::new(view));
+        let rounds = since..=view.state.shadowing.map_or(0, |it| it.open_round);
+        let (notes, replaced) =
+            (rounds.map(|it| (it, Lookahead::new(view))).collect(), BTreeMap::new());
+        Teller { view, transition, index, placement, tells_all, parents, notes, replaced }
+    }
+
     /// `None` if the key has nothing to do with the move.
     fn tell(
-        &self,
+        &mut self,
         key: &[u8],
         row: Option<&[u8]>,
         entry: Option<&[u8]>,
     ) -> storage::Result<Option<u64>> {
         let index = self.index;
-        let (presence, holder, row) = match (row, entry, entry.and_then(marked_for)) {
-            (Some(row), None, _) if self.tells_of_staying(key)? => (Presence::Stays, index, row),
-            (_, None, _) => return Ok(None),
-            (Some(row), Some(entry), Some(to)) if entry == mark(Some(row), to) => {
-                (Presence::Leaves, index, row)
+        let (presence, holder, row) = match (row, entry) {
+            (Some(row), None) if self.tells_of_staying(key)? => (Presence::Stays, index, row),
+            (_, None) => return Ok(None),
+            (Some(row), Some(entry)) if is_mark_of(entry, row) => (Presence::Leaves, index, row),
+            (None, Some(entry)) if !Shadowing::is_mark(entry) => {
+                (Presence::Arrives, index.shadow(), entry)
             }
-            (None, Some(entry), None) => (Presence::Arrives, index.shadow(), entry),
             _ => (Presence::Absent, index, &[][..]),
         };
         Ok(Some(hash_assembled(self.view, (holder, key), row)? << 2 | presence as u64))
     }
 
-    fn tells_of_staying(&self, key: &[u8]) -> storage::Result<bool> {
-        let (Teller { view, transition, index, .. }, here) = (*self, self.view.partition);
-        if transition.is_copied(index) != [false; 2] || !transition.holds(here, index)[1] {
+    fn tells_of_staying(&mut self, key: &[u8]) -> storage::Result<bool> {
+        if self.tells_all {
             return Ok(true);
         }
-        let Some((parent, key)) = transition.to.placement(index).parent_of_key(key) else {
-            return Ok(transition.to.owner_of_key(index, key).is_some_and(|owner| owner != here));
+        let Some((parent, key)) = self.placement.parent_of_key(key) else {
+            let owner = self.transition.to.owner_of_key(self.index, key);
+            return Ok(owner.is_some_and(|owner| owner != self.view.partition));
         };
-        let entry = view.get(Space::Committed(parent.shadow()), key, Reach::Disk)?;
-        Ok(entry.is_some_and(|it| Shadowing::is_mark(&it)) && !self.is_noted(parent, key)?)
+        let parent_leaves = self.parents.get(parent.shadow(), key)?.is_some_and(Shadowing::is_mark);
+        Ok(parent_leaves && !self.is_noted(parent, key)?)
     }
 
-    fn is_noted(&self, index: IndexId, key: &[u8]) -> storage::Result<bool> {
-        let mut rounds = self.since..=self.view.state.shadowing.map_or(0, |it| it.open_round);
-        rounds.try_fold(false, |any, round| Ok(any || is_noted(self.view, round, index, key)?))
+    fn is_noted(&mut self, index: IndexId, key: &[u8]) -> storage::Result<bool> {
+        for &mut (round, ref mut notes) in &mut self.notes {
+            let is_replaced = match self.replaced.entry((round, index)) {
+                Entry::Occupied(known) => *known.get(),
+                Entry::Vacant(unknown) => *unknown.insert(is_replaced(self.view, round, index)?),
+            };
+            let note = [&Shadowing::changed_keys_prefix(round, index), key].concat();
+            if is_replaced || notes.get(Shadowing::CHANGES, &note)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 
 fn read_page(
-    teller @ Teller { view, transition, index, .. }: Teller<'_>,
+    mut teller @ Teller { view, transition, index, .. }: Teller<'_>,
     start: Vec<u8>,
     (rows_max, cost_bytes_max): (usize, usize),
 ) -> storage::Result<(HashPage, usize)> {

@@ -294,7 +294,9 @@ impl<'a> Fields<'a> {
             }
             word if FILLERS.split(' ').any(|filler| filler == word) => Ok(()),
             word => match month_named(word) {
-                Some(_) if !self.admits_month_name() => Err(Fault::Syntax),
+                Some(_) if !self.admits_month_name() && !settings.is_year_first => {
+                    Err(Fault::Syntax)
+                }
                 Some(month) => {
                     set(&mut self.month_name, month).and(self.scan_rest_of_date(scanner))
                 }
@@ -375,9 +377,17 @@ impl<'a> Fields<'a> {
         let (year, month, day) =
             match (self.date, self.month_name, &self.numbers[..self.number_count]) {
                 (Some(date), None, []) => return Ok(date),
-                (None, Some(month), &[year, day]) if year.len() > 2 => (year, month, day),
+                (None, Some(month), &[year, day])
+                    if year.len() > 2 || settings.is_year_first && day.len() <= 2 =>
+                {
+                    (year, month, day)
+                }
                 (None, Some(month), &[day, year]) => (year, month, day),
-                (None, None, &[year, month, day]) if year.len() > 2 => (year, number(month)?, day),
+                (None, None, &[year, month, day])
+                    if year.len() > 2 || settings.is_year_first && !self.is_compact =>
+                {
+                    (year, number(month)?, day)
+                }
                 (None, None, &[day, month, year]) if settings.is_day_first && !self.is_compact => {
                     (year, number(month)?, day)
                 }

@@ -115,7 +115,7 @@ impl Binder<'_> {
             call = resolve_operator(symbol, &[Type::Text; 2])?;
         }
         if let [left, right] = &operands[..] {
-            refuse_dissimilar_rows(left, right).at(location)?;
+            refuse_dissimilar_rows(self.catalog, left, right).at(location)?;
             if call.comparison().is_some()
                 && call.arguments[0].category() == Category::DateTime
                 && types[0] != types[1]
@@ -139,6 +139,7 @@ impl Binder<'_> {
             .map(|extension| extension.name)
             .or(ExtensionOperator::owner(if ignores_case { &types } else { &call.arguments }))
             .or(self.applied_extension);
+        let operands = self.collated_operands(&call, operands)?;
         Ok(Expr::apply(self.under_collation(call, &operands)?.into(), operands, ty))
     }
 
@@ -377,6 +378,17 @@ impl Binder<'_> {
                 }
                 error
             })?;
+        if let Some((_, [text, Expr { kind: Kind::Constant(Value::Text(locale)), .. }])) =
+            item.as_apply()
+        {
+            let array = self.coerce(array, array_of(text.ty)?, CastContext::Implicit)?;
+            let keys = super::collation::localized("_pg_sort_keys", array, locale)?;
+            return Ok(Expr::apply(
+                Op::Quantified { test: Box::new(test), all },
+                vec![left, keys],
+                Type::Bool,
+            ));
+        }
         let array = match element != Type::Unknown && cast::is_relabel(element, item.ty) {
             true => array,
             false => self.coerce(array, array_of(item.ty)?, CastContext::Implicit)?,
@@ -396,12 +408,19 @@ fn is_beyond_timestamps(moment: &Expr) -> bool {
 }
 
 /// Whole rows are compared as they are, with no casts of their fields.
-fn refuse_dissimilar_rows(left: &Expr, right: &Expr) -> Result<()> {
-    let (Some((Op::Row { types: left, .. }, _)), Some((Op::Row { types: right, .. }, _))) =
-        (left.as_apply(), right.as_apply())
-    else {
-        return Ok(());
+fn refuse_dissimilar_rows(
+    catalog: &crate::catalog::Catalog,
+    left: &Expr,
+    right: &Expr,
+) -> Result<()> {
+    let types = |row: &Expr| match row.as_apply() {
+        Some((Op::Row { types, .. }, _)) => Some(types.to_vec()),
+        _ => Some(catalog.fields(row.ty)?.iter().map(|it| it.ty).collect()),
     };
+    let (Some(left), Some(right)) = (&types(left), &types(right)) else { return Ok(()) };
+    if left.len() != right.len() && left.iter().zip(right).all(|(a, b)| a == b) {
+        return Err(Error::unsupported("comparing rows with different numbers of columns"));
+    }
     let Some(at) = left.iter().zip(right).position(|(left, right)| left != right) else {
         return Ok(());
     };

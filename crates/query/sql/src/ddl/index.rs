@@ -25,11 +25,19 @@ use crate::tree::{self, each};
 const PARTS_MAX: usize = 32;
 
 impl Editor<'_, '_> {
-    pub fn create_index(&mut self, create: &ast::IndexStmt) -> Result<()> {
-        let name = &create.access_method;
+    pub fn method_named(&self, name: &str) -> Result<Method> {
         let Some((method, ..)) = Method::ALL.into_iter().find(|method| method.2 == name) else {
             return Err(Error::unsupported(format!("index method \"{name}\"")));
         };
+        if method == Method::Gist {
+            self.names().require_format(rookery_runtime::format::Format::SEVEN, "a GiST index")?;
+        }
+        Ok(method)
+    }
+
+    pub fn create_index(&mut self, create: &ast::IndexStmt) -> Result<()> {
+        let name = &create.access_method;
+        let method = self.method_named(name)?;
         if create.unique && method != Method::Btree {
             return Err(Error::unsupported(format!("a unique index of method \"{name}\"")));
         }
@@ -44,6 +52,7 @@ impl Editor<'_, '_> {
             Relation::Table(table) => table.clone(),
             other => return Err(other.is_not("a table or materialized view")),
         };
+        self.require_owner(table.oid)?;
         let parts = each!(IndexElem in create.index_params)
             .map(|element| self.part(&table, method, element));
         let mut index = Index::new(&create.idxname, parts.collect::<Result<_>>()?);
@@ -84,7 +93,7 @@ impl Editor<'_, '_> {
         Ok((formula, expr.ty))
     }
 
-    fn part(
+    pub fn part(
         &mut self,
         table: &Arc<Table>,
         method: Method,
@@ -122,7 +131,8 @@ impl Editor<'_, '_> {
         // "default" goes without saying, unless the column has another.
         let overrides = !collation.is_empty()
             && matches!(source, PartSource::Column(id) if collation_name(table.column(id)) != "default");
-        let collation = admit_collation(collation)?.or(overrides.then(|| "default".to_owned()));
+        let collation = admit_collation(&mut self.binder(), collation)?
+            .or(overrides.then(|| "default".to_owned()));
         let descending = element.ordering() == SortByDir::SortbyDesc;
         let nulls_first = match element.nulls_ordering() {
             SortByNulls::SortbyNullsFirst => true,
@@ -199,7 +209,12 @@ impl Editor<'_, '_> {
             names.extend(candidates.find(|name| !names.contains(name)));
         }
         let names: Vec<&str> = names.iter().map(String::as_str).collect();
-        self.relation_name(table, &names, if index.constraint.is_some() { "key" } else { "idx" })
+        let kind = match index.constraint {
+            Some(_) if index.exclusion.is_some() => "excl",
+            Some(_) => "key",
+            None => "idx",
+        };
+        self.relation_name(table, &names, kind)
     }
 
     /// Moves a table's rows to new storage, under whatever key it now has.
@@ -303,6 +318,7 @@ impl Editor<'_, '_> {
 
     async fn rebuild_stale(&mut self, tables: &[Oid]) -> Result<()> {
         for table in self.catalog.stale_tables(tables) {
+            self.permitted.insert(table);
             for index in self.table(table).indexes.iter().filter(|index| index.is_stale) {
                 self.rebuild(table, index.oid)?;
             }

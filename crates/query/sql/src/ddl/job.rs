@@ -238,18 +238,36 @@ async fn rewrite(
     fresh.flush(context).await
 }
 
+/// The index's functions are its owner's to choose, so they do not run with the privileges of whoever rebuilds it.
+async fn build(context: &mut Context<'_>, table: &Table, index: &IndexWriter) -> Result<()> {
+    let owner = context.catalog().owner(table.oid);
+    let outer = context.state.nesting.definer.replace(owner);
+    let filled = fill_index(context, table, index).await;
+    context.state.nesting.definer = outer;
+    filled?;
+    if index.index.exclusion.is_some() {
+        index.verify_exclusion(context, table).await
+    } else {
+        Ok(())
+    }
+}
+
 /// In a whole tenant the entries are sorted first, so that they go in together. In a split one each goes
 /// beside its row, whose partition is known only while the scan is at it.
-async fn build(context: &mut Context<'_>, table: &Table, index: &IndexWriter) -> Result<()> {
+async fn fill_index(context: &mut Context<'_>, table: &Table, index: &IndexWriter) -> Result<()> {
     let mut rows = Rows::of(table, table.rows, index.inputs);
     let mut fresh = Fresh::open(context, index.index.entries).await?;
     let (mut key, mut checks) = (Vec::new(), repeat_checks(Some(index)));
     let mut sorter = context.kv.spread().is_none().then(|| ByteSorter::new(context));
     while let Some((row_key, _)) = rows.next_with(context, &mut checks).await? {
         let terms = index.term_entries(context, &rows.values, &row_key)?;
-        let unique_bytes = index
-            .entry(context, &rows.values, &row_key, &mut key)?
-            .map(|entry| if entry.uniqueness == Uniqueness::Free { 0 } else { entry.parts_bytes });
+        let unique_bytes = index.entry(context, &rows.values, &row_key, &mut key)?.map(|entry| {
+            if matches!(entry.uniqueness, Uniqueness::Free | Uniqueness::Exclusive) {
+                0
+            } else {
+                entry.parts_bytes
+            }
+        });
         for key in terms.iter().chain(unique_bytes.is_some().then_some(&key)) {
             let entry =
                 NewEntry { key, row_key: &row_key, unique_bytes: unique_bytes.unwrap_or(0) };

@@ -8,11 +8,13 @@ use rookery_value::{Error, Result, Value};
 
 use super::assignment::Assignments;
 use super::rival::Trial;
+use super::row_check::select_if_read;
 use super::trigger::DELETE;
 use super::writer::Found;
 use super::{Buffers, TableWriter, Tally, batch, bind_returning, need};
 use crate::Context;
-use crate::bind::{Binder, Clause};
+use crate::bind::{Binder, Clause, RowAge};
+use crate::catalog::privilege;
 use crate::execute::{Cursor, Frame};
 use crate::expr::{Expr, Slot};
 use crate::plan::{Output, Plan, TableRow};
@@ -76,11 +78,23 @@ impl Modify {
         let sources = binder.from(clauses.from)?;
         let filter =
             clauses.filter.map(|node| binder.condition(node, Clause::Where)).transpose()?;
-        let filter = written.narrow(filter);
+
         let returning = bind_returning(binder, clauses.returning)?;
         let assignments =
             clauses.set.map(|list| Assignments::bind(binder, &writer, &written, &target, list));
-        let assignments = assignments.transpose()?;
+        let mut assignments = assignments.transpose()?;
+        let read = filter.iter().chain(returning.iter().map(|it| &it.expr));
+        let select =
+            select_if_read(&target, read.chain(assignments.iter().flat_map(Assignments::exprs)));
+        let command = if assignments.is_some() { privilege::UPDATE } else { privilege::DELETE };
+        match &mut assignments {
+            Some(set) => {
+                set.checks =
+                    binder.row_checks(&target, &[(command, RowAge::New), (select, RowAge::Old)])?
+            }
+            None => binder.require_command(&written, &target, command, &[]),
+        }
+        let filter = written.narrow(filter);
 
         let mut needed = assignments.as_ref().map(Assignments::slots).unwrap_or_default();
         returning.iter().for_each(|output| output.expr.add_slots(&mut needed));
@@ -95,9 +109,12 @@ impl Modify {
         let removes_entries = writer.secondary.iter().any(|index| index.inputs.overlaps(writes));
         let carried =
             (is_steady && removes_entries).then(|| Vec::from_iter(&needed | &target.slots()));
-        let plan = binder.plan_target(&target, sources, filter, &needed, writes)?;
-        let trial =
-            assignments.as_ref().and_then(|set| Trial::new(&plan, &writer, set, &returning));
+        let plan =
+            binder.plan_target(&target, sources, filter, &needed, writes, &[command, select])?;
+        let trial = assignments
+            .as_ref()
+            .filter(|set| set.checks.is_empty())
+            .and_then(|set| Trial::new(&plan, &writer, set, &returning));
         Ok(Modify { writer, target, plan, assignments, returning, trial, carried })
     }
 
@@ -141,7 +158,22 @@ impl Modify {
             };
             set.apply(context, frame, &self.target, &mut new).await?;
             let old = self.found(frame);
-            if !self.writer.update(context, &set.change, old, &mut new, &mut buffers).await? {
+            let is_written = if set.checks.is_empty() {
+                self.writer.update(context, &set.change, old, &mut new, &mut buffers).await?
+            } else {
+                let (key, stored, target) =
+                    (old.key.to_vec(), old.stored.to_vec(), (&self.writer, &self.target));
+                Box::pin(set.store_checked(
+                    context,
+                    frame,
+                    target,
+                    (&key, &stored),
+                    &mut new,
+                    &mut buffers,
+                ))
+                .await?
+            };
+            if !is_written {
                 continue;
             }
             // RETURNING sees the new row, and then a join that is still at work sees the old again.

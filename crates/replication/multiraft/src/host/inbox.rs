@@ -83,7 +83,7 @@ impl Host {
     /// So does one that is not known to hear it.
     pub(super) fn send_pulses(&mut self, linked: &[NodeId]) {
         let (me, now) = (self.out.me, self.out.now);
-        let news = (self.out.fit, self.out.log.is_quick(now), self.durable_digest());
+        let news = (self.out.fit, self.is_quick(), self.durable_digest());
         if self.pulsed.replace(news) != Some(news) {
             self.due.news_until = now + NEWS_REPEATED_FOR;
         }
@@ -96,8 +96,12 @@ impl Host {
         }
     }
 
+    fn is_quick(&self) -> bool {
+        self.out.log.is_quick(self.out.now) && !self.is_cold()
+    }
+
     pub(super) fn pulse(&mut self, to: NodeId) {
-        let (fit, quick) = (self.out.fit, self.out.log.is_quick(self.out.now));
+        let (fit, quick) = (self.out.fit, self.is_quick());
         let (hears_you, quarantines) = (self.out.peers.is_heard(to), self.durable_digest());
         let (next_within, write) =
             (self.due.pulse_to_all - self.out.now, self.out.log.marked_write());
@@ -342,10 +346,15 @@ impl Host {
         let has_waited = self.due.links.is_some_and(|due| self.out.now >= due);
         let is_dispensable = |partition, node| {
             has_waited
+                && self.epochs_hold
                 && !self.out.peers.is_alive(node)
                 && self.slots.get(&partition).is_some_and(|slot| slot.record().is_whole())
         };
-        let finished = self.rejoin.take_finished(&self.out.quarantines, is_dispensable);
+        let has_turn = |partition, reports: &_| {
+            let held = self.slots.get(&partition).map(Slot::record).filter(|it| it.is_whole());
+            held.is_none_or(|record| self.warmup.admits(record.last(), reports, &self.out))
+        };
+        let finished = self.rejoin.take_finished(&self.out.quarantines, is_dispensable, has_turn);
         for (partition, mut peer_reports) in finished {
             let (term, last, known_since) = match self.slots.get(&partition).map(Slot::record) {
                 Some(record) => (record.term, record.last(), record.members.made_at()),
@@ -590,6 +599,34 @@ mod tests {
             host.rejoin.hear(PARTITION, other, ReplicaReport::from(&record));
             assert_eq!(host.status().awaited.contains(&gone), has_been_current);
         }
+    }
+
+    /// It has restarted with proof, and the second voter has reported. The third is away.
+    fn beside_an_absentee(epochs_hold: bool) -> Host {
+        let members = Members { voters: VOTERS.into(), since: 1, ..Members::default() };
+        let record = Record::at(Position::BIRTH, members);
+        let report = ReplicaReport { is_current: true, ..ReplicaReport::from(&record) };
+        let survey = StartupScan { records: vec![(PARTITION, record)], ..StartupScan::default() };
+        let mut host = Host::new(VOTERS[0], DiskOrigin::Proved, survey, 0, Moment::default());
+        host.step(Moment::default(), Event::EpochsHold(epochs_hold));
+        host.receive_message(VOTERS[1], recalled(vec![(PARTITION, report)]));
+        host.step(Moment(LINKING_MAX), Event::Tick { linked: VOTERS[..2].into() });
+        host
+    }
+
+    #[test]
+    fn a_disk_that_an_earlier_build_may_have_left_waits_for_all() {
+        assert_eq!(
+            [true, false].map(|it| beside_an_absentee(it).status().caught_up),
+            [true, false]
+        );
+    }
+
+    #[test]
+    fn a_node_that_has_gone_on_by_proof_recalls_again_once_it_hears_that_it_was_given_up() {
+        let mut host = beside_an_absentee(true);
+        host.merge_bars(&Quarantines::default().against(VOTERS[0], Quarantine::Forgotten));
+        assert_eq!(host.status().awaited, VOTERS[1..]);
     }
 
     #[test]

@@ -1,8 +1,9 @@
 //! The tenant's clients, which send transfers as interactive transactions.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
@@ -14,6 +15,7 @@ use tokio_postgres::{Client, Statement};
 use super::schema::{BRANCHES, Schema, Table};
 use crate::database::{Database, Setback};
 use crate::driver::Arrivals;
+use crate::latency::{Latencies, Percentiles};
 
 pub const RECONNECT_PATIENCE: Duration = Duration::from_secs(120);
 const CROSS_BRANCH_SHARE: f64 = 0.05;
@@ -25,6 +27,10 @@ pub struct Traffic {
     pub arrivals: Option<Mutex<Arrivals>>,
     pub next_id: AtomicI64,
     pub is_over: AtomicBool,
+    /// How often each error was met.
+    pub errors: Mutex<BTreeMap<String, usize>>,
+    /// Of the transactions that have ended in this second, and how many of them met an error.
+    pub second: Mutex<(Latencies, usize)>,
 }
 
 /// One attempt, which moves a unit of money. A retry has a new id, so that a refusal which was
@@ -99,17 +105,35 @@ pub async fn serve(traffic: Arc<Traffic>, seed: u64) -> Result<History> {
         for attempt in 0.. {
             let id = traffic.next_id.fetch_add(1, Ordering::Relaxed);
             let mut transfer = Transfer { id, from, to, outcome: Outcome::Refused };
-            attempt_in(&mut session, &traffic.database, &mut transfer).await?;
+            attempt_in(&mut session, &traffic, &mut transfer).await?;
             let outcome = transfer.outcome;
             history.transfers.push(transfer);
             if outcome != Outcome::Refused {
                 let met_error = attempt > 0 || outcome == Outcome::Unknown;
                 history.timings.push(Timing { due, ended: Instant::now(), met_error });
+                let (latencies, errors) = &mut *traffic.second.lock();
+                latencies.record(due.elapsed());
+                *errors += usize::from(met_error);
                 break;
             }
         }
     }
     Ok(history)
+}
+
+/// Prints a line each second, with the Unix time, by which it can be matched with the nodes' logs.
+pub async fn tell_each_second(traffic: Arc<Traffic>) {
+    let mut seconds = tokio::time::interval(Duration::from_secs(1));
+    seconds.tick().await;
+    while !traffic.is_over.load(Ordering::Relaxed) {
+        seconds.tick().await;
+        let (latencies, errors) = std::mem::take(&mut *traffic.second.lock());
+        let Percentiles { count, p50_ms, p99_ms, max_ms, .. } = latencies.percentiles();
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        eprintln!(
+            "{now} tps {count} p50 {p50_ms:.0} p99 {p99_ms:.0} max {max_ms:.0} errors {errors}"
+        );
+    }
 }
 
 /// Mostly of one branch. Low branches are the busier, and so are low ids.
@@ -123,7 +147,7 @@ fn pick(schema: Schema, random: &mut SmallRng) -> [i64; 2] {
 
 async fn attempt_in(
     session: &mut Option<Session>,
-    database: &Database,
+    Traffic { database, errors, .. }: &Traffic,
     transfer: &mut Transfer,
 ) -> Result<()> {
     let sent = async {
@@ -133,6 +157,7 @@ async fn attempt_in(
         }
     };
     let Err(error) = sent.await else { return Ok(()) };
+    *errors.lock().entry(format!("{error:#}")).or_default() += 1;
     let error: tokio_postgres::Error = error.downcast()?;
     match Setback::of(&error) {
         Setback::Fatal => return Err(error.into()),

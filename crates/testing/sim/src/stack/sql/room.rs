@@ -240,6 +240,31 @@ fn any_replicas_full_disk_refuses_growth_first_and_deletes_never() {
     }
 }
 
+/// DISK-7. Each part has a leader of its own, and would fit by itself.
+#[test]
+fn a_load_is_refused_if_its_parts_together_exceed_the_room() {
+    play(async |scene| {
+        let mut session = scene.create(1, 1000 * MB, MACHINES).await;
+        scene.stack.settled(&scene.fleet, 1).await.unwrap();
+        for (first, partition) in scene.fleet.stack.partitions(1).into_iter().enumerate() {
+            let machines = [0, 1, 2].map(|it| (first + it) % MACHINES);
+            crate::story::reshape(&scene.fleet, partition, &machines).await;
+        }
+        let lines = |rows| format!("{}\n", "x".repeat(1000)).repeat(rows);
+        assert_eq!(session.state_after_copy("t (body)", lines(1500)).await, "ok");
+        // The larger parts are staged, and then copied when they are published.
+        for (spare_bytes, rows) in [(8 << 20, 4500), (512 << 10, 240)] {
+            scene.set_room(1, spare_bytes).await;
+            assert_eq!(session.state_after_copy("t (body)", lines(rows)).await, "53100");
+            scene.fleet.outside.sleep(REST).await;
+            assert_eq!(session.state_after(&add(rows / 10)).await, "53100");
+            scene.fleet.outside.sleep(REST).await;
+            assert_eq!(session.state_after_copy("t (body)", lines(rows / 3)).await, "ok");
+        }
+        assert_eq!(session.count("t").await, Some(3080));
+    });
+}
+
 /// Among other tenants, a transaction is staged half a megabyte at a time.
 #[test]
 fn a_large_transaction_of_a_small_database_logs_nothing_in_the_reserve() {

@@ -84,6 +84,7 @@ impl Current {
 
     /// A thread that will be stopped at its next checkpoint may fill a large block before it gets
     /// there. Beyond the node's capacity, only one at a time does.
+    #[allow(clippy::disallowed_methods, reason = "an allocator cannot await")]
     fn wait_for_room(&self, slot: &Slot) {
         for _ in 0..WAITS_MAX {
             let node = &slot.tenant().node;

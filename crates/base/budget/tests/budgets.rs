@@ -1,5 +1,7 @@
 //! Budgets, on the real allocator.
 
+#![allow(clippy::disallowed_methods, reason = "it is no protocol code (R7)")]
+
 use std::alloc::System;
 use std::hint::black_box;
 use std::sync::Arc;

@@ -1,6 +1,8 @@
 //! Each line of `answers/*.txt` is an expression and what PostgreSQL 15 answered: its text and
 //! binary forms, or its error. To add one, ask PostgreSQL; never copy Rookery's own answer.
 
+#![allow(clippy::disallowed_methods, reason = "it is no protocol code (R7)")]
+
 use rookery_value::cast::{self, CastContext};
 use rookery_value::{Numeric, Result, Settings, TimeZone, Type, Typmod, Value, binary, cell, text};
 

@@ -1,5 +1,7 @@
 //! Cuts a million transfers within hidden circles of a million accounts, and says what that took.
 
+#![allow(clippy::disallowed_methods, reason = "it is no protocol code (R7)")]
+
 #[expect(dead_code, reason = "the tests use more of it")]
 #[path = "../tests/workloads/stage.rs"]
 mod stage;

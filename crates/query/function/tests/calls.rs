@@ -4,6 +4,8 @@
 //! a small part of the language: literals, casts, calls, one operator between parentheses, and
 //! `from SET x` to feed an aggregate.
 
+#![allow(clippy::disallowed_methods, reason = "it is no protocol code (R7)")]
+
 mod session;
 
 use std::collections::VecDeque;

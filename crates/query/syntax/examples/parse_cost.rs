@@ -1,5 +1,7 @@
 //! What pgbench's statements cost to parse as `-M simple` sends them, with and without lifting.
 
+#![allow(clippy::disallowed_methods, reason = "it is no protocol code (R7)")]
+
 use std::hint::black_box;
 use std::time::Instant;
 

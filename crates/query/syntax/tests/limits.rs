@@ -1,5 +1,7 @@
 //! Hostile texts end in an error, and large honest ones parse, on the stack that a task has.
 
+#![allow(clippy::disallowed_methods, reason = "it is no protocol code (R7)")]
+
 use rookery_syntax::{Class, parse, parse_script};
 use rookery_value::SqlState;
 

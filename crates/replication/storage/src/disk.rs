@@ -5,6 +5,8 @@
 //! of arrival at its capped rate. The log and the store stand in the same queues, so each delays
 //! the other. Reads are not simulated.
 
+#![allow(clippy::disallowed_methods, reason = "it is the real disk (R7)")]
+
 use std::fmt;
 use std::num::NonZeroU32;
 use std::str::FromStr;

@@ -9,6 +9,8 @@
 //!
 //! A pair that breaks either is damaged. A pair that is merely old passes, and is for R6 to catch.
 
+#![allow(clippy::disallowed_methods, reason = "it is the real disk (R7)")]
+
 mod absent;
 mod aside;
 pub(crate) mod files;

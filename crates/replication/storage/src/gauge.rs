@@ -2,6 +2,8 @@
 //!
 //! It sees only how long things took, so a simulated disk and a real one are alike to it.
 
+#![allow(clippy::disallowed_methods, reason = "it is the real disk (R7)")]
+
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;

@@ -1,6 +1,8 @@
 //! The durable log and store, and their twins in memory, are held to the same stories, and then to
 //! each other under random writes.
 
+#![allow(clippy::disallowed_methods, reason = "it is no protocol code (R7)")]
+
 mod disk;
 mod log;
 mod pair;

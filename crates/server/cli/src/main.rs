@@ -2,6 +2,8 @@
 //!
 //! Every command returns an [`Output`], printed as text or as JSON, or fails with one line.
 
+#![allow(clippy::disallowed_methods, reason = "it is no protocol code (R7)")]
+
 mod backup;
 mod client;
 mod db;

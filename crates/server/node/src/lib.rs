@@ -3,6 +3,8 @@
 //! It takes no protocol decisions. [`run`] supplies a real `Env`, `Network`, log and store to
 //! [`Node::assemble`], and the simulator supplies its own to the same function.
 
+#![allow(clippy::disallowed_methods, reason = "it supplies the world to the protocol code (R7)")]
+
 mod api;
 mod audit;
 mod backup_store;

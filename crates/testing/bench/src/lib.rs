@@ -8,6 +8,8 @@
 //! report lists the wrong answers that were seen, and any one of them fails the command. Figures
 //! never do, since they depend on the machine.
 
+#![allow(clippy::disallowed_methods, reason = "it is no protocol code (R7)")]
+
 pub mod cells;
 pub mod chaos;
 pub mod commits;

@@ -1,5 +1,7 @@
 //! Each workload, briefly, on a local cluster. The `rookery` command must have been built.
 
+#![allow(clippy::disallowed_methods, reason = "it is no protocol code (R7)")]
+
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Command, Output};

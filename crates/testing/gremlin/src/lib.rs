@@ -8,6 +8,7 @@
 //! takes files to be written from front to back, as the log's and the store's are, so one offset
 //! for each says it all. Left out: creations, renames and deletions, which count as durable at once.
 
+#![allow(clippy::disallowed_methods, reason = "it is no protocol code (R7)")]
 #![allow(unsafe_code, reason = "two processes share memory")]
 
 use std::fs::File;

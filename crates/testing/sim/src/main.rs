@@ -1,5 +1,7 @@
 //! `rookery-sim`: runs a range of seeds on all cores, or replays one.
 
+#![allow(clippy::disallowed_methods, reason = "it is no protocol code (R7)")]
+
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};

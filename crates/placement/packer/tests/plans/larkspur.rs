@@ -2,6 +2,8 @@
 //!
 //! With `--nocapture` it prints the figures in docs/benchmarks.md. It judges all but the time.
 
+#![allow(clippy::disallowed_methods, reason = "it is no protocol code (R7)")]
+
 use std::f32::consts::TAU;
 use std::time::Instant;
 

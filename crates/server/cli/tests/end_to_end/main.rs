@@ -1,5 +1,7 @@
 //! The real binary, driven from outside. These are one test program so that it is linked once.
 
+#![allow(clippy::disallowed_methods, reason = "it is no protocol code (R7)")]
+
 mod altering;
 mod anchors;
 mod backups;

@@ -3,6 +3,7 @@
 //! A process is a node if it has a `--data-dir` with a panel beside it. In any other, and before the
 //! panel is found, every call goes straight through.
 
+#![allow(clippy::disallowed_methods, reason = "it is no protocol code (R7)")]
 #![allow(unsafe_code, reason = "it stands in for functions of the C library")]
 
 use std::ffi::{c_int, c_void};

@@ -318,6 +318,12 @@ fn describe_chore(database: &Database) -> String {
     }
 }
 
+fn parse_locale(tag: &str) -> Result<String, String> {
+    rookery_function::check_locale(tag)
+        .map(|()| tag.to_owned())
+        .map_err(|_| "give a language tag, such as en-US".into())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -335,10 +341,4 @@ mod tests {
             assert!(parse_size(bad).is_err(), "{bad:?}");
         }
     }
-}
-
-fn parse_locale(tag: &str) -> Result<String, String> {
-    rookery_function::check_locale(tag)
-        .map(|()| tag.to_owned())
-        .map_err(|_| "give a language tag, such as en-US".into())
 }

@@ -6,6 +6,8 @@
 //!
 //! Processor time is this computer's, and is only reported. All else follows from the seed.
 
+#![allow(clippy::disallowed_methods, reason = "it reports how long it really took")]
+
 mod meter;
 mod shared_mirrors;
 

@@ -49,6 +49,24 @@ These had no switch. Each has its share of the profile before it was changed.
 **What sampling costs.** A tenant that makes a third of its node's calls is traced as before. The others share a twentieth of that budget, so one that an operator splits on a crowded node has a thinner trace for the same time.
 The predictor still records everything after a new statement or an abort.
 
+## All together
+Two quick builds in turn, at a load average near 90. The later one also keeps workers on separate cores, and has a cheaper store. The switches' gains add up to about 17%, and **these runs show less.**
+
+| | before | after |
+| --- | --- | --- |
+| main job at 13,140 tps, µs. Every trial failed, and four were void | 355, 385, 386 | 337, 337, 340 |
+| the same a few minutes earlier, when both collapsed | 343, 446, 569 | 301, 529, 446 |
+| lone reads, 128 clients at one leader, 3 s, thousands a second | 18.7, 25.6, 20.1, 30.1 | 28.2, 22.7, 37.1, 24.7 |
+| simple-update likewise | 5.0, 5.7, 4.0, 3.4 | 5.3, 5.0, 3.9, 6.4 |
+| median of 4 exchanges at a tenth of the peak; at half, ms | 5.6, 4.9, 5.1; 7.9, 6.8, 6.5 | 5.1, 4.9, 5.5; 7.0, 6.6, 6.3 |
+| of 40 exchanges | 19.1, 15.1, 17.3; 14.8, 16.6, 11.7 | 16.8, 19.0, 19.3; 14.3, 13.1, 12.0 |
+| the neighbour's p99 in two mixes of the siege, twice, ms | 25, 44, 20, 31 | 19, 22, 26, 23 |
+| `scripts/neighbours scanning`: the worst steady p99; the TPC-C neighbour's median, ms | 33, 57; 96, 60 | 54, 35; 1,057, 50 |
+
+The peaks and the last row settle nothing. On cores that it shared with compilers, the later build's neighbour in the siege had 320 and 223 ms.
+In one race that was cut short, it had 0.3 of PostgreSQL's lone reads and 0.6 to 0.8 of its simple-update, at 128 clients. The goals of 1.1 and 2 are far off. One tenant's statements on
+eight workers write some forty lines that all of them share: the leader's mutex, reference counts and meters.
+
 ## Looked at, and not built
 - **A connection that keeps to one core.** Besides the two rows above, nodes of one core had a profile of the same shape as nodes of two. The blocks are cold, whichever core had them last.
 - **Huge pages for the heap.** With 600 MB faulted in beforehand, two clusters on the same cores cost 324 and 365 µs, in one overloaded run. Without that, two runs of two collapsed:

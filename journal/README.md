@@ -38,6 +38,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A snapshot across partitions, with no clock](snapshots-across-partitions.md)
 - [Commit timestamps, and a snapshot that pauses no writer](commit-timestamps.md)
 - [Reads without locks lost a race](reads-without-locks.md)
+- [What a new kind of transaction locks](new-kinds.md)
+- [Waits that were ended, and those that must remain](waits-that-remain.md)
 - [What an old snapshot may cost](old-snapshots.md)
 - [A gateway as its leader's witness](witnesses.md)
 
@@ -47,6 +49,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Rows with surrogate ids: fresh keys, and children under their parents](surrogate-ids.md)
 - [Asking one partition about a floating key](key-maps.md)
 - [Cutting ordinary schemas, and checking the split](cutting-ordinary-schemas.md)
+- [What binds a split tenant](what-binds-a-split.md)
 - [What a split costs a transaction](cheap-split-transactions.md)
 - [A move copies differences, and lays them over the indexes](moving-differences.md)
 - [A new layout is built beside the old one, and then handed over to](rebuilding-beside.md)

@@ -7,4 +7,4 @@ it heard that cell's report and listed it again. The other cell then copied thes
 
 **Fix.** A report that would change the list waits for any copying, and then checks that this is still the root.
 
-**Test.** That story, under other seeds. None forces the race.
+**Test.** That story, which now passes under those 40. None forces the race.

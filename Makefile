@@ -63,6 +63,10 @@ shops: build
 	@scripts/shops $(SHOPS)
 	@[ -n "$(SHOPS)" ] || RTT=1ms scripts/clients flyway
 
+# Crowds that read and then write, through a start, a move and a split.
+crowds: build
+	@scripts/crowds
+
 # The tests of backups once more, with a real S3 server in place of a directory.
 s3: build
 	@scripts/backups-to-s3
@@ -154,6 +158,10 @@ bench-cpu: build
 cuts: build
 	cargo build --release --workspace --example million
 	@scripts/cuts $(CUTS)
+
+# What one tenant gains from 8 nodes and from 24, on 32 cores. For some: make scale-out SCALE_OUT=orm:8
+scale-out: build
+	@scripts/scale-out $(SCALE_OUT)
 
 # The highest rate and the fewest nodes, beside PostgreSQL, as root on 32 cores: see docs/larkspur.md.
 # It takes most of an hour. For the highest rates alone, in twelve minutes: make larkspur LARKSPUR="--part rate"

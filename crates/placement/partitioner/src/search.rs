@@ -186,7 +186,8 @@ fn guess(request: &Request, partitions: usize, transactions: usize) -> Cut {
     );
     let present = CostModel::new(&evidence, request.present.clone()).scheme().clone();
     // What was learnt before, or declared, is better than a guess.
-    let keeps = present.partitions.len() == partitions && !present.placements.is_empty();
+    let keeps = present.partitions.len() == partitions
+        && present.placements.keys().any(|&it| it != rookery_kv::IndexId::ADVISORY_LOCKS);
     let (scheme, plan, outcome) = if keeps {
         (present, None, "The layout was left as it was.")
     } else {
@@ -421,7 +422,8 @@ impl<'a> Search<'a> {
     /// A table that is all at the home loads it, so families leave there.
     fn with_whole(&self, former: &Candidate, table: usize) -> Option<Candidate> {
         let plan = former.plan.with_whole(self.evidence, table)?;
-        let figures = self.judge(&plan, former.maps.clone()).figures(&self.judged);
+        let judge = self.judge(&plan, former.maps.clone());
+        let figures = judge.figures(&self.judged);
         if (Figures { busiest_load: 1.0, ..figures }).cost() >= former.cost {
             return None;
         }
@@ -431,7 +433,8 @@ impl<'a> Search<'a> {
             &plan,
             transactions,
             self.earlier().filter(|_| former.remembers),
-        );
+        )
+        .with_home_load(judge.home_surplus(&self.judged));
         let (present, partitions, maps) =
             (&self.present, self.partitions, former.maps.iter().map(Some).collect());
         let maps = Assigner { present, graph, maps, partitions }.deal(Method::Mend)?;

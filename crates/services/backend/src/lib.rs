@@ -131,6 +131,10 @@ impl Backend {
         &self.owners
     }
 
+    pub fn coordinator(&self) -> &Arc<Coordinator> {
+        &self.coordinator
+    }
+
     /// Takes a step for this node's gateway, on its session's task. Dropping it is like a panic in it (B4).
     pub fn step_here<'a>(
         &'a self,
@@ -200,8 +204,7 @@ impl LeaderService for Backend {
                     reply = format::encode(&discard.await);
                 }
                 Action::Channels(action) => {
-                    let answer = Box::pin(self.hubs.answer(&leader, caller.link, action));
-                    reply = format::encode(&answer.await);
+                    reply = Box::pin(self.hubs.answer(&leader, caller.link, action)).await;
                 }
                 Action::Wake => {
                     let mut loading = Box::pin(waking::load_catalog(&leader, account));

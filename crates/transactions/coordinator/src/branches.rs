@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -108,6 +109,7 @@ impl Branches {
 
     fn member(&mut self, partition: PartitionId) -> &mut Branch {
         let member = self.members.entry(partition).or_insert_with(|| {
+            self.signals.has_remote_branch.store(true, Relaxed);
             let mut member = Branch::new(Place::Unjoined);
             member.queue.extend(std::iter::repeat_n(Op::Mark(Mark::Savepoint), self.savepoints));
             member.queue.extend(self.lock_timeout.map(|it| Op::Mark(Mark::LockTimeout(Some(it)))));
@@ -347,7 +349,12 @@ impl Branches {
             (Some(_), Some(_)) => self.members.values_mut().for_each(|it| it.confirmed = false),
             (None, _) => {}
         }
-        answers.into_iter().map(|called| called.answer).collect()
+        // A search goes on after this error, so it must not hide that of another member's queued write.
+        let errors = answers.iter().filter_map(|called| called.answer.as_ref().err());
+        match errors.min_by_key(|&it| *it == kv::Error::SearchHeldUp) {
+            Some(error) => Err(error.clone()),
+            None => answers.into_iter().map(|called| called.answer).collect(),
+        }
     }
 
     /// Waits for the requests of a statement that was cancelled.

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -79,6 +80,8 @@ pub struct SerialLock {
     owner: GlobalTxnId,
     home: Home,
     may_hold: bool,
+    /// So a further request only adds to it.
+    was_answered: bool,
 }
 
 enum Home {
@@ -97,11 +100,12 @@ impl Coordinator {
     /// For a transaction that is anchored at `leader`, and is about to [take](SerialLock::take) it.
     pub fn serial_lock(self: &Arc<Self>, leader: &Arc<Leader>, owner: GlobalTxnId) -> SerialLock {
         let partition = leader.layout().home();
+        self.anchored_here(owner).inspect(|it| it.signals.has_serial_lock.store(true, Relaxed));
         let home = match partition == leader.partition() {
             true => Home::Here(leader.clone(), self.clone()),
             false => Home::elsewhere(self, partition),
         };
-        SerialLock { owner, home, may_hold: true }
+        SerialLock { owner, home, may_hold: true, was_answered: false }
     }
 
     /// Since the partition's leader began. There are none if it does not say.
@@ -197,8 +201,21 @@ impl SerialLock {
                 coordinator.ask_briefly(*partition, ask).await
             }
         };
-        self.may_hold = wait != Ok(SoftWait::Unrelated);
+        self.may_hold =
+            std::mem::replace(&mut self.was_answered, true) || wait != Ok(SoftWait::Unrelated);
         wait
+    }
+
+    /// For one whose wait was dropped, and may have been granted. The home has heard this before the next request.
+    pub async fn give_back(&mut self) {
+        match self.home.follow() {
+            Home::Here(leader, _) => leader.free_serial_lock(self.owner),
+            Home::Elsewhere { coordinator, partition, .. } => {
+                _ = coordinator
+                    .ask_briefly::<()>(*partition, Ask::FreeSerialLock(self.owner, false))
+                    .await;
+            }
+        }
     }
 
     /// Whether it can be taken for less than everything.

@@ -29,7 +29,9 @@ impl RequestCounts {
             {
                 "confirmation"
             }
-            Request::Work(_) | Request::TimedWork(_) | Request::IsOpen(_) => "rows",
+            Request::Work(_) | Request::TimedWork(_) | Request::IsOpen(_) | Request::AreOpen(_) => {
+                "rows"
+            }
             Request::Prepare(..)
             | Request::PrepareAt(..)
             | Request::Decide(..)
@@ -39,7 +41,7 @@ impl RequestCounts {
             Request::SequenceDraw(..)
             | Request::SequenceDraws(..)
             | Request::SequenceGiveBack(..) => "sequence",
-            Request::Waits => "deadlock",
+            Request::Waits | Request::SessionWaits(_) => "deadlock",
             Request::Contention(_) => "serial_lock",
             _ => "other",
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use rookery_cluster::RouteError;
 use rookery_kv::{self as kv, IndexId, Transaction};
-use rookery_layout::{Account, KeyHash, Layout, PartitionId};
+use rookery_layout::{Account, Layout, PartitionId};
 use rookery_runtime::NodeId;
 use rookery_transaction::{
     AnchorGuard, CommitRecord, Drawn, Forwarded, GlobalTxnId, Leader, LocalTransaction,
@@ -233,12 +233,6 @@ impl TenantTransaction {
         if let Kind::Split(split) = &mut self.0 { split.detour().await } else { None }
     }
 
-    /// Other floating rows that are where a detour leads, so that they need none of their own.
-    pub async fn neighbours(&mut self, detour: &Redirect) -> Vec<KeyHash> {
-        let Kind::Split(split) = &mut self.0 else { return Vec::new() };
-        split.neighbours(detour).await
-    }
-
     /// A split transaction starts with locks even so: a snapshot asks every partition, and most
     /// readers are done before they are in anyone's way. It takes one before a long scan.
     pub fn declare_read_only(&mut self) {
@@ -403,6 +397,22 @@ impl TenantTransaction {
             .await?
             .iter()
             .all(Answer::is_true))
+    }
+
+    /// For one that has the advisory lock `key`, and will take no other. If that is at the home, no fence
+    /// need wait for it.
+    pub async fn outlast_layout(&mut self, key: &[u8]) -> kv::Result<()> {
+        let leave = |guard: &AnchorGuard| {
+            let layout = guard.layout();
+            if *layout.owners_of_key(IndexId::ADVISORY_LOCKS, key) == [layout.home()] {
+                guard.leave();
+            }
+        };
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.anchor_guard().into_iter().for_each(leave),
+            Kind::Split(split) => split.branches().await?.anchor_guard.iter().for_each(leave),
+        }
+        Ok(())
     }
 
     pub fn owner(&self) -> GlobalTxnId {

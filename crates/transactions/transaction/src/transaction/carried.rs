@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use rookery_kv::{self as kv, Transaction};
 use rookery_layout::PartitionId;
 use rookery_multiraft::{Tally, Timestamp, View};
@@ -42,6 +43,18 @@ impl LocalTransaction {
         self.look().await.map(drop)
     }
 
+    /// CARRY-4, for the anchor of a transaction that draws its id at another partition.
+    pub async fn note_id_elsewhere(&mut self) -> kv::Result<()> {
+        let noted = self.leader.lock().map(|mut shared| {
+            shared.transactions.open.entry(self.owner).and_modify(|it| it.has_id_elsewhere = true);
+        });
+        match noted {
+            // FORWARD-3. This opens its stand-in.
+            Err(kv::Error::LeaderMoved) => self.forward(Call::Renew).await.map(drop),
+            _ => Ok(()),
+        }
+    }
+
     /// COMMIT-4, before a read without a lock. No commit changes a snapshot.
     pub async fn await_rows(&mut self) -> kv::Result<()> {
         if self.reads_one_view() {
@@ -51,6 +64,20 @@ impl LocalTransaction {
             // A stand-in waits whenever it is asked to look.
             Err(kv::Error::LeaderMoved) => Ok(()),
             awaited => awaited,
+        }
+    }
+
+    /// The same, before a search is validated. No row that goes, or lies outside its range, can be a phantom.
+    pub async fn await_new_rows(
+        &mut self,
+        index: kv::IndexId,
+        range: &kv::KeyRange,
+    ) -> kv::Result<()> {
+        let is_current = !self.reads_one_view();
+        match OptionFuture::from(is_current.then(|| self.leader.await_new_rows(index, range))).await
+        {
+            None | Some(Err(kv::Error::LeaderMoved)) => Ok(()),
+            Some(awaited) => awaited,
         }
     }
 

@@ -52,4 +52,5 @@ So it is compacted like a flushed one, and the rows that wait for it are flushed
 - **The fold** writes a tombstone for each key that left, between the source's commits. It comes after the handover, so the new partitions serve meanwhile. A compaction filter would need no tombstones, but would rewrite all that stays,
   and drop rows that an older view still needs. Range tombstones void the cache of rows, and floating rows are interleaved. Neither was built. Rows that arrive at a partition which had some of their index are still written twice.
 - **Under load, the pace.** Where the p99 at rest was 40 ms or more, it rightly stayed near its least rate: 11 to 18 MB/s for one to four, and 26 to 60 for four to five, with a p99 of 60 to 110 ms.
-- **Catch-up** still passes through the home, at 15,000 to 30,000 keys a second here. 5,000 transfers a second write 25,000. If a quiet machine is not well faster than that, the writers will be throttled.
+  One run of 1.5 GB on eight such cores took 134 s for its bulk copy, and was cut short. 15 GB was not tried.
+- **Catch-up** still passes through the home, at 10,000 to 30,000 keys a second here. 5,000 transfers a second write 25,000. If a quiet machine is not well faster than that, the writers will be throttled.

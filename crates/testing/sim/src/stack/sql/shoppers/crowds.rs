@@ -1,6 +1,7 @@
 //! Many clients that start at once, and want different rows: how many of them wait, and for what.
 
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{join, join_all};
 use rookery_transaction::WaitKind;
 
 use super::{Shop, Shopper, in_a_shop, whole_and_split};

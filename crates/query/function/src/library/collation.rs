@@ -39,7 +39,9 @@ pub fn register(r: &mut Registry) {
         "_pg_tagged(asgiven, text) -> bytea",
         pure!(|value: &Value, locale: &str| {
             let (Value::Text(text) | Value::Bpchar(text) | Value::Citext(text)) = value else {
-                return Err(crate::argument::mistyped());
+                return Err(Error::unsupported(
+                    "the least or greatest of rows under an ICU collation",
+                ));
             };
             [&sort_key(value, locale)?, &[0][..], text.as_bytes()].concat()
         }),

@@ -38,7 +38,7 @@ MODEL-3 now asks for service without any one zone after mere kills, and failed i
 
 ## What it costs
 - The last row. Before, only a process that went on running in such a machine was believed, and one that restarted there was not.
-- [Two disks that were both given up](#two-disks-that-were-both-given-up) now serve if the third is away. Before, they waited for it.
+- A node that was forgotten while it was only cut off can go on with [a second disk that was given up](#two-disks-that-were-both-given-up), though that one has restarted. Before, both had to have run throughout.
 
 ## What a review found
 - [An old disk was proved by its repair](bugs/old-disk-was-proved-by-its-repair.md).
@@ -47,8 +47,11 @@ MODEL-3 now asks for service without any one zone after mere kills, and failed i
 - A node that has gone on, and then hears from anybody that it was barred, now recalls again without its proof.
 
 ## Two disks that were both given up
-In the first history A and C are killed, B is cut off, and A and C start again on machines that stayed on. They must serve: both are current, and they are a majority.
+In the first history A and C are killed, B is cut off, and A and C start again on machines that stayed on. At first we let them serve: both are current, and they are a majority.
 In the second, while A and C are dead, C is forgotten, and A is forgotten too, or runs on another machine, on a copy or on an empty disk. B commits. Then it is cut off as before, and the first A and C start.
-Nothing has touched their disks or their machines' memory, and they hear only each other. So they serve in the second too.
+Nothing has touched their disks or their machines' memory, and they hear only each other. So they served in the second too.
 
-Counting only a peer that has not restarted since it last heard from all would close this. But then two kills during a zone's outage need an operator again.
+A test showed that on real processes: they served old rows, and confirmed a commit that was gone once B returned. The release waits there.
+
+So **only a peer that has itself caught up counts.** Nodes may restart one after another while a zone is down, but two at once wait for the third, or for an operator, as they did before.
+What remains needs a node that was forgotten while it went on running.

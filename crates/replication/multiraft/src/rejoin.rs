@@ -43,7 +43,8 @@
 //! A disk that is proved current has forgotten nothing, so its node may restart while a zone is down:
 //!
 //! P16. A whole replica on such a disk does not wait for members that are away, once it makes a majority with
-//!     voters that have reported and are current. Those would have refused a stale proof (RUN-7). None of that
+//!     voters that have reported, and have themselves caught up. Those would have refused a stale proof (RUN-7).
+//!     Two that have both restarted do wait, since both may have been given up meanwhile. None of that
 //!     majority may ever have been barred, since the member that is away may not know of the lifting (BAR-5).
 //!
 //! The questions for all partitions go to each peer in one message, and are answered from records
@@ -230,7 +231,7 @@ impl Rejoin {
     /// P16.
     fn has_current_majority(&self, peer_reports: &PeerReports, quarantines: &Quarantines) -> bool {
         let counts = |node| {
-            self.trust_in(node, peer_reports) == Some(Trust::Current)
+            (peer_reports.is_current(node) || node == self.me && self.trust(node) == Trust::Current)
                 && !quarantines.has_ever_been_on(node)
         };
         counts(self.me) && peer_reports.members.majority(counts)

@@ -9,7 +9,7 @@
 //! MODEL-1. A leader that has confirmed its term holds every write that was ever committed.
 //! MODEL-2. When all machines meet, the partition serves, with nobody's help.
 //! MODEL-3. While no disk is lost and no node is recovering, it also serves without any one zone.
-//!          A node that was only killed does not count as recovering.
+//!          One node that was only killed does not count as recovering, but two do.
 //! MODEL-4. No host panics.
 //! MODEL-5. A disk of another cluster keeps its replica. While it runs, MODEL-2 is not asked for.
 //! MODEL-6. A purge at one machine ends no replica on another. MODEL-2 is asked for once its tombstone is cleared.

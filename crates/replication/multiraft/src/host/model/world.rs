@@ -224,7 +224,11 @@ impl World {
         if self.budget.orders > 0 {
             steps.extend(self.bounds.goals.iter().map(|goal| Step::Order(Machines::parse(goal))));
         }
-        if self.faulty.len() == 0 && !self.machines.iter().any(Machine::is_recovering) {
+        let behind = self.machines.iter().filter(|it| !it.host.status().caught_up).count();
+        if self.faulty.len() == 0
+            && behind <= 1
+            && !self.machines.iter().any(Machine::is_recovering)
+        {
             steps.extend(['a', 'b', 'c'].map(Step::LoseZone));
         }
         steps

@@ -996,3 +996,24 @@ fn the_queue_for_the_serial_lock_moves_when_a_holder_at_another_partition_finish
         first_crowd(shop).await;
     });
 }
+
+/// Each has an update lock on its own order all the while that it queues for the product.
+#[test]
+fn time_in_a_queue_does_not_count_against_a_holder() {
+    in_a_shop(0..1, |shop| async move {
+        let crowd = shop.shoppers(40).await;
+        crowd[0].run("INSERT INTO orders SELECT generate_series(0, 39), 0").await;
+        let pay = async |number: usize, millis| {
+            let it = &crowd[number];
+            it.run(&format!("BEGIN; SELECT items FROM orders WHERE number = {number}")).await;
+            let sold = it.sold(0).await;
+            shop.after(millis).await;
+            it.run(&format!("UPDATE stock SET sold = {} WHERE id = 0", sold + 1)).await;
+            it.run(&format!("UPDATE orders SET items = 1 WHERE number = {number}; COMMIT")).await;
+        };
+        for _ in 0..70 {
+            pay(0, 0).await;
+        }
+        join_all((0..crowd.len()).map(|number| pay(number, 500))).await;
+    });
+}

@@ -1,6 +1,7 @@
 //! Many clients that start at once, and want different rows: how many of them wait, and for what.
 
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{join, join_all};
 use rookery_transaction::WaitKind;
 
 use super::{Shop, Shopper, in_a_shop, whole_and_split};
@@ -203,5 +204,23 @@ fn a_leader_that_hands_over_passes_on_what_it_has_learned() {
         fleet.insist("move", || shop.stack.reshape(fleet, home, leader.voters(), next)).await;
         assert!(leader.has_moved());
         assert_eq!(shop.wave(&crowd, PAGE, FAMILIES, 1).await.unkeyed, 0);
+    });
+}
+
+/// The queue takes longer than a fence waits.
+#[test]
+fn a_crowd_that_queues_at_one_row_notices_no_split() {
+    const SALE: &[&str] = &["SELECT n FROM a WHERE id = 0", "UPDATE a SET n = n + 1 WHERE id = 0"];
+    in_a_shop(0..2, |shop| async move {
+        let mut crowd = shop.crowd().await;
+        crowd.extend(shop.shoppers(100).await);
+        shop.wave(&crowd, [SALE; 2], 1, 1).await;
+        let splitting = shop.split().shared();
+        let sell = (0..crowd.len()).map(async |at| {
+            while splitting.peek().is_none() {
+                assert_eq!(crowd[at].try_all(SALE).await, Ok(()));
+            }
+        });
+        join(splitting.clone(), join_all(Vec::from_iter(sell))).await;
     });
 }

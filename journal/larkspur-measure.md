@@ -120,6 +120,21 @@ tenants' transactions were late, against 12 to 23% of PostgreSQL's at a higher r
 **Stalls still bind it.** In its eleven failing trials the nodes were 51 to 69% busy, the median second had 1 to 10 late transactions, and the worst 52 to 2,215. Ten of them wrote 2.6 MiB a second or more,
 where most passing trials wrote about 1. So look first at flushes, compactions and the log's rewriting, and at moves of leaders, which cause flushes. That is a lead, and not a finding.
 
+## a8c72e97 in turn with PostgreSQL
+That build [keeps its workers apart](pacing-compactions.md#a-low-priority-gave-the-background-a-whole-core), and the clients are the leaner ones. Each side had all 32 cores to itself. One run of each.
+
+| | Rookery | PostgreSQL |
+| --- | --- | --- |
+| three nodes | passes at 17,610 (232 µs), and fails at 20,390. No rate between was tried | passes at 13,140 (362 µs), and fails at 13,800 |
+| 40,000 tps | six nodes pass at once. Five pass in the fifth trial, after three void failures and one that counts | eight pass in the fifth trial, after four void failures. Seven fail twice |
+| the same after losing the busiest | six fail in one second, and five throughout | eight fail throughout |
+
+Transactions were now late in every second of a failing trial, with some node 84% busy or more, so processor time and [uneven leaders](finding-the-fewest-nodes.md#even-leaders) bind.
+The void trials had a clients' lag of 5.0 to 5.4 ms, with their cores a fifth busy. We guess that hashing a login's password held up the thread that looks at all sockets, and moved it to another.
+
+**100,000 idle tenants** were tried once, on three nodes of 1 GiB on a very busy machine. The run stopped at tenant 86,301, with "no leader", when the node that led the directory had about 990 MiB resident and
+fell silent for a second. The others had about 780 MiB. We did not find out why. After a restart the three held 367 to 428 MiB.
+
 ## Left out
 PgBouncer (1.18 has no prepared statements in transaction mode, and a pool for each role would not stay warm), a database for each of PostgreSQL's tenants (7 MB each, 200 GB in all),
 several primaries a node (a failover would spread better, but there would be more logs under the one cap), slow reads, and a limit on memory.

@@ -673,7 +673,7 @@ With no load, a drop between the deaths and then an old disk showed it in three 
 Those two clusters had no further fault, so their rows were not read again after a last restart of all nodes.
 
 **Readers get 40001 as a detour is closed,** up to 3 s after a cut has healed, with all nodes `up`. [compatibility.md](../docs/compatibility.md) allows that only if a node fails or stops. Six were lost at that instant, and two more that were open across it.
-With no load it showed in four runs of four, and in neither of two in which the cut stayed ([test](../tests/known-issues/replicas/end_of_a_detour_aborts_readers.py)).
+With no load it showed in four runs of four, and in neither of two in which the cut stayed ([mended since](resuming-links.md)).
 
 **The finding of d6e1c5da did not show.** With `move-cell` alone, none of 6,460 readers was lost in 18 moves. The 14 that were lost during such a move in the full runs all met another fault too.
 The clusters with no crash lost none of 113,859 readers, in 233 drains.
@@ -715,7 +715,7 @@ The `no-recovery` of 8dfa4ae0 did not show, in five faults of `wipe-two-forget`.
 its database (P44), and 17 sessions that take advisory locks were ended, each having lived through a drain or a move of its database. Those clusters lost none of 87,674 readers, in 224 drains. The other 1,544 readers that were lost all met a fault.
 
 **A planned move is called a failover to an operator too (P44).** Once, with no crash (seed 638569), `db split --by workload` failed with 503 and "the transaction was lost in a failover", during a drain. A split that was ordered 1.4 s later worked.
-By reading, `Backend::cut` passes on the error of `read_schema`, so the cause is that of the [known issue](../tests/known-issues/moves/planned_move_is_called_a_failover.py). It was not reproduced.
+By reading, `Backend::cut` passes on the error of `read_schema`, so the cause is that of the known issue, in which a planned move was called a failover. It was not reproduced.
 
 **Not explained,** and no finding of the check. Four readers got "the database's rows have moved" during `cut-at-random`, or 0.1 s after it had healed, as one did at d6e1c5da. Thirteen got "the transaction was aborted" during a fault.
 Two at 1537b9de (seed 980164) were lost during a one-way cut of nodes that were neither their own nor, as `db show` had it, their replicas'. With no crash, 45 requests outlasted a client's patience of 3 s.

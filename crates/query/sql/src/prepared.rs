@@ -54,6 +54,7 @@ pub struct Prepared {
     /// What its lookups read besides its relations: their schemas, and the names that were missed.
     reads: Reads,
     columns: Option<Arc<[OutputColumn]>>,
+    pub(crate) collations: routine::Collations,
     action: Action,
     pub(crate) variants: Variants,
     blocks: PrefetchList<PREFETCHED_BLOCKS_MAX>,
@@ -635,6 +636,13 @@ impl Context<'_> {
             }
             _ => None,
         };
+        let outputs = match &action {
+            Action::Query(query) => &query.outputs[..],
+            Action::Write(write) => write.outputs(),
+            _ => &[],
+        };
+        crate::bind::refuse_domain_parameters(outputs)?;
+        let collations = routine::Collations::of(outputs, catalog);
         let sizes =
             tables(catalog, &bound).map(|table| (table.rows, self.kv.size(table.rows).rows));
         let command = match &action {
@@ -665,6 +673,7 @@ impl Context<'_> {
             bound,
             reads: Reads::default(),
             columns,
+            collations,
             action,
             variants: Variants::default(),
             blocks: PrefetchList::default(),

@@ -58,6 +58,11 @@ pub enum Class {
     Unsupported(&'static str),
 }
 
+impl Class {
+    /// What the columns are called in the query by which PREPARE learns its parameters' types.
+    pub const PARAMETER_COLUMN: &str = "_pg_parameter";
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TransactionControl {
     /// `tag` is the command's tag: `BEGIN` or `START TRANSACTION`.

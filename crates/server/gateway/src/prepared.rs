@@ -277,7 +277,10 @@ impl Session {
         let mut declared = Vec::new();
         if !types.is_empty() {
             // Only the catalog can say what a type's name means.
-            let nulls: Vec<_> = types.iter().map(|ty| format!("CAST(NULL AS {ty})")).collect();
+            let nulls: Vec<_> = types
+                .iter()
+                .map(|ty| format!("CAST(NULL AS {ty}) AS {}", Class::PARAMETER_COLUMN))
+                .collect();
             let description =
                 self.ask_description(&format!("SELECT {}", nulls.join(", ")), &[]).await;
             let columns = description.map_err(unlocate)?.columns.unwrap_or_default();

@@ -23,7 +23,10 @@ impl Binder<'_> {
         self.names().refuse_other_database(&tree::names(&node.funcname))?;
         if let Some(call) = self.routine_call(node, false)? {
             return match call.as_invocation().is_some_and(|it| it.routine.returns_set) {
-                true => self.set_call(unnest(call.ty)?, vec![call]),
+                true => {
+                    let collation = call.collation;
+                    Ok(self.set_call(unnest(call.ty)?, vec![call])?.collated(collation))
+                }
                 false => Ok(call),
             };
         }
@@ -337,7 +340,8 @@ impl Binder<'_> {
         if node.agg_distinct
             && order.is_empty()
             && aggregate.name() != "count"
-            && self.locale_of(&arguments[..arguments.len().min(1)])?.is_some()
+            && (self.locale_of(&arguments[..arguments.len().min(1)])?.is_some()
+                || arguments.first().is_some_and(|it| self.has_collated_fields(it)))
         {
             order.push(crate::plan::SortKey {
                 expr: arguments[0].clone(),

@@ -142,7 +142,7 @@ impl Binder<'_> {
             {
                 Ok(self.interval_literal(text, typmod, expr.location)?.at(expr.location))
             }
-            _ => self.coerce(expr, ty, CastContext::Explicit),
+            _ => self.checked_cast(expr, ty),
         }
     }
 
@@ -222,7 +222,7 @@ impl Binder<'_> {
 
     pub(super) fn convert_all(&mut self, exprs: Vec<Expr>, types: &[Type]) -> Result<Vec<Expr>> {
         let pairs = exprs.into_iter().zip(types);
-        pairs.map(|(expr, &ty)| self.coerce(expr, ty, CastContext::Explicit)).collect()
+        pairs.map(|(expr, &ty)| self.checked_cast(expr, ty)).collect()
     }
 
     /// A parameter may have got its type elsewhere since this mention of it was bound.

@@ -9,7 +9,7 @@ use rookery_value::cast::CastContext;
 use rookery_value::{Error, Result, SqlState, Type};
 
 use super::{Binder, require_collatable};
-use crate::catalog::{Column, Oid, UNRECORDED};
+use crate::catalog::Oid;
 use crate::expr::{Collation, Expr, Op};
 use crate::plan::SortKey;
 use crate::tree;
@@ -54,13 +54,78 @@ impl<'a> Binder<'a> {
     }
 
     pub(super) fn collated_order(&self, order: &[SortKey]) -> Result<Vec<SortKey>> {
-        let collated = |key: &SortKey| match self.locale_of(std::slice::from_ref(&key.expr))? {
-            Some(locale) => {
-                Ok(SortKey { expr: localized("_pg_sort_key", key.expr.clone(), locale)?, ..*key })
-            }
-            None => Ok(key.clone()),
+        let collated = |key: &SortKey| {
+            Ok(SortKey { expr: self.sort_keys(vec![key.expr.clone()])?.remove(0), ..*key })
         };
         order.iter().map(collated).collect()
+    }
+
+    /// What stands for these when they are ordered against each other.
+    fn sort_keys(&self, exprs: Vec<Expr>) -> Result<Vec<Expr>> {
+        if exprs.iter().any(|it| self.has_collated_fields(it)) {
+            return self.rows_of_sort_keys(exprs);
+        }
+        match self.locale_of(&exprs)? {
+            Some(locale) => {
+                exprs.into_iter().map(|it| localized("_pg_sort_key", it, locale)).collect()
+            }
+            None => Ok(exprs),
+        }
+    }
+
+    fn rows_of_sort_keys(&self, rows: Vec<Expr>) -> Result<Vec<Expr>> {
+        let is_written = |row: &Expr| matches!(row.as_apply(), Some((Op::Row { .. }, _)));
+        // Any other row is computed once for each field.
+        let parts = |row| self.parts(row).filter(|_| is_written(row) || !row.is_volatile());
+        let mut fields = rows
+            .iter()
+            .map(parts)
+            .collect::<Option<Vec<_>>>()
+            .filter(|all| all.iter().all(|it| it.len() == all[0].len()))
+            .ok_or_else(unordered_rows)?;
+        for at in 0..fields[0].len() {
+            let keys = self.sort_keys(fields.iter().map(|it| it[at].clone()).collect())?;
+            fields.iter_mut().zip(keys).for_each(|(row, key)| row[at] = key);
+        }
+        let keyed = |(row, keys)| match is_written(&row) {
+            true => Expr::row(keys),
+            false => Expr::row(keys).unless_null(row),
+        };
+        Ok(rows.into_iter().zip(fields).map(keyed).collect())
+    }
+
+    /// The fields of a row that is written out, or whose type has a name.
+    fn parts(&self, row: &Expr) -> Option<Vec<Expr>> {
+        if let Some((Op::Row { .. }, fields)) =
+            row.as_nullable_row().map_or(row, |it| it.0).as_apply()
+        {
+            return Some(fields.to_vec());
+        }
+        Some(
+            self.catalog
+                .fields(row.ty)?
+                .iter()
+                .enumerate()
+                .map(|(at, it)| it.of(row, at))
+                .collect(),
+        )
+    }
+
+    /// Whether it is a row, or an array of rows, with a field that is not ordered as the database is.
+    pub(super) fn has_collated_fields(&self, expr: &Expr) -> bool {
+        let ty = expr.ty.element().unwrap_or(expr.ty);
+        if !ty.is_row() {
+            return false;
+        }
+        let usual = self.catalog.locale(Oid::DEFAULT_COLLATION);
+        let differs = |field: &Expr| {
+            field.collation.oid().is_none_or(|it| self.catalog.locale(it) != usual)
+                || self.has_collated_fields(field)
+        };
+        match self.parts(expr).or_else(|| self.parts(&Expr::null(ty))) {
+            Some(fields) => fields.iter().any(differs),
+            None => expr.collation.within.icu || expr.collation.within.bytes && usual.is_some(),
+        }
     }
 
     /// The operands of an operator, as it must take them.
@@ -80,16 +145,14 @@ impl<'a> Binder<'a> {
                 call.arguments[0].name()
             )));
         }
-        match orders.then(|| self.locale_of(&operands)).transpose()?.flatten() {
-            Some(locale) => {
-                operands.into_iter().map(|it| localized("_pg_sort_key", it, locale)).collect()
-            }
-            None => Ok(operands),
-        }
+        if orders { self.sort_keys(operands) } else { Ok(operands) }
     }
 
     /// For picking the least or the greatest. If it has replaced them by keys, it gives what [`Binder::untagged`] needs.
     pub(super) fn tag(&self, exprs: &mut [Expr]) -> Result<Option<Expr>> {
+        if exprs.iter().any(|it| self.has_collated_fields(it)) {
+            return Err(unordered_rows());
+        }
         let Some(locale) = self.locale_of(exprs)? else { return Ok(None) };
         let like = Expr::null_like(exprs);
         let function = match like.ty {
@@ -132,8 +195,7 @@ pub(super) fn localized(function: &str, expr: Expr, locale: &str) -> Result<Expr
         .at(location))
 }
 
-pub(super) fn of_column(catalog: &crate::catalog::Catalog, column: &Column) -> Collation {
-    let named =
-        column.collation.as_deref().and_then(|name| catalog.collation_named(name, &UNRECORDED));
-    named.map_or(Collation::of_type(column.ty), Collation::new)
+pub(super) fn unordered_rows() -> Error {
+    Error::unsupported("this ordering of rows whose fields have collations of their own")
+        .with_hint("Order by the fields, or compare them, one by one.")
 }

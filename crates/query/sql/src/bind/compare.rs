@@ -378,6 +378,9 @@ impl Binder<'_> {
                 }
                 error
             })?;
+        if item.as_nullable_row().is_some() {
+            return Err(super::collation::unordered_rows());
+        }
         if let Some((_, [text, Expr { kind: Kind::Constant(Value::Text(locale)), .. }])) =
             item.as_apply()
         {

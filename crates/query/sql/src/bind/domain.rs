@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
+use rookery_syntax::Class;
 use rookery_syntax::ast::TypeName;
-use rookery_value::{Error, Result, SqlState, Type};
+use rookery_value::cast::CastContext;
+use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use super::{Binder, Clause};
-use crate::catalog::{Domain, Oid};
-use crate::expr::{Expr, Op};
+use crate::catalog::{Domain, Oid, Relation};
+use crate::expr::{Expr, Kind, Op, Slot};
+use crate::plan::Output;
 use crate::system::Names;
 use crate::tree;
 
@@ -51,15 +54,68 @@ impl<'a> Binder<'a> {
         }
         self.work = inner.work;
         let (ty, typmod, collation) =
-            (expr.ty, expr.typmod, super::collation::of_column(self.catalog, &domain.value));
+            (expr.ty, expr.typmod, self.catalog.collation_of(&domain.value));
         let checked = Expr::apply(Op::Domain(rules.into()), vec![expr], ty).with_typmod(typmod);
         Ok(if domain.value.collation.is_some() { checked.collated(collation) } else { checked })
     }
+
+    pub(super) fn domain_of_field(&mut self, row: Type, position: usize) -> Option<Oid> {
+        let Type::Row(oid) = row else { return None };
+        let Relation::Table(table) = self.catalog.relation(Oid(oid))? else { return None };
+        let domain = table.columns.get(position)?.domain;
+        self.rely_on(domain);
+        domain
+    }
+
+    /// Casts. If that makes a row of a table's type, it fails unless the fields are of their columns' domains.
+    pub(super) fn checked_cast(&mut self, expr: Expr, to: Type) -> Result<Expr> {
+        let makes_no_row = expr.ty == to
+            || to.relation().is_none()
+            || match &expr.kind {
+                Kind::Constant(Value::Text(text)) => text == "{}",
+                kind => matches!(kind, Kind::Constant(Value::Null)),
+            };
+        let cast = self.coerce(expr, to, CastContext::Explicit)?;
+        Ok(if makes_no_row { cast } else { self.checked_row(&cast)?.unwrap_or(cast) })
+    }
+
+    /// `None` if it has nothing to check.
+    fn checked_row(&mut self, row: &Expr) -> Result<Option<Expr>> {
+        let ty = row.ty.element().unwrap_or(row.ty);
+        let (whole, mut checks) = (Expr::slot(Slot(0), ty), Vec::new());
+        for (at, field) in self.catalog.fields(ty).iter().flatten().enumerate() {
+            let value = field.of(&whole, at);
+            checks.extend(match self.domain_of_field(ty, at) {
+                None if field.ty.relation().is_none() => None,
+                None => self.nested(1, 1, |binder| binder.checked_row(&value))?,
+                domain => Some(self.in_domain(value, domain)?),
+            });
+        }
+        if checks.is_empty() {
+            return Ok(None);
+        }
+        if row.ty.is_array() {
+            return Err(Error::unsupported("a cast to an array of rows with a field of a domain")
+                .with_hint("Cast each row, and make an array of those."));
+        }
+        // The rule is never false: each field's check raises its own error.
+        let rule = (Expr::row(checks).unless_null(whole), Error::internal("a row is false"));
+        Ok(Some(Expr::apply(Op::Domain(vec![rule].into()), vec![row.clone()], ty).at(row.location)))
+    }
+}
+
+/// PREPARE keeps only the type beneath a domain, so EXECUTE could not check an argument.
+pub fn refuse_domain_parameters(outputs: &[Output]) -> Result<()> {
+    if outputs.iter().any(|it| it.name == Class::PARAMETER_COLUMN && is_of_domain(&it.expr)) {
+        return Err(Error::unsupported("a domain as the type of a parameter of PREPARE")
+            .with_hint("Declare the type beneath it, and cast the parameter to the domain in the statement."));
+    }
+    Ok(())
 }
 
 pub(super) fn is_of_domain(expr: &Expr) -> bool {
     match expr.as_apply() {
-        Some((Op::Domain(_), _)) => true,
+        Some((Op::Domain(_), _)) => !expr.ty.is_row(),
         Some((Op::Coalesce, all)) => all.iter().all(is_of_domain),
         _ => false,
     }

@@ -160,7 +160,10 @@ impl Binder<'_> {
             ));
         }
         self.parameters.resize(self.parameters.len().max(number), None);
-        Ok(self.learnt(Expr::new(Kind::Parameter(number - 1), Type::Unknown)))
+        let value = self.learnt(Expr::new(Kind::Parameter(number - 1), Type::Unknown));
+        let domain = self.parameter_domains.get(&(number - 1)).copied();
+        self.rely_on(domain);
+        self.in_domain(value, domain)
     }
 
     fn logic(&mut self, logic: &ast::BoolExpr) -> Result<Expr> {
@@ -389,12 +392,7 @@ impl Binder<'_> {
                 .map(|(name, expr)| field(name, expr.clone()))
                 .collect()),
             (_, Some(fields)) => {
-                let of_row = |(at, it): (usize, Field)| {
-                    field(
-                        &it.name,
-                        Expr::apply(Op::Field(at), vec![row.clone()], it.ty).with_typmod(it.typmod),
-                    )
-                };
+                let of_row = |(at, it): (usize, Field)| field(&it.name, it.of(row, at));
                 Ok(fields.into_iter().enumerate().map(of_row).collect())
             }
             _ => Err(Error::unsupported("selecting a field of this row")),

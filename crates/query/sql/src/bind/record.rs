@@ -9,7 +9,7 @@ use rookery_value::{Error, Result, SqlState, Type, Value};
 use super::coerce::fit;
 use super::scope::Item;
 use super::{Binder, fault};
-use crate::expr::{Expr, Kind, Op};
+use crate::expr::{Collation, Expr, Kind, Op};
 use crate::plan::{Expansion, Output, Relation, SetCall, Stage};
 use crate::system::Field;
 use crate::tree::{self, each};
@@ -100,8 +100,13 @@ impl Binder<'_> {
         let columns = if model.ty == Type::Record && matches!(model.kind, Kind::Constant(_)) {
             self.declared_columns(declared, call.location)?
         } else {
-            let field =
-                |it: Output| Field { name: it.name.into(), ty: it.expr.ty, typmod: it.expr.typmod };
+            let catalog = self.catalog;
+            let field = |it: Output| Field {
+                name: it.name.into(),
+                ty: it.expr.ty,
+                typmod: it.expr.typmod,
+                collation: catalog.carried(it.expr.collation),
+            };
             self.fields_of(&model, "*")?.into_iter().map(field).collect()
         };
         let (document, ty) = (
@@ -152,7 +157,12 @@ impl Binder<'_> {
                     vec![Expr::apply(Op::IsNull, vec![given], Type::Bool), former, value];
                 value = Expr::apply(Op::Case, operands, column.ty).with_typmod(column.typmod);
             }
-            values.push(value);
+            if let Some(domain) = self.domain_of_field(model.ty, position) {
+                let is_absent = Expr::apply(Op::IsNull, vec![object.clone()], Type::Bool);
+                let operands = vec![is_absent, value.clone(), self.in_domain(value, Some(domain))?];
+                value = Expr::apply(Op::Case, operands, column.ty).with_typmod(column.typmod);
+            }
+            values.push(value.carrying(column.collation));
         }
         Ok(values)
     }
@@ -188,7 +198,10 @@ impl Binder<'_> {
         let mut columns = Vec::new();
         for definition in each!(ColumnDef in list) {
             let (ty, typmod) = self.type_name(tree::given(definition.type_name.as_ref())?)?;
-            columns.push(Field { name: (&*definition.colname).into(), ty, typmod });
+            let named = definition.coll_clause.as_ref().map(|it| self.collation_at(&it.collname));
+            let collation =
+                named.transpose()?.and_then(|it| self.catalog.carried(Collation::new(it)));
+            columns.push(Field { name: (&*definition.colname).into(), ty, typmod, collation });
         }
         Ok(columns)
     }

@@ -15,7 +15,7 @@ use super::call::refuse_aggregate_syntax;
 use super::coerce::array_of;
 use super::{Binder, Clause, Located};
 use crate::catalog::{DeclaredType, Oid, ParameterMode, Routine, UNRECORDED};
-use crate::expr::{Effect, Expr, Op};
+use crate::expr::{Collation, Effect, Expr, Op};
 use crate::routine::Invocation;
 use crate::system::{Field, Names};
 use crate::tree;
@@ -154,8 +154,14 @@ impl Binder<'_> {
             });
         }
         let fields = (fields.len() > usize::from(!routine.is_procedure)).then_some(fields);
-        let invocation =
-            Invocation { routine: routine.clone(), types, result: choice.result, fields };
+        let collation = self.catalog.carried(Collation::of(&arguments).for_text());
+        let invocation = Invocation {
+            routine: routine.clone(),
+            types,
+            result: choice.result,
+            fields,
+            collation,
+        };
         Ok(Expr::apply(Op::Routine(Arc::new(invocation)), operands, choice.result))
     }
 

@@ -65,7 +65,9 @@ impl Binder<'_> {
                 let (inner, slot) = (self.inner(link, hints)?, self.new_slot());
                 let field = |(position, output): (usize, &Expr)| {
                     let row = vec![Expr::slot(slot, Type::Record)];
-                    Expr::apply(Op::Field(position), row, output.ty).at(link.location)
+                    Expr::apply(Op::Field(position), row, output.ty)
+                        .collated(output.collation)
+                        .at(link.location)
                 };
                 let fields = inner.outputs.iter().enumerate().map(field).collect();
                 let row = Yield::Scalar(Expr::row(inner.outputs.clone()));

@@ -331,7 +331,7 @@ fn ctid(row: &TableRow) -> Output {
 
 fn column_expr(catalog: &Catalog, row: &TableRow, position: usize) -> Expr {
     let column = &row.table.columns[position];
-    let collation = super::collation::of_column(catalog, column);
+    let collation = catalog.collation_of(column);
     Expr::slot(row.slot(position), column.ty).with_typmod(column.typmod).collated(collation)
 }
 

@@ -121,14 +121,14 @@ impl Binder<'_> {
     }
 
     fn items_of(&mut self, item: Type, array: Expr, all: &mut Functions) -> Result<Expr> {
-        let slot = self.new_slot();
+        let (slot, collation) = (self.new_slot(), array.collation);
         self.note_fields(slot, &array)?;
         all.calls.push(SetCall {
             function: unnest(item)?,
             arguments: vec![array],
             slots: vec![slot],
         });
-        Ok(Expr::slot(slot, item))
+        Ok(Expr::slot(slot, item).collated(collation))
     }
 
     fn note_fields(&mut self, slot: Slot, source: &Expr) -> Result<()> {

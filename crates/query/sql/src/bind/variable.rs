@@ -8,7 +8,7 @@ use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
 
 use super::Binder;
 use crate::catalog::Table;
-use crate::expr::{Expr, Kind};
+use crate::expr::{Collation, Expr, Kind};
 use crate::plan::Output;
 use crate::routine::Datum;
 use crate::system::Field;
@@ -26,6 +26,7 @@ pub struct Variable {
     name: String,
     pub ty: Type,
     typmod: Typmod,
+    collation: Option<Collation>,
     /// Those of the row that it holds. A row of another shape needs another plan.
     fields: Option<Vec<Field>>,
 }
@@ -36,8 +37,14 @@ impl Variables {
 
     pub fn of_condition(table: &Table) -> Arc<Variables> {
         let (ty, typmod) = (Type::Row(table.oid.0), Typmod::NONE);
-        let row =
-            |name: &str| Variable { label: None, name: name.into(), ty, typmod, fields: None };
+        let row = |name: &str| Variable {
+            label: None,
+            name: name.into(),
+            ty,
+            typmod,
+            collation: None,
+            fields: None,
+        };
         Arc::new(Variables {
             all: Self::OF_CONDITION.map(row).into(),
             precedence: Precedence::Variable,
@@ -56,15 +63,23 @@ impl Variable {
     pub fn new(mention: &Mention, datum: &Datum) -> Variable {
         let fields = match &datum.value {
             Value::Record(fields, names) => {
-                let field = |(at, it): (usize, &(Type, _))| {
-                    Field::new(Field::name_at(names.as_ref(), at), it.0)
+                let field = |(at, it): (usize, &(Type, _))| Field {
+                    collation: datum.fields.at(at),
+                    ..Field::new(Field::name_at(names.as_ref(), at), it.0)
                 };
                 Some(fields.iter().enumerate().map(field).collect())
             }
             _ => None,
         };
         let Mention { label, name, .. } = mention.clone();
-        Variable { label, name, ty: datum.ty, typmod: datum.typmod, fields }
+        Variable {
+            label,
+            name,
+            ty: datum.ty,
+            typmod: datum.typmod,
+            collation: datum.collation,
+            fields,
+        }
     }
 
     /// Whether [`Variable::new`] would make this one.
@@ -72,14 +87,16 @@ impl Variable {
         let has_shape = match (&self.fields, &datum.value) {
             (Some(own), Value::Record(fields, names)) => {
                 let is_same = |at: usize| {
-                    own[at].ty == fields[at].0 && own[at].name == Field::name_at(names.as_ref(), at)
+                    own[at].ty == fields[at].0
+                        && own[at].collation == datum.fields.at(at)
+                        && own[at].name == Field::name_at(names.as_ref(), at)
                 };
                 own.len() == fields.len() && (0..own.len()).all(is_same)
             }
             (own, value) => own.is_none() && !matches!(value, Value::Record(..)),
         };
         has_shape
-            && (self.ty, self.typmod) == (datum.ty, datum.typmod)
+            && (self.ty, self.typmod, self.collation) == (datum.ty, datum.typmod, datum.collation)
             && (&self.label, &self.name) == (&mention.label, &mention.name)
     }
 
@@ -116,7 +133,11 @@ impl Binder<'_> {
     pub(super) fn variable(&self, label: Option<&str>, name: &str) -> Option<Expr> {
         let all = &self.variables()?.all;
         let at = all.iter().position(|it| it.label.as_deref() == label && it.name == name)?;
-        Some(Expr::new(Kind::Parameter(at), all[at].ty).with_typmod(all[at].typmod))
+        Some(
+            Expr::new(Kind::Parameter(at), all[at].ty)
+                .with_typmod(all[at].typmod)
+                .carrying(all[at].collation),
+        )
     }
 
     pub(super) fn transition_table(&self, name: &RangeVar) -> Option<Expr> {
@@ -141,7 +162,14 @@ impl Binder<'_> {
             Some(Variable { name, ty: Type::Record, fields: None, .. }) => {
                 Err(Variable::unassigned(name))
             }
-            variable => Ok(variable.and_then(|it| it.fields.clone())),
+            variable => {
+                let mut fields = variable.and_then(|it| it.fields.clone());
+                let declared = self.catalog.fields(row.ty).unwrap_or_default();
+                for (field, declared) in fields.iter_mut().flatten().zip(declared) {
+                    field.collation = declared.collation;
+                }
+                Ok(fields)
+            }
         }
     }
 

@@ -6,7 +6,8 @@ use rookery_budget::Lazy;
 use rookery_value::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Entry, Lookups, Oid};
+use super::{Catalog, Column, Entry, Lookups, Oid, UNRECORDED};
+use crate::expr::Collation;
 
 /// They differ only in whether letters beyond ASCII have a case. The first follows the database's locale, if it has one.
 pub const BYTE_COLLATIONS: [(Oid, &str); 6] = [
@@ -58,6 +59,35 @@ impl Catalog {
     /// `None` for one that orders by bytes.
     pub fn locale(&self, collation: Oid) -> Option<&str> {
         self.collation(collation)?.locale.as_deref()
+    }
+
+    pub(crate) fn collation_of(&self, column: &Column) -> Collation {
+        let named =
+            column.collation.as_deref().and_then(|name| self.collation_named(name, &UNRECORDED));
+        named.map_or(Collation::of_type(column.ty), Collation::new)
+    }
+
+    /// What a value takes along into a field or a variable. Where all is ordered by bytes that is nothing,
+    /// since indexes of format 6 hold what functions computed without it.
+    pub(crate) fn carried(&self, mut collation: Collation) -> Option<Collation> {
+        collation.is_explicit = false;
+        let matters = collation != Collation::default()
+            && (collation.within.icu
+                || self.locale(Oid::DEFAULT_COLLATION).is_some()
+                || collation.oid().is_none_or(|it| self.locale(it).is_some()));
+        matters.then_some(collation)
+    }
+
+    /// `citext` folds case in one way everywhere, which is not that of these languages.
+    pub(crate) fn admit_citext(&self) -> Result<()> {
+        let locale = self.locale(Oid::DEFAULT_COLLATION).unwrap_or_default();
+        match locale.to_ascii_lowercase().split(['-', '_']).next() {
+            Some("tr" | "az" | "lt") => Err(Error::unsupported(format!(
+                "citext in a database with the locale \"{locale}\""
+            ))
+            .with_hint("Use text, and compare and index lower() of it.")),
+            _ => Ok(()),
+        }
     }
 
     pub fn collation_named(&self, name: &str, lookups: &Lookups) -> Option<Oid> {

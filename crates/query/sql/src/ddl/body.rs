@@ -66,8 +66,13 @@ impl Editor<'_, '_> {
                 );
                 let fields =
                     Some(fields).filter(|it| it.len() > usize::from(!routine.is_procedure));
-                let call =
-                    Invocation { routine: routine.clone(), types: Vec::new(), result, fields };
+                let call = Invocation {
+                    routine: routine.clone(),
+                    types: Vec::new(),
+                    result,
+                    fields,
+                    collation: None,
+                };
                 judge(call.admit_columns(&self.catalog, columns.as_deref()).map(drop), true)
             }
             _ => Ok(()),

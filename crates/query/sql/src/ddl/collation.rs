@@ -131,7 +131,7 @@ impl Editor<'_, '_> {
         let default =
             DefinedCollation::clone(tree::given(self.catalog.collation(Oid::DEFAULT_COLLATION))?);
         self.put_collation(DefinedCollation { locale, ..default });
-        Ok(())
+        if self.has_extension("citext") { self.catalog.admit_citext() } else { Ok(()) }
     }
 
     pub(super) async fn derive_companions(&mut self, before: &Catalog) -> Result<()> {

@@ -29,6 +29,9 @@ impl Editor<'_, '_> {
         let own = extension::named(name)
             .ok_or_else(|| Error::unsupported(format!("CREATE EXTENSION {name}")))?;
         self.names().require_upgrade(self.command)?;
+        if name == "citext" {
+            self.catalog.admit_citext()?;
+        }
         let mut schema = String::new();
         for option in tree::distinct_options(&create.options)? {
             match (&*option.defname, tree::option_text(option).unwrap_or_default()) {

@@ -75,7 +75,13 @@ pub async fn run_block(context: &mut Context<'_>, block: &ast::DoStmt) -> Result
     }
     let routine = Arc::new(routine);
     super::body::admit_returns(&routine, &*context.generation().program(&routine)?)?;
-    let call = Invocation { routine, types: Vec::new(), result: Type::Void, fields: None };
+    let call = Invocation {
+        routine,
+        types: Vec::new(),
+        result: Type::Void,
+        fields: None,
+        collation: None,
+    };
     call.run(Vec::new(), context, None).await.map(drop)
 }
 

@@ -11,6 +11,15 @@ pub struct Collation {
     oid: Option<std::num::NonZeroU32>,
     /// A COLLATE clause gave it, and so it prevails over any column's.
     pub is_explicit: bool,
+    /// Only a row or an array of rows has any.
+    pub within: FieldCollations,
+}
+
+/// Which kinds of collation the fields of a row have, besides the database's.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct FieldCollations {
+    pub bytes: bool,
+    pub icu: bool,
 }
 
 impl Default for Collation {
@@ -23,7 +32,11 @@ impl Collation {
     const FIRST_ASCII: usize = 3;
 
     pub fn new(oid: Oid) -> Collation {
-        Collation { oid: oid.0.try_into().ok(), is_explicit: false }
+        Collation {
+            oid: oid.0.try_into().ok(),
+            is_explicit: false,
+            within: FieldCollations::default(),
+        }
     }
 
     pub fn explicit(self) -> Collation {
@@ -54,7 +67,27 @@ impl Collation {
         operands.iter().map(|operand| operand.collation).fold(Collation::default(), Collation::meet)
     }
 
+    /// What a text keeps of it.
+    pub fn for_text(self) -> Collation {
+        Collation { within: FieldCollations::default(), ..self }
+    }
+
+    /// What a row keeps of it.
+    pub(super) fn for_row(self) -> Collation {
+        let mut within = self.within;
+        within.bytes |= self.position() > Some(0);
+        within.icu |= self.position().is_none();
+        Collation { within, ..Collation::default() }
+    }
+
     fn meet(self, other: Collation) -> Collation {
+        let (ours, theirs) = (self.within, other.within);
+        let within =
+            FieldCollations { bytes: ours.bytes || theirs.bytes, icu: ours.icu || theirs.icu };
+        Collation { within, ..self.for_text().prevailing(other.for_text()) }
+    }
+
+    fn prevailing(self, other: Collation) -> Collation {
         match (self.position(), other.position()) {
             _ if self == other => self,
             _ if self.is_explicit != other.is_explicit => {

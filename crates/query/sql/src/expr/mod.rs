@@ -162,14 +162,21 @@ impl Expr {
         Expr { typmod, ..self }
     }
 
-    /// Only text has a collation.
+    /// Only text has a collation. A row notes what kinds its fields have.
     pub fn collated(self, collation: Collation) -> Expr {
-        let is_text = |ty: Type| ty == Type::Unknown || ty.element().unwrap_or(ty).is_string();
-        if collation == self.collation || !is_text(self.ty) {
-            self
-        } else {
-            Expr { collation, ..self }
-        }
+        let collation = match self.ty.element().unwrap_or(self.ty) {
+            _ if collation == self.collation => return self,
+            ty if ty == Type::Unknown || ty.is_string() => collation.for_text(),
+            ty if ty.is_row() => collation.for_row(),
+            _ => return self,
+        };
+        Expr { collation, ..self }
+    }
+
+    /// With the collation that a field or a variable carries, if any.
+    pub fn carrying(self, collation: Option<Collation>) -> Expr {
+        let collation = collation.unwrap_or(self.collation);
+        self.collated(collation)
     }
 
     /// The name of its collation, unless that is its type's.

@@ -25,11 +25,12 @@ use rookery_value::{Error, Result, Type, Value};
 
 pub use nesting::Nesting;
 pub use query::admit_nested;
-pub use variable::Datum;
+pub use variable::{Collations, Datum};
 
 use crate::Context;
 use crate::catalog::{DeclaredType, Language, Routine, Table, Trigger, TriggerEvent};
 use crate::execute::Snapshot;
+use crate::expr::Collation;
 use crate::system::Field;
 use interpreter::Interpreter;
 
@@ -59,6 +60,8 @@ pub struct Invocation {
     pub result: Type,
     /// Those of a `record`, if its outputs or the caller say what they are.
     pub fields: Option<Vec<Field>>,
+    /// That of its arguments, which its parameters and variables take.
+    pub collation: Option<Collation>,
 }
 
 /// One firing of a trigger. `old` and `new` are rows, or NULL.
@@ -126,7 +129,11 @@ impl Invocation {
             let given = routine.parameters.iter().zip(&self.types).map(|(parameter, &ty)| {
                 let argument =
                     routine.takes_argument(parameter).then(|| arguments.next()).flatten();
-                Datum::new(argument.filter(|_| parameter.mode.is_input()), ty)
+                let value = argument.filter(|_| parameter.mode.is_input());
+                Datum {
+                    collation: self.collation.filter(|_| !ty.is_row()),
+                    ..Datum::new(value, ty)
+                }
             });
             let (given, program) = (given.collect(), context.generation().program(routine)?);
             let outer = context.enter()?;
@@ -168,7 +175,8 @@ impl Firing<'_> {
         let program = context.generation().program(&routine)?;
         let is_heeded = trigger.is_before && trigger.is_for_rows;
         let result = if is_heeded { Type::Row(table.oid.0) } else { Type::Record };
-        let invocation = Invocation { routine, types: Vec::new(), result, fields: None };
+        let invocation =
+            Invocation { routine, types: Vec::new(), result, fields: None, collation: None };
         let (given, outer) = (self.variables(context), context.enter()?);
         context.state.nesting.trigger_depth += 1;
         let mut interpreter = Interpreter::new(context, &invocation, &program, given);

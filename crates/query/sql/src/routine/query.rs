@@ -11,9 +11,10 @@ use rookery_value::{Error, FieldNames, Result, SqlState, Type, Typmod, Value};
 use smallvec::SmallVec;
 
 use super::interpreter::Interpreter;
-use super::{Datum, Firing, Invocation};
+use super::{Collations, Datum, Firing, Invocation};
 use crate::bind::{Variable, Variables};
 use crate::catalog::{Catalog, Language};
+use crate::expr::{Kind, Op};
 use crate::{Context, Outcome, OutputColumn, Portal, Prepared, ddl};
 
 /// What a statement of SQL counts for, against one of PL/pgSQL.
@@ -29,6 +30,7 @@ pub(super) struct Rows {
     /// Those read so far, or those that it wrote if it gives none.
     count: Option<u64>,
     names: Option<FieldNames>,
+    collations: Collations,
 }
 
 /// Refuses what only a client can send.
@@ -72,7 +74,7 @@ impl Rows {
         let names = self.names.get_or_insert_with(name_all).clone();
         let values = row.into_iter().chain(std::iter::repeat(Value::Null));
         let record = Value::named_record(columns.iter().map(|it| it.ty).zip(values), Some(names))?;
-        Ok(Datum::new(record, Type::Record))
+        Ok(Datum { fields: self.collations.clone(), ..Datum::new(record, Type::Record) })
     }
 }
 
@@ -168,7 +170,11 @@ impl Context<'_> {
             }
             Ok(match self.execute(plan, values).await? {
                 Outcome::Done(tag) => Rows { count: tag.rows, ..Rows::default() },
-                Outcome::Rows(portal) => Rows { portal: Some(portal), ..Rows::default() },
+                Outcome::Rows(portal) => Rows {
+                    portal: Some(portal),
+                    collations: plan.collations.clone(),
+                    ..Rows::default()
+                },
                 _ => Rows::default(),
             })
         })
@@ -216,7 +222,14 @@ impl Context<'_> {
             }
         };
         self.take_turns(0).await;
-        Ok(Datum { value, ty, typmod })
+        let fields = match plan.as_expression().map(|it| (&it.kind, it.as_apply())) {
+            Some((&Kind::Parameter(at), _)) => arguments[at].1.fields.clone(),
+            Some((_, Some((Op::Row { .. }, all)))) => {
+                Collations::new(all.iter().map(|it| self.catalog().carried(it.collation)))
+            }
+            _ => Collations::default(),
+        };
+        Ok(Datum { value, ty, typmod, collation: None, fields })
     }
 }
 

@@ -9,6 +9,9 @@ use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
 use super::interpreter::Interpreter;
 use crate::Context;
 use crate::bind::Variable;
+use crate::catalog::Catalog;
+use crate::expr::Collation;
+use crate::plan::Output;
 use crate::system::{Field, is_named};
 
 /// A value with its type.
@@ -17,6 +20,27 @@ pub struct Datum {
     pub value: Value,
     pub ty: Type,
     pub typmod: Typmod,
+    pub collation: Option<Collation>,
+    /// Those of a `record`'s fields.
+    pub fields: Collations,
+}
+
+/// What each column of a query carries.
+#[derive(Clone, Default, PartialEq)]
+pub struct Collations(Option<Arc<Vec<Option<Collation>>>>);
+
+impl Collations {
+    pub fn of(outputs: &[Output], catalog: &Catalog) -> Collations {
+        Collations::new(outputs.iter().map(|it| catalog.carried(it.expr.collation)))
+    }
+
+    pub(super) fn new(all: impl Iterator<Item = Option<Collation>> + Clone) -> Collations {
+        Collations(all.clone().any(|it| it.is_some()).then(|| Arc::new(all.collect())))
+    }
+
+    pub fn at(&self, position: usize) -> Option<Collation> {
+        *self.0.as_ref()?.get(position)?
+    }
 }
 
 /// A [`Part`] whose subscript has been computed.
@@ -27,7 +51,13 @@ enum Key<'a> {
 
 impl Datum {
     pub fn new(value: impl Into<Value>, ty: Type) -> Datum {
-        Datum { value: value.into(), ty, typmod: Typmod::NONE }
+        Datum {
+            value: value.into(),
+            ty,
+            typmod: Typmod::NONE,
+            collation: None,
+            fields: Collations::default(),
+        }
     }
 
     /// NULL if it has no such field.
@@ -98,7 +128,7 @@ impl Context<'_> {
                 let typmod = declared.and_then(|all| Some(all.get(at)?.typmod)).unwrap_or_default();
                 let (ty, value) = fields[at].clone();
                 Arc::make_mut(&mut fields)[at].1 =
-                    self.replaced(name, Datum { value, ty, typmod }, rest, new)?;
+                    self.replaced(name, Datum { typmod, ..Datum::new(value, ty) }, rest, new)?;
                 Ok(Value::Record(fields, names))
             }
             [Key::Item(key), rest @ ..] => self.with_item(name, whole, key.clone(), rest, new),
@@ -135,7 +165,12 @@ impl Context<'_> {
                 .evaluate(&[whole.value.clone(), key.clone()], self.functions())?,
             _ => Value::Null,
         };
-        let item = self.replaced(name, Datum { value, ty, typmod: whole.typmod }, rest, new)?;
+        let item = self.replaced(
+            name,
+            Datum { typmod: whole.typmod, ..Datum::new(value, ty) },
+            rest,
+            new,
+        )?;
         // The whole is copied.
         self.session.effort().spend(rookery_function::Effort::steps_over(&whole.value))?;
         let assign = rookery_function::resolve_function("_pg_assign", &[whole.ty, key_type, ty])?;
@@ -159,7 +194,10 @@ impl Interpreter<'_, '_> {
         };
         let plan = self.plan(query).await?;
         let column = crate::tree::given(plan.columns().and_then(<[_]>::first))?;
-        self.variables[id] = Datum { value: Value::Null, ty: column.ty, typmod: column.typmod };
+        let of_call = self.call.collation.filter(|_| !variable.copies_type && !column.ty.is_row());
+        let collation = of_call.or(plan.collations.at(0));
+        self.variables[id] =
+            Datum { typmod: column.typmod, collation, ..Datum::new(Value::Null, column.ty) };
         if let Some(domain) = plan.domain(self.context.catalog()) {
             let mut binder = self.context.formula_binder();
             let value = crate::expr::Expr::slot(
@@ -192,6 +230,12 @@ impl Interpreter<'_, '_> {
 
     fn store(&mut self, id: VariableId, path: &[Key<'_>], datum: Datum) -> Result<()> {
         let (variable, whole) = (&self.program.variables[id], self.variables[id].clone());
+        let fields = (path.is_empty() && whole.ty == Type::Record).then(|| {
+            match self.context.catalog().fields(datum.ty) {
+                Some(declared) => Collations::new(declared.iter().map(|it| it.collation)),
+                None => datum.fields.clone(),
+            }
+        });
         let value = self.context.replaced(&variable.name, whole, path, datum)?;
         if variable.not_null && value.is_null() {
             let name = &variable.name;
@@ -201,6 +245,9 @@ impl Interpreter<'_, '_> {
         }
         self.admit(id, &value)?;
         self.variables[id].value = value;
+        if let Some(fields) = fields {
+            self.variables[id].fields = fields;
+        }
         Ok(())
     }
 

@@ -8,18 +8,27 @@ use rookery_value::{
 };
 
 use super::{Class, Names};
-use crate::catalog::{Catalog, Oid, Relation, ViewColumn};
+use crate::catalog::{Catalog, Column, Oid, Relation, ViewColumn};
+use crate::expr::{Collation, Expr, Op};
 
 #[derive(Clone, PartialEq)]
 pub struct Field {
     pub name: Text,
     pub ty: Type,
     pub typmod: Typmod,
+    /// See [`Catalog::carried`].
+    pub collation: Option<Collation>,
 }
 
 impl Field {
     pub fn new(name: impl AsRef<str>, ty: Type) -> Field {
-        Field { name: Text::new(name), ty, typmod: Typmod::NONE }
+        Field { name: Text::new(name), ty, typmod: Typmod::NONE, collation: None }
+    }
+
+    /// Its value in `row`, where it is at `position`.
+    pub(crate) fn of(&self, row: &Expr, position: usize) -> Expr {
+        let value = Expr::apply(Op::Field(position), vec![row.clone()], self.ty);
+        value.with_typmod(self.typmod).carrying(self.collation)
     }
 
     /// The fields of `ROW(...)` are called `f1`, `f2` and so on.
@@ -39,13 +48,17 @@ impl Catalog {
     /// `None` unless it is a row type that exists.
     pub(crate) fn fields(&self, ty: Type) -> Option<Vec<Field>> {
         let Type::Row(oid) = ty else { return None };
-        let field = |name: &str, ty, typmod| Field { name: name.into(), ty, typmod };
+        let field = |name: &str, ty, typmod| Field { typmod, ..Field::new(name, ty) };
         let of_view = |columns: &[ViewColumn]| {
             columns.iter().map(|it| field(&it.name, it.ty, it.typmod)).collect()
         };
         Some(match Names::of_stored_text(self, &[]).class(Oid(oid))? {
             Class::Own(Relation::Table(table)) => {
-                table.columns.iter().map(|it| field(&it.name, it.ty, it.typmod)).collect()
+                let collated = |it: &Column| Field {
+                    collation: self.carried(self.collation_of(it)),
+                    ..field(&it.name, it.ty, it.typmod)
+                };
+                table.columns.iter().map(collated).collect()
             }
             Class::Own(Relation::View(view)) => of_view(&view.columns),
             Class::Own(Relation::Composite(composite)) => of_view(&composite.columns),

@@ -136,7 +136,9 @@ impl Parser<'_> {
         if self.sees("refcursor") {
             return Err(Error::unsupported("giving a cursor a name"));
         }
+        let start = self.at;
         let ty = Some(self.type_name(&[":", "=", "default", "not", "collate"])?);
+        let copies_type = self.since(start).contains('%');
         if self.sees("collate") {
             return Err(Error::unsupported("COLLATE in the declaration of a variable"));
         }
@@ -147,7 +149,7 @@ impl Parser<'_> {
             return Err(Error::new(SqlState::NULL_VALUE_NOT_ALLOWED, message));
         }
         let default = has_default.then(|| self.expression(&[])).transpose()?;
-        Ok(Variable { ty, default, is_constant, not_null, ..Variable::default() })
+        Ok(Variable { ty, copies_type, default, is_constant, not_null, ..Variable::default() })
     }
 
     fn bound_cursor(&mut self, declared: &mut Vec<VariableId>) -> Result<Variable> {

@@ -45,6 +45,8 @@ pub struct Variable {
     pub name: String,
     /// A query whose one column has its type. Without one, it takes the type of what it is given.
     pub ty: Option<Sql>,
+    /// By `%TYPE` or `%ROWTYPE`, which copy the collation too.
+    pub copies_type: bool,
     pub default: Option<Sql>,
     pub is_constant: bool,
     pub not_null: bool,

@@ -143,6 +143,27 @@ fn a_database_with_a_locale_orders_by_it_with_an_index_and_without() {
 }
 
 #[test]
+fn citext_is_refused_under_a_locale_that_folds_case_in_its_own_way() {
+    let cluster = Cluster::start();
+    let url = cluster.run("db create turkish --size 1GB --tps 1000 --locale tr-TR");
+    assert_eq!(state(try_sql(&url, "CREATE EXTENSION citext")), "0A000");
+    sql(&url, "ALTER DATABASE turkish SET rookery.locale = 'de'");
+    sql(&url, "CREATE EXTENSION citext");
+    assert_eq!(state(try_sql(&url, "ALTER DATABASE turkish SET rookery.locale = 'tr'")), "0A000");
+}
+
+#[test]
+fn a_column_ordered_by_bytes_stays_so_in_rows_and_functions_under_a_locale() {
+    let cluster = Cluster::start();
+    let url = cluster.run("db create german --size 1GB --tps 1000 --locale de");
+    sql(&url, "CREATE TABLE t (code text COLLATE \"C\", word text); INSERT INTO t VALUES ('a', 'a'), ('Z', 'Z');
+        CREATE FUNCTION early(x text) RETURNS bool LANGUAGE sql AS $$ SELECT x < 'B' $$");
+    assert_eq!(sql(&url, "SELECT code FROM t ORDER BY (code, word)"), "Z\na");
+    assert_eq!(sql(&url, "SELECT code FROM t ORDER BY (word, code)"), "a\nZ");
+    assert_eq!(sql(&url, "SELECT code FROM t WHERE early(word) AND NOT early(code)"), "a");
+}
+
+#[test]
 fn a_client_in_another_encoding_is_answered_as_by_postgres() {
     let (cluster, postgres) = (Cluster::start(), Postgres::start());
     let urls = [cluster.create("shop"), postgres.create("shop")];

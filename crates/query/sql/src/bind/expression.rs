@@ -160,10 +160,7 @@ impl Binder<'_> {
             ));
         }
         self.parameters.resize(self.parameters.len().max(number), None);
-        let value = self.learnt(Expr::new(Kind::Parameter(number - 1), Type::Unknown));
-        let domain = self.parameter_domains.get(&(number - 1)).copied();
-        self.rely_on(domain);
-        self.in_domain(value, domain)
+        Ok(self.learnt(Expr::new(Kind::Parameter(number - 1), Type::Unknown)))
     }
 
     fn logic(&mut self, logic: &ast::BoolExpr) -> Result<Expr> {

@@ -97,8 +97,6 @@ pub struct Binder<'a> {
     /// The innermost is last. There is always one, for the clauses of INSERT, UPDATE and DELETE.
     scopes: Vec<Scope>,
     parameters: Vec<Option<Type>>,
-    /// Those that the client declared to be of a domain, by position.
-    parameter_domains: BTreeMap<usize, Oid>,
     /// The position of the first parameter that stands for one of `literals`, if any may.
     first_literal: Option<usize>,
     /// Each with its place among them.
@@ -262,11 +260,6 @@ impl<'a> Binder<'a> {
             parameters: parameters
                 .iter()
                 .map(|ty| ty.filter(|&ty| ty != Type::Unknown).map(meant))
-                .collect(),
-            parameter_domains: parameters
-                .iter()
-                .enumerate()
-                .filter_map(|(at, &ty)| Some((at, catalog.domain_of(ty?)?.oid)))
                 .collect(),
             first_literal: None,
             literals: FxHashMap::default(),

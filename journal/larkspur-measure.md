@@ -135,6 +135,24 @@ The void trials had a clients' lag of 5.0 to 5.4 ms, with their cores a fifth bu
 **100,000 idle tenants** were tried once, on three nodes of 1 GiB on a very busy machine. The run stopped at tenant 86,301, with "no leader", when the node that led the directory had about 990 MiB resident and
 fell silent for a second. The others had about 780 MiB. We did not find out why. After a restart the three held 367 to 428 MiB.
 
+## ce6349e5 beside 686a2d9a
+That build adds [prefetching](prefetching.md), even leaders, and training at the leaders. The builds ran in turn on sixteen cores, with eight and four trials at most. PostgreSQL ran on the other sixteen beside the new one, with six.
+686a2d9a had no such neighbour, which favours it.
+
+| run | tps | µs | the search | PostgreSQL: tps, µs |
+| --- | --- | --- | --- | --- |
+| 686a2d9a | 6,020 | 524 | cut short | |
+| ce6349e5 | 21,410 | 185 | it passed once at 22,480 | 14,490, 318 |
+| 686a2d9a | 7,320 | 457 | cut short | |
+| ce6349e5 | 27,320 | 166 | cut short; at 28,690, 3 of 194 were over | 15,210, 276; cut short |
+| 686a2d9a | 6,970 | 506 | cut short | |
+| ce6349e5 | 22,480 | 171 | | 13,800, 270; cut short |
+
+So it has 1.48, 1.80 and 1.63 times PostgreSQL's rate, at 0.58 to 0.63 of its processor time. The host's speed wavers: the same 22,480 tps cost 170 to 203 µs, and failed at 192 and 203.
+
+After each, four nodes were tried at 40,000 tps for 135 s, which left time for one or two trials. All four failed and were void, at 150 to 162 µs, with the busiest node at 86 to 90% and the idlest at 63 to 76.
+We did not keep the reason for the voids, so moving the password's hashing has not been shown to help.
+
 ## Left out
 PgBouncer (1.18 has no prepared statements in transaction mode, and a pool for each role would not stay warm), a database for each of PostgreSQL's tenants (7 MB each, 200 GB in all),
 several primaries a node (a failover would spread better, but there would be more logs under the one cap), slow reads, and a limit on memory.

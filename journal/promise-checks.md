@@ -864,3 +864,38 @@ and idempotency keys across a planned move. Nothing was added to `chaos` for the
 `any_replicas_full_disk_refuses_growth_first_and_deletes_never` failed when INSERT loaded all partitions at once. That was taken out, but COPY still does so. We guess that each leader counts only its own pledges.
 
 Not run: `make regressions`, `make mutants`, `make clients`, `make siege`, `make shops`, `make suites`, `make pools`, `make console`, `make model`, `make crash-points` and `scripts/neighbours`.
+
+## The checks at ce6349e5
+That batch brought format 7: restarts with proof, resumed links, roles, collations, searches that read around idle writers, and pages of marks. Someone who wrote none of it ran the first four rows, on a quick build and a very busy machine.
+After it came a narrower rule for restarts with proof, and fixes of collations and domains.
+
+| check | outcome |
+| --- | --- |
+| the black-box check, seed 124406709, four clusters | passed: 996,433 transactions, 832 faults, longest gap 16.4 s. Two more clusters of moves passed |
+| `scripts/upgrade`, from the binary of 686a2d9a | passed: 2,325 writes, 78 splits and merges |
+| `chaos` for 150 s, seed 2221303219 | 28 faults, no broken promise |
+| the scripts of earlier bugs | 119 of 124 passed, and five could not tell. Two assume an earlier placement, and adapted copies pass. One needs a quiet machine, and one more time. In one a split took over 120 s |
+| 150 new seeds each of `kv`, `split` and `churn`, from 3700550, with the narrower rule | none failed. `sql` and `cells` were stopped after 500 s, without a verdict |
+| `make regressions`, for the new edits and five that changes had touched | 32 of 33 failed without their fix. The other's story depended on the schedule, and is caught since that was mended |
+
+**What the check excuses** was read for one cluster. Five transactions of under 0.3 s got "rows have moved", and five "was aborted", which the promises do not excuse. That is not traced.
+Nor is the slow split: in three more runs its script's splits took 12 to 74 s, against 15 to 44 s on the guided build of 78224922.
+
+**Aimed at the new mechanisms,** by two more testers, for an hour and for half of one:
+
+| found | |
+| --- | --- |
+| [an old disk was proved by its repair](bugs/old-disk-was-proved-by-its-repair.md), and lost a commit | mended |
+| so did a disk that a node had left under the released build, and [two disks that were given up](restarting-with-proof.md#two-disks-that-were-both-given-up), in three ways | mended; all four scripts pass |
+| `lag` with a negative offset gave NULL under a `LIMIT` | mended |
+| a database with a locale could not be backed up, and its `min` of `citext` was empty | mended |
+| collations and domains' checks were dropped in rows and functions | mended in part; the rest is a known issue |
+
+They found nothing in 14 runs of faults with 14,700 resumed links, some 4,000 histories with idle writers or across partitions, 111 splits and merges beside SQLite, and 1,100 statements on roles and the like.
+Not tried: cells, replay beyond 64 MB, and moves of over 330,000 rows. Nothing was added to `chaos` for the new mechanisms.
+
+**The review of changed fault tests.** The two that had become weaker are strict again. Three were eased along with the behaviour: a copy's pace now aims at 40 ms, a node beside other tasks is slow only if its tenants feel them,
+and a queue at a popular row has no bound of 30 s, but all in it must commit. The story and the model of restarts with proof were changed after the review, to ask for a wait where they had asked for service.
+
+Of 19 bugs that were planted in the mover, four were missed. Two stories were added for them, and they were not planted again.
+Not run: all of `make regressions`, and `make mutants`, `make clients`, `make suites`, `make pools`, `make model` and `make crash-points`. `scripts/neighbours` settled nothing on the busy machine.

@@ -875,7 +875,8 @@ After it came a narrower rule for restarts with proof, and fixes of collations a
 | `scripts/upgrade`, from the binary of 686a2d9a | passed: 2,325 writes, 78 splits and merges |
 | `chaos` for 150 s, seed 2221303219 | 28 faults, no broken promise |
 | the scripts of earlier bugs | 119 of 124 passed, and five could not tell. Two assume an earlier placement, and adapted copies pass. One needs a quiet machine, and one more time. In one a split took over 120 s |
-| 150 new seeds each of `kv`, `split` and `churn`, from 3700550, with the narrower rule | none failed. `sql` and `cells` were stopped after 500 s, without a verdict |
+| the black-box check again, for only 200 s, on the shipped binary with all fixes, seed 20270308 | 747,458 transactions and 381 faults broke no promise. **Three of four clusters still give FAIL,** for `fault-not-tested`: four to six kinds of fault did not come up in that time |
+| 150 new seeds each of `kv`, `split`, `churn`, `sql` and `cells`, from 3700550, with the narrower rule | none failed. A first try of the last two was stopped after 500 s |
 | `make regressions`, for the new edits and five that changes had touched | 32 of 33 failed without their fix. The other's story depended on the schedule, and is caught since that was mended |
 
 **What the check excuses** was read for one cluster. Five transactions of under 0.3 s got "rows have moved", and five "was aborted", which the promises do not excuse. That is not traced.

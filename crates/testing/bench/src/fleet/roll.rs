@@ -100,6 +100,9 @@ pub struct Roll {
     /// The large shops have products of this many MiB together, and half of their look-ups are of those.
     #[arg(long, default_value_t = 0, requires = "shops")]
     products_mib: u32,
+    /// The most connections that a tenant's pool holds [default: 128 with --shops, and otherwise 256]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pool_max: Option<u32>,
     /// Every tenant sends only this share of its peak, and declares the same plan.
     #[arg(long, default_value_t = 100.0)]
     load_percent: f64,
@@ -286,6 +289,7 @@ impl Roll {
             Class::Flooding => FLOOD_FACTOR * f64::from(tps),
             _ => honest_tps,
         };
+        let habits = if self.shops.is_some() { Habits::SHOPS } else { Habits::LARKSPUR };
         Tenant {
             name: format!("{}_{class}_{number}", self.prefix).replace('-', "_"),
             class,
@@ -295,7 +299,7 @@ impl Roll {
             warehouses,
             accounts,
             products: product_bytes as usize / shop::PRODUCT_BYTES,
-            habits: if self.shops.is_some() { Habits::SHOPS } else { Habits::LARKSPUR },
+            habits: Habits { pool_max: self.pool_max.unwrap_or(habits.pool_max), ..habits },
             document_bytes: document_bytes as usize,
             bulk_rows,
             seed,

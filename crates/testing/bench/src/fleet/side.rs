@@ -18,7 +18,7 @@ use crate::local::Api;
 use crate::postgres::{self, STANDBYS, Servers};
 
 /// Three servers share a machine, and each may have all of a large tenant's pool.
-const SETTINGS: &str = "listen_addresses = '*'\nshared_buffers = 2GB\nmax_connections = 1000";
+const SETTINGS: &str = "listen_addresses = '*'\nshared_buffers = 2GB\nmax_connections = 2000";
 
 #[derive(Clone)]
 pub enum Side {

@@ -142,7 +142,8 @@ fn pick(schema: Schema, random: &mut SmallRng) -> [i64; 2] {
     let mut skewed = |count: i64| (random.random::<f64>().powf(1.5) * count as f64) as i64;
     let (branch, per_branch) = (skewed(BRANCHES), schema.rows(Table::Account) / BRANCHES);
     let branches = [branch, if stays_in_branch { branch } else { skewed(BRANCHES) }];
-    branches.map(|branch| skewed(per_branch) * BRANCHES + branch)
+    let [from, to] = branches.map(|branch| skewed(per_branch) * BRANCHES + branch);
+    [from, if stays_in_branch { schema.relative(from, to, per_branch * BRANCHES) } else { to }]
 }
 
 async fn attempt_in(

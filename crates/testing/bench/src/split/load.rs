@@ -20,9 +20,8 @@ const CHUNKS_AHEAD_MAX: usize = 4;
 /// Of each `COPY` into a split tenant.
 const SLICE_BYTES: usize = 4 << 20;
 
-pub const TABLES: &str = "
+const TABLES: &str = "
     CREATE TABLE branch (id bigint PRIMARY KEY);
-    INSERT INTO branch SELECT generate_series(0, 255);
     CREATE TABLE customer (id bigserial PRIMARY KEY, branch_id bigint, number bigint, note text);
     CREATE TABLE account (id bigserial PRIMARY KEY, customer_id bigint, balance bigint, note text);
     CREATE TABLE entry (id bigserial PRIMARY KEY, account_id bigint, transfer bigint, note text)";
@@ -48,7 +47,21 @@ pub struct Load<'a> {
 }
 
 impl Load<'_> {
-    /// The [`TABLES`] must exist.
+    /// Before the tenant is split, since a layout hashes an index that is newer than itself.
+    pub async fn create(self) -> Result<()> {
+        let client = self.database.connect_within(RECONNECT_PATIENCE).await?;
+        let last = self.schema.branches() - 1;
+        client.batch_execute(TABLES).await?;
+        client
+            .batch_execute(&format!("INSERT INTO branch SELECT generate_series(0, {last})"))
+            .await?;
+        if self.loaders.is_some() {
+            client.batch_execute(&INDEXES.join(";")).await?;
+        }
+        Ok(())
+    }
+
+    /// After [`Load::create`].
     pub async fn run(self) -> Result<()> {
         try_join_all(Table::ALL.map(|table| self.fill(table))).await?;
         Ok(self.database.connect().await?.batch_execute(CONSTRAINTS).await?)
@@ -63,7 +76,6 @@ impl Load<'_> {
                 client.batch_execute(INDEXES[table as usize]).await?;
             }
             Some(loaders) => {
-                client.batch_execute(INDEXES[table as usize]).await?;
                 let slices = Mutex::new(self.schema.slices(0..rows, SLICE_BYTES));
                 let next = || slices.lock().next();
                 try_join_all((0..loaders).map(|_| self.copy_each(table, next))).await?;

@@ -64,10 +64,9 @@ pub struct Options {
     note_bytes: usize,
     #[arg(long, default_value_t = 4)]
     entries_per_account: u32,
-    /// Load it into so many partitions, as a tenant that no one disk holds must be. They are filled by hash,
-    /// and the families are then brought together.
-    #[arg(long, default_value_t = 1)]
-    load_into: usize,
+    /// Load it into so many partitions, as a tenant that no one disk holds must be. Each has 256 families.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    load_into: u8,
     /// Connections that fill each table of a split tenant, and that check it at the end.
     #[arg(long, default_value = "8")]
     loaders: NonZeroUsize,
@@ -150,15 +149,17 @@ pub async fn run(options: Options) -> Result<Report> {
         database = database.behind(&options.gateways)?;
     }
     let (bytes, entries) = (options.megabytes * 1_000_000, options.entries_per_account.into());
-    let (schema, began) = (Schema::of_size(bytes, options.note_bytes, entries), Instant::now());
-    database.connect_within(RECONNECT_PATIENCE).await?.batch_execute(load::TABLES).await?;
-    let loaders = (options.load_into > 1).then_some(options.loaders.get());
+    let schema = Schema::of_size(bytes, options.note_bytes, entries, options.load_into);
+    let (partitions, began) = (usize::from(options.load_into), Instant::now());
+    let loaders = (partitions > 1).then_some(options.loaders.get());
+    let load = Load { schema, database: &database, loaders };
+    load.create().await?;
     if loaders.is_some() {
-        options.split(&cluster, options.load_into, json!("hash")).await?;
+        options.split(&cluster, partitions, Schema::loading_layout()).await?;
     }
-    Load { schema, database: &database, loaders }.run().await?;
+    load.run().await?;
     if loaders.is_some() && !options.by_hash {
-        options.split(&cluster, options.load_into, json!({ "layout": Schema::layout() })).await?;
+        options.split(&cluster, partitions, Schema::layout()).await?;
     }
     let load_seconds = began.elapsed().as_secs_f64();
     eprintln!("the load took {load_seconds:.0} s");
@@ -229,9 +230,8 @@ impl Options {
         sleep(WARM_UP.min(Duration::from_secs(self.rest_seconds))).await;
         let (rested, at_rest) = (self.sample(cluster).await?, cluster.spent()?);
         sleep(Duration::from_secs(self.rest_seconds)).await;
-        let by = if self.by_hash { json!("hash") } else { json!({ "layout": Schema::layout() }) };
         let (at_order, ([given, running], ended)) =
-            (cluster.spent()?, self.split(cluster, partitions, by).await?);
+            (cluster.spent()?, self.split(cluster, partitions, Schema::layout()).await?);
         let spent = [at_rest, at_order, cluster.spent()?];
         Ok(Order { partitions, samples: [rested, given, running], ended, spent })
     }
@@ -241,8 +241,9 @@ impl Options {
         &self,
         cluster: &Cluster,
         partitions: usize,
-        by: Value,
+        layout: Value,
     ) -> Result<([Sample; 2], Instant)> {
+        let by = if self.by_hash { json!("hash") } else { json!({ "layout": layout }) };
         let (given, order) =
             (self.sample(cluster).await?, json!({ "partitions": partitions, "by": by }));
         cluster.call(|api| api.start_split(&self.name, &order))?;

@@ -2,6 +2,10 @@
 //!
 //! Every row that is loaded is a function of its id, so that a tenant of any size can be checked
 //! row by row without being remembered.
+//!
+//! A tenant that no one disk holds must be loaded split, and only rows that are placed by their keys
+//! load in bulk. So each row's parent is one whose id hashes to the same partition. The families are
+//! then together already, and no row moves when [`Schema::layout`] replaces [`Schema::loading_layout`].
 
 use std::io::Write;
 use std::ops::Range;
@@ -9,10 +13,15 @@ use std::ops::Range;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rookery_layout::{FamilyMap, Rule, Slot};
+use rookery_value::key;
 use serde_json::{Value, json};
 
 pub const OPENING_BALANCE: i64 = 1000;
+/// For each partition that is loaded.
 pub const BRANCHES: i64 = 256;
+/// Among this many ids for each partition, all but surely one hashes to any given partition.
+const CANDIDATES_PER_PARTITION: i64 = 32;
 const ACCOUNTS_PER_CUSTOMER: i64 = 2;
 /// What a row and its index entries take besides its note.
 const ROW_OVERHEAD_BYTES: u64 = 55;
@@ -31,6 +40,9 @@ pub struct Schema {
     customers: i64,
     entries_per_account: i64,
     note_bytes: usize,
+    branches: i64,
+    /// Where each id is loaded.
+    places: &'static FamilyMap,
 }
 
 impl Table {
@@ -47,11 +59,29 @@ impl Table {
 }
 
 impl Schema {
-    pub fn of_size(bytes: u64, note_bytes: usize, entries_per_account: i64) -> Schema {
+    pub fn of_size(
+        bytes: u64,
+        note_bytes: usize,
+        entries_per_account: i64,
+        partitions: u8,
+    ) -> Schema {
         let rows = (bytes / (note_bytes as u64 + ROW_OVERHEAD_BYTES)) as i64;
         let customers = rows / (1 + ACCOUNTS_PER_CUSTOMER * (1 + entries_per_account));
         let customers = (customers / BRANCHES).max(1) * BRANCHES;
-        Schema { customers, entries_per_account, note_bytes }
+        let branches = BRANCHES * (1 + CANDIDATES_PER_PARTITION * i64::from(partitions - 1));
+        let rule = Rule::Buckets((0..partitions).map(Slot).collect());
+        let places = Box::leak(Box::new(FamilyMap { table: Default::default(), rule }));
+        Schema { customers, entries_per_account, note_bytes, branches, places }
+    }
+
+    pub fn loading_layout() -> Value {
+        let by_id = json!({ "by": { "columns": ["id"] } });
+        json!({ "tables": { "branch": by_id, "customer": by_id, "account": by_id, "entry": by_id } })
+    }
+
+    /// In a tenant that is loaded split, most have no customers.
+    pub fn branches(self) -> i64 {
+        self.branches
     }
 
     /// A branch is a family, and all that descends from it goes with it.
@@ -70,16 +100,29 @@ impl Schema {
         [self.customers, accounts, accounts * self.entries_per_account][table as usize]
     }
 
-    /// A loaded row's branch is its id, modulo the number of branches.
+    /// An id of the same branch as `id`, from `near` on, in a table of so many `rows`. Ids share a branch
+    /// if they are equal modulo [`BRANCHES`], and are loaded into one partition.
+    pub fn relative(self, id: i64, near: i64, rows: i64) -> i64 {
+        let mut bytes = Vec::new();
+        let mut place = |id| {
+            bytes.clear();
+            key::encode(&rookery_value::Value::Int(id), key::Order::ASCENDING, &mut bytes);
+            self.places.slot(&bytes)
+        };
+        let (own, first) = (place(id), near / BRANCHES * BRANCHES + id % BRANCHES);
+        let mut candidates = (0..rows / BRANCHES).map(|step| (first + step * BRANCHES) % rows);
+        candidates.find(|&it| place(it) == own).unwrap_or(first)
+    }
+
     pub fn parent(self, table: Table, id: i64) -> i64 {
         let parents = match table {
-            Table::Customer => BRANCHES,
+            Table::Customer => return self.relative(id, 0, self.branches),
             Table::Account => self.rows(Table::Customer),
             Table::Entry => self.rows(Table::Account),
         };
         let due = id / (self.rows(table) / parents);
         let earlier = SmallRng::seed_from_u64(id as u64).random_range(0..CONTEMPORARIES);
-        (due - earlier).rem_euclid(parents) / BRANCHES * BRANCHES + id % BRANCHES
+        self.relative(id, (due - earlier).rem_euclid(parents), parents)
     }
 
     /// The third column, as it is loaded.

@@ -90,6 +90,12 @@ impl Database {
         self
     }
 
+    /// For a bulk load, since a server that holds one back looks silent.
+    pub fn waiting_out_silence(mut self) -> Database {
+        self.config.tcp_user_timeout(Duration::ZERO);
+        self
+    }
+
     /// Another database of the same server, for another user with the same password.
     pub fn sibling(&self, user: &str, name: &str) -> Database {
         let mut config = self.config.clone();

@@ -13,9 +13,9 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio_postgres::Client;
 
-use super::client::{Outcome, RECONNECT_PATIENCE, Transfer};
+use super::client::{Outcome, RECONNECT_PATIENCE, Transfer, begin_anywhere};
 use super::schema::{Schema, Table};
-use crate::database::Database;
+use crate::database::{Database, Setback};
 
 const SAMPLED_CHILDREN: i64 = 4000;
 const SAMPLED_NUMBERS: i64 = 500;
@@ -95,6 +95,7 @@ impl Audit<'_> {
             (wrong, missing) = (wrong + slice.wrong, missing + slice.missing);
             slice.children.into_iter().for_each(|it| *children.entry(it.0).or_default() += it.1);
         }
+        eprintln!("{name} has {wrong} wrong rows, and lacks {missing}");
         self.count(wrong, &format!("rows of {name} are wrong, there twice, or were refused"));
         self.count(missing, &format!("rows of {name} are missing"));
         let list =
@@ -151,7 +152,25 @@ impl Slice {
         ids: Range<i64>,
         gains: Arc<HashMap<i64, i64>>,
     ) -> Result<Slice> {
-        let client = database.connect_within(RECONNECT_PATIENCE).await?;
+        loop {
+            let client = database.connect_within(RECONNECT_PATIENCE).await?;
+            match Slice::read_once(schema, &client, table, ids.clone(), &gains).await {
+                Err(error) if error.downcast_ref().map(Setback::of) == Some(Setback::Retryable) => {
+                    eprintln!("a slice is read again: {error:#}");
+                }
+                slice => return slice,
+            }
+        }
+    }
+
+    async fn read_once(
+        schema: Schema,
+        client: &Client,
+        table: Table,
+        ids: Range<i64>,
+        gains: &HashMap<i64, i64>,
+    ) -> Result<Slice> {
+        begin_anywhere(client, schema).await?;
         let query = format!("SELECT * FROM {} WHERE id >= $1 AND id < $2", table.name());
         let mut rows = pin!(client.query_raw(&query, [ids.start, ids.end]).await?);
         let (mut slice, mut note) = (Slice::default(), Vec::new());

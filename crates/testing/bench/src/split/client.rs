@@ -136,6 +136,15 @@ pub async fn tell_each_second(traffic: Arc<Traffic>) {
     }
 }
 
+/// Begins a transaction at a random partition, by giving it a first row there. A `COPY` or a scan by
+/// itself runs at the tenant's home, whose node would then bound a whole load or audit.
+pub async fn begin_anywhere(client: &Client, schema: Schema) -> Result<()> {
+    let branch = rand::random_range(0..schema.branches());
+    client.batch_execute("BEGIN").await?;
+    client.execute("SELECT FROM branch WHERE id = $1 FOR KEY SHARE", &[&branch]).await?;
+    Ok(())
+}
+
 /// Mostly of one branch. Low branches are the busier, and so are low ids.
 fn pick(schema: Schema, random: &mut SmallRng) -> [i64; 2] {
     let stays_in_branch = !random.random_bool(CROSS_BRANCH_SHARE);
@@ -151,6 +160,8 @@ async fn attempt_in(
     Traffic { database, errors, .. }: &Traffic,
     transfer: &mut Transfer,
 ) -> Result<()> {
+    // As a pool does, which is what the server takes these clients for when it retires a connection.
+    session.take_if(|it| it.client.is_closed());
     let sent = async {
         match session {
             Some(session) => session.send(transfer).await,

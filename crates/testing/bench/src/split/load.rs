@@ -11,14 +11,14 @@ use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use tokio_postgres::Client;
 
-use super::client::RECONNECT_PATIENCE;
+use super::client::{RECONNECT_PATIENCE, begin_anywhere};
 use super::schema::{Schema, Table};
 use crate::database::{Database, Setback};
 
 const CHUNK_BYTES: usize = 1 << 20;
 const CHUNKS_AHEAD_MAX: usize = 4;
 /// Of each `COPY` into a split tenant.
-const SLICE_BYTES: usize = 4 << 20;
+const SLICE_BYTES: usize = 16 << 20;
 
 const TABLES: &str = "
     CREATE TABLE branch (id bigint PRIMARY KEY);
@@ -27,13 +27,12 @@ const TABLES: &str = "
     CREATE TABLE entry (id bigserial PRIMARY KEY, account_id bigint, transfer bigint, note text)";
 /// A whole tenant builds these quickest after its rows are in, and a split one along with them.
 const INDEXES: [&str; 3] = [
-    "CREATE INDEX ON customer (branch_id)",
+    "CREATE INDEX ON customer (branch_id); CREATE UNIQUE INDEX ON customer (number)",
     "CREATE INDEX ON account (customer_id)",
     "CREATE INDEX ON entry (account_id); CREATE INDEX ON entry (transfer)",
 ];
 /// The foreign keys are checked only for new rows.
 const CONSTRAINTS: &str = "
-    CREATE UNIQUE INDEX ON customer (number);
     ALTER TABLE customer ADD FOREIGN KEY (branch_id) REFERENCES branch NOT VALID;
     ALTER TABLE account ADD FOREIGN KEY (customer_id) REFERENCES customer NOT VALID;
     ALTER TABLE entry ADD FOREIGN KEY (account_id) REFERENCES account NOT VALID";
@@ -64,11 +63,17 @@ impl Load<'_> {
     /// After [`Load::create`].
     pub async fn run(self) -> Result<()> {
         try_join_all(Table::ALL.map(|table| self.fill(table))).await?;
-        Ok(self.database.connect().await?.batch_execute(CONSTRAINTS).await?)
+        Ok(self
+            .database
+            .connect_within(RECONNECT_PATIENCE)
+            .await?
+            .batch_execute(CONSTRAINTS)
+            .await?)
     }
 
     async fn fill(self, table: Table) -> Result<()> {
-        let (client, name) = (self.database.connect().await?, table.name());
+        let (client, name) =
+            (self.database.connect_within(RECONNECT_PATIENCE).await?, table.name());
         let (began, rows) = (Instant::now(), self.schema.rows(table));
         match self.loaders {
             None => {
@@ -89,14 +94,21 @@ impl Load<'_> {
     async fn copy_each(self, table: Table, next: impl Fn() -> Option<Range<i64>>) -> Result<()> {
         let client = self.database.connect_within(RECONNECT_PATIENCE).await?;
         while let Some(ids) = next() {
-            while let Err(error) = self.copy(&client, table, ids.clone()).await {
+            while let Err(error) = self.copy_anywhere(&client, table, ids.clone()).await {
                 match error.downcast_ref().map(Setback::of) {
                     Some(Setback::Retryable) => eprintln!("a COPY is sent again: {error:#}"),
                     _ => return Err(error),
                 }
+                client.batch_execute("ROLLBACK").await?;
             }
         }
         Ok(())
+    }
+
+    async fn copy_anywhere(self, client: &Client, table: Table, ids: Range<i64>) -> Result<()> {
+        begin_anywhere(client, self.schema).await?;
+        self.copy(client, table, ids).await?;
+        Ok(client.batch_execute("COMMIT").await?)
     }
 
     async fn copy(self, client: &Client, table: Table, ids: Range<i64>) -> Result<()> {

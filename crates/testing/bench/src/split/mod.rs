@@ -152,7 +152,8 @@ pub async fn run(options: Options) -> Result<Report> {
     let schema = Schema::of_size(bytes, options.note_bytes, entries, options.load_into);
     let (partitions, began) = (usize::from(options.load_into), Instant::now());
     let loaders = (partitions > 1).then_some(options.loaders.get());
-    let load = Load { schema, database: &database, loaders };
+    let patient = database.clone().waiting_out_silence();
+    let load = Load { schema, database: &patient, loaders };
     load.create().await?;
     if loaders.is_some() {
         options.split(&cluster, partitions, Schema::loading_layout()).await?;
@@ -207,8 +208,7 @@ pub async fn run(options: Options) -> Result<Report> {
     };
     // The audit of a large tenant is long, and the figures should not be lost with it.
     eprintln!("{}\nchecking every row", serde_json::to_string(&report.orders)?);
-    report.wrong =
-        Audit::run(schema, &traffic.database, options.loaders.get(), &all.transfers).await?;
+    report.wrong = Audit::run(schema, &patient, options.loaders.get(), &all.transfers).await?;
     Ok(report)
 }
 

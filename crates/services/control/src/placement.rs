@@ -17,6 +17,8 @@ use crate::{Error, Result};
 pub const REPLICAS: usize = 3;
 /// So a node talks to four peers, and its leaders can be spread over as many.
 const COPYSETS_PER_NODE: usize = 2;
+/// A node founds one set more if its sets hold this share more replicas than the emptiest three nodes do.
+const UNEVEN_LOAD_DIVISOR: u128 = 30;
 /// A node with more takes no leader for the sake of evenness.
 const STRAIN_MAX: usize = (rookery_packer::FILL * 1000.0) as usize;
 
@@ -185,7 +187,8 @@ impl Fleet {
 
     /// A set of nodes to use in place of `ideal`, which are the best three. Each further set is one
     /// more way for three failures to lose data, and more peers among which a node's messages are
-    /// divided. So the best node founds a set only until it has [`COPYSETS_PER_NODE`].
+    /// divided. So the best node founds a set only until it has [`COPYSETS_PER_NODE`], or one more if those
+    /// cannot be filled evenly: of four nodes in three sets, one would hold every partition.
     fn copyset_like(&self, ideal: &[NodeId], copysets: &[[NodeId; 3]]) -> Option<Vec<NodeId>> {
         let load = |set: &[NodeId]| self.known(set).map(|node| node.load as u128).sum::<u128>();
         let strain = |set: &[NodeId]| self.known(set).map(|node| node.strain).sum::<usize>();
@@ -201,7 +204,12 @@ impl Fleet {
             (*ideal.first()?, Vec::from_iter(copysets.iter().filter(|it| is_sound(*it))));
         let sets_of = |node: NodeId| sound.iter().filter(move |set| set.contains(&node));
         if sets_of(first).count() >= COPYSETS_PER_NODE {
-            return sets_of(first).min_by_key(|set| load(**set)).map(|set| set.to_vec());
+            let emptiest = sets_of(first).min_by_key(|set| load(**set))?;
+            let slack = (load(ideal) / UNEVEN_LOAD_DIVISOR).max(REPLICAS as u128);
+            let founds_another = load(*emptiest) > load(ideal) + slack
+                && sets_of(first).count() == COPYSETS_PER_NODE
+                && is_sound(ideal);
+            return Some(if founds_another { ideal.to_vec() } else { emptiest.to_vec() });
         }
         let mut set = vec![first];
         while set.len() < REPLICAS {
@@ -465,6 +473,17 @@ mod tests {
             assert!((nodes * 2 / 3..=nodes * 4 / 5 + 1).contains(&copysets.len()), "{copysets:?}");
             let loads = Vec::from_iter(fleet.nodes().map(|node| node.load * nodes / 30));
             assert!(loads.iter().all(|percent| (70..=135).contains(percent)), "{loads:?}");
+        }
+    }
+
+    #[test]
+    fn every_node_of_a_small_fleet_holds_as_many_replicas() {
+        for nodes in 4..=9 {
+            let lines = Vec::from_iter((0..nodes).map(|at| format!("n{at} - 0")));
+            let mut fleet = fleet(&Vec::from_iter(lines.iter().map(String::as_str)));
+            assert!(place_many(&mut fleet, 1000, Vec::new()).len() <= nodes);
+            let loads = Vec::from_iter(fleet.nodes().map(|node| node.load * nodes / 30));
+            assert!(loads.iter().all(|percent| (97..=103).contains(percent)), "{loads:?}");
         }
     }
 

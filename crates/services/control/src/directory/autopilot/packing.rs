@@ -45,6 +45,8 @@ const DIRECTORY_BYTES: u64 = 64 << 20;
 /// A partition, its tenant as the plan saw it, and its new voters.
 type Order = (Arc<TenantRecord>, PartitionId, Vec<NodeId>);
 
+type LedTps = BTreeMap<NodeId, BTreeMap<Option<NodeId>, u64>>;
+
 /// What the packing remembers from round to round.
 #[derive(Default)]
 pub struct Packing {
@@ -53,8 +55,8 @@ pub struct Packing {
     pub outlooks: BTreeMap<NodeId, (Capacity, Outlook)>,
     pub bounds: Option<Bounds>,
     copysets: Vec<[NodeId; 3]>,
-    /// The declared rates of the large tenants that each node leads.
-    led_tps: BTreeMap<NodeId, u64>,
+    /// The declared rates of the large tenants that each node leads, by their heirs.
+    led_tps: LedTps,
     pub(super) calm: Hysteresis,
     pub(super) limits: Limits,
     /// The nodes that took part in the last plan. `None` before the term's first.
@@ -72,13 +74,15 @@ impl Packing {
         self.settled.is_some()
     }
 
-    /// Puts first the voter that is to lead a new tenant. Its pools may never follow a later move.
+    /// Puts first the voter that is to lead a new tenant, since its pools may never follow a later move.
+    /// Next comes the one that would inherit least from that leader.
     pub fn choose_leader(&mut self, fleet: &Fleet, voters: &mut [NodeId], tps: u32) {
         if tps >= LARGE_TPS_MIN {
-            let rank = |node: &NodeId| (!fleet.is_alive(*node), self.led_tps.get(node));
-            let lightest = (0..voters.len()).min_by_key(|&at| rank(&voters[at]));
-            voters[..=lightest.unwrap_or(0)].rotate_right(1);
-            *self.led_tps.entry(voters[0]).or_default() += u64::from(tps);
+            let led = |node| self.led_tps.get(&node).map(|it| it.values().sum::<u64>());
+            voters.sort_by_key(|&node| (!fleet.is_alive(node), led(node)));
+            let heirs = self.led_tps.entry(voters[0]).or_default();
+            voters[1..].sort_by_key(|&node| (!fleet.is_alive(node), heirs.get(&Some(node))));
+            *heirs.entry(voters.get(1).copied()).or_default() += u64::from(tps);
         }
     }
 
@@ -232,13 +236,14 @@ impl DirectoryLeader {
         }
     }
 
-    fn led_tps(&self) -> BTreeMap<NodeId, u64> {
-        let (tenants, mut led_tps) = (self.agent().mirror.tenants(), BTreeMap::new());
+    fn led_tps(&self) -> LedTps {
+        let (tenants, mut led_tps) = (self.agent().mirror.tenants(), LedTps::new());
         let census = self.directory.census.lock();
         for record in tenants.iter().filter(|it| it.quota.tps >= LARGE_TPS_MIN && !it.is_dropped())
         {
             for partition in record.serving() {
-                *led_tps.entry(seats(&census, partition)[0]).or_default() +=
+                let seats = seats(&census, partition);
+                *led_tps.entry(seats[0]).or_default().entry(seats.get(1).copied()).or_default() +=
                     u64::from(record.quota.tps) / record.serving().count() as u64;
             }
         }

@@ -1,8 +1,10 @@
 //! Who takes over the leaderships of a node that is about to stop.
 //!
-//! Each goes to the follower that leads fewest. So in a rolling restart they fill the node that was restarted last,
-//! and none ends up with twice its share.
+//! The tenant with the most sessions goes first, to the follower that has fewest (longest processing time first).
+//! Those without any go to the one that leads fewest. So in a rolling restart they fill the node that was
+//! restarted last, and none ends up with twice its share.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -27,19 +29,21 @@ impl Control {
         let count = async |peer: NodeInfo| {
             let report =
                 agent::ask::<Report>(cluster, &peer, &Request::Report, REPORT_PATIENCE).await;
-            Some((peer.id, report.ok()?.leaders))
+            report.ok().map(|it| (peer.id, (it.connections.sessions, it.leaders)))
         };
         let mut led = BTreeMap::from_iter(
             join_all(peers.into_iter().map(&count)).await.into_iter().flatten(),
         );
         let (mut leaders, mut heirs) = (cluster.leaders(), BTreeMap::new());
+        let sessions_of = |home| u64::from(self.agent.connections.sessions_by_name(home));
         // Tenants of one age are often of one size.
-        leaders.sort_by_cached_key(|_| env.random_u64());
+        leaders.sort_by_cached_key(|it| (Reverse(sessions_of(it.partition())), env.random_u64()));
         for leader in leaders {
-            let voters = leader.voters();
+            let (voters, own) = (leader.voters(), sessions_of(leader.partition()));
             let followers = led.iter_mut().filter(|(node, _)| voters.contains(node));
-            if let Some((&heir, count)) = followers.min_by_key(|(_, count)| **count) {
-                *count += 1;
+            let rank = |(sessions, leaders)| ((own > 0).then_some(sessions), leaders);
+            if let Some((&heir, counts)) = followers.min_by_key(|(_, counts)| rank(**counts)) {
+                *counts = (counts.0 + own, counts.1 + 1);
                 heirs.insert(leader.partition(), heir);
             }
         }

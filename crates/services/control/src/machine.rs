@@ -100,7 +100,7 @@ pub struct Briefing {
 }
 
 /// Whatever has changed since the node was last asked. If it is lost, profiles have a gap.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Readings {
     pub elapsed: Duration,
     pub cpu_time: Duration,

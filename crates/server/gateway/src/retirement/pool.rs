@@ -23,6 +23,8 @@ const STALE_ANSWERS_MAX: Duration = NAME_LIFETIME.saturating_add(Duration::from_
 const TURNOVER: Duration = Duration::from_secs(3);
 /// A session that is younger may belong to a client that connects for each request.
 const LIFETIME_MIN: Duration = Duration::from_secs(5);
+/// The same while none of its pool has ended. The autopilot balances a new load after two seconds, and must know by then.
+const FIRST_LIFETIME_MIN: Duration = Duration::from_millis(500);
 /// How often a node compares its sessions of a busy split tenant with those of the other leaders.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(2);
 /// A pool whose surplus comes straight back is left alone twice as long each time, up to this long.
@@ -61,7 +63,7 @@ struct Pool {
     /// The node is slow, and the ways that pools absorb have had their time.
     is_urgent: AtomicBool,
     sessions_peak: AtomicU32,
-    /// Of the longest-lived session that has ended.
+    /// Of the longest-lived session that has ended, and at least one if any has.
     lifetime_seconds: AtomicU32,
     /// Since the last review.
     transactions: AtomicU32,
@@ -239,7 +241,8 @@ impl Membership {
     /// Whether it is older than its pool has been seen to let a connection get.
     pub fn has_outlived_pool(&self, now: Moment) -> bool {
         let lifetime = Duration::from_secs(self.pool.lifetime_seconds.load(Relaxed).into());
-        now - self.joined_at > LIFETIME_MIN + lifetime + lifetime / 4
+        let least = if lifetime.is_zero() { FIRST_LIFETIME_MIN } else { LIFETIME_MIN };
+        now - self.joined_at > least + lifetime + lifetime / 4
     }
 
     pub fn count_transaction(&self, is_pinned: bool) {
@@ -298,7 +301,7 @@ impl Drop for Membership {
         state.sessions.remove(&self.pid);
         self.pools.connections.count_departure(self.key.0);
         let lifetime = self.pools.env.now() - self.joined_at;
-        self.pool.lifetime_seconds.fetch_max(lifetime.as_secs() as u32, Relaxed);
+        self.pool.lifetime_seconds.fetch_max(lifetime.as_secs().max(1) as u32, Relaxed);
         if state.sessions.is_empty() {
             all.remove(&self.key);
         }

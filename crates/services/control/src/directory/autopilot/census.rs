@@ -106,6 +106,13 @@ impl Census {
         self.partitions.get(&partition).map(|it| it.latest_at(self.now)).unwrap_or_default()
     }
 
+    /// Whether it did anything in the last round, other than a bulk load. That ends, and so do the compactions
+    /// after it, whereas a leader that was moved for their sake may then be pinned where it went.
+    pub fn has_traffic(&self, partition: PartitionId) -> bool {
+        let latest = self.partitions.get(&partition).map(|counted| counted.latest);
+        latest.is_some_and(|(load, at)| at == self.now && !load.is_bulk())
+    }
+
     /// Of all partitions with lasting traffic that is no bulk load.
     pub fn lasting_tps(&self) -> f32 {
         let profiles = self.partitions.values().map(|counted| &counted.profile);
@@ -167,7 +174,7 @@ impl Census {
         let overhead =
             (seconds / self.timed_seconds.max(f64::EPSILON)).clamp(*OVERHEAD.start(), most);
         self.overhead = Some(overhead);
-        let mut asked = BTreeMap::<NodeId, f32>::new();
+        let (mut asked, mut loads) = (BTreeMap::<NodeId, f32>::new(), Vec::new());
         for &(node, Readings { elapsed, cpu_time, ref capacity, ref partitions, .. }) in nodes {
             let busy: Duration = partitions.iter().map(|it| it.usage.busy).sum();
             let most = cpu_time.div_duration_f64(busy) * SPENT_ELSEWHERE_MAX;
@@ -183,8 +190,11 @@ impl Census {
                 counted.leader = Some(node);
                 let load = counted.take(now, elapsed.as_secs_f64().max(1e-3), reading, overhead);
                 *asked.entry(node).or_default() += load.leader_cores;
-                if let Some(pin) = self.pins.node_of(reading.partition).filter(|&it| it != node) {
-                    *asked.entry(pin).or_default() += FORWARDING_SHARE * load.leader_cores;
+                loads.push((reading.partition, load));
+                let entries = self.pins.latest_shares(reading.partition);
+                for (gateway, share) in entries.filter(|it| it.0 != node) {
+                    *asked.entry(gateway).or_default() +=
+                        FORWARDING_SHARE * share * load.leader_cores;
                 }
                 for &voter in &reading.voters {
                     *asked.entry(voter).or_default() += load.replica_cores;
@@ -195,6 +205,12 @@ impl Census {
             Some((*node, asked.get(node).copied().unwrap_or_default(), readings.cpu_use?))
         });
         self.processors.observe(&Vec::from_iter(machines));
+        if self.processors.has_just_surged() {
+            // A mean with earlier rounds would make nodes seem to have room, and leaders seem small.
+            for (partition, load) in loads {
+                self.partitions.entry(partition).and_modify(|it| it.latest = (load, now));
+            }
+        }
         self.now = now;
         let divisions = std::mem::take(&mut self.divisions);
         divisions.values().for_each(|division| division.provide_for_newborn(self));
@@ -331,5 +347,59 @@ impl DirectoryLeader {
             rows.commit().await?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_packer::CpuUse;
+    use rookery_transaction::Tally;
+
+    use super::*;
+
+    const TENANT: PartitionId = PartitionId(7);
+
+    /// Two seconds in which the tenant commits so many transactions of so many rows, each in a millisecond.
+    fn round(census: &mut Census, transactions: u64, rows: u64) {
+        let (busy, elapsed) = (Duration::from_millis(transactions), Duration::from_secs(2));
+        let before = census.partitions.get(&TENANT).and_then(|it| it.tally).unwrap_or_default();
+        let reading = Reading {
+            partition: TENANT,
+            voters: vec![NodeId(1)],
+            usage: Usage { busy, rows_written: transactions * rows, ..Usage::default() },
+            latencies: Default::default(),
+            crossed: 0,
+            tally: Tally { committed: before.0 + transactions, ..Tally::default() },
+            stored_bytes: 0,
+            counted_bytes: 0,
+            working_set_bytes: None,
+            is_staging: false,
+            reprieve: Duration::ZERO,
+        };
+        let readings = Readings {
+            elapsed,
+            cpu_time: busy,
+            cpu_use: Some(CpuUse { cores: 1.0, processors: 1.0, ..CpuUse::default() }),
+            partitions: Vec::from_iter((transactions > 0).then_some(reading)),
+            ..Readings::default()
+        };
+        census.count(Second(census.now.0 + 2.0), &[(NodeId(1), readings)]);
+    }
+
+    #[test]
+    fn neither_a_bulk_load_nor_traffic_that_has_ended_is_there_to_be_balanced() {
+        let mut census = Census::default();
+        let seen = [(50, 1000), (50, 1000), (0, 0), (900, 2), (0, 0)].map(|(count, rows)| {
+            round(&mut census, count, rows);
+            census.has_traffic(TENANT)
+        });
+        assert_eq!(seen, [false, false, false, true, false]);
+    }
+
+    #[test]
+    fn a_load_that_has_just_surged_counts_in_full() {
+        let mut census = Census::default();
+        [200, 200, 200, 1200].into_iter().for_each(|count| round(&mut census, count, 2));
+        assert_eq!(census.latest(TENANT).transactions, 600.0);
     }
 }

@@ -190,6 +190,7 @@ impl DirectoryLeader {
                 () if is_busy || record.is_held(wall) && !yields() => Mobility::Fixed,
                 () if record.is_held(wall) => Mobility::Reluctant,
                 () if !is_in_use || profile.crossing >= CROSSING_MIN => Mobility::Reluctant,
+                () if !census.has_traffic(id) => Mobility::Reluctant,
                 () if is_handed_within(REST) => Mobility::Resting,
                 () => Mobility::Free,
             };

@@ -113,11 +113,20 @@ impl Bin {
     /// Like [`Bin::fullness`], but only of load that has lasted until now or comes round each day.
     /// A burst that is over keeps a node from being given more, and is no reason to move anything.
     pub fn pressure(&self) -> Amounts {
+        self.pressure_after(self.worst_legacy)
+    }
+
+    /// The same while no other node has failed.
+    pub fn own_pressure(&self) -> Amounts {
+        self.pressure_after(Leading::default())
+    }
+
+    fn pressure_after(&self, legacy: Leading) -> Amounts {
         let lasting = |series: Series| {
             let hours = series.0[RECENT_SLOTS..].iter().copied();
             hours.fold(series.0[0].min(series.0[1]), f32::max)
         };
-        self.shares(self.series().map(lasting), 0.0, 0)
+        self.shares(self.series_after(legacy).map(lasting), 0.0, 0)
     }
 
     /// What has been in use throughout the latest `windows`.

@@ -2,9 +2,12 @@
 //! that machines are about equally busy. It looks only at the present load, and is asked every round.
 //!
 //! Each move costs its tenant a pause and its connections. So the largest steps are taken first, and
-//! all at once, and it stops short of even. A leader goes to one of its followers if that will do, since
-//! that copies nothing. Only a node that is *pressed* sends one further, and to nodes that are empty.
+//! all at once. The cheapest are *transfers*: a large leader goes to a follower, and its connections follow.
+//! Copies, to empty nodes too, forwarding and crowds of small moves add to the fleet's work. So a plan that has those is taken
+//! only if it relieves some *pressed* node clearly more than transfers alone would.
+//!
 //! A new load is balanced on principle. After that a node must be near trouble, or it would never settle.
+//! One that is nearly full is evened out to half of the gap that would set that off again (hysteresis).
 //!
 //! A leader whose connections are *pinned* leaves them only while its node is pressed. That node goes
 //! on forwarding for it, so it is spared only a part of the work. It keeps its replica, and gets the leader back.
@@ -52,6 +55,8 @@ const COPY_GAP_MIN: f32 = 0.1;
 const STEP_MIN: f32 = 0.003;
 /// A move that copies must gain this many times what a handover would.
 const COPY_HANDICAP: f32 = 2.0;
+/// A plan with copies or forwarding must leave some pressed node this much less busy than transfers would.
+const COSTLY_RELIEF_MIN: f32 = 0.04;
 /// A larger partition changes one replica at most.
 const CHEAP_BYTES_MAX: u64 = 256 << 20;
 /// In one plan.
@@ -154,12 +159,19 @@ pub fn handovers(
     let mut planner = Planner::new(hosts, led);
     planner.evacuate();
     if let Some(phase) = phase {
-        planner.balance(phase);
+        planner = planner.cheapest_balance(phase);
         planner.return_some();
     }
     planner.handovers
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Means {
+    Transfers,
+    Any,
+}
+
+#[derive(Clone)]
 struct Planner<'a> {
     hosts: &'a BTreeMap<NodeId, Host>,
     led: &'a [Led],
@@ -181,7 +193,8 @@ impl<'a> Planner<'a> {
     fn new(hosts: &'a BTreeMap<NodeId, Host>, led: &'a [Led]) -> Planner<'a> {
         let utilization = hosts.iter().map(|(&node, host)| (node, host.line.base)).collect();
         let (movable, copysets, taken_bytes, handovers) = Default::default();
-        let recovering = led.iter().filter_map(Led::returns_to).collect();
+        let displaced = led.iter().filter(|it| it.displaced_from.is_some());
+        let recovering = displaced.filter_map(Led::returns_to).collect();
         let mut planner = Planner {
             hosts,
             led,
@@ -227,7 +240,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn balance(&mut self, phase: Phase) {
+    fn cheapest_balance(self, phase: Phase) -> Self {
         let pressed = self.utilization.iter().filter_map(|(&node, &utilization)| {
             // Latency would take several rounds to tell.
             let is_surging = phase == Phase::NewLoad && utilization > SURGING_UTILIZATION;
@@ -240,25 +253,51 @@ impl<'a> Planner<'a> {
             Some((node, aim))
         });
         let aims = BTreeMap::from_iter(pressed);
+        let cheap = self.clone().balance(phase, &aims, Means::Transfers);
+        let unrelieved = Vec::from_iter(aims.keys().filter(|it| cheap.utilization[it] > aims[it]));
+        if unrelieved.is_empty() {
+            return cheap;
+        }
+        let costly = self.balance(phase, &aims, Means::Any);
+        let gains = |node| cheap.utilization[node] - costly.utilization[node] >= COSTLY_RELIEF_MIN;
+        if unrelieved.into_iter().any(gains) { costly } else { cheap }
+    }
+
+    /// `aims` are the utilizations that pressed nodes should get down to.
+    fn balance(mut self, phase: Phase, aims: &BTreeMap<NodeId, f32>, means: Means) -> Self {
         for _ in 0..BALANCING_MAX {
-            let givers = self.utilization.clone().into_iter();
-            let mut givers = Vec::from_iter(givers.filter(|it| it.1 >= GIVER_UTILIZATION_MIN));
-            givers.sort_by(|one, other| other.1.total_cmp(&one.1));
-            let best = givers.into_iter().find_map(|(giver, utilization)| {
-                let aim = aims.get(&giver).copied().filter(|&aim| utilization > aim);
-                let gap_min = match (aim, phase) {
-                    (Some(_), _) => PRESSED_GAP_MIN,
-                    (None, _) if utilization >= NEARLY_FULL_UTILIZATION => PRESSED_GAP_MIN,
-                    (None, Phase::NewLoad) => GAP_MIN,
-                    (None, _) if utilization >= LASTING_GIVER_UTILIZATION_MIN => LASTING_GAP_MIN,
-                    (None, _) => return None,
-                };
-                Some((utilization, self.best_move(giver, aim, gap_min)?))
-            });
-            let Some((utilization, (partition, voters))) = best else { return };
+            let Some((partition, voters)) = self.next_move(phase, aims, means) else { break };
+            let utilization = self.utilization[&self.led[partition].voters[0]];
             let copies = self.newcomers(partition, &voters).count();
             self.make(partition, voters, Motive::Balance { utilization, copies });
         }
+        self
+    }
+
+    /// The best move of the busiest node that has any.
+    fn next_move(
+        &self,
+        phase: Phase,
+        aims: &BTreeMap<NodeId, f32>,
+        means: Means,
+    ) -> Option<(usize, Vec<NodeId>)> {
+        let givers = self.utilization.clone().into_iter();
+        let mut givers = Vec::from_iter(givers.filter(|it| it.1 >= GIVER_UTILIZATION_MIN));
+        givers.sort_by(|one, other| other.1.total_cmp(&one.1));
+        givers.into_iter().find_map(|(giver, utilization)| {
+            let aim = aims.get(&giver).copied().filter(|&aim| utilization > aim);
+            let narrowest = PRESSED_GAP_MIN.max(self.hosts[&giver].line.error);
+            let is_nearly_full = utilization >= NEARLY_FULL_UTILIZATION;
+            let gap_min = match (aim, phase) {
+                _ if is_nearly_full && self.lightened.contains(&giver) => narrowest / 2.0,
+                (Some(_), _) => narrowest,
+                (None, _) if is_nearly_full => narrowest,
+                (None, Phase::NewLoad) => GAP_MIN,
+                (None, _) if utilization >= LASTING_GIVER_UTILIZATION_MIN => LASTING_GAP_MIN,
+                (None, _) => return None,
+            };
+            self.best_move(giver, aim, gap_min, means)
+        })
     }
 
     /// `aim` is the utilization that it should get down to, if it is pressed.
@@ -267,14 +306,17 @@ impl<'a> Planner<'a> {
         giver: NodeId,
         aim: Option<f32>,
         gap_min: f32,
+        means: Means,
     ) -> Option<(usize, Vec<NodeId>)> {
         let mobility_min = if aim.is_some() { Mobility::Resting } else { Mobility::Free };
         let partitions = self.movable.get(&giver)?.iter().copied();
         let partitions = partitions.filter(|&it| {
             let Led { mobility, pinned_at, .. } = self.led[it];
-            mobility >= mobility_min && (aim.is_some() || pinned_at.is_none())
+            let is_cheap = pinned_at.is_none() && self.step(it, giver) >= STEP_MIN;
+            mobility >= mobility_min && (is_cheap || aim.is_some() && means == Means::Any)
         });
-        let may_copy = self.taken_bytes.values().sum::<u64>() < COPIED_BYTES_MAX;
+        let may_copy =
+            means == Means::Any && self.taken_bytes.values().sum::<u64>() < COPIED_BYTES_MAX;
         let outsiders = aim.filter(|_| may_copy).map(|aim| self.by_room(aim)).unwrap_or_default();
         let options = partitions.flat_map(|partition| {
             let voters = &self.led[partition].voters;

@@ -22,6 +22,8 @@ use crate::leaders::SURGING_UTILIZATION;
 /// A machine's use wavers by ten points from round to round, so it is taken over about a minute.
 const LASTING_ROUNDS: u32 = 25;
 const LATEST_ROUNDS: u32 = 4;
+/// Two machines with the same load may be this far apart in one round. A mean's error falls with the root of its rounds.
+const ROUND_ERROR: f32 = 0.14;
 /// When the fleet's load grows by this factor in one round, earlier rounds are forgotten.
 const SURGE_FACTOR: f32 = 1.3;
 /// The rounds after a surge in which a load is known, and new.
@@ -107,6 +109,8 @@ impl Processor {
 pub struct Line {
     pub base: f32,
     pub slope: f32,
+    /// A narrower gap to another machine may be chance.
+    pub error: f32,
 }
 
 #[derive(Debug, Default)]
@@ -143,6 +147,11 @@ impl Processors {
         let is_known =
             self.rounds_since_surge >= NEW_LOAD_ROUNDS.start - u32::from(self.is_peaking());
         is_known.then_some(if is_new { Phase::NewLoad } else { Phase::LastingLoad })
+    }
+
+    /// Whether the load grew so much in the last round that earlier ones say nothing of it.
+    pub fn has_just_surged(&self) -> bool {
+        self.rounds_since_surge == 0
     }
 
     /// Whether a load that has only just come has nearly filled a machine.
@@ -186,8 +195,9 @@ impl Processors {
 
     /// A machine that `is_strained` counts by its latest rounds, if those were worse.
     pub fn line(&self, node: NodeId, is_strained: bool) -> Line {
+        let error = ROUND_ERROR / (self.rounds_since_surge as f32 + 1.0).sqrt();
         let Some(mean) = self.mean_loaded() else {
-            return Line { base: self.of(node).utilization, slope: 1.0 };
+            return Line { base: self.of(node).utilization, slope: 1.0, error };
         };
         let slope = self.marginal_share() * mean.attributable / mean.demand;
         let base_of = |it: Processor| it.utilization - slope * it.demand;
@@ -196,7 +206,7 @@ impl Processors {
             (latest.into_iter().fold(base_of(self.of(node)), f32::max), base_of(mean));
         // One that has little load has yet to pay the cost of having any.
         let trust = (2.0 * self.of(node).demand / mean.demand).min(1.0);
-        Line { base: own.max(usual + (own - usual) * trust), slope }
+        Line { base: own.max(usual + (own - usual) * trust), slope, error }
     }
 
     fn loaded(&self) -> impl Iterator<Item = &Processor> {

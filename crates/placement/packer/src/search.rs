@@ -32,6 +32,10 @@ impl WorkingPlacement<'_> {
         let pressed =
             (0..self.bins.len()).map(|node| (node, self.bins[node].pressure().greatest()));
         let mut pressed: Vec<_> = pressed.filter(|(_, (_, share))| *share > 1.0).collect();
+        pressed.retain(|&(node, (resource, _))| {
+            self.bins[node].own_pressure().greatest().1 > 1.0
+                || self.is_reserve_worth_moves(resource)
+        });
         pressed.sort_by(|one, other| other.1.1.total_cmp(&one.1.1));
         for limit in [FILL, BRIM] {
             for &(node, (resource, share)) in &pressed {
@@ -49,6 +53,13 @@ impl WorkingPlacement<'_> {
                 self.shed_replicas(node, resource, limit, reason, true);
             }
         }
+    }
+
+    /// A node that only a failure would overload is worth no forwarding. Nor is it worth any move if the
+    /// fleet as a whole lacks that reserve: moves would only pass the shortage on, and add to the load.
+    fn is_reserve_worth_moves(&self, resource: Resource) -> bool {
+        let each = self.open_nodes().map(|node| self.bins[node].pressure().of(resource));
+        self.keeps_pins && each.sum::<f32>() < FILL * self.open_nodes().count() as f32
     }
 
     fn shed_leaders(&mut self, node: usize, limit: f32, reason: Reason) {

@@ -5,11 +5,12 @@ mod health;
 mod larkspur;
 mod leaders;
 mod limit;
+mod nearly_full;
 mod stage;
 mod sums;
 
 use rookery_layout::TenantId;
-use rookery_packer::{Demand, Load, Profile, RECENT_SLOTS, Resource, Second};
+use rookery_packer::{Demand, Load, Partition, Profile, RECENT_SLOTS, Resource, Second};
 use rookery_runtime::NodeId;
 
 use stage::{GB, Stage, capacity, cpu, log};
@@ -82,6 +83,23 @@ fn room_is_kept_for_the_leaders_of_a_node_that_fails() {
     stage.act();
     assert!((4..=5).contains(&stage.in_use().len()), "{:?}", stage.in_use());
     assert!(stage.fullest() <= 0.851);
+}
+
+#[test]
+fn a_reserve_for_a_failure_is_worth_no_forwarding_and_no_moves_in_a_fleet_that_lacks_it() {
+    let moves = |nodes_count, is_pinned: bool| {
+        let mut stage = nodes(nodes_count, 0);
+        for tenant in 0..40 {
+            let voters = [[0, 1, 2], [1, 2, 3], [2, 1, 0], [3, 0, 2]][tenant % 4];
+            stage.add(voters, |_| cpu(0.22)).pinned_at = is_pinned.then_some(NodeId(voters[0]));
+        }
+        let moves = stage.act().moves.len();
+        let is_forwarded = |it: &Partition| it.pinned_at.is_some_and(|node| node != it.voters[0]);
+        assert!(!stage.fleet.partitions.iter().any(is_forwarded));
+        moves
+    };
+    assert_eq!(moves(4, false), 0);
+    assert!(moves(6, false) > 0 && moves(6, true) > 0);
 }
 
 #[test]

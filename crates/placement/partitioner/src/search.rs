@@ -38,6 +38,11 @@ const FEW_CROSS: f64 = 0.002;
 /// A cut pays if it commits this many times as much as fewer partitions, and costs no more than this.
 const SPEEDUP_MIN: f64 = 1.3;
 const COST_MAX: f64 = 2.5;
+/// In transactions within one partition: what one costs more if its gateway forwards it, and what it costs its
+/// two followers, whose nodes lead parts too once a tenant is split. Both are fitted to short transactions
+/// (`journal/what-binds-a-split.md`). A tenant of long ones loses less, so they decide nothing.
+const FORWARDING_COST: f64 = 0.9;
+const FOLLOWING_COST: f64 = 0.4;
 /// A drift changes the share that crosses by this much, and by this many times what chance would.
 const DRIFT_MIN: f64 = 0.03;
 const DRIFT_DEVIATIONS_MIN: f64 = 6.0;
@@ -484,6 +489,8 @@ impl<'a> Search<'a> {
             if fewer < partitions { (staying.cost() / fewer as f64).min(1.0) } else { 1.0 };
         let pays = figures.cost() < COST_MAX.min(to_beat * partitions as f64 / SPEEDUP_MIN);
         let speedup = to_beat * partitions as f64 / figures.cost();
+        let former_work = if to_beat < 1.0 { work_of_a_node(staying.cost(), fewer) } else { 1.0 };
+        let short_speedup = former_work / work_of_a_node(figures.cost(), partitions);
         let former = if to_beat < 1.0 { "the former layout" } else { "one partition" };
         let (all, later) = (
             self.evidence.transactions.len() - best.since,
@@ -494,7 +501,10 @@ impl<'a> Search<'a> {
                 "Cut from {all} traced transactions, and judged on the last {later}, which were \
                  held back. Chosen: {choice}.{}",
                 if pays {
-                    format!(" It should carry {speedup:.1} times the load of {former}.")
+                    format!(
+                        " It should carry {short_speedup:.1} times the load of {former} if its \
+                         transactions are short, and {speedup:.1} times if they compute much."
+                    )
                 } else {
                     " No cut pays: too many transactions cross, or load is too uneven.".to_owned()
                 }
@@ -507,6 +517,12 @@ impl<'a> Search<'a> {
         };
         Cut { scheme, is_new, explanation, sketch: None, summary: None }
     }
+}
+
+/// What the busiest node does for each of the tenant's transactions, if clients are spread over the leaders.
+fn work_of_a_node(cost: f64, partitions: usize) -> f64 {
+    let forwarded_share = 1.0 - 1.0 / partitions as f64;
+    (cost + FORWARDING_COST * forwarded_share + FOLLOWING_COST) / partitions as f64
 }
 
 /// The first of `candidates`, unless a later one is clearly cheaper.

@@ -308,3 +308,22 @@ fn a_follower_that_is_stuck_loses_its_snapshot_once_the_log_after_that_is_gone()
     (0..200).for_each(|_| trio.tick(1));
     assert!(trio.has_joined(partition));
 }
+
+#[test]
+fn a_node_that_is_overrun_evicts_followers_within_seconds_and_leaders_in_half_a_minute() {
+    let loaded_of = |partitions: u64| {
+        let mut trio = Trio { held: None, ..Trio::with_held_log() };
+        trio.nodes.iter_mut().for_each(|(host, ..)| host.keep_loaded(600));
+        for partition in (1..partitions).map(|it| PartitionId(100 + it)) {
+            trio.tell(LEADER, Event::Create { partition, voters: NODES.into() });
+        }
+        [25, 45].map(|second| {
+            while trio.now.0.as_secs() < second {
+                trio.tick(0);
+            }
+            [LEADER, 1].map(|node| trio.nodes[node].0.replicas().count())
+        })
+    };
+    assert_eq!(loaded_of(1100), [[1100, 1100], [1100, 1100]]);
+    assert_eq!(loaded_of(1300), [[1300, 600], [600, 600]]);
+}

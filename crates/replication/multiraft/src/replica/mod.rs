@@ -46,7 +46,7 @@ const RETAINED_BYTES: std::ops::RangeInclusive<u64> = (1 << 20)..=(4 << 30);
 /// A follower that is being filled from a snapshot would have to start again. For that, this many times
 /// the snapshot is kept beyond the upper bound, but never more than the disk has left to spare.
 const RETAINED_SNAPSHOTS_MAX: u64 = 16;
-/// A replica may be evicted after this long without a request or a message.
+/// A replica may be evicted after this long without a request or a message, and sooner on a node that is overrun.
 pub const IDLE_AFTER: Duration = Duration::from_secs(60);
 /// Followers learn of a commit with the next entry. They are told apart only if none comes for this long.
 pub(crate) const DOZE: Duration = Duration::from_secs(2);
@@ -193,7 +193,7 @@ impl Replica {
         Position { term: log.last_term(), index: log.last_index() }
     }
 
-    fn is_leader(&self) -> bool {
+    pub fn is_leader(&self) -> bool {
         self.raft.raft.state == StateRole::Leader
     }
 
@@ -599,8 +599,8 @@ impl Replica {
         now - self.used_at >= IDLE_AFTER
     }
 
-    pub fn is_evictable(&self, now: Moment) -> bool {
-        self.is_idle(now) && !self.has_jobs() && !self.owes()
+    pub fn is_evictable(&self) -> bool {
+        !self.has_jobs() && !self.owes()
     }
 
     /// Takes back all that this run has yet to say, since another may have said otherwise (RUN-3).

@@ -9,8 +9,9 @@
 //! SLOW-3. After verdicts on spells that ended by themselves at once, the next needs more rounds.
 //! SLOW-4. A node that carries more than its peers needs more rounds, since balancing may cure it.
 //! SLOW-5. One that is also nearly full is overloaded, and its delays are no sign that it is slow. Nor are
-//!         those of one that fills its cores by itself, with whatever work.
+//!         those of one that fills its cores by itself, with whatever work, the kernel's for its packets included.
 //! SLOW-6. Other tasks do not make a node slow whose tenants are served about as quickly as its peers'.
+//! SLOW-7. While its peers are nearly full, a node need be well only briefly: its absence would cost more than a relapse.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -26,6 +27,8 @@ const ROUNDS_MIN: u32 = 3;
 const ROUNDS_MAX: u32 = 6;
 const HOLD_MIN: Duration = Duration::from_secs(30);
 const HOLD_MAX: Duration = Duration::from_secs(480);
+/// SLOW-7.
+const NEEDED_HOLD: Duration = Duration::from_secs(8);
 /// A spell that ends this soon after its verdict was not worth the handovers.
 const SHORT_SPELL: Duration = Duration::from_secs(8);
 /// For relapses and for short spells.
@@ -56,7 +59,7 @@ pub struct Vitals {
     /// The share of its active tenants that were over the limit, for whatever reason.
     pub over_limit: f32,
     pub utilization: f32,
-    /// The share of its cores that its own process used.
+    /// The share of its cores that its own process used, and that the kernel may have used for it.
     pub own_use: f32,
     /// What its tenants ask of it, as a share of its cores.
     pub demand: f32,
@@ -106,7 +109,7 @@ struct Hold {
 impl Vitals {
     pub fn note_processors(&mut self, cpu: &CpuUse) {
         (self.stolen, self.utilization) = (cpu.stolen_share, cpu.utilization());
-        self.own_use = cpu.own_cores / cpu.cores;
+        self.own_use = cpu.attributable();
         (self.others, self.yields_to_others) = (cpu.others_share(), cpu.yields_to_others());
     }
 
@@ -194,12 +197,15 @@ impl Health {
                 history.strained_rounds << 1 | u32::from(vitals.is_strained());
             let doubts = if is_busier { ROUNDS_MAX } else { self.short_spells.len() as u32 };
             let rounds = (ROUNDS_MIN + doubts).min(ROUNDS_MAX);
+            let is_needed =
+                median(peers().map(|it| it.own_use)) >= Some(OVERLOADED_UTILIZATION_MIN);
+            let length = |hold: &Hold| if is_needed { NEEDED_HOLD } else { hold.length };
             match (&mut history.hold, slowness) {
                 // A lone bad round does not begin the hold again.
                 (Some(hold), Some(slowness)) if history.bad_rounds & 0b1110 != 0 => {
                     (hold.slowness, hold.last_bad) = (slowness, now);
                 }
-                (Some(hold), _) if now - hold.last_bad >= hold.length => self.release(node, now),
+                (Some(hold), _) if now - hold.last_bad >= length(hold) => self.release(node, now),
                 (None, Some(slowness)) if latest(history.bad_rounds, rounds + 1) >= rounds => {
                     candidates.push((node, slowness));
                 }

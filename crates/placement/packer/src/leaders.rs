@@ -430,13 +430,19 @@ impl<'a> Planner<'a> {
         let most = self.handovers.len() + displaced.len().div_ceil(RETURN_DIVISOR);
         for (partition, to) in displaced {
             let Led { voters, pinned_at, displaced_from, mobility, .. } = &self.led[partition];
+            let has_given =
+                self.handovers.iter().any(|it| it.from == to && it.motive != Motive::Return);
             let was_balanced = displaced_from.is_none() && *mobility == Mobility::Resting;
             let light = match pinned_at {
+                _ if has_given => continue,
                 Some(_) if was_balanced || self.hosts[&to].is_strained => continue,
                 Some(_) => REUNITED_UTILIZATION_MAX,
                 None => GIVER_UTILIZATION_MIN,
             };
-            let room = (self.utilization[&voters[0]] + RETURN_TOLERANCE).max(light);
+            // A strained node would give others away for it.
+            let tolerance =
+                if self.hosts[&to].is_strained { -PRESSED_GAP_MIN } else { RETURN_TOLERANCE };
+            let room = (self.utilization[&voters[0]] + tolerance).max(light);
             if self.handovers.len() < most && self.with(partition, to) <= room {
                 self.make(partition, self.led_by(to, voters), Motive::Return);
             }

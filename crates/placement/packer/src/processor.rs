@@ -80,7 +80,7 @@ impl CpuUse {
     }
 
     /// As much of its utilization as could be for the node's sake. On a shared machine, that is its own work.
-    fn attributable(&self) -> f32 {
+    pub(crate) fn attributable(&self) -> f32 {
         let overhead = if self.processors > self.cores { 1.0 } else { OVERHEAD_MAX };
         self.utilization().min(self.own_cores * overhead / self.cores)
     }

@@ -178,3 +178,24 @@ fn a_slow_prober_makes_no_other_node_seem_slow() {
     let trips = round_trips(probes.into_iter().map(|(node, seconds)| (NodeId(node), seconds)));
     assert_eq!(Vec::from_iter(trips.into_values()), [0.001, 0.002, 0.011]);
 }
+
+#[test]
+fn a_machine_that_the_packets_of_its_own_tenants_fill_is_not_slow() {
+    let on = |processors: f32| {
+        let (mut vitals, idle_cores) = (FAR, 0.8);
+        let cpu = CpuUse { cores: 4.0, own_cores: 1.6, waiting_threads: 1.0, ..CpuUse::default() };
+        vitals.note_processors(&CpuUse { processors, idle_cores, ..cpu });
+        verdicts(one(Vitals { others: WELL.others, ..vitals }, |_| true))
+    };
+    assert_eq!((on(4.0), on(32.0)), (vec![], vec![(6, vec![3])]));
+}
+
+#[test]
+fn a_node_that_is_well_again_is_let_go_in_eight_seconds_if_its_peers_are_nearly_full() {
+    let story = one(FAR, |second| (101..=200).contains(&second));
+    let vitals = |node, second| match node {
+        3 => story(node, second),
+        _ => Vitals { own_use: 0.8, utilization: 0.8, ..WELL },
+    };
+    assert_eq!(verdicts(vitals), [(106, vec![3]), (208, vec![])]);
+}

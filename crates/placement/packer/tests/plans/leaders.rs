@@ -264,3 +264,16 @@ fn leaders_leave_pinned_connections_only_for_a_peak_and_come_back_after_it() {
     (0..40).for_each(|_| drop(floor.round()));
     assert!(floor.led.iter().all(|it| it.pinned_at == Some(it.voters[0])));
 }
+
+#[test]
+fn no_leader_goes_back_to_a_node_in_the_round_in_which_it_gives_others_away() {
+    let mut floor = Floor::at(4500.0);
+    floor.add(0, 4, 1000.0);
+    for led in floor.led.iter_mut().filter(|it| it.voters[1..].contains(&NodeId(0))) {
+        led.displaced_from = Some(NodeId(0));
+    }
+    (0..40).for_each(|_| floor.add_on(1, SETS[0], 1.0));
+    floor.led.iter_mut().rev().take(40).for_each(|it| it.displaced_from = Some(NodeId(0)));
+    let made = floor.round();
+    assert!(made.iter().any(|it| it.from.0 == 0) && made.iter().all(|it| it.voters[0].0 != 0));
+}

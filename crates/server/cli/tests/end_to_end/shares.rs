@@ -140,7 +140,8 @@ fn a_tenant_s_memory_and_connections_end_at_its_share_and_leave_room_for_others(
 #[test]
 fn a_tenant_that_reads_more_than_the_cache_holds_leaves_its_neighbours_rows_in_it() {
     let [with, without] = scope(|scope| {
-        let runs = ["on", "off"].map(|switch| scope.spawn(move || rows_evicted(switch)));
+        let first_answer = |switch| (0..10).find_map(|_| rows_evicted(switch)).unwrap();
+        let runs = ["on", "off"].map(|switch| scope.spawn(move || first_answer(switch)));
         runs.map(|run| run.join().unwrap())
     });
     println!("of 1000 rows, {with} had left the cache with shares, and {without} without");
@@ -148,7 +149,8 @@ fn a_tenant_that_reads_more_than_the_cache_holds_leaves_its_neighbours_rows_in_i
 }
 
 /// How many of a modest tenant's rows leave the cache while a greedy one reads all of its own, twice.
-fn rows_evicted(fair_shares: &str) -> u64 {
+/// A compaction takes rows out of the cache too, so there is no answer if one ends meanwhile.
+fn rows_evicted(fair_shares: &str) -> Option<u64> {
     let cluster = Cluster::start_with(&format!("--node-memory 216MiB --fair-shares {fair_shares}"));
     let [(modest, few), (hog, many)] = [("modest", 1000), ("hog", 15_000)].map(|(name, rows)| {
         let url = cluster.create(name);
@@ -157,41 +159,37 @@ fn rows_evicted(fair_shares: &str) -> u64 {
         sql(&url, &format!("{NOTES}; INSERT INTO notes (body) SELECT repeat('x', 4000) {each}"));
         (url, format!("SELECT sum((SELECT length(body) FROM notes WHERE id = n)) {each}"))
     });
-    let misses_after_reading = || {
-        assert_eq!(sql(&modest, &few), "4000000");
-        // A profile's misses are as fresh as the size that it shows.
-        sql(&modest, &add_notes(1));
-        let used_bytes = cluster.json("db show modest")["used_bytes"].as_u64();
-        eventually("the profile", || {
-            let profile = cluster.json("fleet profile modest")["partitions"].get_mut(0)?.take();
-            let is_fresh = profile["stored_bytes"].as_u64() >= used_bytes;
-            profile["cache_misses"].as_u64().filter(|_| is_fresh)
-        })
-    };
+    // By the manifest, since the files that a compaction has replaced stay in the folder for a while.
     let store = cluster.data_dir(0).join("store");
-    let files = || BTreeSet::from_iter(store.read_dir().unwrap().map(|it| it.unwrap().path()));
-    eventually("the compactions that follow the loads", || {
-        let before = files();
-        sleep(Duration::from_secs(2));
-        (files() == before).then_some(())
-    });
-    let mut evicted = 0;
+    let files = || {
+        let open = || rocksdb::DB::open_for_read_only(&Default::default(), &store, false);
+        eventually("the store's files", || open().ok()?.live_files().ok()).into_iter()
+    };
+    let names = || BTreeSet::from_iter(files().map(|file| file.name));
+    let mut has_compacted = false;
     beside_a_neighbour(&cluster, || {
-        let misses = misses_after_reading();
-        assert!(misses > 900, "the rows were on the disk, and only {misses} were missed");
-        // A compaction takes rows out of the cache too. So a round shows something only if it begins
-        // with the rows in the cache, and no compaction ends in it. The first such round decides.
-        evicted = eventually("a round without a compaction", || {
-            let files_before = files();
-            let (misses_when_cold, misses_before) =
-                (misses_after_reading(), misses_after_reading());
-            (misses_before - misses_when_cold < 10).then_some(())?;
-            (0..2).for_each(|_| assert_eq!(sql(&hog, &many), "60000000"));
-            let misses = misses_after_reading() - misses_before;
-            files().is_superset(&files_before).then_some(misses)
+        eventually("a time at which no compaction is near", || {
+            (files().filter(|file| file.level == 0).count() < 3).then_some(())
         });
+        let names_before = names();
+        (0..3).for_each(|_| assert_eq!(sql(&modest, &few), "4000000"));
+        (0..2).for_each(|_| assert_eq!(sql(&hog, &many), "60000000"));
+        assert_eq!(sql(&modest, &few), "4000000");
+        has_compacted = !names().is_superset(&names_before);
     });
-    evicted
+    if has_compacted {
+        return None;
+    }
+    // A profile's misses are as fresh as the size that it shows.
+    let used_bytes = cluster.json("db show modest")["used_bytes"].as_u64();
+    sql(&modest, &add_notes(100));
+    let misses = eventually("the profile", || {
+        let profile = cluster.json("fleet profile modest")["partitions"].get_mut(0)?.take();
+        let is_fresh = profile["stored_bytes"].as_u64()? >= used_bytes? + 100_000;
+        profile["cache_misses"].as_u64().filter(|_| is_fresh)
+    });
+    assert!(misses > 990, "the rows were on the disk, and only {misses} were missed");
+    Some(misses.saturating_sub(1000))
 }
 
 fn home(cluster: &Cluster, name: &str) -> u64 {

@@ -27,6 +27,7 @@ pub struct Session {
 }
 
 pub struct Statement {
+    /// An `s` and a number, as in `tokio-postgres`. A gateway knows that driver by it, and retires no unknown one.
     pub name: &'static str,
     pub sql: &'static str,
 }

@@ -235,20 +235,20 @@ pub struct Teller {
 }
 
 const LOOK_UP: Statement =
-    Statement { name: "look_up", sql: "SELECT owner, payments FROM accounts WHERE id = $1" };
+    Statement { name: "s0", sql: "SELECT owner, payments FROM accounts WHERE id = $1" };
 const CREDIT: Statement = Statement {
-    name: "credit",
+    name: "s1",
     sql: "UPDATE accounts SET balance = balance + $2, payments = payments + 1
         WHERE id = $1 RETURNING owner, payments",
 };
 const RECORD: Statement = Statement {
-    name: "record",
+    name: "s2",
     sql: "INSERT INTO payments (account, amount) VALUES ($1, $2) RETURNING id",
 };
 const REWRITE: Statement =
-    Statement { name: "rewrite", sql: "UPDATE documents SET body = $2 WHERE account = $1" };
+    Statement { name: "s3", sql: "UPDATE documents SET body = $2 WHERE account = $1" };
 const BROWSE: Statement =
-    Statement { name: "browse", sql: "SELECT description FROM products WHERE id = $1" };
+    Statement { name: "s4", sql: "SELECT description FROM products WHERE id = $1" };
 
 async fn connect(database: &Database, books: &Books) -> Result<Session> {
     let mut session = Session::open(database).await?;

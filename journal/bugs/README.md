@@ -237,6 +237,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [The alert that replicas differ was lost in a crash](alert-of-a-difference-was-lost-in-a-crash.md)
 - [Names of other cells' tenants led to decoys](names-of-other-cells.md)
 - [Moving a leader of a split database aborted short readers](drain-aborted-readers.md)
+- [A handover aborted transactions of a tenth of a second](fence-aborts-short-transactions.md)
 - [A split aborted transactions that only read](fence-aborted-slow-readers.md)
 - [A reader that was slow to give way was aborted by a split or a move](slow-readers-were-aborted-in-the-end.md)
 - [A long reader was lost when its node led again](reader-lost-its-former-leader.md)

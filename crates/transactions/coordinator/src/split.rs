@@ -134,6 +134,11 @@ impl SplitTransaction {
         }
     }
 
+    pub fn declare_read_only(&mut self) {
+        self.read_only = true;
+        self.site.leader.end_youth(self.owner);
+    }
+
     pub fn report_idle(&self) {
         _ = self.cell.branches.try_lock().map(|branches| branches.report_idle());
     }

@@ -238,7 +238,7 @@ impl TenantTransaction {
     pub fn declare_read_only(&mut self) {
         match &mut self.0 {
             Kind::Whole(whole) => whole.declare_read_only(),
-            Kind::Split(split) => split.read_only = true,
+            Kind::Split(split) => split.declare_read_only(),
         }
     }
 
@@ -405,7 +405,7 @@ impl TenantTransaction {
         let leave = |guard: &AnchorGuard| {
             let layout = guard.layout();
             if *layout.owners_of_key(IndexId::ADVISORY_LOCKS, key) == [layout.home()] {
-                guard.leave();
+                guard.outlast_layout();
             }
         };
         match &mut self.0 {

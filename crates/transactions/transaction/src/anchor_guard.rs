@@ -11,6 +11,10 @@
 //!
 //! Both are in memory, so a new leader starts with every unfinished commit in its rows inside the
 //! gate, and with the fence up if one of them changes the layout (hazard H4).
+//!
+//! FENCE-1. A transaction that has given way cannot write once the layout has changed. So a fence waits for a
+//!          *young* one that may yet write, even if that has given way, and neither aborts it nor has it give way.
+//!          Under a long delay some would always be waiting (THROTTLE-2), so none is young then.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,7 +37,9 @@ pub(crate) const LAYOUT: IndexId = IndexId(6);
 const SHARED_PAUSE_MAX: Duration = Duration::from_millis(30);
 /// How long a fence waits for transactions that have only read, before they must give way.
 const FENCE_READERS_AFTER: Duration = Duration::from_millis(40);
-/// Across partitions that takes several round trips, after the call that is under way. A fence that
+/// FENCE-1. A fence that aborts writers may therefore hold a tenant up for this long.
+const YOUTH: Duration = Duration::from_secs(1);
+/// Across partitions giving way takes several round trips, after the call that is under way. A fence that
 /// aborts writers waits this long for it, and then fails. It never aborts a reader.
 const GIVING_WAY_MAX: Duration = Duration::from_secs(3);
 
@@ -108,6 +114,23 @@ impl Barriers {
     }
 }
 
+impl Shared {
+    fn is_young(&self, owner: GlobalTxnId) -> bool {
+        self.transactions.open.get(&owner).is_some_and(|it| it.young_since.is_some())
+    }
+
+    pub fn end_youth(&mut self, owner: GlobalTxnId) {
+        self.transactions.open.entry(owner).and_modify(|it| it.young_since = None);
+    }
+
+    /// Ends the youth of those that have had it, and says whether any is still young.
+    fn age_transactions(&mut self, now: Moment, youth: Duration) -> bool {
+        let open = &mut self.transactions.open;
+        open.values_mut().for_each(|it| _ = it.young_since.take_if(|since| now - *since >= youth));
+        open.values().any(|it| it.young_since.is_some())
+    }
+}
+
 /// A transaction's place at its anchor, which it keeps until this is dropped.
 pub struct AnchorGuard {
     leader: Arc<Leader>,
@@ -139,6 +162,8 @@ impl Leader {
                 }
                 Some(self.open_transaction(shared, None, account).map(|transaction| {
                     shared.barriers.anchor(transaction.owner(), false);
+                    let part = shared.transactions.open.entry(transaction.owner());
+                    part.and_modify(|it| it.young_since = account.map(|_| self.env.now()));
                     (transaction, shared.layout.clone())
                 }))
             })
@@ -148,7 +173,12 @@ impl Leader {
         Ok((transaction, anchor_guard))
     }
 
-    /// The same for a session that is still at this leader, which has handed over. Its first call must be
+    /// FENCE-1. For a transaction that will write no row.
+    pub fn end_youth(&self, owner: GlobalTxnId) {
+        self.shared().end_youth(owner);
+    }
+
+    /// Like [`Leader::anchor`], for a session that is still at this leader, which has handed over. Its first call must be
     /// [`AnchorGuard::rejoin`], and its second `intend_to_write`.
     pub fn anchor_after_move(
         self: &Arc<Self>,
@@ -183,6 +213,12 @@ impl AnchorGuard {
     /// For a transaction that reads a snapshot from now on, and so minds no change of layout.
     pub fn leave(&self) {
         self.leave_locked(&mut self.leader.shared());
+    }
+
+    /// For one that will never rejoin.
+    pub fn outlast_layout(&self) {
+        self.leader.end_youth(self.owner);
+        self.leave();
     }
 
     /// For a commit that another node coordinates. It stays inside the gate for as long as it is prepared here.
@@ -223,10 +259,8 @@ impl AnchorGuard {
             if shared.layout.version != self.layout.version {
                 return Some(Err(kv::Error::StaleLayout));
             }
-            shared
-                .barriers
-                .fence
-                .is_none()
+            // FENCE-1. No fence has found the partition drained while this one is young.
+            (shared.barriers.fence.is_none() || shared.is_young(self.owner))
                 .then(|| shared.barriers.anchor(self.owner, false))
                 .map(Ok)
         };
@@ -302,7 +336,8 @@ impl LocalTransaction {
     }
 
     /// Raises the fence, and waits for at most `patience` until nothing else is anchored here.
-    /// With `force`, writers that still run by then are aborted, and readers get time to give way.
+    /// With `force`, writers that still run by then are aborted once they are no longer young, and
+    /// readers get time to give way.
     /// The fence stays up until it is lowered or this transaction is over.
     pub async fn raise_fence(&mut self, patience: Duration, force: bool) -> kv::Result<bool> {
         let (leader, owner, began) = (&self.leader, self.owner(), self.leader.env.now());
@@ -311,7 +346,13 @@ impl LocalTransaction {
             if *shared.barriers.fence.get_or_insert(owner) != owner {
                 return (waited >= patience).then_some(false);
             }
+            let youth =
+                if leader.delay(shared) < FENCE_READERS_AFTER { YOUTH } else { Duration::ZERO };
+            let has_young = shared.age_transactions(leader.env.now(), youth);
             for running in shared.barriers.running(owner) {
+                if shared.is_young(running) {
+                    continue;
+                }
                 if waited
                     >= FENCE_READERS_AFTER.max(shared.locks.patience(running).min(patience / 2))
                 {
@@ -323,9 +364,10 @@ impl LocalTransaction {
                     leader.wound_locked(shared, running, kv::Error::StaleLayout);
                 }
             }
-            let drained = shared.barriers.anchored.keys().all(|&it| it == owner);
-            let awaits_readers =
-                force && waited < GIVING_WAY_MAX && !shared.barriers.running(owner).is_empty();
+            let drained = shared.barriers.anchored.keys().all(|&it| it == owner) && !has_young;
+            let awaits_readers = force
+                && waited < GIVING_WAY_MAX
+                && (has_young || !shared.barriers.running(owner).is_empty());
             (drained || !awaits_readers && waited >= patience * (1 + u32::from(force)))
                 .then_some(drained)
         };

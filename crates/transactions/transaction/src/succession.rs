@@ -20,6 +20,7 @@ use std::time::Duration;
 use rookery_kv::{self as kv, TransactionId, cells};
 use rookery_layout::{Account, LayoutVersion};
 use rookery_multiraft::{Change, Commit, Position, RunId, Write};
+use rookery_runtime::Moment;
 use rookery_runtime::format::{self, Format};
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +57,8 @@ pub(crate) struct OpenPart {
     pub has_id_elsewhere: bool,
     /// STAND-IN-1, if it is a stand-in.
     pub authority: Option<u64>,
+    /// FENCE-1. When it was anchored here, for as long as it may be young.
+    pub young_since: Option<Moment>,
 }
 
 /// What is left of a leader that has handed over.

@@ -58,7 +58,7 @@ impl Leader {
         }
     }
 
-    fn delay(&self, Shared { state, throttle, .. }: &Shared) -> Duration {
+    pub(crate) fn delay(&self, Shared { state, throttle, .. }: &Shared) -> Duration {
         let is_in_force = state.shadowing.is_some() && self.env.now() < throttle.expires_at;
         if is_in_force { throttle.delay } else { Duration::ZERO }
     }

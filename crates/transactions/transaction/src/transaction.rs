@@ -249,6 +249,7 @@ impl LocalTransaction {
         {
             self.mode = Mode::ReadOnly(self.current_view(&mut shared));
             shared.readers.viewers.insert(self.owner);
+            shared.end_youth(self.owner);
             if let Some(anchor_guard) = &mut self.anchor_guard {
                 anchor_guard.leave_for_good(&mut shared);
             }

@@ -13,6 +13,8 @@
 //!             two rows, of which a shadow could hold only one, so the move fails until one is deleted.
 //! CATCH-UP-3. One key may bring a large row, or any number of entries. While the tenant waits, a batch
 //!             gives up at either. What it has written by then breaks CATCH-UP-1, and must be undone.
+//! CATCH-UP-4. The limits of a batch are for each source, or the more sources there are, the more of what they
+//!             have read would be dropped. While the tenant waits they are for all together.
 //!
 //! Keys come in order of rank, so that rows find their parents there. One that does not is only
 //! placed less well.
@@ -34,8 +36,15 @@ use crate::bulk_copy::{LARGE_BYTES, check_sendable, parent_of};
 use crate::op::{Answer, Op};
 
 /// The last batch is done while the tenant waits.
-const BATCH_KEYS_MAX: usize = 4096;
+pub(crate) const BATCH_KEYS_MAX: usize = 4096;
 pub(crate) const BATCH_BYTES: usize = 1 << 20;
+/// A source sifts until it has either.
+const KEPT_KEYS_MIN: usize = BATCH_KEYS_MAX / 4;
+const SIFTED_NOTES_MAX: usize = 3 * BATCH_KEYS_MAX;
+/// CATCH-UP-4. One target may have to commit it all.
+const SOURCES_PER_BATCH_MAX: usize = 4;
+/// The home's worker has its tenants' statements to run too.
+const KEYS_BETWEEN_YIELDS: usize = 512;
 /// What carrying an entry to its parent counts for besides its bytes.
 const GATHERED_OVERHEAD_BYTES: usize = BATCH_BYTES / BATCH_KEYS_MAX;
 /// A row that keeps changing partitions is hardly caught between two this often in a row.
@@ -159,6 +168,16 @@ impl LargeRow {
     ) -> Option<LargeRow> {
         let pieces = piece_keys(index, key, row);
         (!pieces.is_empty()).then(|| LargeRow { pieces, source, targets: targets.into() })
+    }
+}
+
+impl Effort {
+    /// CATCH-UP-4. How many times the limits a batch may take.
+    fn width(self, transition: &Transition) -> usize {
+        match self {
+            Effort::Any => transition.from.partitions.len().min(SOURCES_PER_BATCH_MAX),
+            Effort::Brief => 1,
+        }
     }
 }
 
@@ -286,7 +305,7 @@ impl Branches {
         keys_max: usize,
         effort: Effort,
     ) -> kv::Result<Option<Batch>> {
-        let keys_max = keys_max.min(BATCH_KEYS_MAX);
+        let keys_max = keys_max.min(BATCH_KEYS_MAX * effort.width(transition));
         let (keys, is_all, notes) = self.changed_keys(transition, round, backlog, keys_max).await?;
         let count = keys.len();
         let changes = self.read_changes(transition, keys, effort).await?;
@@ -320,7 +339,8 @@ impl Branches {
         keys_max: usize,
     ) -> kv::Result<(Vec<IndexKey>, bool, usize)> {
         let (indexes, start) = (backlog.written.clone(), backlog.start.clone());
-        let ask = Ask::ChangedKeys { round, indexes, start, keys_max };
+        let ask =
+            Ask::ChangedKeys { round, indexes, start, keys_max: keys_max.min(BATCH_KEYS_MAX) };
         let ranked = |(index, key): IndexKey| (transition.rank(index), index, key);
         let (mut keys, mut ends, mut notes) = (BTreeSet::new(), BTreeSet::new(), 0);
         for reply in self.ask_all(&transition.partitions(), ask).await? {
@@ -372,7 +392,7 @@ impl Branches {
         self.refuse_duplicates(transition, repeated).await?;
         let mut bytes = 0;
         changes.retain(|change| {
-            let room = bytes < BATCH_BYTES;
+            let room = bytes < BATCH_BYTES * effort.width(transition);
             bytes += size_bytes(change);
             room
         });
@@ -424,7 +444,12 @@ impl Branches {
         places.extend(self.places(transition, round, own, parents).await?);
         let (mut assignments, mut gatherings) = (Assignments::new(), Gatherings::new());
         let (mut large_rows, mut shadowed) = (Vec::new(), BTreeMap::new());
-        for ((change, found), destination) in changes.into_iter().zip(destinations) {
+        for (((change, found), destination), count) in
+            changes.into_iter().zip(destinations).zip(1..)
+        {
+            if count % KEYS_BETWEEN_YIELDS == 0 {
+                self.terms.coordinator.env.yield_now().await;
+            }
             let (index, key) = (change.0, &change.1);
             let found = found.map(|(row, source)| (Arc::new(row), source));
             let wanted = match destination.zip(found.as_ref()) {
@@ -625,11 +650,7 @@ impl Ask {
             }
             Ask::Changes(round) => Reply::Changes(Box::new(at.changes(round).await?)),
             Ask::ChangedKeys { round, indexes, start, keys_max } => {
-                let (mut keys, is_all) = at.changed_keys(round, indexes, start, keys_max).await?;
-                // The last says how far it has looked.
-                let (notes, last) = (keys.len(), keys.pop_if(|_| !is_all));
-                let keys = at.sift(&keys, round).await?.into_iter().chain(last);
-                Reply::Sifted(keys.collect(), is_all, notes)
+                sift_notes(at, round, (indexes, start), keys_max).await?
             }
             Ask::CountChangedKeys(round, indexes) => {
                 Reply::Counts(at.count_changed_keys(round, indexes).await?)
@@ -664,6 +685,32 @@ impl Ask {
                 at.assign_pieces(keys.into_iter().zip(pieces)).await.map(|()| Reply::Done)?
             }
         })
+    }
+}
+
+/// It reads on while few of the keys move, since a batch has its round trips however small it is.
+async fn sift_notes(
+    at: &mut LocalTransaction,
+    round: u32,
+    (mut indexes, mut start): (Vec<IndexId>, Vec<u8>),
+    keys_max: usize,
+) -> kv::Result<Reply> {
+    let (mut kept, mut notes) = (Vec::new(), 0);
+    loop {
+        let (mut keys, is_all) = at.changed_keys(round, indexes.clone(), start, keys_max).await?;
+        // Fewer are either long, or all that was asked for.
+        let are_many = keys.len() == BATCH_KEYS_MAX;
+        let next = keys.pop_if(|_| !is_all);
+        notes += keys.len();
+        kept.extend(at.sift(&keys, round).await?);
+        let Some((index, key)) = next else { return Ok(Reply::Sifted(kept, is_all, notes)) };
+        if !are_many || kept.len() >= KEPT_KEYS_MIN || notes >= SIFTED_NOTES_MAX {
+            // The last says how far it has looked.
+            kept.push((index, key));
+            return Ok(Reply::Sifted(kept, false, notes + 1));
+        }
+        indexes = indexes.into_iter().skip_while(|&it| it != index).collect();
+        start = key.into_vec();
     }
 }
 

@@ -50,6 +50,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -65,7 +66,7 @@ use rookery_transaction::{Difference, IndexKey, Leader, MovePriority, ShadowStep
 use serde::{Deserialize, Serialize};
 
 use crate::branches::Branches;
-use crate::catch_up::{Ask, BATCH_BYTES, Backlog, Batch, Effort};
+use crate::catch_up::{Ask, BATCH_BYTES, BATCH_KEYS_MAX, Backlog, Batch, Effort};
 use crate::comparison::Comparison;
 use crate::op::{Answer, Mark, Op};
 use crate::participant::Request;
@@ -93,7 +94,7 @@ const WIDE_ROW_BYTES: usize = 1 << 10;
 /// A batch that takes this long has carried a family, and it is not the pace that holds it back. A bulk
 /// copy counts as one such, since it may have taken hours.
 const SLOW_BATCH: Duration = Duration::from_secs(1);
-/// A delay is also at least what a batch takes.
+/// A delay is also at least what a slow batch takes.
 const DELAY_MIN: Duration = Duration::from_millis(10);
 const DELAY_MAX: Duration = Duration::from_secs(20);
 /// A delay shows only two rounds later.
@@ -102,6 +103,9 @@ const STALLS_AT_DELAY_MAX: u32 = 4;
 const SAMPLE_INTERVAL_MIN: Duration = Duration::from_secs(1);
 const SAMPLE_INTERVAL_DELAYS: u32 = 2;
 const SAMPLE_INTERVAL_COUNTS: u32 = 8;
+/// A delay is never taken back, and some indexes are much slower to catch up with than others. So a backlog
+/// that took long to build up is judged over this part of that time.
+const SAMPLES_PER_BACKLOG: u32 = 16;
 const THROTTLE_RENEWAL: Duration = Duration::from_millis(500);
 const OUTRUN: &str = "it is written faster than the new layout can catch up, however it is slowed";
 const NEVER_DRAINED: &str = "its transactions neither end nor give way in time for a handover";
@@ -163,6 +167,8 @@ struct Mover {
     /// The round whose bulk copy is complete.
     copied: Option<Shadowing>,
     round_began: Moment,
+    /// When the closed round was opened, and when it was closed.
+    noted_during: Range<Moment>,
     /// The batches of catch-up in this round.
     batches: u32,
     /// What they have written, and what those of the last round did.
@@ -408,8 +414,10 @@ impl Mover {
         order: u64,
         target: Scheme,
     ) -> Mover {
+        let now = coordinator.env.now();
         Mover {
-            round_began: coordinator.env.now(),
+            round_began: now,
+            noted_during: now..now,
             coordinator,
             site,
             order,
@@ -645,7 +653,8 @@ impl Mover {
         let bytes = std::mem::take(&mut self.bytes) + copied_bytes;
         let (batches, now) = (std::mem::take(&mut self.batches), self.coordinator.env.now());
         let took = now - std::mem::replace(&mut self.round_began, now);
-        (self.keys, self.sample) = (0, None);
+        let keys = std::mem::take(&mut self.keys);
+        self.sample = None;
         let is_long = was_copied || batches > 1 || bytes > SHORT_ROUND_BYTES_MAX;
         let (is_shrinking, mut then) = (is_well_below(bytes, self.bytes_before), Then::GoOn);
         if was_copied && round == 0 {
@@ -653,7 +662,7 @@ impl Mover {
         } else if is_long || is_shrinking && bytes > NEGLIGIBLE_BYTES {
             if !is_shrinking {
                 let longest = if was_copied { SLOW_BATCH } else { DELAY_MAX };
-                self.stall(longest.min(took / batches.max(1)), OUTRUN);
+                self.stall(longest.min(batch_time(took, batches, keys)), OUTRUN);
             }
             self.bytes_before = bytes;
         } else if let Some(then) =
@@ -676,15 +685,18 @@ impl Mover {
             (self.bytes_before, then) = (usize::MAX, Then::Pause(pause));
         }
         assert!(!backlog.has_keys(), "MOVE-1: a round ends with keys that were not caught up with");
-        tracing::info!(home = %branches.anchor(), round, bytes, "a move ends a round");
+        tracing::info!(home = %branches.anchor(), round, keys, bytes, ?took, "a move ends a round");
         branches.take_step(&all, ShadowStep::NextRound).await?;
         (record.shadowing, record.backlog) = (Some(shadowing.next()), None);
+        self.noted_during = self.noted_during.end..now;
         Ok(then)
     }
 
     /// Returns its bytes.
     fn count_batch(&mut self, round: u32, Batch { keys, bytes, done }: Batch) -> usize {
-        (self.batches, self.bytes) = (self.batches + 1, self.bytes + bytes);
+        // As many as the handover would need for it (CATCH-UP-4).
+        self.batches += done.len().div_ceil(BATCH_KEYS_MAX).max(1) as u32;
+        self.bytes += bytes;
         self.keys += keys;
         self.to_compare = (!done.is_empty()).then(|| (round, Vec::from_iter(done)));
         bytes
@@ -738,9 +750,11 @@ impl Mover {
         if self.sample.as_ref().is_some_and(is_outrun) {
             // Until the first stall, it may be only the pace that makes batches slow.
             let longest = if self.has_stalled { SLOW_BATCH } else { Duration::ZERO };
-            self.stall(longest.min(lasted / self.batches), OUTRUN);
+            self.stall(longest.min(batch_time(lasted, self.batches, self.keys)), OUTRUN);
         }
-        let next_after = lasted + self.sample_interval(counting);
+        let patience = (self.noted_during.end - self.noted_during.start) / SAMPLES_PER_BACKLOG;
+        let next_after =
+            lasted + self.sample_interval(counting).max(patience * u32::from(self.has_stalled));
         self.sample = Some(Sample { keys_done: self.keys, keys_written, next_after });
         Ok(())
     }
@@ -752,14 +766,16 @@ impl Mover {
 
     /// MOVE-8.
     fn stall(&mut self, batch_time: Duration, cause: &str) {
-        if !std::mem::replace(&mut self.has_stalled, true) && batch_time < SLOW_BATCH {
+        // The time of an ordinary batch says nothing of how much slower the writers must be.
+        let carrying = if batch_time < SLOW_BATCH { Duration::ZERO } else { batch_time };
+        if !std::mem::replace(&mut self.has_stalled, true) && carrying.is_zero() {
             return;
         }
         self.stalls_at_delay_max += u32::from(self.delay == DELAY_MAX);
         if self.stalls_at_delay_max > STALLS_AT_DELAY_MAX {
             self.obstacle = Some(cause.into());
         }
-        self.delay = (2 * self.delay).max(batch_time).clamp(DELAY_MIN, DELAY_MAX);
+        self.delay = (2 * self.delay).max(carrying).clamp(DELAY_MIN, DELAY_MAX);
         let (home, delay) = (self.site.leader.partition(), self.delay);
         tracing::info!(%home, ?delay, "a move slows its tenant's writers");
     }
@@ -898,6 +914,11 @@ impl Branches {
         let answers = self.broadcast(all, Op::RaiseFence { patience, force }).await?;
         Ok(answers.iter().all(Answer::is_true))
     }
+}
+
+/// One that has sifted very many keys counts as several.
+fn batch_time(took: Duration, batches: u32, keys: usize) -> Duration {
+    took / batches.max((keys / BATCH_KEYS_MAX) as u32).max(1)
 }
 
 fn is_well_below(amount: usize, other: usize) -> bool {

@@ -114,13 +114,8 @@ impl LocalTransaction {
         keys: &[IndexKey],
         is_needed: bool,
     ) -> kv::Result<Vec<Option<Vec<u8>>>> {
-        let stored = self.look_up(keys, Some, |row| row.as_ref().map_or(0, Vec::len)).await?;
         let (mut rows, mut bytes) = (Vec::new(), 0);
-        for ((index, key), row) in keys.iter().zip(stored) {
-            let row = match row {
-                Some(row) => row,
-                None => self.get_unlocked(*index, key).await?,
-            };
+        for row in self.first_rows(keys).await? {
             let row_bytes = row.as_deref().map_or(0, whole_bytes);
             if row_bytes >= ANSWER_BYTES_MAX && !(is_needed && rows.is_empty()) {
                 break;
@@ -134,6 +129,11 @@ impl LocalTransaction {
         Ok(rows)
     }
 
+    /// Those of the first key and of some more, within a few MiB.
+    async fn first_rows(&mut self, keys: &[IndexKey]) -> kv::Result<Vec<Option<Vec<u8>>>> {
+        self.look_up(keys, Some, |row| row.as_ref().map_or(0, Vec::len)).await
+    }
+
     pub async fn read_pieces(&mut self, keys: &[IndexKey]) -> kv::Result<Vec<Option<ByteBuf>>> {
         let mut pieces = Vec::with_capacity(keys.len());
         for (index, key) in keys {
@@ -144,7 +144,7 @@ impl LocalTransaction {
 
     /// Which of `keys` have rows.
     pub async fn has_rows(&mut self, keys: &[IndexKey]) -> kv::Result<Vec<bool>> {
-        self.classify(keys, |_| true).await
+        self.look_up(keys, |_| true, |_| 0).await
     }
 
     /// How each of `keys` stands here, by its shadow and its index.
@@ -153,30 +153,38 @@ impl LocalTransaction {
         let of_entry = |entry: Vec<u8>| {
             Some(if Shadowing::is_mark(&entry) { Presence::Leaves } else { Presence::Arrives })
         };
-        let entries = self.classify(&shadows, of_entry).await?;
-        let rows = self.classify(keys, |_| Presence::Stays).await?;
-        Ok(entries.into_iter().zip(rows).map(|(entry, row)| entry.unwrap_or(row)).collect())
+        let entries = self.look_up(&shadows, of_entry, |_| 0).await?;
+        let others = keys.iter().zip(&entries).filter(|it| it.1.is_none());
+        let others = Vec::from_iter(others.map(|it| it.0.clone()));
+        let mut rows = self.look_up(&others, |_| Presence::Stays, |_| 0).await?.into_iter();
+        Ok(entries.into_iter().filter_map(|entry| entry.or_else(|| rows.next())).collect())
     }
 
-    async fn classify<T: Default + Send + 'static>(
+    /// What is kept of the rows of the first of `keys`. If that has no size, they are all.
+    async fn look_up<T: Default + Send + 'static>(
         &mut self,
         keys: &[IndexKey],
-        class: fn(Vec<u8>) -> T,
+        keep: fn(Vec<u8>) -> T,
+        size_bytes: fn(&T) -> usize,
     ) -> kv::Result<Vec<T>> {
-        let stored = self.look_up(keys, class, |_| 0).await?;
-        let mut classes = Vec::with_capacity(keys.len());
+        let stored = self.look_up_stored(keys, keep, size_bytes).await?;
+        let (mut kept, mut bytes) = (Vec::with_capacity(keys.len()), 0);
         for ((index, key), found) in keys.iter().zip(stored) {
-            classes.push(match found {
+            kept.push(match found {
                 Some(found) => found,
-                None => self.get_unlocked(*index, key).await?.map(class).unwrap_or_default(),
+                None => self.get_unlocked(*index, key).await?.map(keep).unwrap_or_default(),
             });
+            bytes += kept.last().map_or(0, size_bytes);
+            if bytes >= LOOKUP_THREADS_MAX * ANSWER_BYTES_MAX {
+                break;
+            }
         }
-        Ok(classes)
+        Ok(kept)
     }
 
     /// Reads the store on other threads, until what is kept of the rows fills an answer. It gives
     /// `None` for a key that the store cannot answer alone, for this transaction's writes.
-    async fn look_up<T: Default + Send + 'static>(
+    async fn look_up_stored<T: Default + Send + 'static>(
         &mut self,
         keys: &[IndexKey],
         keep: fn(Vec<u8>) -> T,
@@ -184,9 +192,10 @@ impl LocalTransaction {
     ) -> kv::Result<Vec<Option<T>>> {
         let view = self.peek()?;
         let reader = self.reader(&view, Sees::Everything);
-        let is_plain = |index: IndexId| !reader.layers.iter().any(|it| it.writes_to(index));
+        let is_plain =
+            |(index, key): &IndexKey| !reader.layers.iter().any(|it| it.may_write(*index, key));
         let look = |keys: &[IndexKey]| {
-            let plain = keys.iter().map(|it| is_plain(it.0).then(|| it.clone()));
+            let plain = keys.iter().map(|it| is_plain(it).then(|| it.clone()));
             let (view, keys) = (view.clone(), Vec::from_iter(plain));
             self.leader.env.offload(move || {
                 let (mut found, mut bytes, mut entries) = (Vec::new(), 0, Lookahead::new(&view));
@@ -235,7 +244,7 @@ impl LocalTransaction {
         self.fill_in_marks(keys, &mut rows).await?;
         let (mut rest, mut rows) = (keys, rows.into_iter());
         while !rest.is_empty() {
-            for old in self.read_rows(rest, true).await? {
+            for old in self.first_rows(rest).await? {
                 let (index, key) = rest.split_off_first().expect("it was asked for");
                 let new = rows.next().expect("each key has one");
                 for (_, piece) in piece_keys(*index, key, old.as_deref().unwrap_or_default()) {
@@ -269,7 +278,7 @@ impl LocalTransaction {
         }
         let mut done = 0;
         while done < leaving.len() {
-            for row in self.read_rows(&leaving[done..], true).await? {
+            for row in self.first_rows(&leaving[done..]).await? {
                 *marks[done].0 = Some(mark(row.as_deref(), marks[done].1));
                 done += 1;
             }

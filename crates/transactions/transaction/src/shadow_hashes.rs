@@ -3,8 +3,7 @@
 //!
 //! It reads the store, and believes neither the counts of rows nor the cursors of the copy.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -19,7 +18,7 @@ use crate::overflow::hash_assembled;
 use crate::read::disk_error;
 use crate::shadow::in_parts;
 use crate::shadow_entry::{Step, is_mark_of, walk};
-use crate::shadow_notes::is_replaced;
+use crate::shadow_notes::{Notes, is_replaced};
 use crate::{CopyBatch, IndexKey, Leader, LocalTransaction, Presence};
 
 const PAGE_BYTES_MAX: usize = 256 << 10;
@@ -144,8 +143,7 @@ struct Teller<'a> {
     tells_all: bool,
     parents: Lookahead<'a>,
     /// Of each round that may not have been caught up with.
-    notes: Vec<(u32, Lookahead<'a>)>,
-    replaced: BTreeMap<(u32, IndexId), bool>,
+    notes: Vec<Notes<'a>>,
 }
 
 impl<'a> Teller<'a> {
@@ -154,9 +152,8 @@ impl<'a> Teller<'a> {
             || !transition.holds(view.partition, index)[1];
         let (placement, parents) = (transition.to.placement(index), Lookahead::new(view));
         let rounds = since..=view.state.shadowing.map_or(0, |it| it.open_round);
-        let (notes, replaced) =
-            (rounds.map(|it| (it, Lookahead::new(view))).collect(), BTreeMap::new());
-        Teller { view, transition, index, placement, tells_all, parents, notes, replaced }
+        let notes = rounds.map(|it| Notes::new(view, it)).collect();
+        Teller { view, transition, index, placement, tells_all, parents, notes }
     }
 
     /// `None` if the key has nothing to do with the move.
@@ -192,13 +189,8 @@ impl<'a> Teller<'a> {
     }
 
     fn is_noted(&mut self, index: IndexId, key: &[u8]) -> storage::Result<bool> {
-        for &mut (round, ref mut notes) in &mut self.notes {
-            let is_replaced = match self.replaced.entry((round, index)) {
-                Entry::Occupied(known) => *known.get(),
-                Entry::Vacant(unknown) => *unknown.insert(is_replaced(self.view, round, index)?),
-            };
-            let note = [&Shadowing::changed_keys_prefix(round, index), key].concat();
-            if is_replaced || notes.get(Shadowing::CHANGES, &note)?.is_some() {
+        for notes in &mut self.notes {
+            if notes.may_be_written(index, key)? {
                 return Ok(true);
             }
         }

@@ -3,6 +3,7 @@
 //! NOTES-1. Each partition sifts its own. A key is left out if it has no entry here (ENTRY-4), its row
 //!          stays, and nothing that is under it can be elsewhere. So writes to what stays cost one look.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -115,10 +116,11 @@ impl LocalTransaction {
             let (view, transition, keys) = (view.clone(), transition.clone(), keys.to_vec());
             self.leader.env.offload(move || {
                 let (mut placer, mut kept) = (Placer::new(&view, &transition), Vec::new());
-                let mut entries = Lookahead::new(&view);
+                let (mut entries, mut notes) = (Lookahead::new(&view), Notes::new(&view, round));
                 for key in keys {
                     let has_entry = entries.get(key.0.shadow(), &key.1)?.is_some();
-                    if has_entry || !is_settled(&view, &transition, &mut placer, round, &key)? {
+                    if has_entry || !is_settled(&view, &transition, &mut placer, &mut notes, &key)?
+                    {
                         kept.push(key);
                     }
                 }
@@ -135,7 +137,10 @@ impl LocalTransaction {
     /// Which of these keys of parents may have come or gone in a round (SHADOW-5).
     pub async fn came_or_went(&mut self, round: u32, keys: Vec<IndexKey>) -> kv::Result<Vec<bool>> {
         let view = self.peek()?;
-        let look = move || keys.iter().map(|key| came_or_went(&view, round, key)).collect();
+        let look = move || {
+            let mut notes = Notes::new(&view, round);
+            keys.iter().map(|(index, key)| notes.came_or_went(*index, key)).collect()
+        };
         let found: storage::Result<_> = self.leader.env.offload(look).await;
         found.map_err(disk_error)
     }
@@ -153,6 +158,7 @@ impl LocalTransaction {
         let view = self.peek()?;
         let list = move || {
             let (mut keys, mut bytes) = (Vec::new(), 0);
+            let mut later = Notes::new(&view, round + 1);
             for (index, prefix) in prefixes {
                 let mut rest = KeyRange::prefixed(&prefix);
                 match &after {
@@ -167,7 +173,7 @@ impl LocalTransaction {
                         return Ok(Step::Stop);
                     }
                     let leaves = entry.is_some_and(Shadowing::is_mark);
-                    if !leaves && note(&view, round + 1, index, key)?.is_none() {
+                    if !leaves && later.get(index, key)?.is_none() {
                         bytes += key.len();
                         keys.push((index, ByteBuf::from(key)));
                     }
@@ -188,8 +194,8 @@ fn is_settled(
     view: &View,
     transition: &Transition,
     placer: &mut Placer<'_>,
-    round: u32,
-    noted @ &(index, ref key): &IndexKey,
+    notes: &mut Notes<'_>,
+    &(index, ref key): &IndexKey,
 ) -> storage::Result<bool> {
     let (get, here) = (|index| view.get(Space::Committed(index), key, Reach::Disk), view.partition);
     if transition.is_copied(index) != [false; 2] {
@@ -203,7 +209,7 @@ fn is_settled(
     for under in transition.to.under(index) {
         let are_here = transition.is_beside_parents(under, here);
         let (shadow, range) = (Space::Committed(under.shadow()), KeyRange::prefixed(key));
-        if came_or_went(view, round, noted)?
+        if notes.came_or_went(index, key)?
             && !(are_here
                 && view.scan(shadow, &range, Direction::Forward, 1, Reach::Disk)?.0.is_empty())
         {
@@ -213,20 +219,45 @@ fn is_settled(
     Ok(true)
 }
 
-fn note(view: &View, round: u32, index: IndexId, key: &[u8]) -> storage::Result<Option<Vec<u8>>> {
-    let key = [&Shadowing::changed_keys_prefix(round, index), key].concat();
-    view.get(Space::Committed(Shadowing::CHANGES), &key, Reach::DiskInPassing)
+/// Looks keys up in one round's notes, best in order. It blocks.
+pub(crate) struct Notes<'a> {
+    view: &'a View,
+    round: u32,
+    notes: Lookahead<'a>,
+    replaced: BTreeMap<IndexId, bool>,
+}
+
+impl<'a> Notes<'a> {
+    pub fn new(view: &'a View, round: u32) -> Notes<'a> {
+        Notes { view, round, notes: Lookahead::new(view), replaced: BTreeMap::new() }
+    }
+
+    pub fn may_be_written(&mut self, index: IndexId, key: &[u8]) -> storage::Result<bool> {
+        Ok(self.is_replaced(index)? || self.get(index, key)?.is_some())
+    }
+
+    /// SHADOW-4, SHADOW-5.
+    fn came_or_went(&mut self, index: IndexId, key: &[u8]) -> storage::Result<bool> {
+        Ok(self.is_replaced(index)?
+            || self.get(index, key)?.is_some_and(|it| !Shadowing::is_only_patched(it)))
+    }
+
+    fn get(&mut self, index: IndexId, key: &[u8]) -> storage::Result<Option<&[u8]>> {
+        let key = [&Shadowing::changed_keys_prefix(self.round, index), key].concat();
+        self.notes.get(Shadowing::CHANGES, &key)
+    }
+
+    fn is_replaced(&mut self, index: IndexId) -> storage::Result<bool> {
+        Ok(match self.replaced.entry(index) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(unknown) => *unknown.insert(is_replaced(self.view, self.round, index)?),
+        })
+    }
 }
 
 pub(crate) fn is_replaced(view: &View, round: u32, index: IndexId) -> storage::Result<bool> {
     let key = Shadowing::replacement_key(round, index);
     Ok(view.get(Space::Committed(Shadowing::CHANGES), &key, Reach::Disk)?.is_some())
-}
-
-/// SHADOW-4, SHADOW-5.
-fn came_or_went(view: &View, round: u32, (index, key): &IndexKey) -> storage::Result<bool> {
-    let note = note(view, round, *index, key)?;
-    Ok(note.is_some_and(|it| !Shadowing::is_only_patched(&it)) || is_replaced(view, round, *index)?)
 }
 
 /// The first keys from `start` that a round may have written, and whether they are all. It blocks.

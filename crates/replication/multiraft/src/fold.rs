@@ -289,7 +289,10 @@ mod tests {
                     self.rows.get(&[key][..])
                 );
             }
-            let mut entries = crate::Lookahead::new(&view);
+            let mut entries = match self.draw(2) {
+                0 => crate::Lookahead::new(&view),
+                _ => crate::Lookahead::among(&view, [&[self.draw(KEYS)][..]].into_iter()),
+            };
             for key in (start..KEYS).chain(0..start) {
                 let entry =
                     view.get(Space::Committed(INDEX.shadow()), &[key], Reach::Disk).unwrap();

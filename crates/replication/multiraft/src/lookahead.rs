@@ -27,6 +27,8 @@ pub struct Lookahead<'a> {
 #[derive(Default)]
 struct Stretch {
     known: Option<(IndexId, KeyRange)>,
+    /// It reads ahead no further than this key.
+    last: Option<Vec<u8>>,
     rows: PackedRows,
     ahead_bytes: usize,
     saved_lookups: usize,
@@ -35,6 +37,13 @@ struct Stretch {
 impl<'a> Lookahead<'a> {
     pub fn new(view: &'a View) -> Lookahead<'a> {
         Lookahead { view, rows: Stretch::default(), pages: Stretch::default() }
+    }
+
+    /// For keys that are known beforehand. A search for the next row would pass any number of tombstones,
+    /// as a family leaves them that has been carried elsewhere.
+    pub fn among<'k>(view: &'a View, keys: impl Iterator<Item = &'k [u8]>) -> Lookahead<'a> {
+        let rows = Stretch { last: keys.max().map(Vec::from), ..Stretch::default() };
+        Lookahead { rows, ..Lookahead::new(view) }
     }
 
     /// As [`View::get`] would (PAGE-2). It blocks.
@@ -50,7 +59,7 @@ impl<'a> Lookahead<'a> {
 }
 
 impl Stretch {
-    /// The first row from `key` on.
+    /// The first row from `key` on. One beyond both that and `last` may be missed.
     fn seek(
         &mut self,
         view: &View,
@@ -67,9 +76,11 @@ impl Stretch {
         self.ahead_bytes = next_bytes.clamp(*AHEAD_BYTES.start(), *AHEAD_BYTES.end());
         self.known = None;
         self.rows.clear();
-        let (start, mut end, mut bytes) = (prefix.clone().then(key), None, 0);
+        let (start, mut bytes) = (prefix.clone().then(key), 0);
+        let mut end = self.last.as_deref().map(|last| KeyRange::successor(last.max(key)));
+        let limit = end.as_ref().map_or_else(|| prefix.end(), |end| [prefix.bytes(), end].concat());
         view.snapshot().scan(
-            start.bytes()..&prefix.end(),
+            start.bytes()..&limit,
             Order::Ascending,
             Reach::Disk,
             &mut |key, row| {

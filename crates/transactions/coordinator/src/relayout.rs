@@ -94,7 +94,9 @@ const WIDE_ROW_BYTES: usize = 1 << 10;
 /// A batch that takes this long has carried a family, and it is not the pace that holds it back. A bulk
 /// copy counts as one such, since it may have taken hours.
 const SLOW_BATCH: Duration = Duration::from_secs(1);
-/// A delay is also at least what a slow batch takes.
+/// The family is carried once for the round that has closed, and once for the writers that were under way.
+/// A shorter delay would end before the handover.
+const SLOW_BATCHES_PER_DELAY: u32 = 3;
 const DELAY_MIN: Duration = Duration::from_millis(10);
 const DELAY_MAX: Duration = Duration::from_secs(20);
 /// A delay shows only two rounds later.
@@ -767,7 +769,11 @@ impl Mover {
     /// MOVE-8.
     fn stall(&mut self, batch_time: Duration, cause: &str) {
         // The time of an ordinary batch says nothing of how much slower the writers must be.
-        let carrying = if batch_time < SLOW_BATCH { Duration::ZERO } else { batch_time };
+        let carrying = if batch_time < SLOW_BATCH {
+            Duration::ZERO
+        } else {
+            batch_time * SLOW_BATCHES_PER_DELAY
+        };
         if !std::mem::replace(&mut self.has_stalled, true) && carrying.is_zero() {
             return;
         }

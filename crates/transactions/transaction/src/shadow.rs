@@ -198,7 +198,9 @@ impl LocalTransaction {
             let plain = keys.iter().map(|it| is_plain(it).then(|| it.clone()));
             let (view, keys) = (view.clone(), Vec::from_iter(plain));
             self.leader.env.offload(move || {
-                let (mut found, mut bytes, mut entries) = (Vec::new(), 0, Lookahead::new(&view));
+                let (mut found, mut bytes) = (Vec::new(), 0);
+                let mut entries =
+                    Lookahead::among(&view, keys.iter().flatten().map(|it| &it.1[..]));
                 for key in keys {
                     let get = |(index, key): IndexKey| match index.is_shadow() {
                         true => Ok(entries.get(index, &key)?.map(Vec::from)),

@@ -105,7 +105,8 @@ impl LocalTransaction {
         let page = |keys: &[IndexKey]| {
             let (view, transition, keys) = (view.clone(), transition.clone(), keys.to_vec());
             self.leader.env.offload(move || {
-                let (mut page, mut entries) = (HashPage::default(), Lookahead::new(&view));
+                let mut page = HashPage::default();
+                let mut entries = Lookahead::among(&view, keys.iter().map(|it| &it.1[..]));
                 let mut teller = Teller::new(&view, &transition, round + 1, keys[0].0);
                 for (index, key) in keys {
                     let row = view.get(Space::Committed(index), &key, Reach::Disk)?;

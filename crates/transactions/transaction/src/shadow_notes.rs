@@ -116,7 +116,8 @@ impl LocalTransaction {
             let (view, transition, keys) = (view.clone(), transition.clone(), keys.to_vec());
             self.leader.env.offload(move || {
                 let (mut placer, mut kept) = (Placer::new(&view, &transition), Vec::new());
-                let (mut entries, mut notes) = (Lookahead::new(&view), Notes::new(&view, round));
+                let mut entries = Lookahead::among(&view, keys.iter().map(|it| &it.1[..]));
+                let mut notes = Notes::new(&view, round);
                 for key in keys {
                     let has_entry = entries.get(key.0.shadow(), &key.1)?.is_some();
                     if has_entry || !is_settled(&view, &transition, &mut placer, &mut notes, &key)?

@@ -94,9 +94,10 @@ const WIDE_ROW_BYTES: usize = 1 << 10;
 /// A batch that takes this long has carried a family, and it is not the pace that holds it back. A bulk
 /// copy counts as one such, since it may have taken hours.
 const SLOW_BATCH: Duration = Duration::from_secs(1);
-/// The family is carried once for the round that has closed, and once for the writers that were under way.
+/// A large family is carried once for the round that has closed, and once for the writers that were under way.
 /// A shorter delay would end before the handover.
-const SLOW_BATCHES_PER_DELAY: u32 = 3;
+const CARRIES_PER_DELAY: u32 = 3;
+/// A delay is also at least what a slow batch takes.
 const DELAY_MIN: Duration = Duration::from_millis(10);
 const DELAY_MAX: Duration = Duration::from_secs(20);
 /// A delay shows only two rounds later.
@@ -664,7 +665,9 @@ impl Mover {
         } else if is_long || is_shrinking && bytes > NEGLIGIBLE_BYTES {
             if !is_shrinking {
                 let longest = if was_copied { SLOW_BATCH } else { DELAY_MAX };
-                self.stall(longest.min(batch_time(took, batches, keys)), OUTRUN);
+                let has_carried = batches == 1 && keys < BATCH_KEYS_MAX && took >= SLOW_BATCH;
+                let times = if has_carried { CARRIES_PER_DELAY } else { 1 };
+                self.stall(longest.min(batch_time(took, batches, keys) * times), OUTRUN);
             }
             self.bytes_before = bytes;
         } else if let Some(then) =
@@ -769,19 +772,15 @@ impl Mover {
     /// MOVE-8.
     fn stall(&mut self, batch_time: Duration, cause: &str) {
         // The time of an ordinary batch says nothing of how much slower the writers must be.
-        let carrying = if batch_time < SLOW_BATCH {
-            Duration::ZERO
-        } else {
-            batch_time * SLOW_BATCHES_PER_DELAY
-        };
-        if !std::mem::replace(&mut self.has_stalled, true) && carrying.is_zero() {
+        let least = if batch_time < SLOW_BATCH { Duration::ZERO } else { batch_time };
+        if !std::mem::replace(&mut self.has_stalled, true) && least.is_zero() {
             return;
         }
         self.stalls_at_delay_max += u32::from(self.delay == DELAY_MAX);
         if self.stalls_at_delay_max > STALLS_AT_DELAY_MAX {
             self.obstacle = Some(cause.into());
         }
-        self.delay = (2 * self.delay).max(carrying).clamp(DELAY_MIN, DELAY_MAX);
+        self.delay = (2 * self.delay).max(least).clamp(DELAY_MIN, DELAY_MAX);
         let (home, delay) = (self.site.leader.partition(), self.delay);
         tracing::info!(%home, ?delay, "a move slows its tenant's writers");
     }

@@ -77,7 +77,8 @@ fn a_row_that_returns_before_its_mark_is_folded_is_kept() {
         let home = leader(&fleet, 0).await;
         let returning = async {
             await_that(&fleet, || home.state().is_folding()).await;
-            session.run_script("UPDATE items SET family = 0 WHERE id = 1100").await.unwrap();
+            session.run_script("DELETE FROM items WHERE id = 1100").await.unwrap();
+            session.run_script(&insert_items("1100, 1100", "0")).await.unwrap();
             assert!(home.state().is_folding(), "it came too late");
         };
         join(split(&fleet, by_family()), returning).await;

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::join;
-use rookery_transaction::Leader;
+use rookery_kv::IndexId;
+use rookery_layout::PartitionId;
+use rookery_transaction::{Leader, Presence, mark};
 
 use super::differences::alerts;
 use super::handovers::leader;
@@ -141,5 +143,19 @@ fn many_writes_to_a_split_tenant_are_caught_up_with_at_all_its_sources() {
             assert_eq!(session.count(rows).await, Some(15000));
         }
         session.run_script("DROP TABLE counters").await.unwrap();
+    });
+}
+
+/// ENTRY-4. It was deleted after it had been read. Without a mark its note would be sifted out, and its copy stay.
+#[test]
+fn a_row_that_is_gone_by_the_time_that_it_is_marked_still_gets_its_mark() {
+    const INDEX: IndexId = IndexId(99);
+    once((Workload::Kv, 0), async |fleet| {
+        let mut transaction = leader(&fleet, 0).await.begin(None).unwrap();
+        transaction.enter_move().await.unwrap();
+        let key = |index| [(index, b"key".to_vec().into())];
+        let entry = Some(mark(None, PartitionId(99)).into());
+        transaction.assign(&key(INDEX.shadow()), vec![entry]).await.unwrap();
+        assert_eq!(transaction.presences(&key(INDEX)).await, Ok(vec![Presence::Leaves]));
     });
 }

@@ -54,6 +54,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What a split costs a transaction](cheap-split-transactions.md)
 - [A move copies differences, and lays them over the indexes](moving-differences.md)
 - [Marks in pages, and why a move's rows are not ingested](pages-of-marks.md)
+- [Gaining on the writers](gaining-on-the-writers.md)
 - [A new layout is built beside the old one, and then handed over to](rebuilding-beside.md)
 - [Rows moved in ordinary transactions](moving-rows.md)
 

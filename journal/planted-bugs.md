@@ -63,3 +63,12 @@ With the [new way of moving rows](rebuilding-beside.md), its last catch-up was p
   free to scan three rows instead of looking one up. It now runs below SQL, and fails as it should.
 - *Readers that idle through a failover, and readers in a stampede,* were added for H2 and the gates.
   They were not enough for a few hundred seeds to find those.
+
+## All 75, on a busy machine
+There was no time for every story under every bug. So each bug got 25 s of seeds, and those that survived got stories, the likely ones first, until one failed.
+Seeds found 36 in that time, and stories 36 more. Two of cells survived 159 stories each, and fell to seeds 9 and 18. That left `gone_row_is_not_marked`, for which a story was then written.
+
+Three of those 36 fell to new stories in `shadows.rs`. A dropped batch of children had gone unseen, since a floating row is right wherever it is, so its story counts the rows at the target.
+The first story of a row that returns under its mark passed with the bug on: an update leaves a parent where it is, and only an insert brings it back.
+
+The script also built its copy twice, since a binary without an example has other features than the tests.

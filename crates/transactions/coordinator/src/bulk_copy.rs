@@ -301,12 +301,16 @@ impl<'a> Pipeline<'a> {
         }
     }
 
-    /// Most of the rows that were read may have turned out to stay.
+    /// Most of the rows that were read may have turned out to stay. Each target commits its share by itself,
+    /// and those of all sources one at a time if keys may repeat, so a batch grows with its targets.
     fn is_worth_a_commit(&self, batch: &Batch<'_, Shares>) -> bool {
+        let targets = batch.rows.entries.keys().filter(|&&it| it != self.stream.source).count();
+        let shares = if self.transition.may_repeat_keys(self.stream.index) { targets } else { 1 };
+        let full_bytes = self.coordinator.cluster.pace().burst_bytes() * shares.max(1);
         batch.is_last
             || batch.large_turn.is_some()
             || batch.rows.count >= self.coordinator.batch_rows_max.load(Ordering::Relaxed) / 2
-            || batch.rows.cost_bytes >= self.coordinator.cluster.pace().burst_bytes() / 2
+            || batch.rows.cost_bytes >= full_bytes.min(LARGE_BYTES) / 2
     }
 
     /// BULK-1.

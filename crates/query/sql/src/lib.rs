@@ -17,6 +17,7 @@ pub mod catalog;
 mod context;
 mod copy;
 mod ddl;
+mod domain;
 mod error;
 mod execute;
 mod explain;

@@ -77,6 +77,10 @@ impl Portal {
         &self.columns
     }
 
+    pub(crate) fn shared_columns(&self) -> Arc<[OutputColumn]> {
+        self.columns.clone()
+    }
+
     /// Call it before the first row, if other statements may come between its rows.
     pub fn make_cursor(&mut self, prepared: &Prepared, context: &mut Context<'_>) {
         let Rows::Running { query, cursor, frame } = &mut self.rows else { return };

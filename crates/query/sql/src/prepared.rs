@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use rookery_budget::prefetch::{Lines, PrefetchList, Recording};
-use rookery_kv::{IndexId, QueryId, Transaction};
+use rookery_kv::{ColumnId, IndexId, QueryId, Transaction};
 use rookery_syntax::Statement;
 use rookery_syntax::ast::NodeEnum;
 use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bind::{Binder, Bound, Variables};
 use crate::catalog::{Catalog, Entry, Lookups, Oid, Reads, Roles, Routine, Table};
+use crate::domain::Checked;
 use crate::error::KvResult;
 use crate::execute::Frame;
 use crate::explain::Explain;
@@ -82,6 +83,12 @@ pub struct OutputColumn {
     /// The oid and attribute number of the table column that it shows, or zeros.
     pub table: u32,
     pub attribute: i16,
+}
+
+impl OutputColumn {
+    pub(crate) fn domain(&self, catalog: &Catalog) -> Option<Oid> {
+        catalog.domain_of_column((Oid(self.table), ColumnId(self.attribute as u16)))
+    }
 }
 
 impl Action {
@@ -246,6 +253,11 @@ impl Prepared {
     pub(crate) fn procedure(&self) -> Option<&Arc<Routine>> {
         let Action::Call(call) = &self.action else { return None };
         Some(&call.as_invocation()?.routine)
+    }
+
+    pub(crate) fn first_output(&self) -> Option<&Expr> {
+        let Action::Query(query) = &self.action else { return None };
+        Some(&query.outputs.first()?.expr)
     }
 
     /// If it only selects one value, which is computed from its parameters without waiting.
@@ -483,12 +495,18 @@ impl Context<'_> {
     }
 
     async fn resolve_names(&mut self, prepared: &Prepared, parameters: &mut [Value]) -> Result<()> {
-        for (value, &ty) in parameters.iter_mut().zip(prepared.parameters()) {
+        for (at, (value, &ty)) in parameters.iter_mut().zip(prepared.parameters()).enumerate() {
             if let (true, Some(text)) = (is_named(ty), value.as_str()) {
                 *value = Box::pin(self.read_names(text, ty)).await?;
             } else if ty.definition().is_some() {
                 *value =
                     self.catalog().complete(std::mem::take(value), ty, self.session.settings())?;
+                if prepared.variables.is_none() {
+                    self.check_fields(value, ty, &Checked::None)?;
+                }
+            }
+            if let Some(&Some(declared)) = prepared.declared.get(at).filter(|it| **it != Some(ty)) {
+                self.check_declared(value, declared)?;
             }
         }
         Ok(())
@@ -549,7 +567,11 @@ impl Context<'_> {
                 return Ok(replanned);
             }
             // The values are already of these types.
-            let types: Vec<_> = original.parameters().iter().copied().map(Some).collect();
+            let kept = |(at, &ty): (usize, &Type)| {
+                let declared = original.declared.get(at).copied().flatten();
+                declared.filter(|&it| original.catalog.domain_of(it).is_some()).or(Some(ty))
+            };
+            let types: Vec<_> = original.parameters().iter().enumerate().map(kept).collect();
             let again = match original.variables.clone() {
                 Some(variables) => {
                     Box::pin(self.prepare_nested(&original.statement, variables)).await
@@ -642,7 +664,7 @@ impl Context<'_> {
             _ => &[],
         };
         crate::bind::refuse_domain_parameters(outputs)?;
-        let collations = routine::Collations::of(outputs, catalog);
+        let collations = routine::Collations::of(outputs.iter().map(|it| &it.expr));
         let sizes =
             tables(catalog, &bound).map(|table| (table.rows, self.kv.size(table.rows).rows));
         let command = match &action {

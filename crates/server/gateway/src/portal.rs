@@ -248,7 +248,7 @@ impl Session {
         self.portals.check_room(name, 0)?;
         let prepared = self.prepare_excerpt(excerpt, outer.declared.to_vec()).await?;
         let (id, formats) = (self.portals.new_id(), Formats::new(&[binary.into()])?);
-        let limit = held.is_none().then_some(0);
+        let limit = Some(if held.is_some() { protocol::Output::HELD } else { 0 });
         let wanted = Wanted { formats: formats.clone(), preface: Preface::Nothing, limit };
         let mut work = Work::Execute(prepared.query(outer.arguments), wanted.of(id));
 

@@ -313,6 +313,11 @@ pub struct Output {
     pub skip: bool,
 }
 
+impl Output {
+    /// The `limit` of a cursor with SCROLL or WITH HOLD, which takes all its rows when it is declared.
+    pub const HELD: u64 = u64::MAX;
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Then {
     Stay,

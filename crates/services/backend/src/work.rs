@@ -230,6 +230,16 @@ impl Worker<'_, '_, '_> {
         lone: bool,
     ) -> Result<Progress> {
         let (prepared, arguments) = self.bind(query).await?;
+        // Its calls would come before the statements that precede its FETCH.
+        if output.limit == Some(Output::HELD)
+            && prepared.is_lazy()
+            && !prepared.is_pure_read()
+            && self.sql().0.session.in_block()
+        {
+            let what = "in a transaction block, a cursor with SCROLL or WITH HOLD whose functions may write";
+            return Err(Error::unsupported(what)
+                .with_hint("Declare the functions STABLE, or the cursor without these options."));
+        }
         if self.begins && lone && prepared.is_pure_read() {
             self.open.kv.declare_read_only();
         }
@@ -271,7 +281,7 @@ impl Worker<'_, '_, '_> {
             Outcome::Done(tag) => return Ok(done(tag)),
             Outcome::Aside(rows) => return Ok(done(rows.tag(0))),
             Outcome::Rows(mut rows) => {
-                if output.limit.is_some() {
+                if output.limit.is_some_and(|it| it != Output::HELD) {
                     rows.make_cursor(&prepared, &mut self.sql().0);
                 }
                 Stream::Rows(Portal::new(rows, prepared.reads_relations()), output.clone(), 0)

@@ -8,7 +8,7 @@ use rookery_syntax::ast::{self, Node};
 use rookery_value::cast::CastContext;
 use rookery_value::{Error, Result, SqlState, Type};
 
-use super::{Binder, require_collatable};
+use super::{Binder, Clause, require_collatable};
 use crate::catalog::Oid;
 use crate::expr::{Collation, Expr, Op};
 use crate::plan::SortKey;
@@ -51,6 +51,22 @@ impl<'a> Binder<'a> {
             )
             .with_hint("Use the COLLATE clause to set the collation explicitly.")),
         }
+    }
+
+    /// What the parameters and variables of a tenant's own function take.
+    pub(super) fn collation_of_call(&self, arguments: &[Expr]) -> Result<Option<Collation>> {
+        let collation = Collation::of(arguments).for_text();
+        // Stored indexes hold what such a call computes under the database's collation.
+        let is_dropped = collation.is_c()
+            && self.scope().clause == Clause::Index
+            && self.catalog.locale(Oid::DEFAULT_COLLATION).is_none();
+        if is_dropped && self.database.is_some() {
+            return Err(Error::unsupported(
+                "in an index, passing text of the collation \"C\" to a function of one's own",
+            )
+            .with_hint("Give the argument COLLATE \"default\", in queries too."));
+        }
+        Ok(collation.carried().filter(|_| !is_dropped))
     }
 
     pub(super) fn collated_order(&self, order: &[SortKey]) -> Result<Vec<SortKey>> {

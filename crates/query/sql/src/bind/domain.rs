@@ -8,7 +8,7 @@ use rookery_value::cast::CastContext;
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use super::{Binder, Clause};
-use crate::catalog::{Domain, Oid, Relation};
+use crate::catalog::{Domain, Oid};
 use crate::expr::{Expr, Kind, Op, Slot};
 use crate::plan::Output;
 use crate::system::Names;
@@ -60,9 +60,7 @@ impl<'a> Binder<'a> {
     }
 
     pub(super) fn domain_of_field(&mut self, row: Type, position: usize) -> Option<Oid> {
-        let Type::Row(oid) = row else { return None };
-        let Relation::Table(table) = self.catalog.relation(Oid(oid))? else { return None };
-        let domain = table.columns.get(position)?.domain;
+        let domain = self.catalog.fields(row)?.get(position)?.domain;
         self.rely_on(domain);
         domain
     }
@@ -85,7 +83,8 @@ impl<'a> Binder<'a> {
         let (whole, mut checks) = (Expr::slot(Slot(0), ty), Vec::new());
         for (at, field) in self.catalog.fields(ty).iter().flatten().enumerate() {
             let value = field.of(&whole, at);
-            checks.extend(match self.domain_of_field(ty, at) {
+            self.rely_on(field.domain);
+            checks.extend(match field.domain {
                 None if field.ty.relation().is_none() => None,
                 None => self.nested(1, 1, |binder| binder.checked_row(&value))?,
                 domain => Some(self.in_domain(value, domain)?),

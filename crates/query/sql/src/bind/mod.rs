@@ -242,6 +242,7 @@ impl<'a> Binder<'a> {
         let Names { catalog, search_path, lookups, database, format, role } = names;
         // A client declares a row type by an oid that could be an enum's.
         let meant = |ty: Type| match catalog.domain_of(ty) {
+            Some(domain) if ty.is_array() => domain.value.ty.array().unwrap_or(ty),
             Some(domain) => domain.value.ty,
             None => ty.enumeration().and_then(|_| names.type_of(Oid(ty.oid()))).unwrap_or(ty),
         };
@@ -265,7 +266,10 @@ impl<'a> Binder<'a> {
             literals: FxHashMap::default(),
             shape: Shape::default(),
             unpopulated: None,
-            relations: BTreeSet::new(),
+            relations: parameters
+                .iter()
+                .filter_map(|&ty| Some(catalog.domain_of(ty?)?.oid))
+                .collect(),
             columns: BTreeSet::new(),
             relative_literals: Vec::new(),
             writes_read: Vec::new(),
@@ -424,6 +428,11 @@ impl<'a> Binder<'a> {
         (self.scopes, self.columns, self.relative_literals) = (outer, named, literals);
         (self.database, self.first_literal, self.variables) = (database, first_literal, variables);
         Ok(expr.map_err(unplaced)?.at(-1))
+    }
+
+    /// For one that runs within `count` others, and so has less of the stack.
+    pub fn within_binders(self, count: u32) -> Self {
+        Binder { depth: DEPTH_MAX - (DEPTH_MAX / 2).unbounded_shr(count), ..self }
     }
 
     pub fn finish(mut self) -> Result<Bound> {

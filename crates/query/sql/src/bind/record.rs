@@ -100,12 +100,12 @@ impl Binder<'_> {
         let columns = if model.ty == Type::Record && matches!(model.kind, Kind::Constant(_)) {
             self.declared_columns(declared, call.location)?
         } else {
-            let catalog = self.catalog;
             let field = |it: Output| Field {
                 name: it.name.into(),
                 ty: it.expr.ty,
                 typmod: it.expr.typmod,
-                collation: catalog.carried(it.expr.collation),
+                collation: it.expr.collation.carried(),
+                domain: None,
             };
             self.fields_of(&model, "*")?.into_iter().map(field).collect()
         };
@@ -199,9 +199,8 @@ impl Binder<'_> {
         for definition in each!(ColumnDef in list) {
             let (ty, typmod) = self.type_name(tree::given(definition.type_name.as_ref())?)?;
             let named = definition.coll_clause.as_ref().map(|it| self.collation_at(&it.collname));
-            let collation =
-                named.transpose()?.and_then(|it| self.catalog.carried(Collation::new(it)));
-            columns.push(Field { name: (&*definition.colname).into(), ty, typmod, collation });
+            let collation = named.transpose()?.and_then(|it| Collation::new(it).carried());
+            columns.push(Field { typmod, collation, ..Field::new(&definition.colname, ty) });
         }
         Ok(columns)
     }

@@ -15,7 +15,7 @@ use super::call::refuse_aggregate_syntax;
 use super::coerce::array_of;
 use super::{Binder, Clause, Located};
 use crate::catalog::{DeclaredType, Oid, ParameterMode, Routine, UNRECORDED};
-use crate::expr::{Collation, Effect, Expr, Op};
+use crate::expr::{Effect, Expr, Op};
 use crate::routine::Invocation;
 use crate::system::{Field, Names};
 use crate::tree;
@@ -126,14 +126,17 @@ impl Binder<'_> {
         spread: bool,
     ) -> Result<Expr> {
         let arguments = self.convert_all(arguments, &choice.arguments)?;
+        let collation = self.collation_of_call(&arguments)?;
         let (mut types, mut operands, mut fields) = (Vec::new(), Vec::new(), Vec::new());
         for parameter in &routine.parameters {
             let ty = instantiate(parameter.ty.pattern(), Type::Unknown, choice.element)?;
             types.push(ty);
+            let collation = collation.filter(|_| parameter.ty.is_polymorphic());
+            let field = |name: &str| Field { collation, ..Field::new(name, ty) };
             match &*parameter.name {
                 _ if !parameter.mode.is_output() => {}
-                "" => fields.push(Field::new(format!("column{}", fields.len() + 1), ty)),
-                name => fields.push(Field::new(name, ty)),
+                "" => fields.push(field(&format!("column{}", fields.len() + 1))),
+                name => fields.push(field(name)),
             }
             if !routine.takes_argument(parameter) {
                 continue;
@@ -154,7 +157,6 @@ impl Binder<'_> {
             });
         }
         let fields = (fields.len() > usize::from(!routine.is_procedure)).then_some(fields);
-        let collation = self.catalog.carried(Collation::of(&arguments).for_text());
         let invocation = Invocation {
             routine: routine.clone(),
             types,

@@ -284,9 +284,14 @@ impl<'a> Binder<'a> {
 
     /// Of each of its columns, unless that is its type's.
     pub fn view_collations(mut self, view: &View) -> Result<Vec<Option<&'a str>>> {
-        let mut select = self.view(view)?;
+        let outputs = self.view_outputs(view)?;
+        Ok(outputs.iter().map(|output| output.expr.own_collation(self.catalog)).collect())
+    }
+
+    pub fn view_outputs(&mut self, view: &View) -> Result<Vec<Output>> {
+        let mut select = self.nested(1, 1, |binder| binder.view(view))?;
         self.resolve_outputs(&mut select.outputs, &[])?;
-        Ok(select.outputs.iter().map(|output| output.expr.own_collation(self.catalog)).collect())
+        Ok(select.outputs)
     }
 
     pub(super) fn view_text(&mut self, view: &View) -> Result<Select> {

@@ -11,7 +11,7 @@ use super::output::name_of;
 use super::record::makes_records;
 use super::scope::{Item, RowType};
 use super::{Binder, Located, fault};
-use crate::expr::{Collation, Expr, Op, Slot};
+use crate::expr::{Collation, Expr, Op, Slot, SlotSet};
 use crate::plan::{Expansion, Output, Relation, SetCall, Stage};
 use crate::routine::Invocation;
 use crate::tree::{self, each};
@@ -84,7 +84,29 @@ impl Binder<'_> {
             self.show(alias.unwrap_or(name_of(node)), value, &mut all)?;
             self.name_by_output(&mut all);
         }
+        self.refuse_uneven_calls(&all.calls)?;
         Ok(all.finish(name_of(first).to_owned(), range.ordinality.then(|| self.new_slot())))
+    }
+
+    /// All are called again for each outer row, where PostgreSQL calls only those whose arguments come from it.
+    fn refuse_uneven_calls(&self, calls: &[SetCall]) -> Result<()> {
+        let items_read = |call: &SetCall| {
+            let mut slots = SlotSet::new();
+            call.arguments.iter().for_each(|it| it.add_slots(&mut slots));
+            let items = self.scopes.iter().flat_map(|scope| &scope.items);
+            items.map(move |item| item.columns.iter().any(|it| it.expr.reads_any(&slots)))
+        };
+        let volatile = calls.iter().filter(|call| call.arguments.iter().any(Expr::is_volatile));
+        for (own, other) in volatile.flat_map(|own| calls.iter().map(move |other| (own, other))) {
+            rookery_budget::checkpoint();
+            if items_read(own).zip(items_read(other)).any(|(own, other)| other && !own) {
+                return Err(Error::unsupported(
+                    "in ROWS FROM, a volatile function beside one that takes arguments from another table",
+                )
+                .with_hint("Call each WITH ORDINALITY, and join them on that."));
+            }
+        }
+        Ok(())
     }
 
     /// A transition table.

@@ -133,11 +133,13 @@ impl Binder<'_> {
     pub(super) fn variable(&self, label: Option<&str>, name: &str) -> Option<Expr> {
         let all = &self.variables()?.all;
         let at = all.iter().position(|it| it.label.as_deref() == label && it.name == name)?;
-        Some(
-            Expr::new(Kind::Parameter(at), all[at].ty)
-                .with_typmod(all[at].typmod)
-                .carrying(all[at].collation),
-        )
+        let Variable { ty, typmod, collation, ref fields, .. } = all[at];
+        let value = Expr::new(Kind::Parameter(at), ty).with_typmod(typmod).carrying(collation);
+        let Some(fields) = fields.as_ref().filter(|_| ty == Type::Record) else {
+            return Some(value);
+        };
+        let like = Expr::row(fields.iter().enumerate().map(|(at, it)| it.of(&value, at)).collect());
+        Some(value.collated(like.collation))
     }
 
     pub(super) fn transition_table(&self, name: &RangeVar) -> Option<Expr> {

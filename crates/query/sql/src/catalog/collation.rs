@@ -67,17 +67,6 @@ impl Catalog {
         named.map_or(Collation::of_type(column.ty), Collation::new)
     }
 
-    /// What a value takes along into a field or a variable. Where all is ordered by bytes that is nothing,
-    /// since indexes of format 6 hold what functions computed without it.
-    pub(crate) fn carried(&self, mut collation: Collation) -> Option<Collation> {
-        collation.is_explicit = false;
-        let matters = collation != Collation::default()
-            && (collation.within.icu
-                || self.locale(Oid::DEFAULT_COLLATION).is_some()
-                || collation.oid().is_none_or(|it| self.locale(it).is_some()));
-        matters.then_some(collation)
-    }
-
     /// `citext` folds case in one way everywhere, which is not that of these languages.
     pub(crate) fn admit_citext(&self) -> Result<()> {
         let locale = self.locale(Oid::DEFAULT_COLLATION).unwrap_or_default();

@@ -104,6 +104,7 @@ pub struct Catalog {
     /// Spares all other tenants the search for one.
     may_have_stale_index: bool,
     pub(crate) may_have_triggers: bool,
+    pub(crate) derived: crate::system::Derived,
 }
 
 impl Catalog {
@@ -165,6 +166,7 @@ impl Catalog {
             stored_bytes: 0,
             may_have_stale_index: false,
             may_have_triggers: false,
+            derived: Default::default(),
             routines: BTreeMap::new(),
             extensions: BTreeMap::new(),
             collations: BTreeMap::new(),
@@ -357,6 +359,7 @@ impl Catalog {
     }
 
     pub(crate) fn remove(&mut self, oid: Oid) {
+        self.derived = Default::default();
         let Some(entry) = self.entries.remove(&oid) else { return };
         if let Entry::Schema(schema) = &entry {
             self.schemas.remove(&schema.name);

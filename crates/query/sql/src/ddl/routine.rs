@@ -145,8 +145,14 @@ impl Editor<'_, '_> {
                     relation.name()
                 );
                 Error::new(SqlState::UNDEFINED_COLUMN, message)
-            });
-            return Ok(DeclaredType::Type(found?.ty));
+            })?;
+            if found.domain.is_some() {
+                return Err(Error::unsupported(
+                    "%TYPE of a column of a domain, as the type of a function's argument or result",
+                )
+                .with_hint("Name the type beneath the domain."));
+            }
+            return Ok(DeclaredType::Type(found.ty));
         }
         if let [own] | ["pg_catalog", own] = path[..]
             && let Some(pseudo) = DeclaredType::pseudo_named(own)

@@ -11,7 +11,7 @@ use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::frame::Charge;
-use super::scan::row_is_locked;
+use super::scan::{is_outdated, row_is_locked};
 use super::search::Search;
 use super::{Appetite, Cursor, Frame, Operator};
 use crate::catalog::row;
@@ -142,6 +142,9 @@ async fn claim(lock: &RowLock, context: &mut Context<'_>, frame: &mut Frame) -> 
     let Some(access) = attainable(lock, key, context).await? else { return Ok(false) };
     let found = context.get_in(frame.snapshot.as_deref(), (table.rows, key), access).await?;
     let Some(stored) = found else { return Ok(false) };
+    if is_outdated((table.rows, key), context, frame).await? {
+        return Ok(false);
+    }
     let picked = frame.save(&lock.watched);
     row::decode(table, &stored, lock.decoded, frame.row_mut(&lock.row))?;
     if !lock.watched.iter().zip(&picked).all(|(&slot, then)| is_identical(&frame[slot], then)) {

@@ -540,6 +540,9 @@ impl Operator for Scanning {
             plan.decode(&entry_key, (key, stored), frame)?;
             let is_new = self.look.as_ref().is_none_or(|look| look.see(&entry_key, key, frame));
             if is_new && all_hold(&plan.filter, context, frame).await? {
+                if plan.meets_claim() && is_outdated((table.rows, key), context, frame).await? {
+                    continue;
+                }
                 if plan.keeps_stored {
                     frame[plan.row.stored()] = Value::from(stored);
                 }
@@ -665,6 +668,16 @@ async fn get(
         context.kv.set_plain_read(false);
     }
     row
+}
+
+/// Whether a cursor leaves out a row that it would claim (L7).
+pub(super) fn is_outdated<'a, 'c>(
+    row: (IndexId, &'a [u8]),
+    context: &'a mut Context<'c>,
+    frame: &'a Frame,
+) -> impl Future<Output = Result<bool>> + use<'a, 'c> {
+    let snapshot = frame.snapshot.as_deref().filter(|_| frame.rows_to_fetch.is_some());
+    async move { Ok(snapshot.is_some() && !Box::pin(context.is_unchanged(snapshot, row)).await?) }
 }
 
 pub(super) fn row_is_locked(table: &Table) -> Error {

@@ -30,6 +30,12 @@ impl Default for Collation {
 
 impl Collation {
     const FIRST_ASCII: usize = 3;
+    /// Whatever depends on it is an error.
+    pub const UNKNOWN: Collation = Collation {
+        oid: None,
+        is_explicit: false,
+        within: FieldCollations { bytes: false, icu: false },
+    };
 
     pub fn new(oid: Oid) -> Collation {
         Collation {
@@ -41,6 +47,11 @@ impl Collation {
 
     pub fn explicit(self) -> Collation {
         Collation { is_explicit: true, ..self }
+    }
+
+    /// What a value takes along into a field or a variable. That is nothing for the database's own.
+    pub fn carried(self) -> Option<Collation> {
+        Some(Collation { is_explicit: false, ..self }).filter(|&it| it != Collation::default())
     }
 
     pub fn oid(self) -> Option<Oid> {

@@ -19,6 +19,7 @@
 //! L6. Nor is a row claimed that a scan under L3 has only passed over. SKIP LOCKED waits for that lock.
 //! L7. A cursor claims a row when that is fetched. Its scans read no further ahead than the fetch.
 //!     Those that must, as for a sort, take a lock that SKIP LOCKED goes past (L5) and other cursors do not.
+//!     As in PostgreSQL, it leaves out a row that its own transaction has changed since it opened.
 //! L8. The locks of L3 only avert deadlocks. A scan that an idle writer holds up does without them, and comes
 //!     before that writer, unless it would pick one of its rows (`execute::read_around`).
 
@@ -188,6 +189,11 @@ impl Planner<'_> {
 }
 
 impl Scan {
+    /// Whether it claims its rows, and no lock step follows.
+    pub fn meets_claim(&self) -> bool {
+        !self.is_plain && self.cursor_access.is_none() && self.search.is_none()
+    }
+
     /// Whether it takes the lock of FOR UPDATE, or the like, on all the rows that it reads ahead.
     pub fn claims_rows(&self) -> bool {
         !self.reads_entries() && self.access.reads().overlaps(ColumnSet::KEY_MARK)

@@ -8,9 +8,9 @@ use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
 
 use super::iteration::Cursor;
 use super::query::Rows;
-use super::{Datum, Invocation};
+use super::{Collations, Datum, Invocation};
 use crate::Context;
-use crate::catalog::{DeclaredType, Language};
+use crate::catalog::{DeclaredType, Language, Oid};
 use crate::system::Field;
 
 pub(super) struct Interpreter<'a, 'c> {
@@ -22,8 +22,10 @@ pub(super) struct Interpreter<'a, 'c> {
     /// A trigger's transition tables.
     pub tables: Vec<Mention>,
     pub cursors: BTreeMap<VariableId, Cursor>,
-    /// For each variable of a domain, what fails on a value that is not of it.
-    pub domains: BTreeMap<VariableId, crate::expr::Expr>,
+    /// Of the variables that have one.
+    pub domains: BTreeMap<VariableId, Oid>,
+    /// Those of the fields of the last `record` that it has returned.
+    returned: Collations,
     pub row_count: u64,
     /// The error that a handler is running for.
     pub caught: Option<Error>,
@@ -61,6 +63,7 @@ impl<'a, 'c> Interpreter<'a, 'c> {
             tables,
             cursors,
             domains: BTreeMap::new(),
+            returned: Collations::default(),
             row_count,
             caught,
             step,
@@ -94,6 +97,7 @@ impl<'a, 'c> Interpreter<'a, 'c> {
                 self.context.session.set_setting(name, value.as_deref(), true)?;
             }
         }
+        self.context.state.nesting.returned = Some(std::mem::take(&mut self.returned));
         result.map_err(|error| self.placed(error))
     }
 
@@ -126,8 +130,14 @@ impl<'a, 'c> Interpreter<'a, 'c> {
     }
 
     /// As the function's value, or as an item of its set.
-    fn result(&self, datum: Datum) -> Result<Value> {
+    fn result(&mut self, datum: Datum) -> Result<Value> {
         let Invocation { result, fields, .. } = self.call;
+        if *result == Type::Record
+            && fields.is_none()
+            && self.call.routine.result != DeclaredType::TRIGGER
+        {
+            self.returned = self.context.collations_of(&datum);
+        }
         let mismatch = |message| Error::new(SqlState::DATATYPE_MISMATCH, message);
         let converted = match (&datum.value, fields) {
             (Value::Null, _) => return Ok(Value::Null),
@@ -137,7 +147,7 @@ impl<'a, 'c> Interpreter<'a, 'c> {
             _ if result.is_row() && !datum.ty.is_row() => Err(mismatch(
                 "cannot return non-composite value from function returning composite type",
             )),
-            _ => self.context.assigned(datum, *result, Typmod::NONE),
+            _ => self.context.admitted(datum, *result, Typmod::NONE),
         };
         converted.map_err(|error| match error.state {
             SqlState::CANNOT_COERCE => {
@@ -189,7 +199,8 @@ impl<'a, 'c> Interpreter<'a, 'c> {
             Action::ReturnNext(None) => self.set.push(self.outputs()?),
             Action::ReturnNext(Some(sql)) => {
                 let datum = self.evaluate(sql).await?;
-                self.set.push(self.result(datum)?);
+                let item = self.result(datum)?;
+                self.set.push(item);
             }
             Action::ReturnQuery(source) => {
                 let rows = Box::pin(self.start(source)).await?;
@@ -267,7 +278,8 @@ impl<'a, 'c> Interpreter<'a, 'c> {
         let is_whole = call.admit_columns(self.context.catalog(), rows.columns())?;
         while let Some(row) = rows.next(self.context).await? {
             let row = rows.as_record(row)?;
-            self.set.push(self.result(if is_whole { row.field(0) } else { row })?);
+            let item = self.result(if is_whole { row.field(0) } else { row })?;
+            self.set.push(item);
             if !call.routine.returns_set {
                 break;
             }

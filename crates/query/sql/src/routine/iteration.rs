@@ -1,4 +1,5 @@
 //! Loops and cursors. A query is read to its end before its first row is used, and spills if it is large.
+//! One that locks rows or calls a volatile function is read only as far as PostgreSQL would have read it.
 
 use rookery_syntax::plpgsql::{Depth, Iteration, Opening, Source, Sql, Step, Target, VariableId};
 use rookery_value::{Error, Result, SqlState, Type, Value};
@@ -6,11 +7,17 @@ use rookery_value::{Error, Result, SqlState, Type, Value};
 use super::Datum;
 use super::interpreter::{Flow, Interpreter};
 use super::query::Rows;
-use crate::SpillQueue;
+use crate::expr::Collation;
+use crate::{Context, SpillQueue};
+
+/// How many rows PostgreSQL fetches for a `FOR`, at first and then each time.
+const FIRST_BATCH_ROWS: i64 = 10;
+const BATCH_ROWS: i64 = 50;
 
 pub(super) struct Cursor {
-    /// It has ended, and only says what the columns are.
     query: Rows,
+    has_ended: bool,
+    /// The rows that have been read, and how many they are.
     all: SpillQueue,
     count: i64,
     /// Zero is before the first row.
@@ -20,6 +27,22 @@ pub(super) struct Cursor {
 }
 
 impl Cursor {
+    /// Reads the query until it has given `count` rows in all.
+    async fn read_to(&mut self, count: i64, context: &mut Context<'_>) -> Result<()> {
+        while self.count < count && !self.has_ended {
+            self.query.expect((count - self.count) as usize);
+            let row = self.query.next(context).await?;
+            self.has_ended = row.is_none();
+            let Some(row) = row else { break };
+            self.all.push(&row, context).await?;
+            if let Some((_, rest)) = &mut self.rest {
+                rest.push(&row, context).await?;
+            }
+            self.count += 1;
+        }
+        Ok(())
+    }
+
     async fn move_to(&mut self, position: i64) -> Result<Option<Vec<Value>>> {
         self.position = position.clamp(0, self.count + 1);
         if !(1..=self.count).contains(&position) {
@@ -39,8 +62,8 @@ impl Cursor {
 enum Remaining<'a> {
     While(Option<&'a Sql>),
     Range { counter: VariableId, next: i64, last: i64, by: i64 },
-    Rows(&'a [Target], Box<Cursor>),
-    Items(&'a [Target], Type, std::vec::IntoIter<Value>),
+    Rows { targets: &'a [Target], cursor: Box<Cursor>, prefetches: bool },
+    Items(&'a [Target], (Type, Option<Collation>), std::vec::IntoIter<Value>),
 }
 
 impl<'a> Interpreter<'a, '_> {
@@ -94,17 +117,32 @@ impl<'a> Interpreter<'a, '_> {
                 }
             }
             Iteration::Rows(targets, source) => {
-                Remaining::Rows(targets, Box::new(self.gather(source).await?))
+                // PostgreSQL does not prefetch where the loop's body could commit.
+                let routine = &self.call.routine;
+                let is_function =
+                    !routine.is_procedure && self.context.catalog().routine(routine.oid).is_some();
+                let prefetches = is_function || self.context.session.in_block();
+                Remaining::Rows {
+                    targets,
+                    cursor: Box::new(self.gather(source).await?),
+                    prefetches,
+                }
             }
             Iteration::Cursor(targets, opening) => {
                 self.open(opening).await?;
-                Remaining::Rows(targets, Box::new(self.close(opening.cursor)?))
-            }
-            Iteration::Items(targets, array) => match self.evaluate(array).await?.value {
-                Value::Array(array) => {
-                    Remaining::Items(targets, array.element, array.items.clone().into_iter())
+                Remaining::Rows {
+                    targets,
+                    cursor: Box::new(self.close(opening.cursor)?),
+                    prefetches: false,
                 }
-                Value::Null => {
+            }
+            Iteration::Items(targets, array) => match self.evaluate(array).await? {
+                Datum { value: Value::Array(array), fields, .. } => Remaining::Items(
+                    targets,
+                    (array.element, fields.at(0)),
+                    array.items.clone().into_iter(),
+                ),
+                Datum { value: Value::Null, .. } => {
                     let message = "FOREACH expression must not be null";
                     return Err(Error::new(SqlState::NULL_VALUE_NOT_ALLOWED, message));
                 }
@@ -128,15 +166,23 @@ impl<'a> Interpreter<'a, '_> {
                 self.variables[*counter] = Datum::new(*next, Type::Int4);
                 *next += *by;
             }
-            Remaining::Rows(targets, cursor) => {
+            Remaining::Rows { targets, cursor, prefetches } => {
+                if cursor.position == cursor.count {
+                    let batch = if cursor.count == 0 { FIRST_BATCH_ROWS } else { BATCH_ROWS };
+                    let wanted = cursor.count + if *prefetches { batch } else { 1 };
+                    cursor.read_to(wanted, self.context).await?;
+                }
+                cursor.position += 1;
                 let Some(row) = cursor.all.pop().await? else { return Ok(false) };
                 self.assign_row(targets, cursor.query.as_record(row)?).await?;
             }
-            Remaining::Items(targets, ty, items) => match (items.next(), &targets[..]) {
-                (None, _) => return Ok(false),
-                (Some(item), [only]) => self.assign(only, Datum::new(item, *ty)).await?,
-                (Some(item), _) => self.assign_row(targets, Datum::new(item, *ty)).await?,
-            },
+            Remaining::Items(targets, (ty, collation), items) => {
+                match (items.next().map(|it| Datum::part(it, *ty, *collation)), &targets[..]) {
+                    (None, _) => return Ok(false),
+                    (Some(item), [only]) => self.assign(only, item).await?,
+                    (Some(item), _) => self.assign_row(targets, item).await?,
+                }
+            }
         }
         Ok(true)
     }
@@ -148,16 +194,16 @@ impl<'a> Interpreter<'a, '_> {
     }
 
     async fn gather(&mut self, source: &Source) -> Result<Cursor> {
-        let (mut query, mut all, mut count) = (self.start(source).await?, SpillQueue::default(), 0);
+        let (query, all) = (self.start(source).await?, SpillQueue::default());
         if query.columns().is_none() {
             let message = "cannot open a statement that gives no rows as a cursor";
             return Err(Error::new(SqlState::INVALID_CURSOR_DEFINITION, message));
         }
-        while let Some(row) = query.next(self.context).await? {
-            all.push(&row, self.context).await?;
-            count += 1;
+        let mut cursor = Cursor { query, has_ended: false, all, count: 0, position: 0, rest: None };
+        if !cursor.query.make_cursor(self.context) {
+            cursor.read_to(i64::MAX, self.context).await?;
         }
-        Ok(Cursor { query, all, count, position: 0, rest: None })
+        Ok(cursor)
     }
 
     pub async fn open(&mut self, Opening { cursor, arguments, source }: &Opening) -> Result<()> {
@@ -194,9 +240,13 @@ impl<'a> Interpreter<'a, '_> {
         let from = cursor.position;
         let to = match is_absolute {
             false => from + count,
-            true if count < 0 => cursor.count + 1 + count,
+            true if count < 0 => {
+                cursor.read_to(i64::MAX, self.context).await?;
+                cursor.count + 1 + count
+            }
             true => count,
         };
+        cursor.read_to(to, self.context).await?;
         let row = cursor.move_to(to).await?;
         self.context.take_turns(if to > from { (to.min(cursor.count) - from).max(0) } else { from } as usize).await;
         self.row_count = match count {

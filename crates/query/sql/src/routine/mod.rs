@@ -141,7 +141,10 @@ impl Invocation {
                 context.state.nesting.read_only_from(snapshot);
             }
             let result = Interpreter::new(context, self, &program, given).run().await;
+            let returned = context.state.nesting.returned.take();
             context.leave(outer);
+            let earlier = &mut context.state.nesting.returned;
+            *earlier = returned.filter(|it| earlier.is_some() || !it.is_empty());
             result
         })
     }

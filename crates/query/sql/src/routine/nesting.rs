@@ -38,6 +38,8 @@ pub struct Nesting {
     pub never_waits: bool,
     /// Among the transaction's statements that write, the number of the one that is running.
     pub statement: u64,
+    /// Those of what the latest call returned, once any has returned a `record` whose fields have some.
+    pub(super) returned: Option<super::Collations>,
 }
 
 /// What the calling statement has put aside.

@@ -14,7 +14,8 @@ use super::interpreter::Interpreter;
 use super::{Collations, Datum, Firing, Invocation};
 use crate::bind::{Variable, Variables};
 use crate::catalog::{Catalog, Language};
-use crate::expr::{Kind, Op};
+use crate::domain::Checked;
+use crate::expr::{Collation, Expr, Kind};
 use crate::{Context, Outcome, OutputColumn, Portal, Prepared, ddl};
 
 /// What a statement of SQL counts for, against one of PL/pgSQL.
@@ -31,6 +32,8 @@ pub(super) struct Rows {
     count: Option<u64>,
     names: Option<FieldNames>,
     collations: Collations,
+    /// Its plan, if computing a row before it is wanted could be noticed.
+    volatile: Option<Arc<Prepared>>,
 }
 
 /// Refuses what only a client can send.
@@ -57,8 +60,25 @@ impl Rows {
     pub async fn next(&mut self, context: &mut Context<'_>) -> Result<Option<Vec<Value>>> {
         let Some(portal) = &mut self.portal else { return Ok(None) };
         let row = Box::pin(portal.next(context)).await?;
+        if context.state.nesting.returned.is_some() {
+            let all = portal.columns().iter().enumerate().map(|(at, column)| match column.ty {
+                Type::Record => Some(Collation::UNKNOWN),
+                _ => self.collations.at(at),
+            });
+            self.collations = Collations::new(all);
+        }
         *self.count.get_or_insert(0) += u64::from(row.is_some());
         Ok(row)
+    }
+
+    /// If it must not be read ahead, lets other statements come between its rows, and says so.
+    pub fn make_cursor(&mut self, context: &mut Context<'_>) -> bool {
+        let both = self.portal.as_mut().zip(self.volatile.as_ref());
+        both.map(|(portal, plan)| portal.make_cursor(plan, context)).is_some()
+    }
+
+    pub fn expect(&mut self, count: usize) {
+        self.portal.iter_mut().for_each(|portal| portal.expect(count));
     }
 
     /// Reads on to the end, and gives the number of rows.
@@ -72,9 +92,13 @@ impl Rows {
         let columns = self.portal.as_ref().map_or(&[][..], |portal| portal.columns());
         let name_all = || Arc::new(columns.iter().map(|column| (&*column.name).into()).collect());
         let names = self.names.get_or_insert_with(name_all).clone();
+        let checked = match &self.portal {
+            Some(portal) if !row.is_empty() => Checked::Columns(portal.shared_columns()),
+            _ => Checked::All,
+        };
         let values = row.into_iter().chain(std::iter::repeat(Value::Null));
         let record = Value::named_record(columns.iter().map(|it| it.ty).zip(values), Some(names))?;
-        Ok(Datum { fields: self.collations.clone(), ..Datum::new(record, Type::Record) })
+        Ok(Datum { fields: self.collations.clone(), checked, ..Datum::new(record, Type::Record) })
     }
 }
 
@@ -168,11 +192,13 @@ impl Context<'_> {
             if let Class::Set { setting, local } = &plan.statement().class {
                 return self.set_nested(setting, *local).map(|()| Rows::default());
             }
+            self.state.nesting.returned = None;
             Ok(match self.execute(plan, values).await? {
                 Outcome::Done(tag) => Rows { count: tag.rows, ..Rows::default() },
                 Outcome::Rows(portal) => Rows {
                     portal: Some(portal),
                     collations: plan.collations.clone(),
+                    volatile: plan.minds_reading_ahead().then(|| plan.clone()),
                     ..Rows::default()
                 },
                 _ => Rows::default(),
@@ -207,6 +233,7 @@ impl Context<'_> {
         };
         let values =
             SmallVec::<[Value; 4]>::from_iter(arguments.iter().map(|it| it.1.value.clone()));
+        self.state.nesting.returned = None;
         let value = match plan.as_expression() {
             Some(expr) => expr.eval_given(self, &values)?,
             None => {
@@ -222,14 +249,20 @@ impl Context<'_> {
             }
         };
         self.take_turns(0).await;
-        let fields = match plan.as_expression().map(|it| (&it.kind, it.as_apply())) {
-            Some((&Kind::Parameter(at), _)) => arguments[at].1.fields.clone(),
-            Some((_, Some((Op::Row { .. }, all)))) => {
-                Collations::new(all.iter().map(|it| self.catalog().carried(it.collation)))
+        let row = plan.first_output().filter(|_| ty.element().unwrap_or(ty) == Type::Record);
+        let fields = match (row, self.state.nesting.returned.take()) {
+            (Some(&Expr { kind: Kind::Parameter(at), .. }), _) => arguments[at].1.fields.clone(),
+            (Some(row), _) if let Some(known) = Collations::of_row(row) => known,
+            (Some(row), Some(returned)) if row.as_invocation().is_some() => returned,
+            (Some(row), None)
+                if row.as_invocation().is_some() || row.collation.carried().is_none() =>
+            {
+                Collations::default()
             }
-            _ => Collations::default(),
+            (Some(_), _) => Collations::unknown(&value),
+            (None, _) => Collations::default(),
         };
-        Ok(Datum { value, ty, typmod, collation: None, fields })
+        Ok(Datum { typmod, fields, ..Datum::new(value, ty) })
     }
 }
 

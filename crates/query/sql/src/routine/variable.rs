@@ -9,9 +9,8 @@ use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
 use super::interpreter::Interpreter;
 use crate::Context;
 use crate::bind::Variable;
-use crate::catalog::Catalog;
-use crate::expr::Collation;
-use crate::plan::Output;
+use crate::domain::Checked;
+use crate::expr::{Collation, Expr, Kind, Op, Yield};
 use crate::system::{Field, is_named};
 
 /// A value with its type.
@@ -23,6 +22,7 @@ pub struct Datum {
     pub collation: Option<Collation>,
     /// Those of a `record`'s fields.
     pub fields: Collations,
+    pub checked: Checked,
 }
 
 /// What each column of a query carries.
@@ -30,8 +30,32 @@ pub struct Datum {
 pub struct Collations(Option<Arc<Vec<Option<Collation>>>>);
 
 impl Collations {
-    pub fn of(outputs: &[Output], catalog: &Catalog) -> Collations {
-        Collations::new(outputs.iter().map(|it| catalog.carried(it.expr.collation)))
+    pub fn of<'a>(values: impl Iterator<Item = &'a Expr> + Clone) -> Collations {
+        Collations::new(values.map(|it| it.collation.carried()))
+    }
+
+    /// Those of the fields of a row, if its expression tells.
+    pub(super) fn of_row(row: &Expr) -> Option<Collations> {
+        match row.as_nullable_row().map_or(row, |it| it.0).as_apply()? {
+            (Op::Row { .. }, fields) => Some(Collations::of(fields.iter())),
+            (Op::Subquery(query), _) if let Yield::Scalar(row) = &query.yields => {
+                Collations::of_row(row)
+            }
+            (Op::Routine(call), _) => {
+                Some(Collations::new(call.fields.as_ref()?.iter().map(|it| it.collation)))
+            }
+            _ => None,
+        }
+    }
+
+    /// For a row of which it is only known that some field has one.
+    pub(super) fn unknown(row: &Value) -> Collations {
+        let count = if let Value::Record(fields, _) = row { fields.len() } else { 1 };
+        Collations::new(std::iter::repeat_n(Some(Collation::UNKNOWN), count))
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_none()
     }
 
     pub(super) fn new(all: impl Iterator<Item = Option<Collation>> + Clone) -> Collations {
@@ -57,14 +81,23 @@ impl Datum {
             typmod: Typmod::NONE,
             collation: None,
             fields: Collations::default(),
+            checked: Checked::None,
         }
+    }
+
+    /// A field or an item, of which its container knows only `collation`.
+    pub(super) fn part(value: Value, ty: Type, collation: Option<Collation>) -> Datum {
+        let is_collated = ty.element().unwrap_or(ty) == Type::Record && collation.is_some();
+        let fields = if is_collated { Collations::unknown(&value) } else { Collations::default() };
+        Datum { fields, ..Datum::new(value, ty) }
     }
 
     /// NULL if it has no such field.
     pub(super) fn field(&self, position: usize) -> Datum {
         match &self.value {
             Value::Record(fields, _) if let Some((ty, value)) = fields.get(position) => {
-                Datum::new(value.clone(), *ty)
+                let checked = self.checked.of_field(position);
+                Datum { checked, ..Datum::part(value.clone(), *ty, self.fields.at(position)) }
             }
             _ => Datum::new(Value::Null, Type::Text),
         }
@@ -95,6 +128,21 @@ impl Context<'_> {
         cast::apply_typmod(value, to, typmod, CastContext::Assignment)
     }
 
+    /// The same, for a type that may have fields of domains.
+    pub(super) fn admitted(&mut self, mut datum: Datum, to: Type, typmod: Typmod) -> Result<Value> {
+        let checked =
+            if datum.ty == to { Checked::All } else { std::mem::take(&mut datum.checked) };
+        let value = self.assigned(datum, to, typmod)?;
+        self.check_fields(&value, to, &checked).map(|()| value)
+    }
+
+    pub(super) fn collations_of(&self, row: &Datum) -> Collations {
+        match self.catalog().fields(row.ty) {
+            Some(declared) => Collations::new(declared.iter().map(|it| it.collation)),
+            None => row.fields.clone(),
+        }
+    }
+
     pub(super) fn text_of(&self, value: &Value, ty: Type) -> String {
         let mut text = Vec::new();
         self.write_text(value, ty, &mut text);
@@ -110,7 +158,7 @@ impl Context<'_> {
         new: Datum,
     ) -> Result<Value> {
         match path {
-            [] => self.assigned(new, whole.ty, whole.typmod),
+            [] => self.admitted(new, whole.ty, whole.typmod),
             [Key::Field(field), rest @ ..] => {
                 let declared = self.catalog().fields(whole.ty);
                 let row = match (whole.value, &declared) {
@@ -125,10 +173,14 @@ impl Context<'_> {
                 let found =
                     (0..fields.len()).find(|&at| Field::name_at(names.as_ref(), at) == *field);
                 let at = found.ok_or_else(|| Variable::lacks_field(name, field))?;
-                let typmod = declared.and_then(|all| Some(all.get(at)?.typmod)).unwrap_or_default();
-                let (ty, value) = fields[at].clone();
-                Arc::make_mut(&mut fields)[at].1 =
+                let (typmod, domain) = declared
+                    .and_then(|all| all.get(at).map(|it| (it.typmod, it.domain)))
+                    .unwrap_or_default();
+                let ((ty, value), checked) = (fields[at].clone(), new.checked.clone());
+                let value =
                     self.replaced(name, Datum { typmod, ..Datum::new(value, ty) }, rest, new)?;
+                self.check_domain(&value, domain, &checked)?;
+                Arc::make_mut(&mut fields)[at].1 = value;
                 Ok(Value::Record(fields, names))
             }
             [Key::Item(key), rest @ ..] => self.with_item(name, whole, key.clone(), rest, new),
@@ -194,20 +246,31 @@ impl Interpreter<'_, '_> {
         };
         let plan = self.plan(query).await?;
         let column = crate::tree::given(plan.columns().and_then(<[_]>::first))?;
-        let of_call = self.call.collation.filter(|_| !variable.copies_type && !column.ty.is_row());
+        let of_call = self
+            .call
+            .collation
+            .filter(|_| !(variable.copies_type || variable.has_collation || column.ty.is_row()));
         let collation = of_call.or(plan.collations.at(0));
         self.variables[id] =
             Datum { typmod: column.typmod, collation, ..Datum::new(Value::Null, column.ty) };
-        if let Some(domain) = plan.domain(self.context.catalog()) {
-            let mut binder = self.context.formula_binder();
-            let value = crate::expr::Expr::slot(
-                binder.add_table(&domain.as_table(), None).slot(0),
-                column.ty,
-            );
-            let rules = binder.in_domain(value, Some(domain.oid))?;
-            self.domains.insert(id, rules);
+        let catalog = self.context.catalog();
+        let domain = match plan.as_expression() {
+            _ if !variable.copies_type => plan.domain(catalog).map(|it| it.oid),
+            Some(Expr { kind: Kind::Parameter(at), .. }) => {
+                query.mentions.get(*at).and_then(|it| self.domains.get(&it.variable)).copied()
+            }
+            Some(copied) if let Some((Op::Field(at), [row])) = copied.as_apply() => {
+                catalog.fields(row.ty).and_then(|all| all.get(*at)?.domain)
+            }
+            _ => column.domain(catalog),
+        };
+        if let Some(domain) = domain {
+            self.domains.insert(id, domain);
+            Box::pin(self.context.rely_on(&[domain])).await?;
         }
-        let Some(default) = &variable.default else { return self.admit(id, &Value::Null) };
+        let Some(default) = &variable.default else {
+            return self.context.check_domain(&Value::Null, domain, &Checked::None);
+        };
         let datum = self.evaluate(default).await?;
         self.store(id, &[], datum)
     }
@@ -223,19 +286,11 @@ impl Interpreter<'_, '_> {
         self.store(target.variable, &path, datum)
     }
 
-    fn admit(&mut self, id: VariableId, value: &Value) -> Result<()> {
-        let Some(rules) = self.domains.get(&id) else { return Ok(()) };
-        rules.eval_row(self.context, std::slice::from_ref(value)).map(drop)
-    }
-
     fn store(&mut self, id: VariableId, path: &[Key<'_>], datum: Datum) -> Result<()> {
         let (variable, whole) = (&self.program.variables[id], self.variables[id].clone());
-        let fields = (path.is_empty() && whole.ty == Type::Record).then(|| {
-            match self.context.catalog().fields(datum.ty) {
-                Some(declared) => Collations::new(declared.iter().map(|it| it.collation)),
-                None => datum.fields.clone(),
-            }
-        });
+        let fields = (path.is_empty() && whole.ty.element().unwrap_or(whole.ty) == Type::Record)
+            .then(|| self.context.collations_of(&datum));
+        let checked = datum.checked.clone();
         let value = self.context.replaced(&variable.name, whole, path, datum)?;
         if variable.not_null && value.is_null() {
             let name = &variable.name;
@@ -243,7 +298,7 @@ impl Interpreter<'_, '_> {
                 format!("null value cannot be assigned to variable \"{name}\" declared NOT NULL");
             return Err(Error::new(SqlState::NULL_VALUE_NOT_ALLOWED, message));
         }
-        self.admit(id, &value)?;
+        self.context.check_domain(&value, self.domains.get(&id).copied(), &checked)?;
         self.variables[id].value = value;
         if let Some(fields) = fields {
             self.variables[id].fields = fields;
@@ -259,7 +314,7 @@ impl Interpreter<'_, '_> {
         {
             if let Some(fields) = self.context.catalog().fields(self.variables[*variable].ty) {
                 let padded = (0..fields.len()).map(|at| row.field(at)).map(|it| (it.ty, it.value));
-                row = Datum::new(Value::record(padded)?, Type::Record);
+                (row.value, row.ty) = (Value::record(padded)?, Type::Record);
             }
             return self.store(*variable, &[], row);
         }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use rookery_kv::ColumnId;
 use rookery_value::cast::{self, CastContext};
 use rookery_value::{
     Array, Error, FieldNames, Result, Settings, SqlState, Text, Type, Typmod, Value, binary, text,
@@ -16,13 +17,14 @@ pub struct Field {
     pub name: Text,
     pub ty: Type,
     pub typmod: Typmod,
-    /// See [`Catalog::carried`].
+    /// See [`Collation::carried`].
     pub collation: Option<Collation>,
+    pub domain: Option<Oid>,
 }
 
 impl Field {
     pub fn new(name: impl AsRef<str>, ty: Type) -> Field {
-        Field { name: Text::new(name), ty, typmod: Typmod::NONE, collation: None }
+        Field { name: Text::new(name), ty, typmod: Typmod::NONE, collation: None, domain: None }
     }
 
     /// Its value in `row`, where it is at `position`.
@@ -55,18 +57,27 @@ impl Catalog {
         Some(match Names::of_stored_text(self, &[]).class(Oid(oid))? {
             Class::Own(Relation::Table(table)) => {
                 let collated = |it: &Column| Field {
-                    collation: self.carried(self.collation_of(it)),
+                    collation: self.collation_of(it).carried(),
+                    domain: it.domain,
                     ..field(&it.name, it.ty, it.typmod)
                 };
                 table.columns.iter().map(collated).collect()
             }
-            Class::Own(Relation::View(view)) => of_view(&view.columns),
+            Class::Own(Relation::View(view)) => self.view_fields(view, of_view(&view.columns)),
             Class::Own(Relation::Composite(composite)) => of_view(&composite.columns),
             Class::System(table) => {
                 table.columns.iter().map(|it| Field::new(it.name, it.ty)).collect()
             }
             Class::Own(_) => return None,
         })
+    }
+
+    /// That of the column, of a table or a view, that a query's output shows.
+    pub(crate) fn domain_of_column(&self, (relation, id): (Oid, ColumnId)) -> Option<Oid> {
+        match self.relation(relation)? {
+            Relation::Table(table) => table.columns.iter().find(|it| it.id == id)?.domain,
+            _ => self.fields(Type::Row(relation.0))?.get(usize::from(id.0).checked_sub(1)?)?.domain,
+        }
     }
 
     /// Finishes reading or casting a value, which for an enum or a row takes the catalog.

@@ -23,6 +23,7 @@ mod by_name;
 mod class;
 mod definition;
 mod dependency;
+mod derived;
 mod domain;
 mod fields;
 mod function;
@@ -47,6 +48,7 @@ use rookery_budget::Lazy;
 use rookery_value::{Error, Result, Settings, Type, Value, text};
 
 pub use class::{Class, Names, is_system_schema, split_name};
+pub(crate) use derived::Derived;
 pub use fields::Field;
 pub use function::functions;
 pub use name::{depends_on_catalog, is_named};

@@ -137,10 +137,15 @@ impl Parser<'_> {
             return Err(Error::unsupported("giving a cursor a name"));
         }
         let start = self.at;
-        let ty = Some(self.type_name(&[":", "=", "default", "not", "collate"])?);
+        let mut ty = self.type_name(&[":", "=", "default", "not", "collate"])?;
         let copies_type = self.since(start).contains('%');
-        if self.sees("collate") {
-            return Err(Error::unsupported("COLLATE in the declaration of a variable"));
+        let has_collation = self.sees("collate");
+        if has_collation {
+            if copies_type {
+                return Err(Error::unsupported("COLLATE after %TYPE"));
+            }
+            let clause = self.until(&[":", "=", "default", "not"])?;
+            ty = self.sql(&format!("{} {clause}", ty.text))?;
         }
         let not_null = self.eat("not null");
         let has_default = self.eat_assignment() || self.eat("default");
@@ -149,7 +154,15 @@ impl Parser<'_> {
             return Err(Error::new(SqlState::NULL_VALUE_NOT_ALLOWED, message));
         }
         let default = has_default.then(|| self.expression(&[])).transpose()?;
-        Ok(Variable { ty, copies_type, default, is_constant, not_null, ..Variable::default() })
+        Ok(Variable {
+            ty: Some(ty),
+            copies_type,
+            has_collation,
+            default,
+            is_constant,
+            not_null,
+            ..Variable::default()
+        })
     }
 
     fn bound_cursor(&mut self, declared: &mut Vec<VariableId>) -> Result<Variable> {
@@ -157,9 +170,11 @@ impl Parser<'_> {
         let mut parameters = Vec::new();
         if self.eat("(") {
             parameters = self.list(|parser| {
-                let (name, ty) = (parser.name()?, parser.type_name(&[",", ")"])?);
+                let (name, start) = (parser.name()?, parser.at);
+                let ty = parser.type_name(&[",", ")"])?;
                 let id = parser.declare_plain(&name);
                 parser.variables[id].ty = Some(ty);
+                parser.variables[id].copies_type = parser.since(start).contains('%');
                 Ok(id)
             })?;
             self.expect(")")?;

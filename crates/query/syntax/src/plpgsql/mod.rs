@@ -47,6 +47,8 @@ pub struct Variable {
     pub ty: Option<Sql>,
     /// By `%TYPE` or `%ROWTYPE`, which copy the collation too.
     pub copies_type: bool,
+    /// By a COLLATE clause.
+    pub has_collation: bool,
     pub default: Option<Sql>,
     pub is_constant: bool,
     pub not_null: bool,

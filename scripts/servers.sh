@@ -54,7 +54,7 @@ administer() {
 # new_database KIND NAME prints its URL. A split one hashes every row over three partitions, so that
 # nearly every statement and every commit crosses them.
 new_database() {
-    local name=$2_$1
+    local name=${2//-/_}_$1
     if [ "$1" = postgres ]; then
         administer "CREATE DATABASE $name OWNER tenant"
         echo "postgres://tenant:unused@127.0.0.1:$postgres_port/$name"

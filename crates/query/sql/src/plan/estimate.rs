@@ -127,7 +127,7 @@ impl Planner<'_> {
         let mut candidates = path::candidates(source, rows, conditions, is_implied, wish.order);
         // Only a range can be locked without waiting, or be validated later.
         candidates.retain(|it| it.path.terms.is_empty() || self.may_wait(source));
-        let mut best = path::likeliest(&candidates, wish);
+        let mut best = path::likeliest(source, &candidates, wish);
         let is_sampled =
             self.is_deciding.get() || self.is_in_doubt(source) || !self.evidence.answers.is_empty();
         let is_open = candidates[best].is_in_doubt_among(&candidates, wish)

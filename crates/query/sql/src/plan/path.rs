@@ -206,10 +206,26 @@ impl Candidate {
     }
 }
 
-/// The position of the best, as far as one can tell without statistics. The first wins a tie.
-pub(super) fn likeliest(candidates: &[Candidate], wish: InterestingOrder<'_>) -> usize {
+/// The position of the best, as far as one can tell without statistics.
+///
+/// Between different conditions, a tie goes to a whole index and not to a prefix: `(email)` leaves fewer rows than
+/// the first part of `(shop, name)`, and so locks fewer. Any other tie goes to the first.
+pub(super) fn likeliest(
+    source: &TableSource,
+    candidates: &[Candidate],
+    wish: InterestingOrder<'_>,
+) -> usize {
     let rank = |at: usize| candidates[at].rank(wish);
-    (1..candidates.len()).fold(0, |best, at| if rank(at) < rank(best) { at } else { best })
+    let is_whole = |at: usize| {
+        let Path { index, spans, .. } = &candidates[at].path;
+        let parts = index.map(|it| source.row.table.indexes[it].parts.len());
+        matches!(&spans[..], [only] if Some(only.equal.len()) == parts)
+    };
+    let wins_tie = |at: usize, best: usize| {
+        is_whole(at) && !is_whole(best) && candidates[at].narrowing != candidates[best].narrowing
+    };
+    let wins = |at, best| rank(at) < rank(best) || rank(at) == rank(best) && wins_tie(at, best);
+    (1..candidates.len()).fold(0, |best, at| if wins(at, best) { at } else { best })
 }
 
 /// The ways to the rows, of `table_rows` in all, that meet all of `conditions`. There is at least one.

@@ -9,7 +9,7 @@ use super::class::Class;
 use super::row_type::RowType;
 use super::{Sheet, SystemTable, TABLES, fixed, procedure_oids, query, values, whole};
 use crate::Context;
-use crate::catalog::{DeclaredType, Method, Oid, Roles};
+use crate::catalog::{Catalog, DeclaredType, Method, Oid, Roles};
 use crate::expr::Effect;
 
 pub const OPERATOR: Oid = Roles::OPERATOR;
@@ -333,6 +333,13 @@ pub fn procedure(oid: Oid) -> Option<&'static Procedure> {
 }
 
 impl Procedure {
+    /// Clients look for an extension's functions to learn whether it is installed.
+    pub fn exists_in(&self, catalog: &Catalog) -> bool {
+        rookery_function::extension::of_function(&self.name).is_none_or(|own| {
+            own.shares(&self.name) || catalog.extensions().any(|it| it.name == own.name)
+        })
+    }
+
     pub fn signature(&self) -> String {
         format!("{}({})", self.name, self.arguments(","))
     }

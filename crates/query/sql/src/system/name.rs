@@ -180,8 +180,9 @@ impl Names<'_, '_> {
                 .as_ref()
                 .is_none_or(|all| all.iter().map(|ty| ty.0).eq(types.iter().map(|ty| ty.oid())))
         };
-        let built_in =
-            PROCEDURES.iter().filter(|one| name == [&*one.name] && takes(&one.parameters));
+        let built_in = PROCEDURES.iter().filter(|one| {
+            name == [&*one.name] && takes(&one.parameters) && one.exists_in(self.catalog)
+        });
         let mut own = self.routines_at(&Vec::from_iter(path.iter().map(String::as_str)));
         own.retain(|one| takes(&Vec::from_iter(one.inputs().map(|it| it.ty))));
         own.dedup_by(|later, earlier| later.has_inputs(earlier.inputs().map(|it| it.ty)));

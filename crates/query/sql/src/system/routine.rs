@@ -33,7 +33,8 @@ pub fn tables() -> Vec<SystemTable> {
              protrftypes _oid = null, prosrc text, probin text = null, prosqlbody text = null,
              proconfig _text, proacl _text",
             |context, sheet| {
-                PROCEDURES.iter().for_each(|it| built_in_row(it, sheet));
+                let present = PROCEDURES.iter().filter(|it| it.exists_in(context.catalog()));
+                present.for_each(|it| built_in_row(it, sheet));
                 context.catalog().routines().for_each(|it| own_row(context, it, sheet));
             },
         ),

@@ -67,6 +67,8 @@ pub enum Step {
     Items(Vec<(Path, Option<Path>)>),
     Filter(Path),
     Method(&'static str),
+    /// `.datetime()`, with its template.
+    Datetime(Option<Text>),
 }
 
 impl JsonPath {
@@ -195,6 +197,10 @@ impl fmt::Display for Step {
             }
             Step::Filter(test) => write!(f, "?({test})"),
             Step::Method(name) => write!(f, ".{name}()"),
+            Step::Datetime(None) => f.write_str(".datetime()"),
+            Step::Datetime(Some(template)) => {
+                write!(f, ".datetime({})", Json::String(template.clone()))
+            }
         }
     }
 }
@@ -423,7 +429,11 @@ impl Parser<'_> {
         } else {
             match self.name()? {
                 key if !self.eat("(") => Step::Key(key),
-                name if name == "datetime" || name == "keyvalue" => {
+                name if name.eq_ignore_ascii_case("datetime") => {
+                    let template = self.sees("\"").then(|| self.string()).transpose()?;
+                    self.expect(")").map(|()| Step::Datetime(template))?
+                }
+                name if name == "keyvalue" => {
                     return Err(Error::unsupported(format!("the jsonpath method {name}()")));
                 }
                 name => {

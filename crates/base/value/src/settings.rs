@@ -1,4 +1,4 @@
-//! What a session's text formats and casts depend on. `bytea_output` is always `hex`.
+//! What a session's text formats and casts depend on.
 
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,9 @@ pub struct Settings {
     pub date_style: DateStyle,
     #[serde(skip)]
     pub encoding: crate::Encoding,
+    /// `bytea_output` is `escape`.
+    #[serde(skip)]
+    pub escapes_bytes: bool,
 }
 
 /// How dates are written.
@@ -53,6 +56,7 @@ impl Default for Settings {
             is_day_first: false,
             is_year_first: false,
             date_style: DateStyle::Iso,
+            escapes_bytes: false,
             encoding: crate::Encoding::Utf8,
         }
     }

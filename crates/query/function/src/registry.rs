@@ -91,6 +91,11 @@ pub(crate) struct Function {
 }
 
 impl Function {
+    pub fn since(&mut self, format: u8) -> &mut Function {
+        self.first_format = format;
+        self
+    }
+
     pub fn stable(&mut self) -> &mut Function {
         self.volatility = Volatility::Stable;
         self

@@ -144,7 +144,7 @@ fn a_regular_expression_pays_for_all_that_it_reads() {
 
 #[test]
 fn what_postgresql_has_and_we_lack_is_unsupported() {
-    let absent = resolve_function("ts_headline", &[Type::Text, Type::Unknown]).unwrap_err();
+    let absent = resolve_function("ts_rewrite", &[Type::Tsquery, Type::Unknown]).unwrap_err();
     assert_eq!(absent.state, SqlState::FEATURE_NOT_SUPPORTED);
     let matches = resolve_function("~", &[Type::Text; 2]).unwrap();
     for pattern in [r"(a)\1", "a(?=b)"] {

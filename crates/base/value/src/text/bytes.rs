@@ -61,6 +61,16 @@ pub(super) fn write_bytea(bytes: &[u8], out: &mut Vec<u8>) {
     write_hex(bytes, out);
 }
 
+pub(super) fn write_escaped(bytes: &[u8], out: &mut Vec<u8>) {
+    for &byte in bytes.chunks(4096).inspect(|_| rookery_budget::checkpoint()).flatten() {
+        match byte {
+            b'\\' => out.extend(br"\\"),
+            b' '..=b'~' => out.push(byte),
+            _ => out.extend([b'\\', b'0' + (byte >> 6), b'0' + (byte >> 3 & 7), b'0' + (byte & 7)]),
+        }
+    }
+}
+
 pub(super) fn write_uuid(bytes: &[u8; 16], out: &mut Vec<u8>) {
     write_hex(&bytes[..4], out);
     for group in [4..6, 6..8, 8..10, 10..16] {

@@ -132,6 +132,7 @@ pub fn write(value: &Value, ty: Type, settings: &Settings, out: &mut Vec<u8>) {
         {
             range.write_text(ty, settings, out)
         }
+        Value::Bytea(bytes) if settings.escapes_bytes => bytes::write_escaped(bytes, out),
         Value::Bytea(bytes) => bytes::write_bytea(bytes, out),
         Value::Uuid(bytes) => bytes::write_uuid(bytes, out),
         Value::Date(date) if settings.date_style != crate::DateStyle::Iso && date.is_finite() => {

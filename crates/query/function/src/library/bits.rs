@@ -32,6 +32,15 @@ pub fn register(r: &mut Registry) {
     );
     for length in ["", ", int4"] {
         r.function(
+            format!("overlay(bit, bit, int4{length}) -> bit"),
+            pure!(|a: &str, new: &str, from: i64, count: Option<i64>| {
+                check_bytes(a.len() + new.len())?;
+                let rest = from + count.unwrap_or(new.len() as i64);
+                [part(a, 1, Some(from - 1))?, new, part(a, rest, None)?].concat()
+            }),
+        )
+        .since(7);
+        r.function(
             format!("substring(bit, int4{length}) -> bit"),
             pure!(|a: &str, from: i64, count: Option<i64>| part(a, from, count)?),
         );

@@ -10,7 +10,7 @@ use rookery_value::{
 
 use super::{Binder, Located, fault};
 use crate::catalog::{Column, Oid};
-use crate::expr::{Collation, Expr, Kind, Op, may_hold_floats};
+use crate::expr::{Collation, Expr, Kind, Op, has_settable_text};
 use crate::system::{self, is_named};
 use crate::tree;
 
@@ -261,7 +261,7 @@ impl Binder<'_> {
             }
             Kind::Constant(value)
                 if cast::is_immutable(from, to)
-                    && !(may_hold_floats(from) && is_textual(to))
+                    && !(has_settable_text(from) && is_textual(to))
                     && let Ok(value) =
                         cast::cast(value.clone(), from, to, &Settings::default()) =>
             {

@@ -388,6 +388,11 @@ impl Binder<'_> {
                 .zip(operands)
                 .map(|(name, expr)| field(name, expr.clone()))
                 .collect()),
+            (Some((Op::Row { names: None, .. }, operands)), _) => {
+                let numbered =
+                    |(at, it): (usize, &Expr)| field(&Field::name_at(None, at), it.clone());
+                Ok(operands.iter().enumerate().map(numbered).collect())
+            }
             (_, Some(fields)) => {
                 let of_row = |(at, it): (usize, Field)| field(&it.name, it.of(row, at));
                 Ok(fields.into_iter().enumerate().map(of_row).collect())

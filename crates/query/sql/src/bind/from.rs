@@ -86,6 +86,8 @@ impl Binder<'_> {
             let may_keep = |slot| if may_share { own.contains(&slot) } else { own.remove(&slot) };
             if !column.expr.as_slot().is_some_and(may_keep) {
                 let slot = self.new_slot();
+                self.fields
+                    .extend(super::table_function::known_fields(&column.expr).map(|it| (slot, it)));
                 let stored = column.expr.in_slot(slot);
                 computed.push((slot, std::mem::replace(&mut column.expr, stored)));
             }

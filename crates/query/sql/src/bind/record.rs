@@ -99,6 +99,8 @@ impl Binder<'_> {
         };
         let columns = if model.ty == Type::Record && matches!(model.kind, Kind::Constant(_)) {
             self.declared_columns(declared, call.location)?
+        } else if model.ty == Type::Record && !declared.is_empty() {
+            return Err(Error::unsupported("a column definition list beside an anonymous row"));
         } else {
             let field = |it: Output| Field {
                 name: it.name.into(),

@@ -14,6 +14,7 @@ use super::{Binder, Located, fault};
 use crate::expr::{Collation, Expr, Op, Slot, SlotSet};
 use crate::plan::{Expansion, Output, Relation, SetCall, Stage};
 use crate::routine::Invocation;
+use crate::system::Field;
 use crate::tree::{self, each};
 
 /// The functions of one item, which run side by side.
@@ -212,6 +213,19 @@ impl Binder<'_> {
         }
         Ok(())
     }
+}
+
+/// Those of `ROW(...)`, or of a function's output parameters.
+pub(super) fn known_fields(row: &Expr) -> Option<Vec<Field>> {
+    let Some((Op::Row { names: None, .. }, values)) = row.as_apply() else {
+        return row.as_invocation()?.fields.clone();
+    };
+    let field = |(at, value): (usize, &Expr)| {
+        let plain = Field::new(Field::name_at(None, at), value.ty);
+        let (typmod, collation) = (value.typmod, value.collation.carried());
+        (value.ty != Type::Unknown).then_some(Field { typmod, collation, ..plain })
+    };
+    values.iter().enumerate().map(field).collect()
 }
 
 fn named_column(name: &str, expr: Expr) -> Output {

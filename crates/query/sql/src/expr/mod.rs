@@ -27,7 +27,7 @@ pub use collation::Collation;
 pub use effect::{Act, Effect, LookUp};
 pub use eval::{bounded, holds_null};
 pub use op::{Op, Subquery, Yield};
-pub use portable::{NoSession, Portable, by_name, may_hold_floats};
+pub use portable::{NoSession, Portable, by_name, has_settable_text};
 
 use crate::catalog::{Oid, Routine};
 use crate::routine::Invocation;

@@ -47,10 +47,11 @@ impl Expr {
             let position = columns.iter().position(|&slot| Some(slot) == self.as_slot())?;
             return Some(Portable::Column(position as u32));
         };
-        // As in PostgreSQL, the text of a float counts as immutable, though a setting can round it.
-        let may_round = context.session.settings().extra_float_digits <= 0
-            && operands.iter().any(|operand| may_hold_floats(operand.ty));
-        if self.size() > NODES_MAX || !op.is_portable() || may_round {
+        // As in PostgreSQL, the text of a float or of bytes counts as immutable, though a setting can change it.
+        let settings = context.session.settings();
+        let may_differ = (settings.extra_float_digits <= 0 || settings.escapes_bytes)
+            && operands.iter().any(|operand| has_settable_text(operand.ty));
+        if self.size() > NODES_MAX || !op.is_portable() || may_differ {
             return None;
         }
         let operands = operands.iter().map(|operand| operand.portable(columns, context, frame));
@@ -63,8 +64,11 @@ impl Expr {
     }
 }
 
-pub fn may_hold_floats(ty: Type) -> bool {
-    matches!(ty.element().unwrap_or(ty), Type::Float4 | Type::Float8 | Type::Record | Type::Row(_))
+pub fn has_settable_text(ty: Type) -> bool {
+    matches!(
+        ty.element().unwrap_or(ty),
+        Type::Float4 | Type::Float8 | Type::Bytea | Type::Record | Type::Row(_)
+    )
 }
 
 impl From<Portable> for Expr {

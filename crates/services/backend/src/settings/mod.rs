@@ -216,6 +216,7 @@ impl<T: AsRef<str>> Settings<T> {
                         .find(|it| value.starts_with(it.1));
                     settings.date_style = style.map(|it| it.0).unwrap_or_default();
                 }
+                "bytea_output" => settings.escapes_bytes = value == "escape",
                 "client_encoding" => settings.encoding = rookery_value::Encoding::of_setting(value),
                 "extra_float_digits" => settings.extra_float_digits = value.parse().unwrap_or(1),
                 "intervalstyle" if let Some(style) = IntervalStyle::named(value) => {

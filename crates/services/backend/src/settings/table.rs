@@ -75,7 +75,7 @@ pub const TABLE: &[Definition] = &[
     // Where another value would change answers, it is refused.
     setting("array_nulls", "on", Always),
     setting("backslash_quote", "safe_encoding", Only(&["safe_encoding", "on"])),
-    setting("bytea_output", "hex", Only(&["hex"])),
+    setting("bytea_output", "hex", OneOf(&["hex", "escape"])),
     setting("default_table_access_method", "heap", Only(&["heap"])),
     setting("default_tablespace", "", Only(&["", "pg_default"])),
     setting("default_with_oids", "off", Always),

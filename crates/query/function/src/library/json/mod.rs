@@ -2,6 +2,7 @@
 
 mod access;
 mod build;
+mod datetime;
 mod edit;
 mod node;
 pub mod path;

@@ -4,26 +4,27 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 
 use rookery_value::json_path::{JsonPath, Path, STARTS_WITH, Step};
-use rookery_value::{Error, Json, Numeric, Result, SqlState, Value};
+use rookery_value::{Error, Json, Numeric, Result, Settings, SqlState, Value};
 
+use super::datetime::{Datetime, as_string};
 use crate::argument::take;
 use crate::library::string::pattern::{Flags, Pattern};
 use crate::library::{fallible_rows, invalid_parameter};
 use crate::registry::{Registry, ScalarBody};
-use crate::{Context, Effort};
+use crate::{Call, Context, Effort};
 
 const ITEM_STEPS: usize = 32;
 
 type Items<'a> = Vec<Cow<'a, Json>>;
 
 pub fn register(r: &mut Registry) {
-    let exists: ScalarBody = |_, values, context| {
-        walk(values, context, true, |found, is_whole, is_strict| {
+    let exists: ScalarBody = |call, values, context| {
+        walk(call, values, context, true, |found, is_whole, is_strict| {
             Ok((is_whole || !is_strict && !found.is_empty()).then_some(!found.is_empty()).into())
         })
     };
-    let matches: ScalarBody = |_, values, context| {
-        run(values, context, |found, _, _| match &found[..] {
+    let matches: ScalarBody = |call, values, context| {
+        run(call, values, context, |found, _, _| match &found[..] {
             [Json::Bool(truth)] => Ok((*truth).into()),
             [Json::Null] => Ok(Value::Null),
             _ if is_silent(values) => Ok(Value::Null),
@@ -41,21 +42,34 @@ pub fn register(r: &mut Registry) {
                 "jsonb_path_{name}{zone}(target jsonb, path jsonpath, vars jsonb = {{}}, silent bool = false) -> {result}"
             )
         };
-        r.function(line("exists", "bool"), exists);
-        r.function(line("match", "bool"), matches);
-        r.function(line("query_array", "jsonb"), |_, values, context| {
-            run(values, context, |found, _, _| Json::Array(found).into_value())
-        });
-        r.function(line("query_first", "jsonb"), |_, values, context| {
-            run(values, context, |found, _, _| {
+        let array: ScalarBody = |call, values, context| {
+            run(call, values, context, |found, _, _| Json::Array(found).into_value())
+        };
+        let first: ScalarBody = |call, values, context| {
+            run(call, values, context, |found, _, _| {
                 found.into_iter().next().map_or(Ok(Value::Null), Json::into_value)
             })
-        });
-        r.set(line("query", "jsonb"), |_, values, context| {
-            run(values, context, |found, _, _| {
+        };
+        let scalars = [
+            ("exists", "bool", exists),
+            ("match", "bool", matches),
+            ("query_array", "jsonb", array),
+            ("query_first", "jsonb", first),
+        ];
+        for (name, result, body) in scalars {
+            let function = r.function(line(name, result), body);
+            if !zone.is_empty() {
+                function.stable();
+            }
+        }
+        let query = r.set(line("query", "jsonb"), |call, values, context| {
+            run(call, values, context, |found, _, _| {
                 Ok(fallible_rows(found.into_iter().map(Json::into_value)))
             })
         });
+        if !zone.is_empty() {
+            query.stable();
+        }
     }
 }
 
@@ -71,14 +85,16 @@ fn is_of_data(error: &Error) -> bool {
 
 /// `conclude` is given what was found, whether no error was kept silent, and whether the path is strict.
 fn run<T>(
+    call: &Call,
     values: &[Value],
     context: &mut dyn Context,
     conclude: impl FnOnce(Vec<Json>, bool, bool) -> Result<T>,
 ) -> Result<T> {
-    walk(values, context, false, conclude)
+    walk(call, values, context, false, conclude)
 }
 
 fn walk<T>(
+    call: &Call,
     values: &[Value],
     context: &mut dyn Context,
     wants_any: bool,
@@ -89,8 +105,9 @@ fn walk<T>(
     if !matches!(variables, None | Some(Json::Object(_))) {
         return Err(invalid_parameter("\"vars\" argument is not an object"));
     }
+    let session = call.name().ends_with("_tz").then(|| context.settings().clone());
     let (is_lax, effort, mut found) = (!path.is_strict, context.effort(), Vec::new());
-    let mut walk = Walk { document, variables, is_lax, forgives: is_lax, last: 0, effort };
+    let mut walk = Walk { document, variables, is_lax, forgives: is_lax, last: 0, effort, session };
     let outcome = match &path.root {
         // PostgreSQL then passes over what is no number.
         Path::Signed { operand, .. } if wants_any && is_lax => walk
@@ -103,7 +120,10 @@ fn walk<T>(
     {
         return Err(error.clone());
     }
-    let found = found.into_iter().inspect(|_| rookery_budget::checkpoint()).map(Cow::into_owned);
+    let found = found
+        .into_iter()
+        .inspect(|_| rookery_budget::checkpoint())
+        .map(|it| Datetime::unpack(&it).map_or_else(|| it.into_owned(), Datetime::to_json));
     conclude(found.collect(), outcome.is_ok(), path.is_strict)
 }
 
@@ -117,6 +137,8 @@ struct Walk<'d, 'e> {
     /// The last subscript of the innermost array.
     last: i64,
     effort: &'e mut Effort,
+    /// If it may use the session's time zone.
+    session: Option<Settings>,
 }
 
 fn items_of(json: &Json) -> &[Json] {
@@ -309,6 +331,10 @@ impl<'d> Walk<'d, '_> {
             (Step::Filter(test), _) => {
                 found.extend((self.test(test, item)? == Some(true)).then_some(item))
             }
+            (Step::Datetime(template), _) => {
+                self.effort.spend(ITEM_STEPS * as_string(item).map_or(0, str::len))?;
+                return Ok(vec![Cow::Owned(Datetime::read(item, template.as_deref())?.pack())]);
+            }
             (Step::Method(name), _) => return Ok(vec![Cow::Owned(method(name, item)?)]),
         }
         Ok(found.into_iter().map(Cow::Borrowed).collect())
@@ -371,7 +397,9 @@ impl<'d> Walk<'d, '_> {
                 );
                 for a in &left {
                     self.effort.spend(right.len() * ITEM_STEPS)?;
-                    seen.extend(right.iter().map(|b| compare(symbol, a, b)));
+                    for b in &right {
+                        seen.push(compare(symbol, a, b, self.session.as_ref())?);
+                    }
                     seen.sort_unstable();
                     seen.dedup();
                 }
@@ -385,7 +413,7 @@ impl<'d> Walk<'d, '_> {
                     self.effort,
                 )?;
                 for item in self.operand(text, current, true)? {
-                    seen.push(if let Json::String(text) = &*item {
+                    seen.push(if let Some(text) = as_string(&item) {
                         Some(pattern.is_match(text, self.effort)?)
                     } else {
                         None
@@ -414,29 +442,32 @@ fn descend<'a>(json: &'a Json, depth: u32, (first, last): (u32, u32), found: &mu
     }
 }
 
-fn compare(symbol: &str, a: &Json, b: &Json) -> Option<bool> {
+fn compare(symbol: &str, a: &Json, b: &Json, session: Option<&Settings>) -> Result<Option<bool>> {
+    let strings = as_string(a).zip(as_string(b));
     let ordering = match (a, b) {
-        (Json::String(a), Json::String(b)) if symbol == STARTS_WITH => {
-            return Some(a.starts_with(&**b));
+        _ if symbol == STARTS_WITH => return Ok(strings.map(|(a, b)| a.starts_with(b))),
+        (Json::Null, Json::Null) => Some(Ordering::Equal),
+        (Json::Null, _) | (_, Json::Null) => return Ok(Some(symbol == "!=")),
+        (Json::Number(a), Json::Number(b)) => Some(a.cmp(b)),
+        (Json::Bool(a), Json::Bool(b)) => Some(a.cmp(b)),
+        _ if let Some((a, b)) = Datetime::unpack(a).zip(Datetime::unpack(b)) => {
+            a.compare(b, session)?
         }
-        _ if symbol == STARTS_WITH => return None,
-        (Json::Null, Json::Null) => Ordering::Equal,
-        (Json::Null, _) | (_, Json::Null) => return Some(symbol == "!="),
-        (Json::String(a), Json::String(b)) => a.cmp(b),
-        (Json::Number(a), Json::Number(b)) => a.cmp(b),
-        (Json::Bool(a), Json::Bool(b)) => a.cmp(b),
-        _ => return None,
+        _ => strings.map(|(a, b)| a.cmp(b)),
     };
-    Some(match ordering {
+    Ok(ordering.map(|ordering| match ordering {
         _ if symbol == "!=" => ordering.is_ne(),
         Ordering::Less => symbol.contains('<'),
         Ordering::Equal => symbol.contains('='),
         Ordering::Greater => symbol.contains('>'),
-    })
+    }))
 }
 
 fn method(name: &str, item: &Json) -> Result<Json> {
     Ok(Json::Number(match (name, item) {
+        ("type", _) if let Some(it) = Datetime::unpack(item) => {
+            return Ok(Json::String(it.ty().to_string().into()));
+        }
         ("type", _) => return Ok(Json::String(item.kind().into())),
         ("size", _) => (items_of(item).len() as i64).into(),
         ("abs", Json::Number(number)) => number.abs(),

@@ -6,10 +6,10 @@ use rookery_value::search::{Node, Operand, Operator, Position, Query, Vector};
 use rust_stemmers::{Algorithm, Stemmer};
 use rustc_hash::FxHashSet;
 
-use super::tokens::each_token;
+use super::tokens::{Role, each_token};
 use crate::Context;
 
-const STEPS_PER_BYTE: usize = 32;
+pub const STEPS_PER_BYTE: usize = 32;
 const STEMMED_BYTES_MAX: usize = 1000;
 const POSITIONS_MAX: usize = 255;
 /// What means something in the other kinds of query, and nothing in one from a search box.
@@ -50,19 +50,19 @@ impl Language {
         LANGUAGES.iter().find(|it| it.name == name).ok_or_else(crate::argument::mistyped)
     }
 
-    /// That of a stop word is empty.
     fn each_lexeme(&self, text: &str, mut found: impl FnMut(String)) {
-        each_token(text, |token, is_word| {
-            let lower = String::from_iter(token.chars().filter_map(|it| it.to_lowercase().next()));
-            found(
-                match self.stemmer.as_ref().filter(|_| is_word && lower.len() <= STEMMED_BYTES_MAX)
-                {
-                    None => lower,
-                    Some(_) if self.stop_words.contains(&*lower) => String::new(),
-                    Some(stemmer) => stemmer.stem(&lower).into_owned(),
-                },
-            );
-        });
+        each_token(text, |token, role| self.lexeme(token, role).into_iter().for_each(&mut found));
+    }
+
+    /// That of a stop word is empty.
+    pub fn lexeme(&self, token: &str, role: Role) -> Option<String> {
+        let (Role::Plain { is_word } | Role::Whole { is_word }) = role else { return None };
+        let lower = String::from_iter(token.chars().filter_map(|it| it.to_lowercase().next()));
+        Some(match self.stemmer.as_ref().filter(|_| is_word && lower.len() <= STEMMED_BYTES_MAX) {
+            None => lower,
+            Some(_) if self.stop_words.contains(&*lower) => String::new(),
+            Some(stemmer) => stemmer.stem(&lower).into_owned(),
+        })
     }
 
     /// A place is left empty between two texts, so that no phrase runs from one into the next.

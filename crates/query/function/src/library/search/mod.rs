@@ -1,14 +1,17 @@
 //! Text search: prose is cut into tokens (`tokens`), which a language makes lexemes of (`language`).
-//! A query is matched against those (`matching`), and the match is ranked (`rank`).
+//! A query is matched against those (`matching`), and the match is ranked (`rank`) and shown (`headline`).
 //!
-//! Left out: `ts_headline`, `ts_rewrite`, `ts_stat`, and dictionaries and configurations of one's own.
+//! Left out: `ts_rewrite`, `ts_stat`, and dictionaries and configurations of one's own.
 
+mod headline;
 mod language;
 mod matching;
 mod rank;
 mod tokens;
 
-use rookery_value::search::{Node, Operator, Position, Query, Vector, configuration, weight_named};
+use rookery_value::search::{
+    Node, Operand, Operator, Position, Query, Vector, configuration, weight_named,
+};
 use rookery_value::{Array, Error, Json, Result, SqlState, Type, Value};
 
 use super::{fallible_rows, invalid_parameter};
@@ -74,6 +77,7 @@ pub fn register(r: &mut Registry) {
     register_for_queries(r);
     register_for_vectors(r);
     rank::register(r);
+    headline::register(r);
 }
 
 fn register_for_queries(r: &mut Registry) {
@@ -103,6 +107,25 @@ fn register_for_queries(r: &mut Registry) {
         pure!(|query: Query| Query(query.0.map(|it| Node::Not(Box::new(it)))).into_value()?),
     );
     r.function("numnode(tsquery) -> int4", pure!(|query: Query| query.size() as i64));
+    r.function(
+        "@>(tsquery, tsquery) -> bool",
+        pure!(|a: Query, b: Query| lexemes(&a).is_superset(&lexemes(&b))),
+    )
+    .since(7);
+    r.function(
+        "<@(tsquery, tsquery) -> bool",
+        pure!(|a: Query, b: Query| lexemes(&a).is_subset(&lexemes(&b))),
+    )
+    .since(7);
+}
+
+fn lexemes(query: &Query) -> std::collections::BTreeSet<&str> {
+    operands(query).map(|it| &*it.lexeme).collect()
+}
+
+fn operands(query: &Query) -> impl Iterator<Item = &Operand> {
+    let nodes = query.0.iter().flat_map(Node::all);
+    nodes.filter_map(|node| if let Node::Operand(it) = node { Some(it) } else { None })
 }
 
 fn register_for_vectors(r: &mut Registry) {

@@ -10,6 +10,7 @@ use rookery_value::search::LEXEME_BYTES_MAX;
 enum Kind {
     /// Markup, and the scheme of a URL.
     Ignored,
+    Blank,
     Url,
     Host,
     /// It is kept whole, and has no stem.
@@ -73,13 +74,32 @@ fn special(text: &str) -> Option<(Kind, usize)> {
     })
 }
 
-/// Calls `found` with each token, and with whether it is a word of some language.
-pub fn each_token<'a>(mut text: &'a str, mut found: impl FnMut(&'a str, bool)) {
-    let mut give = |token: &'a str, may_be_word: bool| {
+#[derive(Clone, Copy, PartialEq)]
+pub enum Role {
+    /// `is_word` says whether it is a word of some language.
+    Plain {
+        is_word: bool,
+    },
+    /// A URL or a compound, whose parts follow as tokens of their own.
+    Whole {
+        is_word: bool,
+    },
+    /// An entity, or the scheme of a URL.
+    Unindexed,
+    Tag,
+    Blank,
+}
+
+/// Calls `found` with each token.
+pub fn each_token<'a>(mut text: &'a str, mut found: impl FnMut(&'a str, Role)) {
+    let mut give = |token: &'a str, role: Role| {
         if token.len() <= LEXEME_BYTES_MAX {
-            found(token, may_be_word && !token.contains(|it: char| it.is_ascii_digit()));
+            found(token, role);
         }
     };
+    let has_no_digit = |token: &str| !token.contains(|it: char| it.is_ascii_digit());
+    let (symbol, plain) =
+        (Role::Plain { is_word: false }, |it| Role::Plain { is_word: has_no_digit(it) });
     while let Some(first) = text.chars().next() {
         checkpoint();
         let word = text.find(|it| !is_of_word(it)).unwrap_or(text.len());
@@ -92,23 +112,36 @@ pub fn each_token<'a>(mut text: &'a str, mut found: impl FnMut(&'a str, bool)) {
             None => {
                 let blank = text[first.len_utf8()..]
                     .trim_start_matches(|it| !is_of_word(it) && !"<-+&/".contains(it));
-                (Some(Kind::Ignored), text.len() - blank.len())
+                (Some(Kind::Blank), text.len() - blank.len())
             }
         };
         let token;
         (token, text) = text.split_at(length);
         match kind {
-            None => give(token, true),
-            Some(Kind::Ignored) => {}
-            Some(Kind::Symbol | Kind::Host) => give(token, false),
+            None => give(token, plain(token)),
+            Some(Kind::Blank) => give(token, Role::Blank),
+            Some(Kind::Ignored) => {
+                give(token, if first == '<' { Role::Tag } else { Role::Unindexed })
+            }
+            Some(Kind::Symbol | Kind::Host) => give(token, symbol),
             Some(Kind::Url) => {
                 let (host, path) = token.split_at(token.find('/').unwrap_or(0));
-                [token, host, path].into_iter().for_each(|it| give(it, false));
+                give(token, Role::Whole { is_word: false });
+                [host, path].into_iter().for_each(|it| give(it, symbol));
             }
             Some(Kind::Compound) => {
-                [token].into_iter().chain(token.split('-')).for_each(|it| give(it, true));
+                give(token, Role::Whole { is_word: has_no_digit(token) });
+                for (at, part) in token.split('-').enumerate() {
+                    if at > 0 {
+                        give("-", Role::Blank);
+                    }
+                    give(part, plain(part));
+                }
                 // A number that follows it has no sign.
-                text = text.strip_prefix('-').unwrap_or(text);
+                if let Some(rest) = text.strip_prefix('-') {
+                    give("-", Role::Blank);
+                    text = rest;
+                }
             }
         }
     }

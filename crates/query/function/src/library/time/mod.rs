@@ -16,6 +16,8 @@ use crate::Context;
 use crate::registry::{Function, Registry, ScalarBody};
 
 pub use arithmetic::{add_intervals, divide, interval_between, shift};
+pub use read::read_exactly;
+pub use template::{Token, tokens};
 
 pub fn register(r: &mut Registry) {
     for name in ["now", "transaction_timestamp"] {

@@ -106,22 +106,36 @@ impl Fields {
                 Token::Literal(_) => reader.skip_literal(),
                 Token::Keyword(Keyword { name: "FX", .. }) => reader.exact = true,
                 Token::Keyword(keyword) => {
-                    let adjoins = match tokens.peek() {
-                        Some(Token::Keyword(next)) => {
-                            next.name != "TZH" && digits(next.name).is_some()
-                        }
-                        Some(Token::Literal(next)) => next.is_ascii_digit(),
-                        _ => false,
-                    };
                     reader.skip_blanks();
                     fields.keep_to_calendar(keyword.name)?;
-                    fields.read_field(&mut reader, keyword, adjoins)?;
+                    fields.read_field(&mut reader, keyword, is_number(tokens.peek()))?;
                     reader.surplus = 0;
                     reader.skip_blanks();
                 }
             }
         }
         Ok(fields)
+    }
+
+    /// By the rules of SQL/JSON, where text and template must match to their ends.
+    fn read_exactly(text: &str, template: &str) -> Result<Fields> {
+        let mut fields = Fields::default();
+        let mut reader = Reader { text, rest: text, exact: true, surplus: 0 };
+        let mismatch = || invalid(format!("\"{text}\" does not match the datetime format"));
+        let mut tokens = tokens(template).peekable();
+        while let Some(token) = tokens.next() {
+            match token {
+                Token::Separator(own) | Token::Literal(own) => {
+                    reader.rest = reader.rest.strip_prefix(own).ok_or_else(mismatch)?
+                }
+                Token::Keyword(Keyword { name: "FX", .. }) => {}
+                Token::Keyword(keyword) => {
+                    fields.keep_to_calendar(keyword.name)?;
+                    fields.read_field(&mut reader, keyword, is_number(tokens.peek()))?;
+                }
+            }
+        }
+        if reader.rest.trim_ascii().is_empty() { Ok(fields) } else { Err(mismatch()) }
     }
 
     fn keep_to_calendar(&mut self, name: &str) -> Result<()> {
@@ -309,8 +323,40 @@ impl Fields {
     }
 
     fn zone(&self) -> Option<TimeZone> {
+        self.seconds_east().map(TimeZone::fixed)
+    }
+
+    fn seconds_east(&self) -> Option<i32> {
         let seconds = self.zone_hour * 3600 + self.zone_minute * 60;
-        (self.zone_sign != 0).then(|| TimeZone::fixed(self.zone_sign * seconds))
+        (self.zone_sign != 0).then_some(self.zone_sign * seconds)
+    }
+}
+
+/// Those of a date, a time and an offset in seconds east that the template has fields for.
+pub fn read_exactly(
+    text: &str,
+    template: &str,
+) -> Result<(Option<Date>, Option<Time>, Option<i32>)> {
+    const OF_TIME: [&str; 10] = ["HH", "MI", "SS", "MS", "US", "FF", "AM", "PM", "A.M.", "P.M."];
+    let fields = Fields::read_exactly(text, template)?;
+    let ((date, time), mut has_date, mut has_time) = (fields.resolve(text)?, false, false);
+    for token in tokens(template) {
+        match token {
+            Token::Keyword(it) if OF_TIME.iter().any(|own| it.name.starts_with(own)) => {
+                has_time = true
+            }
+            Token::Keyword(it) => has_date |= !matches!(it.name, "TZH" | "TZM" | "FX"),
+            _ => {}
+        }
+    }
+    Ok((has_date.then_some(date), has_time.then_some(time), fields.seconds_east()))
+}
+
+fn is_number(token: Option<&Token>) -> bool {
+    match token {
+        Some(Token::Keyword(next)) => next.name != "TZH" && digits(next.name).is_some(),
+        Some(Token::Literal(next)) => next.is_ascii_digit(),
+        _ => false,
     }
 }
 

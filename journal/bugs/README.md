@@ -297,3 +297,5 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [The parts of a load were each granted all of a disk's room](parts-of-a-load-shared-a-disk.md)
 - [A former leader ran against its own transferee](rival-of-its-own-transferee.md)
 - [Idle tenants kept dead log on the disk](dead-log-beside-idle-tenants.md)
+- [Collations and domains were dropped, and volatile functions ran early](collations-and-domains-were-dropped.md)
+- [The catalog listed the functions of extensions that were not installed](functions-of-absent-extensions.md)

@@ -98,6 +98,7 @@ impl Portal {
             frame.snapshot.get_or_insert_with(|| context.state.snapshots.take(&footprint));
             if prepared.locks_rows() {
                 (*cursor, frame.rows_to_fetch) = (query.plan.open_for_fetches(), Some(1));
+                frame.skips_changed_rows = true;
             }
         }
     }

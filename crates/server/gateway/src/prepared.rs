@@ -63,7 +63,14 @@ impl Prepared {
     pub fn query<'a>(&'a self, arguments: Arguments<'a>) -> Query<'a> {
         let (declared, shape) = match self.described.get() {
             Some((known, shape)) => {
-                (known.parameters.iter().copied().map(Some).collect(), Some(*shape))
+                // A domain is described as the type beneath it, but the leader must still check its values.
+                let kept = |(at, &ty): (usize, &Type)| {
+                    let declared = self.declared.get(at).copied().flatten();
+                    declared
+                        .filter(|it| it.enumeration().is_some() && ty.relation().is_none())
+                        .or(Some(ty))
+                };
+                (known.parameters.iter().enumerate().map(kept).collect(), Some(*shape))
             }
             None => (self.declared.iter().copied().collect(), None),
         };

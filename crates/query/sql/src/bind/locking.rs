@@ -2,7 +2,7 @@
 
 use rookery_kv::{Access, ColumnSet};
 use rookery_syntax::ast::{LockClauseStrength, LockWaitPolicy, Node, SelectStmt};
-use rookery_value::{Result, SqlState, Type};
+use rookery_value::{Error, Result, SqlState, Type};
 
 use super::scope::{Item, Lockable};
 use super::{Binder, fault};
@@ -60,13 +60,21 @@ impl Binder<'_> {
     }
 
     /// PostgreSQL leaves out a row that the query's own functions have changed. This tests for that, if they may.
-    pub(super) fn unless_changed(&self, claims: &[Claim]) -> Option<Expr> {
+    pub(super) fn unless_changed(&mut self, claims: &[Claim]) -> Result<Option<Expr>> {
+        self.shape.skips_changed_rows |= !self.nests.may_write;
+        // The test would take the rows that WITH has changed for a function's.
+        let is_written = |it: &Claim| self.shape.targets.contains(&it.row.table.oid);
+        if self.nests.may_write && !self.shape.writes.is_empty() && claims.iter().any(is_written) {
+            return Err(Error::unsupported(
+                "locking rows of a table that WITH writes, beside a volatile function",
+            ));
+        }
         let test = |Claim { row, .. }: &Claim| {
             let key = Expr::slot(row.key(), Type::Bytea);
             Expr::apply(Op::Unchanged(row.table.rows), vec![key], Type::Bool)
         };
-        (self.nests.may_write && !claims.is_empty())
-            .then(|| Expr::junction(Op::And, claims.iter().map(test).collect()))
+        Ok((self.nests.may_write && !claims.is_empty())
+            .then(|| Expr::junction(Op::And, claims.iter().map(test).collect())))
     }
 
     pub(super) fn claims(

@@ -438,6 +438,7 @@ impl<'a> Binder<'a> {
     pub fn finish(mut self) -> Result<Bound> {
         self.rely_on_catalog_if(self.planner.reads_catalog);
         self.shape.footprint = self.footprint();
+        self.shape.skips_changed_rows &= self.nests.may_write && self.shape.targets.is_empty();
         self.shape.has_plain_subqueries =
             !(self.shape.targets.is_empty() || self.writes || self.effects);
         for ty in self.parameters.clone().into_iter().flatten() {

@@ -140,7 +140,7 @@ impl Binder<'_> {
         let lockable = refusal.map_or_else(|| self.lockable(), Lockable::Refused);
         if !select.locking_clause.is_empty() {
             let claims = self.claims(&select.locking_clause, refusal)?;
-            let unchanged = self.unless_changed(&claims);
+            let unchanged = self.unless_changed(&claims)?;
             relation = relation.then(Stage::Lock(claims));
             if unchanged.is_some() {
                 relation =

@@ -289,7 +289,8 @@ impl<'a> Binder<'a> {
     }
 
     pub fn view_outputs(&mut self, view: &View) -> Result<Vec<Output>> {
-        let mut select = self.nested(1, 1, |binder| binder.view(view))?;
+        let mut select = self.nested(1, 1, |binder| binder.view_text(view))?;
+        select.outputs.truncate(view.columns.len());
         self.resolve_outputs(&mut select.outputs, &[])?;
         Ok(select.outputs)
     }

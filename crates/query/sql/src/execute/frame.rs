@@ -39,6 +39,8 @@ pub struct Shape {
     pub targets: Vec<Oid>,
     /// It writes, and its subqueries neither lock rows nor have effects.
     pub has_plain_subqueries: bool,
+    /// A subquery locks rows, which a function of the query around it may change first.
+    pub skips_changed_rows: bool,
     /// Only a statement whose functions or triggers may write has one.
     pub(crate) footprint: Option<Footprint>,
 }
@@ -66,6 +68,8 @@ pub struct Frame {
     pub(crate) catalog: Option<Box<FormerCatalog>>,
     /// Only a cursor that locks rows has it.
     pub(crate) rows_to_fetch: Option<usize>,
+    /// It locks and gives no row that its transaction has changed since it began.
+    pub(crate) skips_changed_rows: bool,
 }
 
 struct Cached {
@@ -122,6 +126,7 @@ impl Frame {
             snapshot: None,
             catalog: None,
             rows_to_fetch: None,
+            skips_changed_rows: shape.skips_changed_rows,
         }
     }
 

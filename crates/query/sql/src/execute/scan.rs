@@ -543,9 +543,7 @@ impl Operator for Scanning {
                 if plan.meets_claim() && is_outdated((table.rows, key), context, frame).await? {
                     continue;
                 }
-                if plan.keeps_stored {
-                    frame[plan.row.stored()] = Value::from(stored);
-                }
+                plan.keep_stored(stored, frame);
                 return Ok(true);
             }
             if plan.access.is_conditional() {
@@ -616,6 +614,12 @@ impl Operator for Scanning {
 }
 
 impl Scan {
+    fn keep_stored(&self, stored: &[u8], frame: &mut Frame) {
+        if self.keeps_stored {
+            frame[self.row.stored()] = Value::from(stored);
+        }
+    }
+
     #[inline]
     pub(super) fn decode_into(
         &self,
@@ -670,13 +674,13 @@ async fn get(
     row
 }
 
-/// Whether a cursor leaves out a row that it would claim (L7).
+/// Whether a query leaves out a row that it would claim (L7).
 pub(super) fn is_outdated<'a, 'c>(
     row: (IndexId, &'a [u8]),
     context: &'a mut Context<'c>,
     frame: &'a Frame,
 ) -> impl Future<Output = Result<bool>> + use<'a, 'c> {
-    let snapshot = frame.snapshot.as_deref().filter(|_| frame.rows_to_fetch.is_some());
+    let snapshot = frame.snapshot.as_deref().filter(|_| frame.skips_changed_rows);
     async move { Ok(snapshot.is_some() && !Box::pin(context.is_unchanged(snapshot, row)).await?) }
 }
 

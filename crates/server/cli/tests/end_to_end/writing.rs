@@ -238,11 +238,14 @@ fn a_cursor_shows_the_rows_as_they_were_though_its_images_are_on_disk() {
         UPDATE job SET n = -n, body = repeat('y', 20000) WHERE id % 3 <> 0;
         DELETE FROM job WHERE id % 4 <> 0; UPDATE job SET id = id + 5000 WHERE id % 8 = 0;
         INSERT INTO job SELECT id, id, 'new' FROM generate_series(1, 1500, 2) id";
-    const QUERIES: [&str; 4] = [
+    const QUERIES: [&str; 7] = [
         "WHERE pg_try_advisory_lock(id % 10) ORDER BY id",
+        "WHERE random() < 1 ORDER BY id DESC",
+        "WHERE random() < 1 AND n BETWEEN 100 AND 140 ORDER BY n",
+        "WHERE random() < 1 AND id IN (0, 1, 5, 8, 15, 600, 1200, 1201, 5008) ORDER BY id",
         "ORDER BY id DESC FOR UPDATE",
-        "WHERE n BETWEEN 100 AND 140 ORDER BY n FOR UPDATE SKIP LOCKED",
-        "WHERE id IN (0, 1, 5, 8, 15, 600, 1200, 1201, 5008) ORDER BY id FOR SHARE",
+        "WHERE n BETWEEN 160 AND 200 ORDER BY n FOR UPDATE SKIP LOCKED",
+        "WHERE id IN (0, 1, 5, 8, 15, 60, 600, 1200, 1201, 5008) ORDER BY id FOR SHARE",
     ];
     let cluster = Cluster::start();
     let url = cluster.create("shop");
@@ -257,7 +260,11 @@ fn a_cursor_shows_the_rows_as_they_were_though_its_images_are_on_disk() {
         rows.iter().map(|row| (row.get(0), row.get(1), row.get(2))).collect()
     };
     let queries = QUERIES.map(|it| format!("SELECT id, n, md5(body) FROM job {it}"));
-    let expected = queries.each_ref().map(|it| rows(it));
+    // As in PostgreSQL, one that locks leaves out the rows that are changed.
+    let expected = queries.each_ref().map(|query| {
+        let all = rows(query).into_iter();
+        Vec::from_iter(all.filter(|row| !query.contains(" FOR ") || row.0 % 120 == 60))
+    });
     rows("BEGIN");
     for (number, query) in queries.iter().enumerate() {
         rows(&format!("DECLARE c{number} CURSOR FOR {query}"));

@@ -302,7 +302,7 @@ fn skip_locked_gives_the_rows_of_a_span_that_was_undone() {
     });
 }
 
-/// With `random()`, it is not read to its end before the writes.
+/// With `random()`, it is not read to its end before the writes. As in PostgreSQL, one that locks leaves out the rows that they change.
 #[test]
 fn a_cursor_that_reads_on_after_a_write_shows_the_rows_as_they_were() {
     const WRITES: &str = "UPDATE jobs SET n = n + 1, state = NULL WHERE id % 2 = 0;
@@ -322,7 +322,13 @@ fn a_cursor_that_reads_on_after_a_write_shows_the_rows_as_they_were() {
              FROM jobs WHERE random() < 1 ORDER BY id",
         ];
         for (query, first) in queries.into_iter().flat_map(|it| [(it, 0), (it, 2)]) {
-            let expected = session.query(query, false).await.unwrap();
+            let mut expected = session.query(query, false).await.unwrap();
+            if query.contains(" FOR ") {
+                let kept = format!("SELECT * FROM ({query}) it WHERE gcd(id, 30) = 1");
+                let kept = session.query(&kept, false).await.unwrap();
+                let unfetched = expected.split_off(first);
+                expected.extend(unfetched.into_iter().filter(|row| kept.contains(row)));
+            }
             session.run_script(&format!("BEGIN; DECLARE c CURSOR FOR {query}")).await.unwrap();
             let mut rows = Vec::new();
             for _ in 0..first {

@@ -230,15 +230,8 @@ impl Worker<'_, '_, '_> {
         lone: bool,
     ) -> Result<Progress> {
         let (prepared, arguments) = self.bind(query).await?;
-        // Its calls would come before the statements that precede its FETCH.
-        if output.limit == Some(Output::HELD)
-            && prepared.is_lazy()
-            && !prepared.is_pure_read()
-            && self.sql().0.session.in_block()
-        {
-            let what = "in a transaction block, a cursor with SCROLL or WITH HOLD whose functions may write";
-            return Err(Error::unsupported(what)
-                .with_hint("Declare the functions STABLE, or the cursor without these options."));
+        if output.limit == Some(Output::HELD) {
+            self.admit_held_cursor(&prepared)?;
         }
         if self.begins && lone && prepared.is_pure_read() {
             self.open.kv.declare_read_only();
@@ -302,6 +295,16 @@ impl Worker<'_, '_, '_> {
             }
         };
         self.pump(stream).await
+    }
+
+    /// Its calls would come before the statements that precede its FETCH.
+    fn admit_held_cursor(&mut self, prepared: &Prepared) -> Result<()> {
+        if prepared.is_lazy() && !prepared.is_pure_read() && self.sql().0.session.in_block() {
+            let what = "in a block, a cursor with SCROLL or WITH HOLD whose functions may write";
+            return Err(Error::unsupported(what)
+                .with_hint("Declare the functions STABLE, or the cursor without these options."));
+        }
+        Ok(())
     }
 
     async fn open_portal(&mut self, query: &Query<'_>, portal: PortalId) -> Result<Progress> {

@@ -13,7 +13,7 @@ use tokio::task::AbortHandle;
 use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::tls::{MakeTlsConnect, TlsConnect};
-use tokio_postgres::{Client, Config, Error, NoTls};
+use tokio_postgres::{AsyncMessage, Client, Config, Connection, Error, NoTls, Notification};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::resolver::Resolver;
@@ -26,6 +26,18 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
 pub trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Stream for T {}
+
+/// Carries a client's traffic until the connection ends.
+async fn drive(
+    mut socket: Connection<impl Stream, impl Stream>,
+    mut hear: impl FnMut(Notification),
+) {
+    while let Some(Ok(message)) = std::future::poll_fn(|task| socket.poll_message(task)).await {
+        if let AsyncMessage::Notification(notification) = message {
+            hear(notification);
+        }
+    }
+}
 
 #[derive(Clone)]
 pub struct Database {
@@ -103,6 +115,14 @@ impl Database {
 
     /// A client, and the means to hang up on it at any moment.
     pub async fn open(&self) -> Result<(Client, AbortHandle), Error> {
+        self.open_listening(drop).await
+    }
+
+    /// The same, with a function that is given each notification. It is dropped when the connection ends.
+    pub async fn open_listening(
+        &self,
+        hear: impl FnMut(Notification) + Send + 'static,
+    ) -> Result<(Client, AbortHandle), Error> {
         let mut config = self.config.clone();
         if let (Some(resolver), [Host::Tcp(host)]) = (&self.resolver, self.config.get_hosts())
             && let Some(address) = resolver.look_up(host).await
@@ -111,10 +131,10 @@ impl Database {
         }
         if let Some(tls) = &self.tls {
             let (client, socket) = config.connect(tls.clone()).await?;
-            return Ok((client, tokio::spawn(socket).abort_handle()));
+            return Ok((client, tokio::spawn(drive(socket, hear)).abort_handle()));
         }
         let (client, socket) = config.connect(NoTls).await?;
-        Ok((client, tokio::spawn(socket).abort_handle()))
+        Ok((client, tokio::spawn(drive(socket, hear)).abort_handle()))
     }
 
     /// A connection that is ready for its first query, for a caller that speaks the protocol itself.

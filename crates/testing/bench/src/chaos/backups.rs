@@ -14,6 +14,7 @@ use rand::Rng;
 use tokio::time::sleep;
 
 use super::errors::{Error, Intent};
+use super::features;
 use super::laws::{self, only_number};
 use super::session::{RECOVERY_MAX, Session};
 use super::tenant::Tenant;
@@ -90,7 +91,7 @@ impl<'a> Backups<'a> {
     }
 
     /// Once the faults and the schedule are over.
-    pub async fn restore_all(&self) -> Result<()> {
+    pub async fn restore_all(&self, has_features: bool) -> Result<()> {
         let (name, deadline) = (&self.tenant.name, Instant::now() + RECOVERY_MAX);
         // One that is under way would remove the oldest.
         let show = format!("db show {name}");
@@ -107,17 +108,20 @@ impl<'a> Backups<'a> {
             self.tenant.logbook.count_effect("a backup was removed");
         }
         for (index, address) in addresses.iter().enumerate() {
-            self.restore(format!("{name}_restored_{index}"), address).await?;
+            self.restore(format!("{name}_restored_{index}"), address, has_features).await?;
         }
         Ok(())
     }
 
-    async fn restore(&self, name: String, address: &str) -> Result<()> {
+    async fn restore(&self, name: String, address: &str, has_features: bool) -> Result<()> {
         let created = self.operate(&format!("db restore {name} --from {address}")).await?;
         let database = created["url"].as_str().context("no URL is shown")?.parse()?;
         let copy = Tenant::new(name, vec![database], self.tenant.patience, &self.tenant.logbook);
         let mut session = Session::steady(&copy, 0, 0);
         session.insist("audit a restored backup", laws::audit).await?;
+        if has_features {
+            features::audit(&mut session).await?;
+        }
         let found = session.insist("read a restored backup", read_number).await?;
         if let Some(&least) = self.numbers.lock().get(address).filter(|&&least| found < least) {
             copy.wrong(format_args!("{address} has {found}, and was asked for after {least}"));

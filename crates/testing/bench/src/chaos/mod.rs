@@ -6,6 +6,7 @@
 //! client changes the `schema` and another makes bulk `loads`. On a local cluster an `operator` moves,
 //! splits and merges, `backups` are taken, `drops` are undone, and the `autopilot` and the `usage` are
 //! watched, while the `nemesis` strikes. Given bare URLs, those are left to someone else.
+//! If asked for, further clients use the `features` that need `fleet upgrade`.
 //!
 //! A seed fixes the faults and each client's dice, but not how real processes interleave, so a
 //! failing run keeps its record instead of promising a replay.
@@ -15,6 +16,7 @@ mod autopilot;
 mod backups;
 mod drops;
 mod errors;
+mod features;
 mod flocks;
 mod laws;
 mod lists;
@@ -101,6 +103,11 @@ pub struct Options {
     /// For each tenant.
     #[arg(long, default_value_t = 8)]
     clients: usize,
+    /// Add clients of functions, triggers, GIN indexes, exclusion constraints, row security, LISTEN and
+    /// advisory locks. It is off because a cluster refuses most of those until `fleet upgrade`.
+    // `make chaos` turns it on. See journal/promise-checks.md.
+    #[arg(long)]
+    features: bool,
     #[arg(long, default_value_t = 300)]
     seconds: u64,
     /// Stop after this many faults, if the time is not up by then.
@@ -131,7 +138,11 @@ pub async fn run(options: Options) -> Result<Report> {
         None => adopt_tenants(&options, &logbook)?,
     };
     try_join_all(tenants.iter().map(async |tenant| {
-        Session::new(tenant, seed).insist("create the tables", schema::create).await
+        let mut session = Session::new(tenant, seed);
+        if options.features {
+            session.insist("create the tables of --features", features::create).await?;
+        }
+        session.insist("create the tables", schema::create).await
     }))
     .await?;
 
@@ -146,6 +157,9 @@ pub async fn run(options: Options) -> Result<Report> {
             clients.spawn(watch(Session::steady(tenant, door, dice.random()), leaving.clone()));
         }
         clients.spawn(change_schema(Session::new(tenant, dice.random()), leaving.clone()));
+        for client in features::CLIENTS.into_iter().filter(|_| options.features) {
+            clients.spawn(client.work(Session::new(tenant, dice.random()), leaving.clone()));
+        }
     }
     for tenant in tenants.iter().take(KINDS_LOADED) {
         let (session, leaving) = (Session::new(tenant, rand::random()), leaving.clone());
@@ -153,7 +167,9 @@ pub async fn run(options: Options) -> Result<Report> {
     }
     if let Some(cluster) = &cluster {
         let plan = Plan { faults, deadline, strikes_max: options.strikes.unwrap_or(usize::MAX) };
-        let attacked = attack(cluster, rig.as_ref(), &tenants, &logbook, &plan, &mut dice).await;
+        let attacked =
+            attack(cluster, rig.as_ref(), &tenants, &logbook, &plan, options.features, &mut dice)
+                .await;
         attacked.unwrap_or_else(|error| logbook.wrong(format_args!("{error:#}")));
     } else {
         tokio::time::sleep_until(deadline.into()).await;
@@ -235,6 +251,7 @@ async fn attack(
     tenants: &[Arc<Tenant>],
     logbook: &Arc<Logbook>,
     plan: &Plan,
+    has_features: bool,
     dice: &mut StdRng,
 ) -> Result<()> {
     let status = &cluster.status().await?;
@@ -265,7 +282,7 @@ async fn attack(
     }
     try_join_all(operators.iter().map(Operator::await_moves)).await?;
     backups::end_schedule(cluster, status).await?;
-    try_join_all(backups.iter().map(Backups::restore_all)).await.map(drop)
+    try_join_all(backups.iter().map(|it| it.restore_all(has_features))).await.map(drop)
 }
 
 async fn judge(tenant: &Arc<Tenant>, options: &Options) -> TenantReport {
@@ -274,6 +291,10 @@ async fn judge(tenant: &Arc<Tenant>, options: &Options) -> TenantReport {
     let longest_stall_seconds = tenant.longest_stall().as_secs_f64();
     if committed <= 1 {
         tenant.wrong("nothing was committed but the tables' creation");
+    }
+    if options.features {
+        let audited = features::audit(&mut Session::new(tenant, 0)).await;
+        audited.unwrap_or_else(|error| tenant.wrong(format_args!("{error:#}")));
     }
     let audited = audit::audit(tenant, &options.records).await;
     let rounds = audited.inspect_err(|error| tenant.wrong(format_args!("{error:#}"))).unwrap_or(0);

@@ -143,6 +143,24 @@ impl<'a> Operator<'a> {
         Ok(())
     }
 
+    /// Waits for the move that is under way. Nothing more is moved unasked while the guard is held.
+    pub async fn settle(&self) -> Result<MutexGuard<'_, ()>> {
+        let hands = self.hands.lock().await;
+        self.await_moves().await.map(|()| hands)
+    }
+
+    /// Each to another of its partition's replicas.
+    pub async fn move_every_leader(&self) -> Result<()> {
+        let shown = self.show().await?;
+        for partition in shown["partitions"].as_array().context("no partitions are shown")? {
+            let mut replicas = partition["replicas"].as_array().into_iter().flatten();
+            let node = replicas.find(|it| **it != partition["leader"]).context("no follower")?;
+            let (name, id) = (&self.tenant.name, &partition["id"]);
+            self.order("move", &format!("move {name} --partition {id} --to {node}")).await?;
+        }
+        Ok(())
+    }
+
     /// Leaves each partition a majority on nodes that do not hold the directory, and says which do.
     /// Nothing more is moved while the guard is held.
     pub async fn move_off_directory(&self) -> Result<(MutexGuard<'_, ()>, Vec<usize>)> {

@@ -12,10 +12,11 @@ use futures::SinkExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::types::{ToSql, Type};
-use tokio_postgres::{Client, SimpleQueryMessage, Statement};
+use tokio_postgres::{Client, Notification, SimpleQueryMessage, Statement};
 
 use super::errors::{Error, Intent};
 use super::tenant::Tenant;
@@ -57,6 +58,7 @@ struct Link {
     socket: AbortHandle,
     protocol: Protocol,
     prepared: HashMap<String, Statement>,
+    notifications: mpsc::UnboundedReceiver<Notification>,
 }
 
 impl Session {
@@ -105,12 +107,15 @@ impl Session {
         if !self.is_steady {
             self.door = self.dice.random_range(0..self.tenant.doors.len());
         }
-        let opened = timeout(CONNECT_PATIENCE, self.tenant.doors[self.door].open()).await;
+        let (sender, notifications) = mpsc::unbounded_channel();
+        let opening = self.tenant.doors[self.door].open_listening(move |it| _ = sender.send(it));
+        let opened = timeout(CONNECT_PATIENCE, opening).await;
         match opened.map_err(|_| Error::Severed).and_then(|opened| Ok(opened?)) {
             Ok((client, socket)) => {
                 let protocol =
                     self.pick(&[Protocol::Simple, Protocol::Unnamed, Protocol::Prepared]);
-                self.link = Some(Link { client, socket, protocol, prepared: HashMap::new() });
+                let prepared = HashMap::new();
+                self.link = Some(Link { client, socket, protocol, prepared, notifications });
                 Ok(())
             }
             Err(error) => {
@@ -170,6 +175,22 @@ impl Session {
         }
     }
 
+    /// That ends its advisory locks and its LISTEN.
+    pub fn hang_up(&mut self) {
+        (self.link, self.in_block) = (None, false);
+    }
+
+    /// The payload of the next one, which must be due.
+    pub async fn notification(&mut self) -> Result<String, Error> {
+        let (tenant, link) = (&self.tenant, self.link.as_mut().ok_or(Error::Severed)?);
+        let heard = timeout(tenant.patience.limit, link.notifications.recv()).await;
+        if heard.is_err() && tenant.patience.is_promised {
+            let address = tenant.doors[self.door].address();
+            tenant.wrong(format_args!("a listener at {address} has missed a commit in silence"));
+        }
+        heard.ok().flatten().map(|it| it.payload().to_owned()).ok_or(Error::Severed)
+    }
+
     async fn exchange(
         &mut self,
         sql: &str,
@@ -204,7 +225,7 @@ impl Session {
             tenant.wrong(format_args!("{breach}: {error}, from {}", at()));
         }
         if error.ends_connection() {
-            (self.link, self.in_block) = (None, false);
+            self.hang_up();
         } else if self.in_block {
             self.roll_back().await;
         }

@@ -44,6 +44,7 @@ impl Nemesis<'_> {
         }
         self.wait(OUTAGE_MILLIS).await;
         self.kill(&[self.cluster.status().await?.nodes.swap_remove(victim.index)]).await?;
+        self.returned.insert(victim.index);
         self.replace_disk(victim, Some(&former))
     }
 
@@ -80,7 +81,10 @@ impl Nemesis<'_> {
         Ok(copy)
     }
 
-    pub(super) fn replace_disk(&self, node: &Node, copy: Option<&Path>) -> Result<()> {
+    pub(super) fn replace_disk(&mut self, node: &Node, copy: Option<&Path>) -> Result<()> {
+        if copy.is_none() {
+            self.returned.remove(&node.index);
+        }
         // The new files may get the inodes of the old.
         self.rig.map(|rig| rig.panel(node).take_unflushed());
         fs::remove_dir_all(&node.data_dir)?;

@@ -1,5 +1,6 @@
 //! Faults of the network between nodes. Clients reach every node throughout.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -8,6 +9,9 @@ use rand::Rng;
 use super::relay::{CUT, Weather};
 use super::{CALM_MILLIS, Nemesis, OUTAGE_MILLIS};
 use crate::local::Node;
+
+/// For each read. A busy connection then lasts from a fraction of a second to some seconds.
+const RESET_CHANCES: Range<f64> = 0.0005..0.005;
 
 impl Nemesis<'_> {
     /// `spared` are nodes through which every tenant must go on.
@@ -43,6 +47,15 @@ impl Nemesis<'_> {
             self.wait(CALM_MILLIS).await;
         }
         self.rig().heal();
+    }
+
+    pub(super) async fn reset_connections(&mut self, nodes: &[Node]) -> Result<()> {
+        let reset = self.dice.random_range(RESET_CHANCES);
+        self.rig().network.set(nodes, nodes, Weather { reset, ..Weather::default() });
+        self.wait(CALM_MILLIS).await;
+        let served = self.outage(nodes).await;
+        self.rig().heal();
+        served
     }
 
     pub(super) async fn lose_and_delay(&mut self, nodes: &[Node]) {

@@ -8,10 +8,12 @@
 mod disks;
 mod flood;
 mod links;
+mod planned_moves;
 mod relay;
 mod rig;
 mod zones;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
@@ -64,14 +66,18 @@ pub enum Fault {
     SmearedDisk,
     /// All restart, and the old disk first meets a node that missed what it has forgotten.
     OldDiskMeetsLaggard,
-    /// Needs three zones, as do the next two.
+    /// Needs three zones, as do the next three.
     KillZone,
+    /// While it is down, the other nodes are killed or stopped, and started, one at a time.
+    KillZoneAndRestartOthers,
     /// Its nodes come back with empty disks.
     LoseZone,
     /// The same, while a node of each zone is drained and tenants change cells.
     LoseZoneMidMove,
     /// Every node that holds a directory. Needs five nodes in each cell.
     KillControlPlane,
+    /// No fault at all: leaders are moved under paused sessions, which must not notice.
+    MoveLeaders,
     Flood,
     RottenLog,
     RottenStore,
@@ -85,6 +91,8 @@ pub enum Fault {
     CutInHalf,
     CutAtRandom,
     LossAndDelay,
+    /// Connections between nodes are reset again and again, and their links must resume.
+    ResetConnections,
     /// Every node's wall clock, each its own way, by seconds or by decades.
     ClockJumps,
     PowerLoss,
@@ -100,10 +108,13 @@ pub enum Fault {
 impl Fault {
     /// All that a cluster with these nodes should survive.
     pub fn deck(nodes: &[Node]) -> Vec<Fault> {
-        let zones: std::collections::BTreeSet<_> = nodes.iter().map(|node| &node.zone).collect();
+        let zones: BTreeSet<_> = nodes.iter().map(|node| &node.zone).collect();
         let mates = |node: &Node| nodes.iter().filter(|it| it.cell == node.cell).count();
         let fits = |fault: &Fault| match fault {
-            Fault::KillZone | Fault::LoseZone | Fault::LoseZoneMidMove => zones.len() >= 3,
+            Fault::KillZone
+            | Fault::KillZoneAndRestartOthers
+            | Fault::LoseZone
+            | Fault::LoseZoneMidMove => zones.len() >= 3,
             Fault::KillControlPlane => {
                 nodes.iter().all(|node| mates(node) >= NODES_BESIDE_DIRECTORY_MIN)
             }
@@ -133,6 +144,8 @@ pub struct Nemesis<'a> {
     copies: TempDir,
     /// By the present fault.
     killed: Vec<usize>,
+    /// Those whose present disks were once given up. Partitions wait for an absent node beside these.
+    returned: BTreeSet<usize>,
     flooder: Option<Database>,
 }
 
@@ -145,8 +158,8 @@ impl<'a> Nemesis<'a> {
         seed: u64,
     ) -> Result<Nemesis<'a>> {
         let copies = TempDir::with_prefix_in("old-disks-", &cluster.dir)?;
-        let (dice, killed) = (StdRng::seed_from_u64(seed), Vec::new());
-        Ok(Nemesis { cluster, rig, operators, logbook, dice, copies, killed, flooder: None })
+        let (dice, (killed, returned, flooder)) = (StdRng::seed_from_u64(seed), Default::default());
+        Ok(Nemesis { cluster, rig, operators, logbook, dice, copies, killed, returned, flooder })
     }
 
     pub async fn run(mut self, plan: &Plan) -> Result<()> {
@@ -187,6 +200,8 @@ impl<'a> Nemesis<'a> {
             Fault::KillTwo => self.kill_two(nodes).await?,
             Fault::KillAll => self.crash(nodes, &[]).await?,
             Fault::KillZone => self.crash(&zone, &other_zones).await?,
+            Fault::KillZoneAndRestartOthers => self.restart_beside(&zone, &other_zones).await?,
+            Fault::MoveLeaders => self.move_leaders().await?,
             Fault::KillControlPlane => self.kill_control_plane(nodes).await?,
             Fault::Pause => self.pause(victim, others).await?,
             Fault::PauseInTurn => self.pause_in_turn(nodes).await?,
@@ -211,6 +226,7 @@ impl<'a> Nemesis<'a> {
             Fault::CutInHalf => self.cut(halves.into(), &[]).await?,
             Fault::CutAtRandom => self.cut_at_random(nodes).await,
             Fault::LossAndDelay => self.lose_and_delay(nodes).await,
+            Fault::ResetConnections => self.reset_connections(nodes).await?,
             Fault::ClockJumps => self.jump_clocks(nodes).await?,
             Fault::PowerLoss => self.cut_power(one).await?,
             Fault::PowerLossEverywhere => self.cut_power(nodes).await?,

@@ -1,4 +1,5 @@
-//! A zone that is lost for good while partitions each replace several of their replicas.
+//! A zone that is down while other nodes restart, or is lost for good while partitions each replace several of
+//! their replicas.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -6,6 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
+use rand::Rng;
 use tokio::time::sleep;
 
 use super::{Nemesis, POLL_PAUSE, RECOVERY_MAX};
@@ -13,8 +15,38 @@ use crate::local::Node;
 
 /// About as long as it takes to replace three small replicas.
 const MOVING_MILLIS: Range<u64> = 0..1_500;
+/// So that the fault takes no longer in a large cluster.
+const RESTARTS_MAX: usize = 3;
 
 impl Nemesis<'_> {
+    /// Each has proof that its disk is current, so it must come up and serve without the zone.
+    pub(super) async fn restart_beside(&mut self, zone: &[Node], spared: &[Node]) -> Result<()> {
+        self.crash(zone, spared).await?;
+        if spared.iter().any(|node| self.returned.contains(&node.index)) {
+            self.logbook
+                .note("no other node restarts, since one has a disk that was once given up");
+            return Ok(());
+        }
+        for node in spared.iter().take(RESTARTS_MAX) {
+            if self.dice.random_ratio(1, 3) {
+                node.terminate().await?;
+            } else {
+                self.cluster.kill(std::slice::from_ref(node)).await?;
+            }
+            self.cluster.start(node.index).await?;
+            let began = Instant::now();
+            while let Node { up: false, index, waiting_for, .. } =
+                &self.cluster.status().await?.nodes[node.index]
+            {
+                ensure!(began.elapsed() < RECOVERY_MAX, "node {index} waits for {waiting_for:?}");
+                sleep(POLL_PAUSE).await;
+            }
+            self.serve_all(node).await?;
+            self.logbook.count_effect("a node restarted while a zone was down");
+        }
+        Ok(())
+    }
+
     /// Every zone of every cell that has a node to spare has one drained, all at once. If there are
     /// several cells, tenants are sent to another too.
     pub(super) async fn lose_zone_mid_move(

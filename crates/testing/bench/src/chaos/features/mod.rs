@@ -1,0 +1,67 @@
+//! Clients of what needs `fleet upgrade`: functions, triggers, GIN indexes, exclusion constraints and row security
+//! (`bookings`), and LISTEN (`notifications`). Beside them others take `advisory_locks`.
+//!
+//! Each has tables of its own, and judges its answers at once.
+
+pub mod advisory_locks;
+mod bookings;
+mod notifications;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use rand::Rng;
+use tokio::time::sleep;
+
+use super::errors::{Error, Intent};
+use super::session::Session;
+
+const REST_MILLIS: Range<u64> = 0..60;
+
+#[derive(Clone, Copy)]
+pub enum Client {
+    Booker,
+    SlowReader,
+    LockHolder,
+    Notifier,
+    Listener,
+}
+
+/// Those of one tenant. Each kind of writer has a rival.
+pub const CLIENTS: [Client; 9] = {
+    use Client::*;
+    [Booker, Booker, SlowReader, LockHolder, LockHolder, Notifier, Notifier, Listener, Listener]
+};
+
+/// Replaces what an earlier run left.
+pub async fn create(session: &mut Session) -> Result<(), Error> {
+    session.intend(Intent::Write, &[]).await?;
+    session.begin().await?;
+    for sql in [bookings::SCHEMA, advisory_locks::SCHEMA, notifications::SCHEMA].concat() {
+        session.query(sql, &[]).await?;
+    }
+    session.commit().await
+}
+
+impl Client {
+    pub async fn work(self, mut session: Session, leaving: Arc<AtomicBool>) {
+        while !leaving.load(Ordering::Relaxed) {
+            _ = match self {
+                Client::Booker => bookings::improvise(&mut session).await,
+                Client::SlowReader => bookings::read_slowly(&mut session).await,
+                Client::LockHolder => advisory_locks::count_under_lock(&mut session).await,
+                Client::Notifier => notifications::notify(&mut session).await,
+                Client::Listener => notifications::listen(&mut session).await,
+            };
+            sleep(Duration::from_millis(session.dice.random_range(REST_MILLIS))).await;
+        }
+    }
+}
+
+/// Of a tenant whose clients have left, or of its backup.
+pub async fn audit(session: &mut Session) -> anyhow::Result<()> {
+    session.insist("audit the bookings", bookings::audit).await?;
+    session.insist("take the advisory lock", advisory_locks::audit).await
+}

@@ -39,3 +39,18 @@ Redmine 5.0.4 (Rails 6.1) migrated, dumped and loaded its schema, and loaded its
 
 That left 2 of 100 on a whole tenant and 1 on a split one, against none on PostgreSQL. All were among the first five visits of a new database, and were readers that had given way and then wrote.
 Each is one run, with 8 writers at a round trip of 1 ms. The machine had a load of 80, so the rates (0.78, 0.78 and 0.69 visits a second) say nothing.
+
+## Twenty-two applications
+An outside survey of the first release tried 22: 6 worked, 4 in part, and 12 were blocked. It names 16, and **15 of those now work**, whole and split: all but pg-boss.
+The other six are not known. In their place I chose Synapse, Miniflux, River, Procrastinate, PgQueuer and Pagila, before running any, for needing the features that the survey counts. Five work.
+That makes 20 of this list's 22, and between 15 and 21 of the survey's. Each was one short run of a quick build, on a machine with a load of 100 to 200, and none was run on PostgreSQL beside it.
+[compatibility.md](../docs/compatibility.md#clients) says what each did. pretix made 16 checkouts with 4 shoppers. graphile-worker was not put through a failover.
+
+Three failed at first, and two of those only after their migrations, which had been all that was tried of some:
+
+- **Keycloak** lost 7 of its first 8 concurrent sign-ups to 40001. It asks for `email = ? AND realm_id = ?`. Under 64 rows no statistics count, so `(email)` tied with the first part of
+  `(realm_id, email_constraint)`, the older won, and each sign-up read all of the realm. A tie now goes to the whole index. None of 24 failed.
+- **Tryton** [called a function of an absent extension](bugs/functions-of-absent-extensions.md).
+- **Synapse** sets `bytea_output = escape`, and its search needs `ts_headline`. Ours gave PostgreSQL's text for all of 700 random documents, queries and options.
+
+`scripts/clients` had never run the Node libraries on PostgreSQL, since the name of their database had a hyphen.

@@ -16,6 +16,8 @@ const BATCH_ROWS: i64 = 50;
 
 pub(super) struct Cursor {
     query: Rows,
+    /// The work that the call had done by then. It is closed if the block that opened it is rolled back.
+    pub opened: u64,
     has_ended: bool,
     /// The rows that have been read, and how many they are.
     all: SpillQueue,
@@ -199,7 +201,15 @@ impl<'a> Interpreter<'a, '_> {
             let message = "cannot open a statement that gives no rows as a cursor";
             return Err(Error::new(SqlState::INVALID_CURSOR_DEFINITION, message));
         }
-        let mut cursor = Cursor { query, has_ended: false, all, count: 0, position: 0, rest: None };
+        let mut cursor = Cursor {
+            query,
+            opened: self.context.state.routine_work,
+            has_ended: false,
+            all,
+            count: 0,
+            position: 0,
+            rest: None,
+        };
         if !cursor.query.make_cursor(self.context) {
             cursor.read_to(i64::MAX, self.context).await?;
         }

@@ -18,6 +18,7 @@ impl<'a> Interpreter<'a, '_> {
         let settings = self.context.session.save_settings();
         let count = usize::from(!self.context.state.nesting.is_read_only);
         let savepoint = self.context.savepoints(count, None).pop();
+        let began = self.context.state.routine_work;
         let masked = match self.steps(&block.body).await {
             Ok(flow) => {
                 savepoint.inspect(|savepoint| self.context.release(savepoint));
@@ -42,6 +43,7 @@ impl<'a> Interpreter<'a, '_> {
             self.context.release(savepoint);
         }
         self.context.session.restore_settings(settings);
+        self.cursors.retain(|_, cursor| cursor.opened <= began);
         let error = self.placed(error);
         self.variables[block.state] = Datum::new(error.state.as_str(), Type::Text);
         self.variables[block.state + 1] = Datum::new(&*error.message, Type::Text);

@@ -297,3 +297,5 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [The parts of a load were each granted all of a disk's room](parts-of-a-load-shared-a-disk.md)
 - [A former leader ran against its own transferee](rival-of-its-own-transferee.md)
 - [Idle tenants kept dead log on the disk](dead-log-beside-idle-tenants.md)
+- [A new node served as in an old format](new-node-served-in-an-old-format.md)
+- [The test of the cache's share missed a compaction](cache-test-missed-a-compaction.md)

@@ -18,6 +18,7 @@ use rookery_auth::TokenId;
 use rookery_backup::Branches;
 use rookery_cluster::Cluster;
 use rookery_layout::{PartitionId, TenantId};
+use rookery_runtime::format::{Format, FormatError, Formats};
 use rookery_runtime::{CellId, NodeId};
 use tokio::sync::{Notify, mpsc, oneshot};
 
@@ -250,6 +251,9 @@ impl Mirror {
             .load(Keyspace::Mirror)?
             .into_iter()
             .for_each(|change| state.apply(change, &owner));
+        if state.fleet_settings.format <= owner.machine.formats().required {
+            cluster.take_up_format(state.fleet_settings.format);
+        }
         cluster.refuse_sessions(state.own_dropped().collect());
         if state.fleet_settings.archives_logs() {
             cluster.hold_logs(true);
@@ -527,6 +531,12 @@ impl Mirror {
             self.state.write().cursor = cursor;
             return Ok(());
         }
+        // Before any tenant is found here, or a new node would serve it as in an older format.
+        for change in &changes {
+            if let Change::FleetSettings(settings) = change {
+                self.follow_format(settings.format).await;
+            }
+        }
         self.local_state.write(writes_for(&changes, cursor, base)).await?;
         // `fleet forget` must be able to name a node after any crash, and nodes seldom change.
         if changes.iter().any(|change| {
@@ -565,6 +575,27 @@ impl Mirror {
             self.suspensions.notify_one();
         }
         Ok(())
+    }
+
+    /// Records on this node's disk that only builds which read `format` may open it.
+    pub async fn require_format(&self, format: Format) -> Result<Formats> {
+        let (machine, before) = (self.owner.machine.clone(), self.owner.machine.formats());
+        if format > before.newest {
+            return Err(FormatError::Newer(format).into());
+        } else if format > before.required {
+            let written = self.cluster.env().offload(move || machine.require_format(format)).await;
+            written
+                .map_err(|error| Error::Unavailable(format!("cannot record {format}: {error}")))?;
+        }
+        Ok(self.owner.machine.formats())
+    }
+
+    /// Has this node write the format that is in force.
+    pub async fn follow_format(&self, format: Format) {
+        match self.require_format(format).await {
+            Ok(_) => self.cluster.take_up_format(format),
+            Err(error) => tracing::error!(%error, "this node cannot follow the fleet"),
+        }
     }
 
     /// The autopilot does that all day, and a node that forgets it loses only a hint.

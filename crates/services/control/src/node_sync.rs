@@ -32,13 +32,13 @@ pub struct Audit {
 pub async fn run(agent: Arc<Agent>) {
     let env = agent.cluster.env();
     let mut last_clean = None;
-    agent.follow_format().await;
     loop {
         env.next_tick(ROUND_PAUSE).await;
         if let Err(error) = agent.remember_returners().await {
             tracing::warn!(%error, "could not record that a forgotten node is back");
         }
-        agent.follow_format().await;
+        let format = agent.mirror.read().fleet_settings.format;
+        agent.mirror.follow_format(format).await;
         if agent.is_expelled() {
             return;
         }

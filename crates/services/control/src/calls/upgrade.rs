@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use rookery_runtime::format::{Format, FormatError, Formats};
+use rookery_runtime::format::{Format, Formats};
 
 use super::CHANGE_PATIENCE;
 use crate::agent::{self, Agent};
@@ -95,30 +95,9 @@ impl Agent {
     pub async fn answer_require(&self, format: Format) -> Result<Formats> {
         let is_awaited =
             self.cluster.format() < format && format <= self.machine.formats().required;
-        if is_awaited && self.mirror.catch_up(NODE_PATIENCE).await.is_ok() {
-            self.follow_format().await;
+        if is_awaited {
+            _ = self.mirror.catch_up(NODE_PATIENCE).await;
         }
-        self.require(format).await
-    }
-
-    async fn require(&self, format: Format) -> Result<Formats> {
-        let (machine, before) = (self.machine.clone(), self.machine.formats());
-        if format > before.newest {
-            return Err(FormatError::Newer(format).into());
-        } else if format > before.required {
-            let written = self.cluster.env().offload(move || machine.require_format(format)).await;
-            written
-                .map_err(|error| Error::Unavailable(format!("cannot record {format}: {error}")))?;
-        }
-        Ok(self.machine.formats())
-    }
-
-    /// A node that has joined since the upgrade learns of it here.
-    pub async fn follow_format(&self) {
-        let format = self.mirror.read().fleet_settings.format;
-        match self.require(format).await {
-            Ok(_) => self.cluster.take_up_format(format),
-            Err(error) => tracing::error!(%error, "this node cannot follow the fleet"),
-        }
+        self.mirror.require_format(format).await
     }
 }

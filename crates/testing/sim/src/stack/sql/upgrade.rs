@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rookery_runtime::format::Format;
 
-use super::{SqlSession, SqlStack};
+use super::{SqlSession, SqlStack, name};
 use crate::fleet::Fleet;
 use crate::run;
 use crate::world::{Process, World};
@@ -48,8 +48,16 @@ async fn roll(fleet: Arc<Fleet>, stack: SqlStack) {
     fleet.wipe(0);
     formats(0).formats.lock().required = Format::BASE;
     fleet.start(0);
-    fleet.outside.sleep(RESTART).await;
-    assert!(is_at(NEXT), "a new disk follows by itself");
+    let knows_the_tenant = || {
+        let control = stack.listing.nodes.lock()[&0].control.clone();
+        fleet.node(0).is_some() && control.tenants().get(&name(0)).is_some()
+    };
+    let began = fleet.outside.now();
+    while !knows_the_tenant() {
+        assert!(fleet.outside.now() - began < RESTART);
+        fleet.outside.sleep(Duration::from_millis(1)).await;
+    }
+    assert!(is_at(NEXT), "a new disk follows by itself, before it can serve a tenant");
 }
 
 #[test]

@@ -77,6 +77,10 @@ impl Portal {
         &self.columns
     }
 
+    pub(crate) fn shared_columns(&self) -> Arc<[OutputColumn]> {
+        self.columns.clone()
+    }
+
     /// Call it before the first row, if other statements may come between its rows.
     pub fn make_cursor(&mut self, prepared: &Prepared, context: &mut Context<'_>) {
         let Rows::Running { query, cursor, frame } = &mut self.rows else { return };
@@ -94,6 +98,7 @@ impl Portal {
             frame.snapshot.get_or_insert_with(|| context.state.snapshots.take(&footprint));
             if prepared.locks_rows() {
                 (*cursor, frame.rows_to_fetch) = (query.plan.open_for_fetches(), Some(1));
+                frame.skips_changed_rows = true;
             }
         }
     }

@@ -41,3 +41,14 @@ a constraint, settings out of their range, and changing a table under one's own 
 **Not done.** The catalog's stored rows have no room for a view's defaults, or for `UNLOGGED` and `REPLICA IDENTITY`, without a new kind of entry. The first
 is refused, and the others stay accepted and forgotten, since dumps have them. On a split tenant a correlated subquery pays a round trip for each row:
 10,000 lookups took 2.9 s against 0.14 s whole, on the busy machine.
+
+## The scripts of functions, triggers, search, roles, collations, domains and ranges
+The goal was PostgreSQL's outcome for 90% of their statements. **It is 87.1%,** whole and split: 6,978 of 8,016, up from 85.5% by `datetime()` in JSON paths, `ts_headline` and the fields of anonymous rows.
+The scripts are `async`, `bit`, `collate`, `create_function_sql`, `create_procedure`, `create_role`, `domain`, `jsonb_jsonpath`, `jsonpath`, `plpgsql`, `polymorphism`, `privileges`, `rangefuncs`, `rangetypes`,
+`rowsecurity`, `rowtypes`, `triggers`, `tsearch` and `tstypes`. The same error counts as the same outcome, also where it follows from an earlier refusal. Over all 198 scripts it is 79.3%.
+
+Of the rest, 843 get 0A000, 178 are known differences, and 17 fail with another code than PostgreSQL's. The goal needs 237 more. The largest refusals all need a new format: partitioned tables (105),
+aggregates of one's own (73), `numrange` and multiranges (about 90), and triggers on views (25). Then come `anyrange` and its kin (46), domains in other places (29) and `ts_rewrite` (29).
+
+No answer differed that is not listed. One statement failed the split run in two of three: an index's predicate calls `txid_current()`, which gets 0A000 if it must wait for another partition.
+The failed `CREATE INDEX CONCURRENTLY` leaves its index, so the script's `DROP INDEX` then succeeds here alone.

@@ -28,3 +28,16 @@ A body is text, and its names are looked up when it runs. A default, a check, an
 ## Ends
 A loop pauses as any long computation does, so it can be cancelled and takes only its database's share. Depth and steps are limited too, and no handler catches the end of the steps.
 A handler cannot catch 40001 either: the transaction's locks are gone by then.
+
+## TPC-C as five functions
+`WAREHOUSES=4 scripts/shops tpcc --shoppers 32 --checkouts 32000 --kinds postgres,whole`, on the shipped build of 1de146b7. Each side has three copies on the same 8 cores, a round trip of 1 ms and a flush of 2 ms.
+Each run loads new data, and they took turns.
+
+| tps | first | second | third |
+| --- | --- | --- | --- |
+| PostgreSQL 15 | 762 | 917 | 852 |
+| Rookery | 937 | 1,636 | 876 |
+
+No transaction failed, and the twelve consistency conditions held after each run. So it is at least level, but the spread says more of the machine, whose load was 60 to 100, than of either.
+With four warehouses, which is all that the disk had room for, both sides probably wait for rows and not for CPU. The inputs are uniform, and a split tenant was not run.
+The first run also broke the harness's limit of 10 s on a statement, which then still counted the load and the check. The check took 8 to 18 s, against PostgreSQL's 2.

@@ -223,6 +223,14 @@ impl Rows {
         self.scan(LEDGERS, KeyRange::ALL, SHARED, None).await
     }
 
+    /// All of them together would take a kilobyte for each tenant.
+    pub async fn ledgers_that(
+        &mut self,
+        is_wanted: impl Fn(&Ledger) -> bool,
+    ) -> Result<Vec<Ledger>> {
+        self.scan_for(LEDGERS, KeyRange::ALL, SHARED, None, is_wanted).await
+    }
+
     pub async fn ledger(&mut self, tenant: TenantId) -> Result<Option<Ledger>> {
         self.get(LEDGERS, &tenant.0.to_be_bytes(), SHARED).await
     }
@@ -442,6 +450,17 @@ impl Rows {
         access: Access,
         limit: Option<usize>,
     ) -> Result<Vec<T>> {
+        self.scan_for(index, range, access, limit, |_| true).await
+    }
+
+    async fn scan_for<T: DeserializeOwned>(
+        &mut self,
+        index: IndexId,
+        range: KeyRange,
+        access: Access,
+        limit: Option<usize>,
+        is_wanted: impl Fn(&T) -> bool,
+    ) -> Result<Vec<T>> {
         let (direction, sees) = (Direction::Forward, Sees::Everything);
         let mut scan = Scan { index, range, direction, access, sees, limit };
         let mut values = Vec::new();
@@ -451,7 +470,7 @@ impl Rows {
                 break;
             }
             for (_, row) in rows {
-                values.push(decode(&row)?);
+                values.extend(Some(decode(&row)?).filter(&is_wanted));
             }
             scan.limit = limit.map(|limit| limit - values.len());
         }

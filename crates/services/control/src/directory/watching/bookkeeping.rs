@@ -46,13 +46,17 @@ impl DirectoryLeader {
 
     /// It only lowers them, and leaves alone a ledger that has had a reading since the nodes were asked.
     async fn correct_sizes(&self) -> Result<()> {
-        let ledgers = Rows::snapshot(&self.leader)?.ledgers().await?;
+        let mut snapshot = Rows::snapshot(&self.leader)?;
+        // Its first read fixes what it sees.
+        snapshot.floor().await?;
         let answers =
             self.agent().ask_all::<Vec<Size>>(&agent::Request::Sizes, SIZES_PATIENCE).await;
         let mut sizes = Vec::from_iter(answers.into_iter().flat_map(|(_, it)| it).flatten());
         sizes.sort_by_key(|size| size.applied);
         let latest = BTreeMap::from_iter(sizes.iter().map(|it| (it.partition, it.used_bytes)));
-        for before in ledgers.iter().filter(|ledger| ledger.overstates(&latest)) {
+        let overstated = snapshot.ledgers_that(|ledger| ledger.overstates(&latest)).await?;
+        drop(snapshot);
+        for before in &overstated {
             let mut rows = Rows::locking(&self.leader).await?;
             let record = rows.record(&before.name).await?;
             let is_ours = |it: &TenantRecord| it.id == before.tenant && it.leaving_for().is_none();

@@ -67,6 +67,11 @@ impl<'a> WorkingPlacement<'a> {
         !self.bins[node].partitions.is_empty()
     }
 
+    /// With a node away, the others' load is not what it will be.
+    pub fn is_whole(&self) -> bool {
+        (0..self.bins.len()).all(|node| self.is_open(node) || !self.is_in_use(node))
+    }
+
     /// Its seats, unless it must stay as it is.
     pub fn movable(&self, partition: usize) -> Option<Seats> {
         let is_movable = self.fleet.partitions[partition].is_movable();

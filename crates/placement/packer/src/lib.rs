@@ -152,15 +152,13 @@ impl Fleet {
 pub fn plan(fleet: &Fleet) -> Plan {
     let start = WorkingPlacement::new(fleet);
     let mut goal = start.clone();
-    // With a node away, the others' load is not what it will be.
-    let is_whole = (0..fleet.nodes.len()).all(|node| start.is_open(node) || !start.is_in_use(node));
     goal.relieve();
     if fleet.partitions.iter().any(|partition| partition.pinned_at.is_some()) {
         goal.keeps_pins = false;
         goal.relieve();
         goal.keeps_pins = true;
     }
-    if fleet.is_calm && is_whole && goal.reasons.is_empty() {
+    if fleet.is_calm && start.is_whole() && goal.reasons.is_empty() {
         goal.consolidate(bounds::at_least(fleet));
         goal.gather();
     }

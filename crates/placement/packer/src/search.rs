@@ -56,10 +56,12 @@ impl WorkingPlacement<'_> {
     }
 
     /// A node that only a failure would overload is worth no forwarding. Nor is it worth any move if the
-    /// fleet as a whole lacks that reserve: moves would only pass the shortage on, and add to the load.
+    /// fleet as a whole lacks that reserve, or is using it: moves would only pass the shortage on, and add to the load.
     fn is_reserve_worth_moves(&self, resource: Resource) -> bool {
         let each = self.open_nodes().map(|node| self.bins[node].pressure().of(resource));
-        self.keeps_pins && each.sum::<f32>() < FILL * self.open_nodes().count() as f32
+        self.keeps_pins
+            && self.is_whole()
+            && each.sum::<f32>() < FILL * self.open_nodes().count() as f32
     }
 
     fn shed_leaders(&mut self, node: usize, limit: f32, reason: Reason) {

@@ -135,6 +135,8 @@ pub struct Agent {
     pub probes: Arc<Probes>,
     /// The nodes that the autopilot holds slow, and when it last said so.
     pub slow_nodes: Mutex<(Vec<NodeId>, Moment)>,
+    /// It has been told to stop, and is handing its leaderships over.
+    pub is_stopping: AtomicBool,
     /// It may have salvaged a partition, in this run or the last, and not told the directory.
     pub may_hold_alone: AtomicBool,
     /// See [`Agent::note_epochs`].
@@ -242,6 +244,7 @@ impl Agent {
             last_reading,
             probes: Arc::default(),
             slow_nodes: Mutex::default(),
+            is_stopping: false.into(),
             may_hold_alone: true.into(),
             epochs_hold: epochs_hold.into(),
             rebuilt: Mutex::default(),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -199,7 +200,8 @@ impl Agent {
         Readings {
             elapsed: now.at - last.at,
             cpu_time: now.cpu_time.saturating_sub(last.cpu_time),
-            capacity,
+            // A node that is stopping looks idle. Leaders that were sent to it would arrive after its restart.
+            capacity: capacity.filter(|_| !self.is_stopping.load(Relaxed)),
             cpu_use,
             round_trips: self.probes.take_means(),
             log_writes: self.cluster.delays().log_writes.take(),

@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -19,6 +20,7 @@ const REPORT_PATIENCE: Duration = Duration::from_millis(500);
 impl Control {
     /// Open transactions are carried, so the node must go on running for a while.
     pub async fn give_up_leading(&self) {
+        self.agent.is_stopping.store(true, Relaxed);
         let (cluster, env, mut peers) = (&self.cluster, self.cluster.env(), self.agent.mates());
         let associates = cluster.associates().await;
         peers.retain(|it| {

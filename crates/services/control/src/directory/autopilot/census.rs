@@ -76,6 +76,8 @@ struct Counted {
     profile: Profile,
     /// Over its latest readings, and when the last of them was.
     latest: (Load, Second),
+    /// It had a reading in the round before that, too.
+    has_lasted: bool,
     cache_misses: u64,
     leader: Option<NodeId>,
     /// Its transactions, and those that crossed partitions, at the last reading.
@@ -106,10 +108,10 @@ impl Census {
         self.partitions.get(&partition).map(|it| it.latest_at(self.now)).unwrap_or_default()
     }
 
-    /// Whether it did anything in the last round, other than a bulk load. That ends, and so do the compactions
+    /// Whether it did anything in both of the last rounds, other than a bulk load. That ends, and so do the compactions
     /// after it, whereas a leader that was moved for their sake may then be pinned where it went.
     pub fn has_traffic(&self, partition: PartitionId) -> bool {
-        let latest = self.partitions.get(&partition).map(|counted| counted.latest);
+        let latest = self.partitions.get(&partition).filter(|it| it.has_lasted).map(|it| it.latest);
         latest.is_some_and(|(load, at)| at == self.now && !load.is_bulk())
     }
 
@@ -187,7 +189,7 @@ impl Census {
                 self.stirred_at = now;
                 self.unsaved.insert(reading.partition);
                 let counted = self.partitions.entry(reading.partition).or_default();
-                counted.leader = Some(node);
+                (counted.leader, counted.has_lasted) = (Some(node), counted.latest.1 == self.now);
                 let load = counted.take(now, elapsed.as_secs_f64().max(1e-3), reading, overhead);
                 *asked.entry(node).or_default() += load.leader_cores;
                 loads.push((reading.partition, load));
@@ -389,11 +391,12 @@ mod tests {
     #[test]
     fn neither_a_bulk_load_nor_traffic_that_has_ended_is_there_to_be_balanced() {
         let mut census = Census::default();
-        let seen = [(50, 1000), (50, 1000), (0, 0), (900, 2), (0, 0)].map(|(count, rows)| {
-            round(&mut census, count, rows);
-            census.has_traffic(TENANT)
-        });
-        assert_eq!(seen, [false, false, false, true, false]);
+        let seen =
+            [(50, 1000), (50, 1000), (0, 0), (900, 2), (900, 2), (0, 0)].map(|(count, rows)| {
+                round(&mut census, count, rows);
+                census.has_traffic(TENANT)
+            });
+        assert_eq!(seen, [false, false, false, false, true, false]);
     }
 
     #[test]

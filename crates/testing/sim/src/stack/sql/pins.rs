@@ -121,3 +121,18 @@ fn a_slow_node_loses_even_those_connections_and_no_other_node_loses_any() {
         assert_eq!(it.connections_lost.load(Relaxed) as u64, before.nodes[victim].sessions);
     });
 }
+
+#[test]
+fn no_leader_is_sent_back_to_the_connections_of_a_node_that_is_stopping() {
+    play(async |it| {
+        it.begin().await;
+        let before = it.status_after(15).await;
+        let machine = before.nodes.iter().position(|node| node.sessions > 0).unwrap();
+        let control = it.stack.listing.nodes.lock()[&machine].control.clone();
+        it.fleet.on(machine, |_| async move { control.give_up_leading().await }).await;
+        assert!(forwarded(&it.status_after(8).await) > forwarded(&before));
+        let status = it.stack.control(&it.fleet, |it| async move { it.autopilot(None).await });
+        let decisions = status.await.unwrap().unwrap().decisions;
+        assert!(decisions.iter().all(|it| !it.action.contains("back to")), "{decisions:?}");
+    });
+}

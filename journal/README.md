@@ -6,6 +6,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Replication, and disks that cannot be trusted
 - [Raft groups with no timers](groups-that-sleep.md)
 - [What a tenant waits for when it wakes](waking.md)
+- [A hundred thousand replicas in a gibibyte](a-hundred-thousand-replicas.md)
 - [A restarted node asks what it promised](old-disks.md)
 - [What a restarted node believes from its own disk](what-a-disk-is-believed-on.md)
 - [Going on by proof](going-on-by-proof.md)
@@ -63,6 +64,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [How the packer searches](packer.md)
 - [An autopilot that serves the limit](serving-the-limit.md)
 - [Finding the fewest nodes](finding-the-fewest-nodes.md)
+- [Evening out a fleet that is nearly full](evening-out-a-full-fleet.md)
 - [Finding a node that is slow and not dead](slow-nodes.md)
 - [Fair shares: rations and turns](fair-shares.md)
 - [Budgets: charging a tenant by construction](budgets.md)

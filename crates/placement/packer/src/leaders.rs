@@ -57,8 +57,8 @@ const STEP_MIN: f32 = 0.003;
 const COPY_HANDICAP: f32 = 2.0;
 /// A plan with copies or forwarding must leave some pressed node this much less busy than transfers would.
 const COSTLY_RELIEF_MIN: f32 = 0.04;
-/// A larger partition changes one replica at most.
-const CHEAP_BYTES_MAX: u64 = 256 << 20;
+/// A larger partition changes one replica at most: the node that needs the relief sends every copy, and slowly.
+const CHEAP_BYTES_MAX: u64 = 4 << 20;
 /// In one plan.
 const BALANCING_MAX: usize = 96;
 const COPIED_BYTES_MAX: u64 = 8 << 30;

@@ -11,9 +11,10 @@ use super::output::name_of;
 use super::record::makes_records;
 use super::scope::{Item, RowType};
 use super::{Binder, Located, fault};
-use crate::expr::{Collation, Expr, Op, Slot};
+use crate::expr::{Collation, Expr, Op, Slot, SlotSet};
 use crate::plan::{Expansion, Output, Relation, SetCall, Stage};
 use crate::routine::Invocation;
+use crate::system::Field;
 use crate::tree::{self, each};
 
 /// The functions of one item, which run side by side.
@@ -84,7 +85,29 @@ impl Binder<'_> {
             self.show(alias.unwrap_or(name_of(node)), value, &mut all)?;
             self.name_by_output(&mut all);
         }
+        self.refuse_uneven_calls(&all.calls)?;
         Ok(all.finish(name_of(first).to_owned(), range.ordinality.then(|| self.new_slot())))
+    }
+
+    /// All are called again for each outer row, where PostgreSQL calls only those whose arguments come from it.
+    fn refuse_uneven_calls(&self, calls: &[SetCall]) -> Result<()> {
+        let items_read = |call: &SetCall| {
+            let mut slots = SlotSet::new();
+            call.arguments.iter().for_each(|it| it.add_slots(&mut slots));
+            let items = self.scopes.iter().flat_map(|scope| &scope.items);
+            items.map(move |item| item.columns.iter().any(|it| it.expr.reads_any(&slots)))
+        };
+        let volatile = calls.iter().filter(|call| call.arguments.iter().any(Expr::is_volatile));
+        for (own, other) in volatile.flat_map(|own| calls.iter().map(move |other| (own, other))) {
+            rookery_budget::checkpoint();
+            if items_read(own).zip(items_read(other)).any(|(own, other)| other && !own) {
+                return Err(Error::unsupported(
+                    "in ROWS FROM, a volatile function beside one that takes arguments from another table",
+                )
+                .with_hint("Call each WITH ORDINALITY, and join them on that."));
+            }
+        }
+        Ok(())
     }
 
     /// A transition table.
@@ -190,6 +213,19 @@ impl Binder<'_> {
         }
         Ok(())
     }
+}
+
+/// Those of `ROW(...)`, or of a function's output parameters.
+pub(super) fn known_fields(row: &Expr) -> Option<Vec<Field>> {
+    let Some((Op::Row { names: None, .. }, values)) = row.as_apply() else {
+        return row.as_invocation()?.fields.clone();
+    };
+    let field = |(at, value): (usize, &Expr)| {
+        let plain = Field::new(Field::name_at(None, at), value.ty);
+        let (typmod, collation) = (value.typmod, value.collation.carried());
+        (value.ty != Type::Unknown).then_some(Field { typmod, collation, ..plain })
+    };
+    values.iter().enumerate().map(field).collect()
 }
 
 fn named_column(name: &str, expr: Expr) -> Output {

@@ -15,8 +15,26 @@ const SUBQUERIES_MAX: usize = 4;
 /// What a table is taken to hold, unless it was made larger.
 const ROWS_USUAL: usize = 25;
 
+/// What only some seeds' scripts have, since each hides other cases: swarm testing, after Groce et al.
+#[derive(Clone, Copy)]
+pub struct Features {
+    pub collations: bool,
+    /// Row security, and views with `security_barrier`.
+    pub policies: bool,
+    /// Queries of the very forms that the planner looks for.
+    pub idioms: bool,
+}
+
+impl Features {
+    fn of(seed: u64) -> Features {
+        let turn = seed % 6;
+        Features { collations: turn == 3 || turn == 5, policies: turn >= 4, idioms: turn >= 3 }
+    }
+}
+
 pub struct Author {
     pub dice: StdRng,
+    pub features: Features,
     pub schema: Schema,
     pub large_tables: BTreeMap<String, usize>,
     /// The views and WITH queries that may be selected from.
@@ -30,7 +48,16 @@ impl Author {
     pub fn new(seed: u64) -> Author {
         let (dice, (schema, large_tables, views)) =
             (StdRng::seed_from_u64(seed), Default::default());
-        Author { dice, schema, large_tables, views, names: 0, combinations: 1, subqueries_left: 0 }
+        Author {
+            dice,
+            features: Features::of(seed),
+            schema,
+            large_tables,
+            views,
+            names: 0,
+            combinations: 1,
+            subqueries_left: 0,
+        }
     }
 
     pub fn begin_statement(&mut self, may_nest: bool) {

@@ -58,13 +58,13 @@ impl Author {
     }
 
     fn column_type(&mut self, kind: Kind, inputs: &Scope) -> String {
-        let ty = self.pick(kind.types());
+        let ty = [*self.pick(kind.types()), self.collation(kind, 0.8)].concat();
         match self.below(10) {
             0 | 1 => format!("{ty} default {}", self.constant(kind)),
             2 if kind == Kind::INTEGER => {
                 format!("{ty} generated always as ({} % 5) stored", self.column(kind, inputs))
             }
-            _ => (*ty).to_owned(),
+            _ => ty,
         }
     }
 
@@ -113,7 +113,8 @@ impl Author {
                 't' if author.chance(0.2) => format!("lower({name})"),
                 _ => name.clone(),
             };
-            part + author.pick::<&str>(&["", "", "", " desc", " nulls first", " desc nulls last"])
+            part + author.collation(*kind, 0.2)
+                + author.pick::<&str>(&["", "", "", " desc", " nulls first", " desc nulls last"])
         });
         let form = *self.pick(&[" where @x is not null", " where @i > 3"]);
         let filter = self.maybe(0.15, |author| author.fill(form, Kind::INTEGER, &scope, 0));
@@ -128,7 +129,33 @@ impl Author {
         let body = self.body(&kinds, &Scope::new());
         self.views.push((name.clone(), kinds));
         self.large_tables.insert(name.clone(), 2000);
-        format!("create view {name} as {body}")
+        let options = if self.features.policies { " with (security_barrier)" } else { "" };
+        format!("create view {name}{options} as {body}")
+    }
+
+    /// The first lets most rows through, for all commands.
+    pub fn create_policy(&mut self, table: &Table, is_first: bool) -> String {
+        let (name, scope) = (&table.name, scope_of(table, &format!("{}.", table.name)));
+        let mut test = self.condition(&scope);
+        let others =
+            Vec::from_iter(self.schema.tables.iter().filter(|it| it.name < *name).cloned());
+        if !others.is_empty() && self.large_tables.is_empty() && self.chance(0.4) {
+            let other = self.pick(&others);
+            let link = self.link(&scope, &scope_of(other, "other."));
+            test = format!("exists (select from {} other where {link})", other.name);
+        }
+        let kind = if is_first { "permissive" } else { *self.pick(&["permissive", "restrictive"]) };
+        if self.chance(0.8) {
+            test += &self.fill(" or @i % 3 <> 0", Kind::INTEGER, &scope, 0);
+        }
+        let rule = match if is_first { 0 } else { self.below(6) } {
+            0 => format!("using ({test}) with check (true)"),
+            1 => format!("for insert with check ({test})"),
+            _ => {
+                format!("for {} using ({test})", self.pick(&["all", "select", "update", "delete"]))
+            }
+        };
+        format!("create policy {} on {name} as {kind} {rule}", self.name("policy"))
     }
 
     pub fn change_schema(&mut self) -> String {

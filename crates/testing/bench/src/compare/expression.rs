@@ -14,6 +14,7 @@ pub type Scope = Vec<(String, Kind)>;
 impl Kind {
     pub const INTEGER: Kind = Kind('i');
     pub const BOOLEAN: Kind = Kind('b');
+    pub const TEXT: Kind = Kind('t');
 
     pub fn of(ty: &str) -> Kind {
         Kind(match ty {
@@ -52,6 +53,9 @@ static FORMS: LazyLock<Vec<(&str, &str)>> = LazyLock::new(|| {
 
 impl Author {
     pub fn kind(&mut self) -> Kind {
+        if self.features.collations && self.chance(0.4) {
+            return Kind::TEXT;
+        }
         Kind(*self.pick(b"iiiiiiiitttnnfbdmaj") as char)
     }
 
@@ -91,7 +95,24 @@ impl Author {
     /// A column of this kind, or a constant if there is none.
     pub fn column(&mut self, kind: Kind, scope: &Scope) -> String {
         let fitting: Vec<_> = scope.iter().filter(|column| column.1 == kind).collect();
-        if fitting.is_empty() { self.constant(kind) } else { self.pick(&fitting).0.clone() }
+        let column =
+            if fitting.is_empty() { self.constant(kind) } else { self.pick(&fitting).0.clone() };
+        self.collated(column, kind)
+    }
+
+    /// Now and then with a COLLATE.
+    pub fn collated(&mut self, value: String, kind: Kind) -> String {
+        match self.collation(kind, 0.15) {
+            "" => value,
+            clause => format!("({value}{clause})"),
+        }
+    }
+
+    pub fn collation(&mut self, kind: Kind, share: f64) -> &'static str {
+        const CLAUSES: [&str; 3] =
+            [r#" collate "C""#, r#" collate "en-x-icu""#, r#" collate "en-x-icu""#];
+        let is_due = self.features.collations && kind == Kind::TEXT && self.chance(share);
+        if is_due { self.pick::<&str>(&CLAUSES) } else { "" }
     }
 
     /// Mostly one that is at hand.

@@ -10,6 +10,7 @@
 mod author;
 mod definition;
 mod expression;
+mod idiom;
 mod query;
 mod script;
 mod verdict;
@@ -39,12 +40,17 @@ const TENANT_BYTES: u64 = 1 << 30;
 const TENANT_TPS: u32 = 5000;
 const EPISODES_PER_LAYOUT: usize = 40;
 const ATTEMPTS_MAX: usize = 10;
+/// No policy binds a superuser.
+const CREATE_OWNER: &str = "do $$ begin
+    if to_regrole('compare_owner') is null then create role compare_owner; end if;
+    execute format('grant create on database %I to compare_owner', current_database());
+end $$";
 
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
     cluster: LocalCluster,
-    /// A PostgreSQL 15 database with the C locale, in which schemas may be created.
+    /// A PostgreSQL 15 database with the C locale, in which schemas and a role may be created.
     #[arg(long, value_name = "URL")]
     postgres: Database,
     /// The first seed.
@@ -91,6 +97,7 @@ struct Run<'a> {
 pub async fn run(options: Options) -> Result<Report> {
     let api = options.cluster.status().await?.api();
     let run = Run { options: &options, api, report: Mutex::default() };
+    Wire::connect(&options.postgres).context("connect to PostgreSQL")?.rows(CREATE_OWNER)?;
     let seeds = Mutex::new(options.seed..options.seed + options.seeds);
     thread::scope(|scope| {
         let workers: Vec<_> =
@@ -105,6 +112,7 @@ impl Run<'_> {
         let mut reference =
             Wire::connect(&self.options.postgres).context("connect to PostgreSQL")?;
         reference.rows("set time zone 'UTC'; set jit = off; set statement_timeout = '10s'")?;
+        reference.rows("set role compare_owner")?;
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
             let script = script::compose(seed, self.options.transactions, &mut reference)?;
             for shape in [Shape::Whole, Shape::Split, Shape::Moving] {
@@ -112,7 +120,7 @@ impl Run<'_> {
                 let Err(error) = self.try_on(shape, seed, &script, &mut record) else { continue };
                 std::fs::create_dir_all(&self.options.records)?;
                 std::fs::write(self.options.records.join(format!("{seed}.sql")), record)?;
-                eprintln!("seed {seed} differs");
+                eprintln!("seed {seed} differs: {error:#}");
                 self.report.lock().wrong.push(format!("seed {seed}, {shape:?}: {error:#}"));
                 break;
             }

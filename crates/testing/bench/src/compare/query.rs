@@ -4,10 +4,10 @@ use super::author::{Author, scope_of};
 use super::expression::{Kind, Scope};
 
 const JOINS: [&str; 6] = ["join", "join", "left join", "left join", "right join", "full join"];
-const SET_OPERATIONS: [&str; 6] =
+pub const SET_OPERATIONS: [&str; 6] =
     ["union", "union all", "intersect", "intersect all", "except", "except all"];
 const GROUPINGS: [&str; 8] = ["#", "#", "#", "#", "#", "#", "rollup (#)", "cube (#)"];
-const DIRECTIONS: [&str; 6] = ["", "", " desc", " desc", " nulls first", " desc nulls last"];
+pub const DIRECTIONS: [&str; 6] = ["", "", " desc", " desc", " nulls first", " desc nulls last"];
 const FRAMES: [&str; 7] = [
     "",
     "rows between 1 preceding and 1 following",
@@ -222,7 +222,7 @@ impl Author {
         )
     }
 
-    fn ending(&mut self, outputs: usize) -> String {
+    pub fn ending(&mut self, outputs: usize) -> String {
         self.order(outputs)
             + &self.maybe(0.7, |author| format!(" limit {}", author.below(9)))
             + &self.maybe(0.2, |author| format!(" offset {}", author.below(5)))

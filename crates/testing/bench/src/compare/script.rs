@@ -65,7 +65,21 @@ impl Writer<'_> {
                 self.say(load, Strictness::AnyViolation)?;
             }
         }
+        if self.author.features.policies {
+            self.secure()?;
+        }
         if self.author.chance(0.3) { self.define(Author::create_view) } else { Ok(()) }
+    }
+
+    fn secure(&mut self) -> io::Result<()> {
+        for table in self.author.some(&self.author.schema.tables.clone(), 3) {
+            let how = "enable row level security, force row level security";
+            self.define(|_| format!("alter table {} {how}", table.name))?;
+            for number in 0..=self.author.below(3) {
+                self.define(|author| author.create_policy(&table, number == 0))?;
+            }
+        }
+        Ok(())
     }
 
     fn define(&mut self, write: impl FnOnce(&mut Author) -> String) -> io::Result<()> {
@@ -77,6 +91,7 @@ impl Writer<'_> {
     fn statement(&mut self) -> io::Result<()> {
         self.author.begin_statement(true);
         let (sql, strictness) = match self.author.below(100) {
+            90.. if self.author.features.idioms => (self.author.idiom(), Strictness::Ordered),
             0..4 => return self.define(Author::change_schema),
             4..10 => (format!("select * from {}", self.author.table().name), Strictness::Exact),
             50..55 => (self.author.locking_query(), Strictness::Ordered),
@@ -167,10 +182,11 @@ impl Writer<'_> {
 }
 
 /// A script leaves out what PostgreSQL cannot do (or not with checks pending) or finish, and queries that fail on some row: another plan
-/// need not meet that row.
+/// need not meet that row. A conflict of collations is one of those.
 fn is_fair(sql: &str, answer: &Answer) -> bool {
     let is_unfair = |it: &str| {
-        ["0A000", "55006", "57014", "XX000"].contains(&it) || is_query(sql) && it.starts_with("22")
+        ["0A000", "42P21", "42P22", "55006", "57014", "XX000"].contains(&it)
+            || is_query(sql) && it.starts_with("22")
     };
     !answer.state().is_some_and(is_unfair)
 }

@@ -33,7 +33,8 @@ pub enum Verdict {
 impl Expected {
     pub fn judge(&self, given: &Answer) -> Verdict {
         let is_lenient = self.strictness == Strictness::AnyViolation;
-        let is_violation = |state: &str| ["21", "22", "23"].contains(&&state[..2]);
+        let is_violation =
+            |state: &str| ["21", "22", "23"].contains(&&state[..2]) || state == "42501";
         match (self.answer.state(), given.state()) {
             (Some(expected), Some(given)) if expected == given => return Verdict::Same,
             (Some(one), Some(other)) if is_lenient && is_violation(one) && is_violation(other) => {
@@ -43,6 +44,8 @@ impl Expected {
             (Some("23505"), None) | (None, Some("23505")) if self.may_shuffle_keys(given) => {
                 return Verdict::Parted;
             }
+            // PostgreSQL reports a conflict of collations only once it compares two texts.
+            (None, Some("42P22")) => return Verdict::Parted,
             _ => {}
         }
         let [expected, given] = [&self.answer, given].map(|answer| self.lines(answer));

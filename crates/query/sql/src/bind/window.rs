@@ -222,7 +222,16 @@ impl Binder<'_> {
         }
         let start = self.frame_edge(options, &definition.start_offset, unit, &order)?;
         let end = self.frame_edge(options >> 1, &definition.end_offset, unit, &order)?;
-        Ok(Window { partition, order, unit, start, end, exclusion, calls: Vec::new() })
+        Ok(Window {
+            partition,
+            order,
+            unit,
+            start,
+            end,
+            exclusion,
+            sorted_by: Vec::new(),
+            calls: Vec::new(),
+        })
     }
 
     fn frame_edge(
@@ -303,7 +312,8 @@ impl Binder<'_> {
             let order: Vec<_> =
                 window.partition.iter().map(ascending).chain(window.order.clone()).collect();
             if !order.is_empty() {
-                relation = relation.then(Stage::Sort(self.collated_order(&order)?));
+                window.sorted_by = self.collated_order(&order)?;
+                relation = relation.then(Stage::Sort(window.sorted_by.clone()));
             }
             relation = relation.then(Stage::Window(Box::new(window)));
         }

@@ -67,6 +67,8 @@ pub struct AggregateCall {
 pub struct Window {
     pub partition: Vec<Expr>,
     pub order: Vec<SortKey>,
+    /// Both of those, under their collations.
+    pub sorted_by: Vec<SortKey>,
     pub unit: FrameUnit,
     pub start: FrameEdge,
     pub end: FrameEdge,
@@ -277,12 +279,11 @@ impl Stage {
 
     /// Whether its rows go out sorted by `order` in any case.
     pub(super) fn gives_order(&self, order: &[SortKey]) -> bool {
-        let Stage::Window(window) = self else {
-            return matches!(self, Stage::Sort(keys) if keys.starts_with(order));
-        };
-        let partition = window.partition.iter().map(|expr| (expr, Order::ASCENDING));
-        let mut sorted_by = partition.chain(window.order.iter().map(|key| (&key.expr, key.order)));
-        order.iter().all(|key| sorted_by.next() == Some((&key.expr, key.order)))
+        match self {
+            Stage::Sort(keys) => keys.starts_with(order),
+            Stage::Window(window) => window.sorted_by.starts_with(order),
+            _ => false,
+        }
     }
 
     /// Drops what it would compute for nobody, as when a query uses part of a view.

@@ -43,8 +43,8 @@ impl Description {
         for scan in &self.scans {
             let is_known = |key: &Expr| key.is_pure() && key.slots().is_empty();
             let stretches = match scan.path.spans.iter().flat_map(Span::exprs).all(is_known) {
-                true => range::stretches(scan, context, frame).await?,
-                false => [Stretch::Range(KeyRange::ALL)].into(),
+                true if !scan.path.skips() => range::stretches(scan, context, frame).await?,
+                _ => [Stretch::Range(KeyRange::ALL)].into(),
             };
             let Some(spread) = context.kv.spread() else { break };
             partitions
@@ -187,7 +187,9 @@ fn scan_title(scan: &Scan) -> String {
     };
     let backward = if scan.path.direction == Direction::Backward { " Backward" } else { "" };
     let span = |span: &Span| {
-        format!("{} equal{}", span.equal.len(), if span.has_range() { ", range" } else { "" })
+        let skip = if span.skips() { "skip, " } else { "" };
+        let equal = span.equal.len() - usize::from(span.skips());
+        format!("{skip}{equal} equal{}", if span.has_range() { ", range" } else { "" })
     };
     let spans = match &scan.path.spans[..] {
         [] => "terms".to_owned(),

@@ -9,7 +9,7 @@ use super::frame::Charge;
 use crate::catalog::row::push_part;
 use crate::catalog::{Index, IndexPart};
 use crate::context::Context;
-use crate::plan::{Choice, Edge, Scan, Span, fixed_prefix};
+use crate::plan::{Choice, Edge, Scan, Span};
 
 /// Most keys fit, so that building one allocates once.
 const KEY_BYTES_USUAL: usize = 32;
@@ -17,6 +17,7 @@ const KEY_BYTES_USUAL: usize = 32;
 pub(super) type Stretches = SmallVec<[Stretch; 1]>;
 
 /// The stretches of the index that `scan` reads. They are disjoint, and the last is to be read first.
+/// Those of a skip scan lack their first part.
 pub(super) async fn stretches(
     scan: &Scan,
     context: &mut Context<'_>,
@@ -66,6 +67,7 @@ async fn add_span(
     for (choice, part) in span.equal.iter().zip(&index.parts) {
         let key = lists.last_mut().map_or(&mut head, |it| &mut it.2);
         match choice {
+            Choice::Each => {}
             Choice::Null => push_part(key, part, &Value::Null),
             Choice::One(expr) | Choice::Any(expr) => {
                 match (choice, expr.value(context, frame).await?) {
@@ -81,10 +83,11 @@ async fn add_span(
     if lower.iter().chain(&upper).any(|(value, _)| value.is_null()) {
         return Ok(());
     }
-    let pattern = lower.as_ref().filter(|_| span.has_pattern()).and_then(|it| it.0.as_str());
+    let pattern = span.lower.as_ref().and_then(|it| it.pattern).zip(lower.as_ref());
+    let beginning = pattern.and_then(|(kind, it)| Some(kind.fixed_prefix(it.0.as_str()?).into()));
     let stretch = |prefix: Vec<u8>| match index.parts.get(span.equal.len()) {
         _ if span.is_point(index) => Stretch::Point(prefix),
-        Some(part) if let Some(pattern) = pattern => Stretch::Range(like(prefix, part, pattern)),
+        Some(part) if let Some(text) = &beginning => Stretch::Range(like(prefix, part, text)),
         Some(part) if span.has_range() => {
             Stretch::Range(between(&prefix, part, lower.as_ref(), upper.as_ref()))
         }
@@ -146,9 +149,9 @@ fn between(
     range.filter(|range| !range.is_empty()).unwrap_or(KeyRange::EMPTY)
 }
 
-/// The keys with this prefix whose next part begins as `pattern` does. They may be NULL if it is `%`.
-fn like(mut prefix: Vec<u8>, part: &IndexPart, pattern: &str) -> KeyRange {
-    push_part(&mut prefix, part, &fixed_prefix(pattern).into());
+/// The keys with this prefix whose next part begins with `text`. They may be NULL if that is empty.
+fn like(mut prefix: Vec<u8>, part: &IndexPart, text: &Value) -> KeyRange {
+    push_part(&mut prefix, part, text);
     // The byte that ends a text.
     prefix.pop();
     KeyRange::prefixed(&prefix)

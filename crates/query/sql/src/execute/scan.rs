@@ -1,6 +1,7 @@
 //! Reading a table: the one place where a query meets the transaction's rows.
 
 mod read_around;
+mod skip;
 
 use std::sync::Arc;
 
@@ -137,7 +138,11 @@ impl Scanning {
             self.postings =
                 Some(Box::new(Box::pin(Postings::open(&self.plan, &like, context, frame)).await?));
         }
-        let stretches = self.stretches.insert(range::stretches(&self.plan, context, frame).await?);
+        let mut stretches = range::stretches(&self.plan, context, frame).await?;
+        if self.plan.path.skips() {
+            stretches = Box::pin(self.under_each_value(stretches, context, frame)).await?;
+        }
+        let stretches = self.stretches.insert(stretches);
         if let Some(cache) = self.plan.search {
             let search = tree::given(Search::begun(cache, frame))?;
             self.look = Some(Box::pin(search.look(&self.plan, stretches, context, frame)).await?);

@@ -1,7 +1,7 @@
 //! UNION, INTERSECT, EXCEPT and recursion.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,6 +15,8 @@ use super::source::Kept;
 use super::{Appetite, Cursor, Frame, Operator};
 use crate::context::Context;
 use crate::plan::{Append, Combine, Recursion};
+
+const LEFT_ROWS_AHEAD_MAX: usize = 1 << 16;
 
 pub(super) struct Appending {
     plan: Arc<Append>,
@@ -83,11 +85,15 @@ impl Operator for Merging {
     }
 }
 
+/// It reads both sides by turns. If the left ends first, no other rows of the right need be kept.
 /// Once memory runs short it learns no more rows. The others, of both sides, are sorted and counted.
 pub(super) struct Combining {
     plan: Arc<Combine>,
     left: Cursor,
     right: Cursor,
+    /// The first rows of the left, and whether they are all.
+    ahead: VecDeque<Vec<Value>>,
+    knows_left: bool,
     /// How often each row came on the right and has not yet been paired with one on the left.
     unpaired: FxHashMap<Vec<Value>, usize>,
     charge: Charge,
@@ -100,8 +106,43 @@ pub(super) struct Combining {
 impl Combining {
     pub fn new(plan: &Arc<Combine>) -> Combining {
         let (left, right) = (plan.left.plan.open(), plan.right.plan.open());
-        let (unpaired, charge, rest, rest_unpaired) = Default::default();
-        Combining { plan: plan.clone(), left, right, unpaired, charge, rest, rest_unpaired }
+        let (ahead, knows_left, unpaired, charge, rest, rest_unpaired) = Default::default();
+        Combining {
+            plan: plan.clone(),
+            left,
+            right,
+            ahead,
+            knows_left,
+            unpaired,
+            charge,
+            rest,
+            rest_unpaired,
+        }
+    }
+
+    async fn read_ahead(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
+        let Some(row) = self.plan.left.next_row(&mut self.left, context, frame).await? else {
+            self.knows_left = true;
+            return Ok(());
+        };
+        self.charge.add_row(frame, &row)?;
+        if !self.unpaired.contains_key(&row) {
+            self.charge.add_row(frame, &row)?;
+            self.unpaired.insert(row.clone(), 0);
+        }
+        self.ahead.push_back(row);
+        Ok(())
+    }
+
+    async fn next_of_left(
+        &mut self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<Option<Vec<Value>>> {
+        match self.ahead.pop_front() {
+            None => self.plan.left.next_row(&mut self.left, context, frame).await,
+            row => Ok(row),
+        }
     }
 
     /// Makes room for a row that is not in `unpaired`, or returns the sorter that must take it.
@@ -152,13 +193,19 @@ impl Operator for Combining {
         while let Some(row) = plan.right.next_row(&mut self.right, context, frame).await? {
             if let Some(count) = self.unpaired.get_mut(&row) {
                 *count += 1;
+            } else if self.knows_left {
+                continue;
             } else if let Some(rest) = self.admit(&row, frame)? {
                 Box::pin(rest.push_under(row, vec![false.into()], context, frame)).await?;
             } else {
                 self.unpaired.insert(row, 1);
             }
+            let has_room = self.rest.is_none() && self.ahead.len() < LEFT_ROWS_AHEAD_MAX;
+            if has_room && !self.knows_left && !self.charge.should_spill() {
+                self.read_ahead(context, frame).await?;
+            }
         }
-        while let Some(row) = plan.left.next_row(&mut self.left, context, frame).await? {
+        while let Some(row) = self.next_of_left(context, frame).await? {
             let is_wanted = if let Some(count) = self.unpaired.get_mut(&row) {
                 plan.pair(count)
             } else if self.rest.is_none() && (plan.all || plan.intersect) {

@@ -20,6 +20,10 @@ const EFFORT_MAX: usize = 500_000;
 /// Finding the start of a range, and finding one key.
 pub(super) const SEEK_COST: f64 = 20.0;
 const GET_COST: f64 = 8.0;
+/// Finding the next value of an index's first part. In a split tenant each is a round trip of its own.
+const SKIP_COST: f64 = 500.0;
+/// After so many stretches a skip scan reads all the rest of its index.
+pub const SKIPS_MAX: usize = 4096;
 /// In a smaller table, the sample has no say in the choice of a path.
 const WEIGHED_ROWS_MIN: f64 = 64.0;
 /// Reading a whole table locks it whole, however small it is.
@@ -127,6 +131,11 @@ impl Planner<'_> {
         let mut candidates = path::candidates(source, rows, conditions, is_implied, wish.order);
         // Only a range can be locked without waiting, or be validated later.
         candidates.retain(|it| it.path.terms.is_empty() || self.may_wait(source));
+        let is_large = rows >= NARROWED_ROWS_MIN as f64;
+        if candidates.iter().all(Candidate::reads_everything) && self.claim_on(source).is_none() {
+            let skipping = || path::skip_scans(source, rows, conditions, wish.order);
+            candidates.extend(self.dice.or(is_large).then(skipping).into_iter().flatten());
+        }
         let mut best = path::likeliest(&candidates, wish);
         let is_sampled =
             self.is_deciding.get() || self.is_in_doubt(source) || !self.evidence.answers.is_empty();
@@ -244,6 +253,15 @@ impl Planner<'_> {
         let goes_by_order = read < entries && !wish.order.is_empty();
         let start = match candidate.reads_everything() && !goes_by_order {
             true => WHOLE_TABLE_COST,
+            false if candidate.path.skips() => {
+                let shape =
+                    source.indexes.iter().find(|it| Some(it.position) == candidate.path.index);
+                let values = shape.map_or(1.0, |it| selectivity.of_usual(&it.parts[0]).recip());
+                match values * candidate.path.stretches() {
+                    stretches if stretches > SKIPS_MAX as f64 => f64::INFINITY,
+                    stretches => values * SKIP_COST + stretches * SEEK_COST,
+                }
+            }
             false => SEEK_COST * (candidate.path.stretches() * read / entries).max(1.0),
         };
         Estimate {

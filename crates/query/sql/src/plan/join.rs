@@ -127,7 +127,10 @@ impl Planner<'_> {
         let hashed = build + repeat.runs * if keyed { probe } else { once.rows };
         let hash = match each.cost < once.cost {
             _ if relation.is_volatile() => true,
-            _ if once.cost <= 1.0 || self.is_spent() => false,
+            _ if self.is_spent() => {
+                keyed && !relation.may_be_looked_up(conditions, &repeat.varying)
+            }
+            _ if once.cost <= 1.0 => false,
             true => self.dice.or(repeat.runs > HASHED_RUNS_MIN && hashed < looked_up),
             false => fits || (keyed && hashed < looked_up),
         };

@@ -122,12 +122,14 @@ impl Plan {
                 let table = &*scan.row.table;
                 let index = scan.path.index.map(|at| &table.indexes[at]).or(table.clustered());
                 let fixed = match &scan.path.spans[..] {
-                    [span] => {
-                        span.equal.iter().take_while(|it| !matches!(it, Choice::Any(_))).count()
-                    }
+                    [span] => span
+                        .equal
+                        .iter()
+                        .take_while(|it| matches!(it, Choice::One(_) | Choice::Null))
+                        .count(),
                     _ => 0,
                 };
-                let parts = index.into_iter().flat_map(|index| &index.key_parts()[fixed..]);
+                let parts = index.into_iter().flat_map(|index| index.key_parts()).skip(fixed);
                 parts
                     .map_while(|part| Some(scan.row.slot(table.position(part.column()?))))
                     .collect()

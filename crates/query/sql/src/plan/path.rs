@@ -3,9 +3,9 @@
 //! The guesses here know nothing of the data. They decide where one path is plainly best.
 
 use rookery_kv::Direction;
-use rookery_value::{Type, Value};
+use rookery_value::{Type, Value, key};
 
-use super::{IndexShape, SortKey, TableSource};
+use super::{IndexShape, Pattern, SortKey, TableSource};
 use crate::catalog::{Index, IndexPart};
 use crate::expr::{Comparison, Expr, Kind, Op, SlotSet};
 use crate::terms::{self, TermClass};
@@ -60,14 +60,16 @@ pub enum Choice {
     Null,
     /// Any item of an array. A span has several of these only if they are short lists.
     Any(Expr),
+    /// Each value that the index has, NULL too: a skip scan. Only a first part has this.
+    Each,
 }
 
 #[derive(Clone)]
 pub struct Edge {
     pub value: Expr,
     pub inclusive: bool,
-    /// The value is a pattern of LIKE, and stands for all texts that begin with its [`fixed_prefix`].
-    pub is_pattern: bool,
+    /// If the value is a pattern, it stands for all texts that begin with its [`Pattern::fixed_prefix`].
+    pub pattern: Option<Pattern>,
 }
 
 /// The order that would save a sort.
@@ -102,6 +104,10 @@ pub(super) enum Restriction {
 }
 
 impl Path {
+    pub fn skips(&self) -> bool {
+        self.spans.first().is_some_and(Span::skips)
+    }
+
     /// A guess at how many keys or ranges it has.
     pub(super) fn stretches(&self) -> f64 {
         let of_choice = |it: &Choice| if let Choice::Any(list) = it { items(list) } else { 1.0 };
@@ -129,13 +135,18 @@ pub(super) fn items(list: &Expr) -> f64 {
 impl Span {
     pub fn is_point(&self, index: &Index) -> bool {
         self.equal.len() == index.parts.len()
+            && !self.skips()
             && index.is_keyed_by_parts(self.equal.contains(&Choice::Null))
+    }
+
+    pub fn skips(&self) -> bool {
+        matches!(self.equal.first(), Some(Choice::Each))
     }
 
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
         let equal = self.equal.iter().filter_map(|choice| match choice {
             Choice::One(expr) | Choice::Any(expr) => Some(expr),
-            Choice::Null => None,
+            Choice::Null | Choice::Each => None,
         });
         equal.chain(self.lower.iter().chain(&self.upper).map(|edge| &edge.value))
     }
@@ -173,7 +184,7 @@ impl Span {
     }
 
     pub fn has_pattern(&self) -> bool {
-        self.lower.as_ref().is_some_and(|edge| edge.is_pattern)
+        self.lower.as_ref().is_some_and(|edge| edge.pattern.is_some())
     }
 }
 
@@ -271,6 +282,34 @@ pub(super) fn candidates(
     all
 }
 
+/// The ways by an index's second part. They settle no condition, since a run may stop skipping. Only statistics can
+/// make one the best, and none is for the inner side of a join, which would search the first part anew for each row.
+pub(super) fn skip_scans(
+    source: &TableSource,
+    table_rows: f64,
+    conditions: &[Expr],
+    order: &[SortKey],
+) -> Vec<Candidate> {
+    let own = source.row.slots();
+    let by_index = |shape: &IndexShape| {
+        let matcher = Matcher { source, shape, own: &own, table_rows };
+        let first = shape.parts.first().filter(|it| it.as_slot().is_some())?;
+        if matcher.index().key_parts().is_empty()
+            || !shape.predicate.is_empty()
+            || !key::is_lossless(first.ty)
+        {
+            return None;
+        }
+        let (span, narrowing) = matcher.span_after(vec![Choice::Each], conditions.iter());
+        let is_fixed = span.exprs().all(|it| it.is_pure() && it.slots().is_empty());
+        (is_fixed && !narrowing.is_empty()).then(|| Candidate {
+            rows: table_rows / LIMITED_SHARE * SECONDARY_COST,
+            ..matcher.candidate(vec![span], Vec::new(), narrowing, order)
+        })
+    };
+    source.indexes.iter().filter_map(by_index).collect()
+}
+
 /// A row's `ctid` is its key.
 fn by_ctid(source: &TableSource, conditions: &[Expr], order: &[SortKey]) -> Option<Candidate> {
     let (ctid, own) = (Expr::slot(source.row.key(), Type::Bytea), source.row.slots());
@@ -297,17 +336,6 @@ fn by_ctid(source: &TableSource, conditions: &[Expr], order: &[SortKey]) -> Opti
             is_secondary: false,
         })
     })
-}
-
-/// What every text that is LIKE `pattern` begins with.
-pub fn fixed_prefix(pattern: &str) -> String {
-    let mut rest = pattern.chars();
-    let fixed = std::iter::from_fn(|| match rest.next()? {
-        '%' | '_' => None,
-        '\\' => rest.next(),
-        plain => Some(plain),
-    });
-    fixed.collect()
 }
 
 /// A date or a timestamp that is compared with a finer type is cast first, which hides it from its
@@ -436,8 +464,16 @@ impl Matcher<'_> {
 
     /// The narrowest span that holds every row that meets `conditions`, and those that make it so.
     fn span<'c>(&self, conditions: impl Iterator<Item = &'c Expr> + Clone) -> (Span, Vec<usize>) {
-        let (mut span, mut settled) = (Span::default(), Vec::new());
-        for part in &self.shape.parts {
+        self.span_after(Vec::new(), conditions)
+    }
+
+    fn span_after<'c>(
+        &self,
+        equal: Vec<Choice>,
+        conditions: impl Iterator<Item = &'c Expr> + Clone,
+    ) -> (Span, Vec<usize>) {
+        let (mut span, mut settled) = (Span { equal, ..Span::default() }, Vec::new());
+        for part in self.shape.parts.iter().skip(span.equal.len()) {
             let (mut equal, mut lower, mut upper, mut like) = (None, None, None, None);
             for (position, condition) in conditions.clone().enumerate() {
                 match restriction(condition, part, self.own) {
@@ -545,7 +581,7 @@ impl Matcher<'_> {
 impl Span {
     fn excludes_null(&self, part: usize) -> bool {
         match self.equal.get(part) {
-            Some(choice) => *choice != Choice::Null,
+            Some(choice) => matches!(choice, Choice::One(_) | Choice::Any(_)),
             None => part == self.equal.len() && self.has_range(),
         }
     }
@@ -565,9 +601,10 @@ pub(super) fn restriction(condition: &Expr, part: &Expr, own: &SlotSet) -> Optio
         (Op::Compare(comparison), [left, right]) if right == part && known(left) => {
             return compared(comparison.flipped(), left);
         }
-        (Op::Call(call), [tested, pattern]) if call.name() == "~~" && tested == part => {
+        (Op::Call(call), [tested, pattern]) if tested == part => {
+            let kind = Pattern::of_operator(call.name()).filter(|_| pattern.ty.is_string())?;
             let is_text = matches!(part.ty, Type::Text | Type::Varchar);
-            let edge = Edge { value: pattern.clone(), inclusive: true, is_pattern: true };
+            let edge = Edge { value: pattern.clone(), inclusive: true, pattern: Some(kind) };
             return (is_text && known(pattern)).then_some(Restriction::Like(edge));
         }
         (Op::Not, [tested]) if tested == part => truth(false),
@@ -584,7 +621,7 @@ pub(super) fn restriction(condition: &Expr, part: &Expr, own: &SlotSet) -> Optio
 }
 
 fn compared(comparison: Comparison, value: &Expr) -> Option<Restriction> {
-    let edge = |inclusive| Edge { value: value.clone(), inclusive, is_pattern: false };
+    let edge = |inclusive| Edge { value: value.clone(), inclusive, pattern: None };
     match comparison {
         Comparison::Equal => Some(Restriction::Equal(Choice::One(value.clone()))),
         Comparison::NotEqual => None,

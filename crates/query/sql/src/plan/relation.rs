@@ -181,6 +181,28 @@ impl Relation {
         is_indexed
     }
 
+    /// Whether an index might serve those of `conditions` that read `varying`. It needs no estimate.
+    pub(super) fn may_be_looked_up(&self, conditions: &[Expr], varying: &SlotSet) -> bool {
+        let tests = conditions.iter().filter(|it| it.reads_any(varying));
+        let (tested, mut may) = (SlotSet::from_iter(tests.flat_map(Expr::slots)), false);
+        self.walk(&mut |part| {
+            may |= match part {
+                Relation::Table(source) => {
+                    let mut parts = source.indexes.iter().flat_map(|index| &index.parts);
+                    tested.contains(&source.row.key()) || parts.any(|it| it.reads_any(&tested))
+                }
+                Relation::Source(source) => {
+                    !source.arms.is_empty() && !source.defines.is_disjoint(&tested)
+                }
+                Relation::Stage(input, Stage::Compute(values)) => values
+                    .iter()
+                    .any(|(slot, value)| tested.contains(slot) && input.has_index_on(value)),
+                _ => false,
+            }
+        });
+        may
+    }
+
     /// Whether the query may have asked for some of its rows in an order, or could tell in which they are read.
     pub(super) fn is_order_fixed(&self) -> bool {
         let mut is_sorted = false;

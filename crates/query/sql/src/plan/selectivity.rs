@@ -13,7 +13,7 @@ use rookery_value::Value;
 use super::path::{
     self, Choice, EDGE_SHARES, EQUAL_ROWS_MAX, EQUAL_SHARE, LIST_ITEMS, Restriction,
 };
-use super::{Edge, Feedback, IndexShape, Limit, Path, Planner, Span, TableSource};
+use super::{Edge, Feedback, IndexShape, Limit, Path, Pattern, Planner, Span, TableSource};
 use crate::catalog::Oid;
 use crate::expr::{Comparison, Expr, Op, SlotSet};
 use crate::statistics::{Distribution, Statistics};
@@ -49,7 +49,7 @@ pub enum Test {
     Any,
     /// Of each edge that there is, whether it is inclusive.
     Between(Option<bool>, Option<bool>),
-    Like,
+    Like(Pattern),
 }
 
 /// What the choices in one statement's plan depend on.
@@ -106,7 +106,7 @@ impl Test {
             (Test::Between(lower, upper), [_, ..]) => {
                 column.between((bound(lower, values.first()), bound(upper, values.last())))
             }
-            (Test::Like, [Value::Text(pattern)]) => match path::fixed_prefix(pattern) {
+            (Test::Like(kind), [Value::Text(pattern)]) => match kind.fixed_prefix(pattern) {
                 prefix if prefix.is_empty() => 1.0,
                 prefix => {
                     let last = Value::from(format!("{prefix}{}", char::MAX));
@@ -122,7 +122,7 @@ impl Test {
         match self {
             Test::Equal | Test::Null => EQUAL_SHARE,
             Test::Any => EQUAL_SHARE * LIST_ITEMS,
-            Test::Between(Some(_), Some(_)) | Test::Like => EDGE_SHARES[2],
+            Test::Between(Some(_), Some(_)) | Test::Like(_) => EDGE_SHARES[2],
             Test::Between(..) => EDGE_SHARES[1],
         }
     }
@@ -192,6 +192,7 @@ impl Selectivity<'_> {
     fn of_choice(&self, tested: &Expr, choice: &Choice) -> f64 {
         match choice {
             Choice::One(value) => self.of_test(tested, Test::Equal, &[value]),
+            Choice::Each => 1.0,
             Choice::Null => self.of_test(tested, Test::Null, &[]),
             Choice::Any(list) if !list.is_pure() => {
                 (self.of_usual(tested) * path::items(list)).min(1.0)
@@ -205,7 +206,9 @@ impl Selectivity<'_> {
         let test = Test::Between(lower.map(|it| it.inclusive), upper.map(|it| it.inclusive));
         match lower {
             _ if operands.is_empty() => 1.0,
-            Some(edge) if edge.is_pattern => self.of_test(tested, Test::Like, &[&edge.value]),
+            Some(Edge { value, pattern: Some(kind), .. }) => {
+                self.of_test(tested, Test::Like(*kind), &[value])
+            }
             _ => self.of_test(tested, test, &operands),
         }
     }

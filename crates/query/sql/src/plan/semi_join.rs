@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use rookery_value::Type;
 
-use super::estimate::{SEVERAL, filtered, rows_passed};
+use super::estimate::{Estimate, SEVERAL, filtered, rows_passed};
 use super::path::InterestingOrder;
 use super::planner::{Demand, Planned, Repeat};
 use super::{CacheId, Join, Lookup, Pairing, Plan, Planner, Relation, Stage, Step, TableSource};
@@ -259,14 +259,10 @@ impl Planner<'_> {
         };
         let mut share = 1.0_f64;
         let costs = Vec::from_iter(sets.iter().map(|set| {
-            let once = self.estimate(&set.relation, &[], InterestingOrder::default());
-            let plan = Plan { rows: once.rows.max(SEVERAL), ..stand_in.clone() };
-            let conditions = [others, &[set.condition(plan, CacheId(0))][..]].concat();
-            let driven = self.estimate(outer, &conditions, *wish);
+            let driven = self.driven_by(set, stand_in, outer, others, *wish);
             share = share.min(driven.rows / all.rows);
             let tested = if set.is_exact { 0.0 } else { probes(driven.rows) };
-            let item_cost = if once.rows > SET_ROWS_MAX { f64::INFINITY } else { SET_COST };
-            once.cost + once.rows * item_cost + driven.cost_in_order() + tested
+            driven.cost_in_order() + tested
         }));
         let limit = wish.limit.map(|limit| rows_passed(all.rows.max(1.0), share, limit));
         let first = self.estimate(outer, others, InterestingOrder { limit, ..*wish });
@@ -275,6 +271,41 @@ impl Planner<'_> {
         let probing = first.cost_in_order() + probes(runs);
         let (cost, set) = costs.into_iter().zip(sets).min_by(|a, b| a.0.total_cmp(&b.0))?;
         self.dice.or(cost < probing).then_some(set)
+    }
+
+    /// The rows of `outer` that meet `others` and are in `set`, at a cost that includes making that.
+    fn driven_by(
+        &self,
+        set: &Set,
+        stand_in: &Plan,
+        outer: &Relation,
+        others: &[Expr],
+        wish: InterestingOrder,
+    ) -> Estimate {
+        let once = self.estimate_set(set);
+        let plan = Plan { rows: once.rows.max(SEVERAL), ..stand_in.clone() };
+        let conditions = [others, &[set.condition(plan, CacheId(0))][..]].concat();
+        let driven = self.estimate(outer, &conditions, wish);
+        let item_cost = if once.rows > SET_ROWS_MAX { f64::INFINITY } else { SET_COST };
+        Estimate { cost: once.cost + once.rows * item_cost + driven.cost, ..driven }
+    }
+
+    /// Its own conditions may have probes, whose sets will drive it in turn.
+    fn estimate_set(&self, set: &Set) -> Estimate {
+        let mut best = self.estimate(&set.relation, &[], InterestingOrder::default());
+        let Relation::Filter(input, conditions) = &set.relation else { return best };
+        for (at, condition) in conditions.iter().enumerate().take_while(|_| !self.is_spent()) {
+            let Some((probe, subquery)) = probe_of(condition) else { continue };
+            let others = [&conditions[..at], &conditions[at + 1..]].concat();
+            for inner in sets_of(&probe, &self.defines(input), &others) {
+                let driven =
+                    self.driven_by(&inner, &subquery.plan, input, &others, Default::default());
+                if driven.cost < best.cost {
+                    best = driven;
+                }
+            }
+        }
+        best
     }
 
     /// Reads a table. If that gives several rows, its probes become joins.

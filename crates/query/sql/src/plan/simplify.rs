@@ -10,6 +10,7 @@
 use rookery_value::{Type, Value, key};
 
 use super::path::{Choice, Restriction, is_implied, restriction};
+use super::ranking::limited_by_rank;
 use super::{Grouping, JoinKind, Planner, Relation, Stage};
 use crate::expr::{Comparison, Expr, Kind, Op, SlotSet, Subquery, Volatility, Yield};
 
@@ -88,7 +89,10 @@ impl Planner<'_> {
                 let input = match self.simplified(*input) {
                     input if conditions.iter().any(Expr::is_volatile) => input,
                     table @ Relation::Table(_) => joined_to_rows(table, &mut conditions),
-                    input => without_needless_padding(input, &conditions),
+                    input if input.is_volatile() => input,
+                    input => {
+                        limited_by_rank(without_needless_padding(input, &conditions), &conditions)
+                    }
                 };
                 Relation::Filter(Box::new(input), conditions)
             }

@@ -372,6 +372,57 @@ fn unions_semi_joins_and_terms_keep_out_phantoms_and_let_other_rows_in() {
 }
 
 #[test]
+fn skips_prefixes_ranks_and_nested_probes_read_little_and_keep_out_phantoms() {
+    on_both(|url| {
+        sql(url, SHOP);
+        sql(url, "create table visit (site int, day int, n int); create index on visit (site, day);
+            insert into visit select nullif(n % 3, 0) * 10, n / 3, n from generate_series(1, 30000) n;
+            create table mark (n int)");
+        let visit = |values| format!("insert into visit values ({values})");
+        let sale = |at, code| format!("insert into sale values (0, 1, 1, {at}, '', '{code}')");
+        let new_visits = ["10, 70", "null, 70", "5, 70", "15, 70", "25, 70"].map(visit).to_vec();
+        let ranked =
+            |by| format!("select * from (select *, {by}() over (order by at) from sale) s");
+        for (query, phantoms, other) in [
+            ("select * from visit where day = 70", new_visits, visit("10, 72")),
+            (
+                "select * from sale where code ~ '^c555[0-3]?'",
+                vec![sale(1, "c555")],
+                sale(1, "c556"),
+            ),
+            (
+                "select * from sale where starts_with(code, 'c555')",
+                vec![sale(1, "c555é")],
+                sale(1, "c556"),
+            ),
+            (
+                &(ranked("row_number") + " where row_number <= 3"),
+                vec![sale(25, "")],
+                sale(9001, ""),
+            ),
+            (
+                &(ranked("rank") + " where rank between 2 and 3"),
+                vec![sale(5, ""), sale(30, "")],
+                sale(9001, ""),
+            ),
+            (
+                "select * from line l where exists (select from sale s where s.id = l.sale
+                    and exists (select from line where sale = s.id and id = 9))",
+                vec![
+                    "insert into line values (0, 1, 4)".into(),
+                    "update line set sale = 7 where id = 9".into(),
+                ],
+                "insert into line values (0, 1, 900)".into(),
+            ),
+        ] {
+            let read = rows_read(url, query);
+            assert!((1..=12).contains(&read), "{query} read {read} rows");
+            assert_guarded(url, query, &phantoms, &other);
+        }
+    });
+}
+
+#[test]
 fn merges_lists_and_narrow_indexes_keep_out_phantoms_and_let_other_rows_in() {
     on_both(|url| {
         sql(url, &format!("{SHOP}; {DOCUMENTS}; create table mark (n int)"));

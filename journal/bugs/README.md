@@ -297,3 +297,6 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [The parts of a load were each granted all of a disk's room](parts-of-a-load-shared-a-disk.md)
 - [A former leader ran against its own transferee](rival-of-its-own-transferee.md)
 - [Idle tenants kept dead log on the disk](dead-log-beside-idle-tenants.md)
+- [A window's order was taken for that of another collation](window-order-ignored-collate.md)
+- [An aggregate over the index of an exclusion constraint panicked](aggregate-over-an-exclusion-index.md)
+- [A holder lost its update locks just after a wait of another kind](holder-was-robbed-after-another-wait.md)

@@ -31,7 +31,7 @@ use rookery_backend::protocol::{
     Verdict, Work, are_locks_lost,
 };
 use rookery_backend::replay_log::ReplayedStep;
-use rookery_backend::resend::{asks_to_send_once, seems_lasting};
+use rookery_backend::resend::{asks_to_requeue, asks_to_send_once, seems_lasting};
 use rookery_cluster::RouteError;
 use rookery_control::api::RetirePolicy;
 use rookery_control::{Edition, Tenant};
@@ -290,6 +290,7 @@ impl RemoteTransaction {
             step.is_sent_once |= reply.result.as_ref().is_err_and(asks_to_send_once);
             self.anchor = next.unwrap_or(self.tenant.home);
             step.loose = next.is_none() && !step.is_sent_once;
+            give_up.take_if(|_| reply.result.as_ref().is_err_and(asks_to_requeue));
             let now = self.gateway.env.now();
             if now >= *give_up.get_or_insert(now + RETRY_LIMIT) || self.is_cut_off() {
                 return Ok(reply);

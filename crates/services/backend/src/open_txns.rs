@@ -102,7 +102,7 @@ impl OpenTransactions {
                 let mut shard = shard.lock();
                 let is_orphan = |open: &Open| {
                     open.link.is_broken()
-                        || open.leader.loses(open.kv.owner()).now_or_never().is_some()
+                        || open.leader.loses(open.kv.owner(), false).now_or_never().is_some()
                 };
                 let orphans: Vec<_> = shard.open.extract_if(|_, open| is_orphan(open)).collect();
                 let locks: Vec<_> = shard.locks.extract_if(|_, locks| locks.is_orphan()).collect();

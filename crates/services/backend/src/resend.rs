@@ -17,6 +17,7 @@ use rookery_value::{AbortCause, Error};
 use crate::protocol::{Arguments, Work};
 
 const LASTING_FUNCTIONS: [&str; 3] = ["setval", "pg_cancel_backend", "pg_terminate_backend"];
+const REQUEUE: &str = "requeue";
 const SEND_ONCE: &str = "send_once";
 
 const MEMORY_BYTES_MAX: u64 = 16 << 20;
@@ -96,6 +97,18 @@ pub fn seems_lasting(work: &Work<'_>) -> bool {
 /// Whether the step failed only because it was not one to be sent once.
 pub fn asks_to_send_once(error: &Error) -> bool {
     error.routine.as_deref() == Some(SEND_ONCE)
+}
+
+/// For a step that its leader has given up while it waited.
+pub(crate) fn lost(error: rookery_kv::Error) -> Error {
+    let has_moved = error == rookery_kv::Error::LeaderMoved;
+    let error = rookery_sql::kv_error(error);
+    if has_moved { error.with_routine(REQUEUE) } else { error }
+}
+
+/// Whether the step was ended only so that it queues at its leader's successor. That is no failure, however often it happens.
+pub fn asks_to_requeue(error: &Error) -> bool {
+    error.routine.as_deref() == Some(REQUEUE)
 }
 
 pub(crate) fn too_large() -> Error {

@@ -428,7 +428,7 @@ impl Backend {
             tokio::select! {
                 biased;
                 result = self.until_stopped(step.id, &budget, work) => result,
-                error = loss => return Err(kv_error(error).into()),
+                error = loss => return Err(resend::lost(error).into()),
             }
         };
         let finished_bytes = session.effects.finished.iter().map(|it| it.wire_bytes).sum();
@@ -628,12 +628,13 @@ async fn await_loss(
     on_wait: impl FnOnce(),
 ) -> kv::Error {
     on_wait();
+    let may_begin_again = step.transaction.is_none() && !step.is_sent_once;
     tokio::select! {
         biased;
         () = caller.link.broken() => kv::Error::LeaderLost,
-        () = leader.loses(owner) => kv::Error::LeaderLost,
+        error = leader.loses(owner, may_begin_again) => error,
         // The gateway then begins it again.
-        () = leader.queues_at_fence(owner), if step.transaction.is_none() && !step.is_sent_once => {
+        () = leader.queues_at_fence(owner), if may_begin_again => {
             kv::Error::StaleLayout
         }
     }

@@ -278,13 +278,18 @@ impl Leader {
         }
     }
 
-    /// Resolves if this leadership ends, and takes `owner` with it.
-    pub async fn loses(&self, owner: GlobalTxnId) {
+    /// Resolves if this leadership ends, and takes `owner` with it. A handover lets go of one that `may_begin_again`
+    /// and queues for a soft lock: were a whole queue carried, each of its turns would take several round trips.
+    pub async fn loses(&self, owner: GlobalTxnId, may_begin_again: bool) -> kv::Error {
         self.deposed().await;
+        if may_begin_again && self.has_moved() && self.shared().awaits_soft_lock(owner) {
+            return kv::Error::LeaderMoved;
+        }
         let goes_on =
             |it: &Shared| it.readers.viewers.contains(&owner) || it.forwarder(owner).is_some();
         if goes_on(&self.shared()) {
-            std::future::pending().await
+            std::future::pending::<()>().await;
         }
+        kv::Error::LeaderLost
     }
 }

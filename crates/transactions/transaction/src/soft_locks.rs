@@ -10,7 +10,7 @@
 //! SOFT-3. A holder that keeps others waiting, and is idle or has worked under them for long, loses them. Its
 //!         application may be waiting for one of those very others, on a second connection.
 //! SOFT-4. A waiter stays in a queue that moves, unless it only guesses. Otherwise it goes on without
-//!         once it has reached its [`WaitLimits`], however many are ahead of it.
+//!         once it has reached its [`WaitLimits`], however many are ahead of it. A queue also moves while its holder waits in one that does.
 //! SOFT-5. One that only guesses, and whose indexes nobody else at the serial lock uses, soon goes on
 //!         without that. Others may be waiting for its answer, as for the refresh of a cache.
 
@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::leader::Shared;
-use crate::locks::{CarriedLocks, LockRequest, LockTable, Role, Span, Verdict};
+use crate::locks::{CarriedLocks, LockRequest, LockTable, Rank, Role, Span, Verdict};
 use crate::{GlobalTxnId, Leader, Reason, Wait, WaitKind};
 
 /// SOFT-3. A lone waiter may be the holder's second connection. A crowd is an application under load,
@@ -136,6 +136,9 @@ pub(crate) struct SoftLocks {
     table: LockTable,
     holders: BTreeMap<GlobalTxnId, Holder>,
     waiters: BTreeMap<GlobalTxnId, Waiter>,
+    /// SOFT-4. The waiters that a holder's end concerns: those that have been stalled, and those still on a guess.
+    stalled: BTreeSet<GlobalTxnId>,
+    guessing: BTreeSet<GlobalTxnId>,
     /// SOFT-5. Those of each holder's and waiter's statements, since it asked.
     used_indexes: BTreeMap<GlobalTxnId, BTreeSet<IndexId>>,
 }
@@ -168,7 +171,16 @@ struct Waiter {
     endurance: WaitLimits,
     stalled: Duration,
     checked_at: Moment,
+    /// As of that check.
+    root: Option<Root>,
     granted: oneshot::Sender<()>,
+}
+
+/// Whom a holder waits for in the end, through any others.
+#[derive(Clone, Copy)]
+struct Root {
+    owner: GlobalTxnId,
+    is_at_work: bool,
 }
 
 /// The update lock that `advice` calls for before `read`, if any.
@@ -249,31 +261,49 @@ impl SoftLocks {
         self.holders.entry(owner).and_modify(|holder| holder.heard_at = now);
     }
 
+    /// SOFT-3. A holder was neither idle nor at work while it `waited` for some other lock.
+    pub fn discount_wait(&mut self, owner: GlobalTxnId, waited: Duration, now: Moment) {
+        if let Some(Holder { since, heard_at, .. }) = self.holders.get_mut(&owner) {
+            (*since, *heard_at) = (now.min(*since + waited), now.min(*heard_at + waited));
+        }
+    }
+
     /// Frees all that `owner` holds, and ends its wait. Those who wait for it see their queue move.
     pub fn release(&mut self, owner: GlobalTxnId, now: Moment) {
         // One that lets go unheard from has got nothing done. It may only be bound for another anchor.
         let has_worked = self.holders.get(&owner).is_some_and(|it| it.heard_at > it.since);
-        for waiter in self.waiters.values_mut().filter(|it| !it.stalled.is_zero()) {
+        self.stalled.retain(|it| {
+            let Some(waiter) = self.waiters.get_mut(it) else { return false };
             if has_worked && self.table.holds_against(owner, &waiter.claim).is_some() {
                 waiter.stalled = Duration::ZERO;
             }
-        }
+            !waiter.stalled.is_zero()
+        });
         self.revoke(owner, now);
     }
 
     /// SOFT-4. Call it when `owner` ends, while it still has its `locks`.
     pub fn confirm_guesses(&mut self, owner: GlobalTxnId, locks: &LockTable) {
-        for waiter in self.waiters.values_mut().filter(|it| it.endurance.on_a_guess.is_some()) {
+        self.guessing.retain(|it| {
+            let Some(waiter) = self.waiters.get_mut(it) else { return false };
             let mut read = waiter.claim.clone();
             read.access = Access::read(ColumnSet::UNMARKED);
             waiter.endurance.on_a_guess.take_if(|_| locks.holds_against(owner, &read).is_some());
-        }
+            waiter.endurance.on_a_guess.is_some()
+        });
+    }
+
+    fn remove_waiter(&mut self, owner: GlobalTxnId) -> Option<Waiter> {
+        let waiter = self.waiters.remove(&owner)?;
+        self.stalled.remove(&owner);
+        self.guessing.remove(&owner);
+        Some(waiter)
     }
 
     fn revoke(&mut self, owner: GlobalTxnId, now: Moment) {
         self.holders.remove(&owner);
         self.used_indexes.remove(&owner);
-        self.waiters.remove(&owner);
+        self.remove_waiter(owner);
         self.table.release(owner);
         self.announce(now);
     }
@@ -295,16 +325,6 @@ impl SoftLocks {
 
     pub fn shrink(&mut self) {
         self.table.shrink();
-    }
-
-    /// The first of each kind go first, and then those who have waited longest. So one that asks again keeps its place.
-    fn place_of(&self, owner: GlobalTxnId, now: Moment) -> usize {
-        let rank = |owner| {
-            let it = self.waiters.get(&owner)?;
-            Some((it.claim.access.covers(SerialScope::NEW_KIND), it.waited(now)))
-        };
-        let own = rank(owner);
-        self.table.queue().rposition(|it| rank(it) >= own).map_or(0, |it| it + 1)
     }
 
     fn note_holder(&mut self, owner: GlobalTxnId, patience: Duration, now: Moment) {
@@ -330,7 +350,7 @@ impl SoftLocks {
     }
 
     fn cancel_wait(&mut self, owner: GlobalTxnId, now: Moment) {
-        if self.waiters.remove(&owner).is_some() {
+        if self.remove_waiter(owner).is_some() {
             match self.holders.contains_key(&owner) {
                 true => self.table.cancel_wait(owner),
                 false => return self.revoke(owner, now),
@@ -341,11 +361,8 @@ impl SoftLocks {
 
     fn announce(&mut self, now: Moment) {
         while let Some((owner, verdict)) = self.table.verdicts.pop() {
-            if let (Some(waiter), Verdict::Granted) = (self.waiters.remove(&owner), verdict) {
-                // SOFT-3. Or it could lose its locks just as its turn has come.
-                self.holders
-                    .entry(owner)
-                    .and_modify(|it| it.since = it.since + (now - waiter.since));
+            if let (Some(waiter), Verdict::Granted) = (self.remove_waiter(owner), verdict) {
+                self.discount_wait(owner, now - waiter.since, now);
                 self.note_holder(owner, waiter.patience, now);
                 _ = waiter.granted.send(());
             }
@@ -375,11 +392,15 @@ impl SoftLocks {
     /// SOFT-4. Counts the time since the last call, and returns whether the waiter has had enough.
     fn endure(&mut self, wait: Wait, holder_waits: bool, now: Moment) -> bool {
         let is_silent = |holder: &Holder| now - holder.heard_at >= STALLED_AFTER;
-        let is_stalled = holder_waits || self.holders.get(&wait.blocker).is_some_and(is_silent);
         let waiter = self.waiters.get_mut(&wait.waiter).expect("it waits");
+        let is_stalled = match holder_waits {
+            true => !waiter.root.is_some_and(|root| root.is_at_work),
+            false => self.holders.get(&wait.blocker).is_some_and(is_silent),
+        };
         let checked_at = std::mem::replace(&mut waiter.checked_at, now);
         if is_stalled {
             waiter.stalled += now - checked_at;
+            self.stalled.insert(wait.waiter);
         }
         let WaitLimits { stalled, on_a_guess, lock_timeout } = waiter.endurance;
         waiter.stalled >= stalled
@@ -388,6 +409,12 @@ impl SoftLocks {
 }
 
 impl Waiter {
+    /// The first of each kind go first, and then those who have waited longest. So one that asks again keeps its place.
+    fn rank(&self) -> Rank {
+        let began = self.since.0.as_nanos() as i64 - self.waited_before.as_nanos() as i64;
+        (u8::from(!self.claim.access.covers(SerialScope::NEW_KIND)), began)
+    }
+
     fn waited(&self, now: Moment) -> Duration {
         self.waited_before + (now - self.since)
     }
@@ -422,6 +449,10 @@ impl Shared {
         }
     }
 
+    pub(crate) fn awaits_soft_lock(&self, owner: GlobalTxnId) -> bool {
+        [&self.update_locks, &self.serial_lock].iter().any(|it| it.waiters.contains_key(&owner))
+    }
+
     /// Each with when it began.
     pub(crate) fn soft_waits(&self) -> impl Iterator<Item = (Wait, Moment)> {
         let both = [(&self.update_locks, Kind::Update), (&self.serial_lock, Kind::Serial)];
@@ -452,6 +483,34 @@ impl Shared {
         locks.wait_of(owner, kind.reason(), &self.locks)
     }
 
+    /// `None` if `holder` does not wait, or too many are in between.
+    fn root_of(&self, holder: GlobalTxnId, now: Moment) -> Option<Root> {
+        let next = |last: &Wait| self.any_wait_of(last.blocker);
+        let last =
+            std::iter::successors(self.any_wait_of(holder), next).take(CYCLE_LENGTH_MAX).last()?;
+        // Only a soft lock is lost by a root that works for ever.
+        let held = match last.reason {
+            Reason::UpdateLock => self.update_locks.holders.get(&last.blocker),
+            Reason::SerialLock => self.serial_lock.holders.get(&last.blocker),
+            _ => None,
+        };
+        let is_at_work = held.is_some_and(|it| now - it.heard_at < STALLED_AFTER);
+        next(&last).is_none().then_some(Root { owner: last.blocker, is_at_work })
+    }
+
+    /// SOFT-4. Notes whether the queue that the holder is in has moved. A root that was robbed for being idle has not moved it.
+    fn follow_root(&mut self, kind: Kind, wait: Wait, now: Moment) {
+        let root = self.root_of(wait.blocker, now);
+        let waiter = self.soft(kind).waiters.get_mut(&wait.waiter).filter(|it| !it.is_guess);
+        if let Some(former) = waiter.and_then(|it| std::mem::replace(&mut it.root, root))
+            && root.is_none_or(|root| root.owner != former.owner)
+            && self.any_wait_of(former.owner).is_none()
+            && (former.is_at_work || !self.transactions.open.contains_key(&former.owner))
+        {
+            self.soft(kind).waiters.entry(wait.waiter).and_modify(|it| it.stalled = Duration::ZERO);
+        }
+    }
+
     /// SOFT-2. If `first` is part of a deadlock at this partition, the wait that is cheapest to end.
     fn wait_to_break(&self, first: Wait) -> Option<Wait> {
         let next =
@@ -480,6 +539,8 @@ impl Drop for Waiting<'_> {
         self.leader.count_wait(self.counted_as, now - self.since);
         self.grant.close();
         let mut shared = self.leader.shared();
+        let other = if self.kind == Kind::Update { Kind::Serial } else { Kind::Update };
+        shared.soft(other).discount_wait(self.owner, now - self.since, now);
         let locks = shared.soft(self.kind);
         // Its owner may have asked again, for less, and that wait goes on.
         if locks.waiters.get(&self.owner).is_some_and(|it| it.granted.is_closed()) {
@@ -522,14 +583,21 @@ impl Leader {
         while self.atomics.is_moving() && !self.is_deposed() {
             self.env.sleep(CHECK_INTERVAL).await;
             let shared = self.shared();
-            let queues = [&shared.update_locks, &shared.serial_lock]
-                .iter()
-                .any(|it| it.waiters.contains_key(&owner));
-            if queues && shared.barriers.fence.is_some() {
+            if shared.awaits_soft_lock(owner) && shared.barriers.fence.is_some() {
                 return;
             }
         }
         std::future::pending().await
+    }
+
+    /// For a wait in the lock table that has just ended.
+    pub(crate) fn note_lock_wait(&self, owner: GlobalTxnId, waited: Duration) {
+        self.count_wait(WaitKind::Lock, waited);
+        if waited >= STALLED_AFTER {
+            let (mut shared, now) = (self.shared(), self.env.now());
+            shared.update_locks.discount_wait(owner, waited, now);
+            shared.serial_lock.discount_wait(owner, waited, now);
+        }
     }
 
     pub fn free_serial_lock(&self, owner: GlobalTxnId) {
@@ -563,12 +631,14 @@ impl Leader {
                 endurance: kind.endurance(is_guess, was_guess, lock_timeout),
                 stalled: Duration::ZERO,
                 checked_at: since,
+                root: None,
                 granted,
             };
+            let rank = if kind == Kind::Serial { waiter.rank() } else { Rank::default() };
             locks.waiters.insert(owner, waiter);
+            locks.guessing.extend(is_guess.then_some(owner));
             locks.note_indexes(owner, indexes.iter().copied());
-            let place = (kind == Kind::Serial).then(|| locks.place_of(owner, since));
-            locks.table.wait_at(place, owner, claim);
+            locks.table.wait_at(rank, owner, claim);
             locks.announce(since);
             locks.waiters.len()
         };
@@ -600,6 +670,7 @@ impl Leader {
             self.announce(&mut shared);
             return Ok(SoftWait::None);
         }
+        shared.follow_root(kind, wait, now);
         let holder_waits = shared.any_wait_of(wait.blocker).is_some();
         if holder_waits {
             shared.soft(kind).renew(wait.blocker, now);
@@ -664,9 +735,11 @@ mod tests {
                     endurance: Kind::Serial.endurance(true, false, None),
                     stalled: STALLED_AFTER,
                     checked_at: since,
+                    root: None,
                     granted: oneshot::channel().0,
                 };
                 locks.waiters.insert(owner, waiter);
+                locks.stalled.insert(owner);
                 locks.table.wait(owner, claim());
             }
             if is_heard_from {

@@ -666,7 +666,7 @@ impl LocalTransaction {
             self.has_waited = true;
             let (began, waited) = (leader.env.now(), self.wait_for(verdict, is_search).await);
             if self.account.is_some() {
-                leader.count_wait(WaitKind::Lock, leader.env.now() - began);
+                leader.note_lock_wait(self.owner, leader.env.now() - began);
             }
             unless_moved(waited)?;
         }

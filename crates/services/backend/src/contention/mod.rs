@@ -83,6 +83,8 @@ pub(crate) struct Scheduling {
     /// It has made a plain query. Until then it takes its locks as it would in PostgreSQL.
     has_queried: bool,
     has_update_locks: bool,
+    /// The tables in which it has taken some without a serial lock.
+    entered_freely: ColumnSet,
 }
 
 #[derive(Clone, Copy)]
@@ -155,6 +157,7 @@ impl Scheduling {
             waited_unrelated: Duration::ZERO,
             has_queried: false,
             has_update_locks: false,
+            entered_freely: ColumnSet::NONE,
         }
     }
 
@@ -206,6 +209,9 @@ impl Scheduling {
             && (self.has_given_up || self.has_outlasted)
             && !advice.is_guess;
         self.has_update_locks |= prediction.upgrades[0].is_some();
+        if self.serial_lock.is_none() {
+            self.entered_freely |= upgraded_tables(&prediction);
+        }
         if prepared.is_pure_read() && !prediction.is_spread {
             prediction.hazards
         } else {
@@ -284,8 +290,15 @@ impl Scheduling {
     /// By what was seen in its own context.
     fn expects_conflict(&self, prediction: &Prediction, prepared: &Prepared) -> bool {
         self.span.is_some()
-            || self.has_queried && self.is_crowded(prediction.slots)
+            || self.needs_slot(prediction)
             || prediction.has_own_hazard && self.has_unordered_hazard(prediction, prepared)
+    }
+
+    /// One that came before the crowd has rows that the holders of slots will wait for, so it must not queue behind them.
+    fn needs_slot(&self, prediction: &Prediction) -> bool {
+        self.has_queried
+            && self.is_crowded(prediction.slots)
+            && !self.entered_freely.covers(upgraded_tables(prediction))
     }
 
     /// A query that takes all of its transaction's hazardous locks can take them in order instead.
@@ -415,6 +428,10 @@ impl Scheduling {
         self.serial_lock = (wait.is_some() && !(has_expired && is_guess)).then_some(lock);
         queued
     }
+}
+
+fn upgraded_tables(prediction: &Prediction) -> ColumnSet {
+    table_set(prediction.upgrades.iter().flatten().map(|it| it.index))
 }
 
 impl Drop for Scheduling {

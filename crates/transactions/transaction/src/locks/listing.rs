@@ -38,7 +38,7 @@ impl Leader {
                 Span::Key(key) if keyed.contains(&claim.index) => Some(key.to_vec()),
                 _ => None,
             };
-            let wait = Some((wall_clock - (now - since), table.blockers(position)));
+            let wait = Some((wall_clock - (now - since), table.blockers(waiter, position)));
             ListedLock { owner: *owner, index: claim.index, key, access: claim.access, wait }
         });
         let by_key = keyed.iter().flat_map(|&index| table.held_by_key(index));
@@ -60,8 +60,8 @@ impl Leader {
 }
 
 impl LockTable {
-    fn blockers(&self, position: usize) -> BTreeSet<GlobalTxnId> {
-        let Waiter { owner, claim, blocker, .. } = &self.waiters[position];
+    fn blockers(&self, waiter: &Waiter, position: usize) -> BTreeSet<GlobalTxnId> {
+        let Waiter { owner, claim, blocker, .. } = waiter;
         let mut blockers = BTreeSet::from([blocker.owner]);
         // A range may have any number of locked keys in it.
         if position < WAITERS_EXPLAINED_MAX && matches!(claim.span, Span::Key(_)) {

@@ -12,6 +12,7 @@ mod claimed;
 mod holders;
 mod listing;
 mod overtaking;
+mod queue;
 mod ranges;
 mod savepoints;
 mod searches;
@@ -32,6 +33,8 @@ use claimed::{Claimed, may_be_skipped};
 use holders::Holders;
 pub use listing::ListedLock;
 use overtaking::Overtaking;
+pub(crate) use queue::Rank;
+use queue::{Position, Queue, Waiter};
 use ranges::Ranges;
 use savepoints::{Replaced, Serial};
 use stale::{REMOVED_AT_ONCE_MAX, Stale};
@@ -144,8 +147,7 @@ pub(crate) enum Verdict {
 pub(crate) struct LockTable {
     indexes: FxHashMap<IndexId, IndexLocks>,
     holdings: FxHashMap<GlobalTxnId, Holdings>,
-    /// In order of arrival.
-    waiters: Vec<Waiter>,
+    waiters: Queue,
     stale: Stale,
     /// Of those that have had a span.
     claimed: BTreeMap<GlobalTxnId, Claimed>,
@@ -195,13 +197,6 @@ pub(crate) enum Role {
 
 /// Locks that may be replaced by one: those on one index that all write, or all do not.
 type Class = (IndexId, bool);
-
-struct Waiter {
-    owner: GlobalTxnId,
-    claim: LockRequest,
-    blocker: Blocker,
-    jumps_queue: bool,
-}
 
 #[derive(Clone, Copy)]
 struct Blocker {
@@ -405,7 +400,7 @@ impl LockTable {
             }
             _ => claim,
         };
-        if self.blocker(owner, &claim, self.waiters.len()).is_some() {
+        if self.blocker(owner, &claim, Position::LAST).is_some() {
             return Err(claim);
         }
         self.grant(owner, claim);
@@ -487,18 +482,13 @@ impl LockTable {
 
     /// Queues a claim that [`LockTable::try_acquire`] handed back. A verdict follows, maybe at once.
     pub fn wait(&mut self, owner: GlobalTxnId, claim: LockRequest) {
-        self.wait_at(None, owner, claim);
+        self.wait_at(Rank::default(), owner, claim);
     }
 
-    pub fn queue(&self) -> impl DoubleEndedIterator<Item = GlobalTxnId> + ExactSizeIterator {
-        self.waiters.iter().map(|it| it.owner)
-    }
-
-    /// Like [`LockTable::wait`], at a place in the queue if one is given.
-    pub fn wait_at(&mut self, place: Option<usize>, owner: GlobalTxnId, claim: LockRequest) {
+    /// Like [`LockTable::wait`], but ahead of those of a greater rank.
+    pub fn wait_at(&mut self, rank: Rank, owner: GlobalTxnId, claim: LockRequest) {
         let blocker = Blocker { owner, reason: Reason::QueuedEarlier };
-        let place = place.unwrap_or(self.waiters.len());
-        self.waiters.insert(place, Waiter { owner, claim, blocker, jumps_queue: false });
+        self.waiters.insert(rank, Waiter { owner, claim, blocker, jumps_queue: false });
         self.reconsider(vec![owner]);
     }
 
@@ -598,7 +588,8 @@ impl LockTable {
 
     /// Lets a waiter jump the queue or overtake, if it can, and otherwise fails its wait.
     pub fn break_wait(&mut self, wait: Wait, among_writers: bool) {
-        let Some(position) = self.waits().position(|standing| standing == wait) else { return };
+        let stands = |it: &Position| self.describe(&self.waiters[*it]) == wait;
+        let Some(position) = self.position(wait.waiter).filter(stands) else { return };
         let unblocked = self.end_wait(position, among_writers);
         self.reconsider(unblocked);
     }
@@ -663,7 +654,9 @@ impl LockTable {
         self.indexes.retain(|_, locks| !locks.keys.is_empty() || !locks.ranges.is_empty());
         self.indexes.shrink_to_fit();
         self.holdings.shrink_to_fit();
-        self.waiters.shrink_to_fit();
+        if self.waiters.is_empty() {
+            self.waiters = Queue::default();
+        }
     }
 
     fn role(&self, owner: GlobalTxnId) -> Role {
@@ -683,8 +676,8 @@ impl LockTable {
         self.is_writer(owner) || !self.patience(owner).is_zero()
     }
 
-    fn position(&self, owner: GlobalTxnId) -> Option<usize> {
-        self.waiters.iter().position(|waiter| waiter.owner == owner)
+    fn position(&self, owner: GlobalTxnId) -> Option<Position> {
+        self.waiters.position(owner)
     }
 
     fn clashing(
@@ -720,12 +713,15 @@ impl LockTable {
         })
     }
 
-    /// Somebody whom `claim` cannot pass: the nearest of the first `queued` waiters, or a holder.
-    fn blocker(&self, owner: GlobalTxnId, claim: &LockRequest, queued: usize) -> Option<Blocker> {
-        if let Some(waiter) =
-            self.waiters[..queued].iter().rfind(|it| it.claim.conflicts_with(claim))
-        {
-            return Some(Blocker { owner: waiter.owner, reason: Reason::QueuedEarlier });
+    /// Somebody whom `claim` cannot pass: the nearest waiter ahead of `position`, or a holder.
+    fn blocker(
+        &self,
+        owner: GlobalTxnId,
+        claim: &LockRequest,
+        position: Position,
+    ) -> Option<Blocker> {
+        if let Some(owner) = self.waiters.nearest_against(claim, position) {
+            return Some(Blocker { owner, reason: Reason::QueuedEarlier });
         }
         let mut holders = self.conflicting(owner, claim);
         let first = holders.next()?;
@@ -827,7 +823,7 @@ impl LockTable {
         let Some(end) = span.end.as_ref().filter(|end| end[..] <= key[..]) else { return false };
         let gap = KeyRange { start: end.clone(), end: Some(KeyRange::successor(key)) };
         let (access, gap) = (*access, LockRequest::range(claim.index, gap, *access));
-        if !access.covers(claim.access) || self.blocker(owner, &gap, self.waiters.len()).is_some() {
+        if !access.covers(claim.access) || self.blocker(owner, &gap, Position::LAST).is_some() {
             return false;
         }
         let ranges = &mut self.indexes.get_mut(&claim.index).expect("it has the span").ranges;
@@ -877,8 +873,11 @@ impl LockTable {
 
     /// Ends `owner`'s wait, and returns the waiters that point at it.
     fn dequeue(&mut self, owner: GlobalTxnId) -> Vec<GlobalTxnId> {
-        self.waiters.retain(|waiter| waiter.owner != owner);
-        self.waiters.iter().filter(|it| it.blocker.owner == owner).map(|it| it.owner).collect()
+        if self.waiters.is_empty() {
+            return Vec::new();
+        }
+        self.waiters.remove(owner);
+        self.waiters.blocked_by(owner).collect()
     }
 
     fn evict(&mut self, reader: GlobalTxnId) -> Vec<GlobalTxnId> {
@@ -897,13 +896,14 @@ impl LockTable {
         while let Some(owner) = owners.pop_front() {
             let Some(position) = self.position(owner) else { continue };
             let Waiter { claim, jumps_queue, .. } = &self.waiters[position];
-            match self.blocker(owner, claim, if *jumps_queue { 0 } else { position }) {
+            match self.blocker(owner, claim, if *jumps_queue { Position::FIRST } else { position })
+            {
                 Some(blocker) => {
-                    self.waiters[position].blocker = blocker;
+                    self.waiters.set_blocker(position, blocker);
                     owners.extend(self.break_cycle(position));
                 }
                 None => {
-                    let claim = self.waiters.remove(position).claim;
+                    let claim = self.waiters.remove(owner).expect("it waits");
                     self.grant(owner, claim);
                     self.verdicts.push((owner, Verdict::Granted));
                     owners.extend(self.dequeue(owner));
@@ -913,9 +913,9 @@ impl LockTable {
     }
 
     /// Breaks the cycle through a waiter, if there is one, and returns whom to look at again.
-    fn break_cycle(&mut self, start: usize) -> Vec<GlobalTxnId> {
-        let Some(cycle) = self.cycle(start) else { return Vec::new() };
-        let reason = |position: &usize| self.waiters[*position].blocker.reason;
+    fn break_cycle(&mut self, start: Position) -> Vec<GlobalTxnId> {
+        let Some(cycle) = self.waiters.cycle(start) else { return Vec::new() };
+        let reason = |position: &Position| self.waiters[*position].blocker.reason;
         if let Some(&queued) = cycle.iter().find(|it| reason(it) == Reason::QueuedEarlier) {
             return self.end_wait(queued, false);
         }
@@ -935,10 +935,10 @@ impl LockTable {
         self.end_wait(*overtaker.unwrap_or(&start), among_writers)
     }
 
-    fn end_wait(&mut self, position: usize, among_writers: bool) -> Vec<GlobalTxnId> {
+    fn end_wait(&mut self, position: Position, among_writers: bool) -> Vec<GlobalTxnId> {
         let Waiter { owner, blocker, .. } = self.waiters[position];
         if blocker.reason == Reason::QueuedEarlier {
-            self.waiters[position].jumps_queue = true;
+            self.waiters.let_jump(position);
             return vec![owner];
         }
         if self.may_overtake(&self.waiters[position]) {
@@ -950,23 +950,6 @@ impl LockTable {
         let deadlock = kv::Error::Deadlock { among_writers, is_upgrade, other_statement };
         self.verdicts.push((owner, Verdict::Deadlock(deadlock)));
         self.dequeue(owner)
-    }
-
-    fn cycle(&self, start: usize) -> Option<Vec<usize>> {
-        let owner = self.waiters[start].owner;
-        if self.waiters.iter().all(|waiter| waiter.blocker.owner != owner) {
-            return None;
-        }
-        let mut cycle = vec![start];
-        // A longer path has run into another cycle, whose own waiter is about to be looked at.
-        while cycle.len() <= self.waiters.len() {
-            let next = self.position(self.waiters[cycle[cycle.len() - 1]].blocker.owner)?;
-            if next == start {
-                return Some(cycle);
-            }
-            cycle.push(next);
-        }
-        None
     }
 }
 

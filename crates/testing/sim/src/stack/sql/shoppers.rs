@@ -997,23 +997,56 @@ fn the_queue_for_the_serial_lock_moves_when_a_holder_at_another_partition_finish
     });
 }
 
-/// Each has an update lock on its own order all the while that it queues for the product.
+/// Each has an update lock on its order all the while that it queues for the product. Those who come last share one.
+async fn pay_for_one_product(shop: Shop, last_order: usize) {
+    let crowd = shop.shoppers(40).await;
+    crowd[0].run("INSERT INTO orders SELECT generate_series(0, 39), 0").await;
+    let pay = async |number: usize, millis| {
+        let (it, order) = (&crowd[number], number.min(last_order));
+        shop.after(if number >= last_order { 300 } else { 0 }).await;
+        it.run(&format!("BEGIN; SELECT items FROM orders WHERE number = {order}")).await;
+        let sold = it.sold(0).await;
+        shop.after(millis).await;
+        it.run(&format!("UPDATE stock SET sold = {} WHERE id = 0", sold + 1)).await;
+        it.run(&format!("UPDATE orders SET items = 1 WHERE number = {order}; COMMIT")).await;
+    };
+    for _ in 0..70 {
+        pay(0, 0).await;
+    }
+    join_all((0..crowd.len()).map(|number| pay(number, 500))).await;
+}
+
 #[test]
 fn time_in_a_queue_does_not_count_against_a_holder() {
+    in_a_shop(0..1, |shop| pay_for_one_product(shop, usize::MAX));
+}
+
+#[test]
+fn a_queue_moves_while_its_holder_waits_in_one_that_does() {
+    in_a_shop(0..1, |shop| pay_for_one_product(shop, 36));
+}
+
+#[test]
+fn a_wait_for_a_row_does_not_count_against_the_holder_of_an_update_lock() {
+    const SALE: &str = "UPDATE stock SET sold = sold + 1 WHERE id = 0";
     in_a_shop(0..1, |shop| async move {
-        let crowd = shop.shoppers(40).await;
-        crowd[0].run("INSERT INTO orders SELECT generate_series(0, 39), 0").await;
-        let pay = async |number: usize, millis| {
-            let it = &crowd[number];
-            it.run(&format!("BEGIN; SELECT items FROM orders WHERE number = {number}")).await;
-            let sold = it.sold(0).await;
-            shop.after(millis).await;
-            it.run(&format!("UPDATE stock SET sold = {} WHERE id = 0", sold + 1)).await;
-            it.run(&format!("UPDATE orders SET items = 1 WHERE number = {number}; COMMIT")).await;
+        let crowd = shop.shoppers(3).await;
+        crowd[0].run("INSERT INTO orders VALUES (0, 0)").await;
+        let pay = async |number: usize, delay, pause| {
+            shop.after(delay).await;
+            crowd[number].run("BEGIN; SELECT items FROM orders WHERE number = 0").await;
+            crowd[number].run(SALE).await;
+            shop.after(pause).await;
+            crowd[number].run("UPDATE orders SET items = items + 1 WHERE number = 0; COMMIT").await;
         };
         for _ in 0..70 {
-            pay(0, 0).await;
+            pay(0, 0, 0).await;
         }
-        join_all((0..crowd.len()).map(|number| pay(number, 500))).await;
+        crowd[2].run(&format!("BEGIN; {SALE}")).await;
+        let slow = async {
+            shop.after(16_000).await;
+            crowd[2].run("COMMIT").await;
+        };
+        join(slow, join(pay(0, 0, 1000), pay(1, 16_300, 0))).await;
     });
 }

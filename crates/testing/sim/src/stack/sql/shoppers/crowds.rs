@@ -133,6 +133,23 @@ fn a_crowd_that_takes_two_of_many_rows_is_let_in_a_few_at_a_time() {
         let counts = shop.wave(&crowd, [TRANSFER; 2], 500, 3).await;
         assert!(counts.failed < 5 && counts.unkeyed == 0, "{counts:?}");
         assert!(shop.waits(&[WaitKind::SerialSlot]) > 300);
+
+        // One that has its first row before the crowd comes does not queue for a slot.
+        let read = |id| format!("SELECT n FROM a WHERE id = {id}");
+        crowd[0].run(&format!("BEGIN; {}", read(0))).await;
+        let later = (1..crowd.len()).map(async |at| {
+            crowd[at].run_now(&format!("BEGIN; {}", read(at))).await;
+            shop.after(500).await;
+            crowd[at].run_now("ROLLBACK").await;
+        });
+        let early = async {
+            shop.after(200).await;
+            let began = shop.fleet.outside.now();
+            crowd[0].run_now(&read(499)).await;
+            (shop.fleet.outside.now() - began).as_millis()
+        };
+        let (_, waited) = join(join_all(Vec::from_iter(later)), early).await;
+        assert!(waited < 100, "{waited}");
     });
 }
 
@@ -222,5 +239,39 @@ fn a_crowd_that_queues_at_one_row_notices_no_split() {
             }
         });
         join(splitting.clone(), join_all(Vec::from_iter(sell))).await;
+    });
+}
+
+/// The last in the queue meets moves for longer than a gateway tries a failed step again.
+#[test]
+fn a_crowd_that_queues_at_one_row_follows_each_move_and_is_not_carried() {
+    const SALE: &[&str] = &["SELECT n FROM a WHERE id = 0", "UPDATE a SET n = n + 1 WHERE id = 0"];
+    in_a_shop(0..2, |shop| async move {
+        let (crowd, fleet, home) = (shop.crowd().await, &shop.fleet, shop.stack.partitions(0)[0]);
+        shop.wave(&crowd, [SALE; 2], 1, 3).await;
+        let sell = crowd.iter().map(async |it| {
+            it.run_now(&format!("BEGIN; {}", SALE[0])).await;
+            shop.after(300).await;
+            it.run_now(SALE[1]).await;
+            it.run_now("COMMIT").await;
+        });
+        let selling = join_all(Vec::from_iter(sell)).shared();
+        let moving = async {
+            let mut queues = Vec::new();
+            while selling.peek().is_none() {
+                let (former, leader) = fleet.leader_of(home).unwrap();
+                let next = leader.voters().into_iter().find(|&it| it != fleet.id(former));
+                shop.after(500).await;
+                fleet
+                    .insist("move", || shop.stack.reshape(fleet, home, leader.voters(), next))
+                    .await;
+                shop.after(1000).await;
+                let waits = fleet.leader_of(home).unwrap().1.waits(std::time::Duration::ZERO);
+                queues.push(Vec::from_iter(waits.iter().map(|it| it.waiter)));
+            }
+            queues
+        };
+        let (_, queues) = join(selling.clone(), moving).await;
+        assert!(queues[1].len() > 20 && queues[1].iter().all(|it| !queues[0].contains(it)));
     });
 }

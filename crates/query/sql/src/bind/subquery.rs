@@ -120,7 +120,9 @@ impl Binder<'_> {
             Some(outline) => *self.scope_mut().subqueries.entry(outline).or_insert(cache),
             None => cache,
         };
-        let collation = output.map(|output| output.collation).unwrap_or_default();
+        let mut collation = output.map(|output| output.collation).unwrap_or_default();
+        // Like a column of a subquery in FROM.
+        collation.is_explicit = false;
         let subquery = Subquery { plan, yields, free, volatile, cache, original, relation };
         Expr::apply(Op::Subquery(Arc::new(subquery)), Vec::new(), ty).collated(collation)
     }

@@ -41,6 +41,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Reads without locks lost a race](reads-without-locks.md)
 - [What a new kind of transaction locks](new-kinds.md)
 - [Waits that were ended, and those that must remain](waits-that-remain.md)
+- [What a crowd of 1,000 really lost](crowds.md)
 - [What an old snapshot may cost](old-snapshots.md)
 - [A gateway as its leader's witness](witnesses.md)
 
@@ -85,6 +86,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Long scans](long-scans.md)
 - [Morsels at partitions, and cascades in batches](morsels-at-partitions.md)
 - [Rewriting conditions](rewriting-conditions.md)
+- [Skip scans, and four smaller rules](more-access-paths.md)
 - [GIN indexes](inverted-indexes.md)
 - [Spilling to disk](spilling.md)
 - [The catalog, and constraints in bounded memory](catalog-and-constraints.md)

@@ -299,4 +299,4 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [Idle tenants kept dead log on the disk](dead-log-beside-idle-tenants.md)
 - [A window's order was taken for that of another collation](window-order-ignored-collate.md)
 - [An aggregate over the index of an exclusion constraint panicked](aggregate-over-an-exclusion-index.md)
-- [A holder lost its update locks just after a wait of another kind](holder-was-robbed-after-another-wait.md)
+- [A holder that waited in another queue cost checkouts](holder-that-waited-elsewhere.md)

@@ -7,3 +7,4 @@
 **Fix.** A window remembers the keys that it was really sorted by.
 
 **Test.** The end of `collations.slt`. It was found by reading: `make compare` wrote no collation and no policy, so no number of seeds would have shown it. Half of its seeds now have one or both.
+They showed that a subquery's `COLLATE` stayed explicit outside it, and so met another with 42P21. That is mended too.

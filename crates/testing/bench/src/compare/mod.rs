@@ -42,15 +42,17 @@ const EPISODES_PER_LAYOUT: usize = 40;
 const ATTEMPTS_MAX: usize = 10;
 /// No policy binds a superuser.
 const CREATE_OWNER: &str = "do $$ begin
+    if current_setting('is_superuser') = 'off' then return; end if;
     if to_regrole('compare_owner') is null then create role compare_owner; end if;
     execute format('grant create on database %I to compare_owner', current_database());
 end $$";
+const BECOME_OWNER: &str = "select set_config('role', 'compare_owner', false) where current_setting('is_superuser') = 'on'";
 
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
     cluster: LocalCluster,
-    /// A PostgreSQL 15 database with the C locale, in which schemas and a role may be created.
+    /// A PostgreSQL 15 database with the C locale, in which schemas may be created.
     #[arg(long, value_name = "URL")]
     postgres: Database,
     /// The first seed.
@@ -112,7 +114,7 @@ impl Run<'_> {
         let mut reference =
             Wire::connect(&self.options.postgres).context("connect to PostgreSQL")?;
         reference.rows("set time zone 'UTC'; set jit = off; set statement_timeout = '10s'")?;
-        reference.rows("set role compare_owner")?;
+        reference.rows(BECOME_OWNER)?;
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
             let script = script::compose(seed, self.options.transactions, &mut reference)?;
             for shape in [Shape::Whole, Shape::Split, Shape::Moving] {

@@ -300,3 +300,5 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A window's order was taken for that of another collation](window-order-ignored-collate.md)
 - [An aggregate over the index of an exclusion constraint panicked](aggregate-over-an-exclusion-index.md)
 - [A holder that waited in another queue cost checkouts](holder-that-waited-elsewhere.md)
+- [Collations and domains were dropped, and volatile functions ran early](collations-and-domains-were-dropped.md)
+- [The catalog listed the functions of extensions that were not installed](functions-of-absent-extensions.md)

@@ -136,7 +136,7 @@ impl Planner<'_> {
             let skipping = || path::skip_scans(source, rows, conditions, wish.order);
             candidates.extend(self.dice.or(is_large).then(skipping).into_iter().flatten());
         }
-        let mut best = path::likeliest(&candidates, wish);
+        let mut best = path::likeliest(source, &candidates, wish);
         let is_sampled =
             self.is_deciding.get() || self.is_in_doubt(source) || !self.evidence.answers.is_empty();
         let is_open = candidates[best].is_in_doubt_among(&candidates, wish)

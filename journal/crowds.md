@@ -27,5 +27,6 @@ The queue was indexed all the same, by owner, key and blocker, and a cycle is se
 Transfers so kept 47, 83 and 130% of their rate at 256, where the goal is 80. Their rate swings with the estimate of how many slots there should be, which rests on a handful of shared rows.
 In one full run of the new build, 1,000 clients kept 95% and 100% of the best rate at the popular row, whole and split, and 73% and 98% in transfers.
 
-**Left.** A wait for a range is compared with the waiters of its index one by one, and a holder's end looks at every waiter that guesses or has been stalled.
+**Left.** Baskets, which lock ranges, kept 49% whole and 69% split, in one run that was not profiled. The ranges that are held are still a list.
+A wait for a range is compared with the waiters of its index one by one, and a holder's end looks at every waiter that guesses or has been stalled.
 Waits for a new leader are not counted: the kinds of wait are sent between nodes, so a new one needs a new format.

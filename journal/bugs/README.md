@@ -300,5 +300,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A window's order was taken for that of another collation](window-order-ignored-collate.md)
 - [An aggregate over the index of an exclusion constraint panicked](aggregate-over-an-exclusion-index.md)
 - [A holder that waited in another queue cost checkouts](holder-that-waited-elsewhere.md)
+- [A new node served as in an old format](new-node-served-in-an-old-format.md)
+- [The test of the cache's share missed a compaction](cache-test-missed-a-compaction.md)
 - [Collations and domains were dropped, and volatile functions ran early](collations-and-domains-were-dropped.md)
 - [The catalog listed the functions of extensions that were not installed](functions-of-absent-extensions.md)

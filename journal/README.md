@@ -165,7 +165,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The siege](siege.md)
 
 ## Records of runs
-- [Benchmark runs up to 686a2d9a](benchmark-runs.md)
+- [Benchmark runs, and the goals that they met or missed](benchmark-runs.md)
 - [First figures beside PostgreSQL](first-figures.md)
 - [The baseline](baseline.md)
 - [What the fixes since 371472b cost](what-the-fixes-cost.md)

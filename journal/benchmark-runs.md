@@ -1,7 +1,424 @@
-# Benchmark runs up to 686a2d9a
+# Benchmark runs
+
+Three sets, the newest first: the goals on a quiet machine, [runs between the releases](#runs-between-686a2d9a-and-1de146b7), and [those up to 686a2d9a](#runs-up-to-686a2d9a).
+
+# The goals on a quiet machine
+Most goals had been measured only with `quick` builds beside compilers. These runs are of `scripts/build`, on a virtual machine with 32 AMD EPYC cores that ran only benchmarks, up to three at once on disjoint cores.
+[benchmarks.md](../docs/benchmarks.md) and [larkspur.md](../docs/larkspur.md) have the tables.
+
+## 1de146b7, one run each
+| | goal | found | |
+| --- | --- | --- | --- |
+| gain on eight nodes: TPC-C, `orm`, `postings`, `documents` | 6, 4, 3, 2 | 5.7, 3.2, 1.8, 1.3 | all missed |
+| TPC-C on 24 | 16 | 9.6 | missed |
+| queries over PostgreSQL's time, alone, at 20,000 and two million rows | 1.5, none over 5 | 1.58 and 1.69, one over 5 in each | missed |
+| split over whole, at two million | 1 | 1.41, at worst 4.0 | missed |
+| splitting 1.5 GB, to 4 and to 5 | 100 MB/s | 28 and 52 | missed |
+| its p99, and its longest pause | 50 and 100 ms | 49 and 64 | met over the move; single seconds were not judged |
+| 4 to 5 writes, of 1 to 4 | a third | 0.333, and 0.335 after a rest | on the line |
+| an idle node of 1,000 | 0.5% of a core | 0.91% | missed |
+| 1,000 nodes and 200,000 tenants lose a zone | every commit | not reached | failed |
+
+- **Scale-out is bound by CPU.** A split commit costs 1.1 times a whole one in TPC-C, 1.7 in `orm`, 2.7 in `postings` and 3.5 in `documents`. In the last, the share that crossed rose from 11% to 21% between two runs on one layout.
+- **`make scale-out` takes longer than the 13 minutes that were guessed.** TPC-C on eight nodes alone took 306 s. Time limits of 680 s and 300 s stopped `hot-postings` and the 24 nodes after their last runs, so those two have no audit.
+- **A thousand nodes.** Creating tenant 20,624 got `503 node 30 does not answer; try again`, after about five minutes, and `rookery-bench cells` gave up. The run kept 25 cores busy on average, idle spell included, and 101 GB stayed free.
+  At that pace 200,000 would take some 50 minutes. What took the CPU was not profiled.
+- **The autopilot cannot be measured from twelve nodes at 40,000 tps on 32 cores.** They leave the simulated network three, which were 96% busy, and the round trip was 2.6 to 3.5 ms with a p99 of 8 to 10.
+  It stayed on twelve, 15 of 20 windows were over the limit, and the run was void.
+- **No pool of the measure could be retired** in this build, by a mistake in its client that 7bbe7c63 mends. With such pools, at 18,000 tps on three nodes, a rolling restart made 16% of the transactions late and failed none that had begun.
+  After a kill and a zone's loss, over 1% were late for 2 s. After the node's return that lasted until second 12, and after the zone's until second 4.
+
+# Runs between 686a2d9a and 1de146b7
+These sections stood in docs/benchmarks.md. Their builds differ, many were `quick` ones on a busy machine, and some figures are older than 686a2d9a. Fixes since then added [6 to 20% to a commit's CPU](what-the-fixes-cost.md).
+
+## How fast is one database, beside PostgreSQL?
+    make bench
+
+Three nodes with default settings, beside PostgreSQL 15 with two standbys and quorum commit, direct and behind PgBouncer. All three copies share 8 cores of an idle
+AMD EPYC virtual machine, and the client has 8 others. **Loopback, data on tmpfs,** and a flush of 2 ms. Each side has its best number of clients, and three runs of
+20 to 40 s in turn, with another workload running on other cores. Runs so short pay for less compaction and vacuum than the command's 60 s.
+
+| workload | side | clients | median tps | worst | CPU for a commit, µs | retried |
+| --- | --- | --- | --- | --- | --- | --- |
+| select-only | Rookery | 512 | 89,851 | 81,187 | 78 | |
+| | PostgreSQL | 128 | 127,030 | 118,845 | 63 | |
+| | PgBouncer | 64 | 41,405 | 38,759 | 160 | |
+| simple-update | Rookery | 512 | 15,572 | 14,649 | 468 | |
+| | PostgreSQL | 128 | 11,812 | 11,635 | 515 | |
+| | PgBouncer | 256 | 8,139 | 7,941 | 904 | |
+| tpcb-like | Rookery | 256 | 9,298 | 8,775 | 746 | |
+| | PostgreSQL | 128 | 6,914 | 6,865 | 864 | |
+| | PgBouncer | 256 | 4,749 | 4,719 | 1,491 | |
+| TPC-C | Rookery | 64 | 2,182 | 2,148 | 2,785 | 0.0% |
+| | PostgreSQL | 32 | 1,651 | 1,622 | 3,376 | 13.4% |
+| | PgBouncer | 32 | 1,292 | 1,262 | 4,758 | 13.1% |
+
+pgbench runs at scale 100 on skewed keys, at read committed on PostgreSQL. TPC-C has 16 warehouses, and is serializable. For pgbench, PgBouncer pools
+transactions, so its clients use the extended protocol, where the others use prepared statements. For TPC-C it pools sessions.
+
+These figures are through the cluster's shared port, so two thirds of Rookery's connections were forwarded. The command now connects to the leader, where a database's name leads.
+`make bench-cpu` takes these peaks and the main job's CPU at 15,000 tps. With `EARLIER=OTHER/rookery` it runs two builds in turn, and compares the median times of transactions of 4 and of 40 exchanges.
+
+The ratios depend on the setting. [On another machine](first-figures.md), with shorter runs, PostgreSQL was level in simple-update. PgBouncer pooled sessions there,
+and reached 0.54 of direct PostgreSQL in select-only and 0.93 in simple-update.
+
+## How long are the tails?
+The same command and setting: TPC-C in an open loop at about 1,155 tps, which is 70% of PostgreSQL's median. Each side's three runs are in the same order in both columns.
+
+| side | p99, ms | p99.9, ms |
+| --- | --- | --- |
+| Rookery | 67, 59, 60 | 92, 85, 83 |
+| PostgreSQL | 152, 420, 36 | 244, 706, 61 |
+| PgBouncer | 531, 50, 182 | 755, 86, 329 |
+
+## What does a commit across partitions cost?
+    rookery local up --dir D --disk fsync=5ms
+    rookery-bench commits --dir D --clients 1 --seconds 2
+
+Twelve pinned cores of a busy virtual machine, on loopback and tmpfs. Three runs each.
+
+| clients | median time at two partitions, over that at one |
+| --- | --- |
+| 1 | 1.41, 1.43, 1.68 |
+| 4 | 1.05, 1.08, 1.14 |
+| 16 | 1.19, 1.29, 1.61 |
+
+## What does a crowd that reads and then writes get?
+    make crowds
+
+Transactions a second on 1,000 keys, from pgbench without retries, at a round trip of 1 ms and with flushes of 2 ms. A quick build's three nodes shared 8 cores of a
+busy virtual machine with the clients. Each figure is of one run of 3 s, and repeated runs differed by up to four times.
+
+| | whole: 8 clients | 64 | 256 | 1,000 | split: 8 | 64 | 256 | 1,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| read one table, write another | 295 | 1,908 | 5,263 | 4,917 | 298 | 1,522 | 2,777 | 2,919 |
+| baskets | 386 | 1,447 | 2,316 | 1,125 | 217 | 890 | 1,090 | 755 |
+| each writes what the other reads | 463 | 2,125 | 4,647 | 4,246 | 361 | 1,976 | 3,944 | 4,752 |
+| one row, often a popular one | 453 | 487 | 689 | 654 | 421 | 464 | 519 | 551 |
+| two rows in any order | 308 | 1,308 | 1,236 | 959 | 199 | 602 | 724 | 706 |
+
+The aim is that 1,000 clients keep 80% of the best rate. Baskets miss it, and so do two rows on a whole tenant. Four transactions failed, all of the last kind.
+
+## How fast are queries on grown tables?
+    make bench-queries
+
+It times 70 operations of a shop and a helpdesk on PostgreSQL, a whole and a split tenant in turn, at 20,000 and two million rows, and fails if an answer differs.
+The two tenants are neighbours, so neither scans on several threads unless `BENCH=--whole` leaves the split one out.
+These are geometric means at two million rows, of single runs on a busy machine of 32 cores. The shipped build was timed before [the latest changes](morsels-at-partitions.md),
+and a `quick` build, which is slower, with them.
+
+| | aim | shipped, before | `quick`, after |
+| --- | --- | --- | --- |
+| alone, over PostgreSQL | 1.5, none over 5 | 1.62, two over 5 | 2.00, three |
+| beside a neighbour, over PostgreSQL | | 1.97, twelve over 5 | 2.40, seven |
+| split over whole | 1 | 2.04, at worst 29 | 1.64, at worst 4.8 |
+
+## Is a shop with 50,000 orders as quick as on PostgreSQL?
+    make shops SHOPS="oscar pretix --shoppers 1 --checkouts 40 --kinds postgres,whole"
+
+Median ms in SQL, at a round trip of 1 ms, on that shipped build and machine. Each is one run. The machine was far busier during PostgreSQL's run of pretix, which flatters Rookery.
+
+| | PostgreSQL | Rookery |
+| --- | --- | --- |
+| Oscar, a checkout | 695 | 833 |
+| Oscar, the staff's dashboard | 155 | 393 |
+| pretix, a checkout | 1,469 | 972 |
+| pretix, a search of orders | 480 | 1,901 |
+
+## How fast is a bulk load?
+    make bench-load
+
+Five million rows. All three copies and the client share an idle AMD EPYC virtual machine of 8 cores, on loopback and tmpfs, with a flush of 2 ms. The build had no link-time
+optimisation. Each cell is the median seconds of three runs, the worst, and the servers' processor seconds until they had gone quiet.
+
+| shape | Rookery | PostgreSQL, two standbys |
+| --- | --- | --- |
+| COPY, no index | 5.3; 6.5; 39 | 5.3; 5.9; 9 |
+| COPY in the order of a primary key | 5.2; 5.5; 35 | 8.8; 9.0; 18 |
+| the same in ten transactions | 10.4; 10.6; 76 | 10.4; 11.0; 20 |
+| with a second index | 9.6; 11.9; 57 | 19.5; 20.1; 42 |
+| with its keys shuffled | 12.2; 12.6; 51 | 15.9; 16.3; 33 |
+| `pgbench -i`: COPY, then primary keys | 10.3; 10.6; 67 | 6.9; 8.0; 16 |
+
+Every shape takes more processor time than on PostgreSQL, and `pgbench -i` is slower. Loads into a split tenant, or among active neighbours, were not measured.
+
+## What if the data is eight times the memory?
+    make bench-overflow
+
+The same machine, with a real disk: 4 GiB of documents that do not compress, on nodes of 512 MiB. For 20 minutes, 64 clients in a closed loop read or
+replace one at a time, and a tenth of the documents get over half the requests. One run.
+
+| writes a second, and as many reads | slowest write | p99.9 | most memory of a node | a node's disk, MiB |
+| --- | --- | --- | --- | --- |
+| 9,855 | 184 ms | 26 ms | 412 MiB | at most 5,749; 5,246 to 5,359 from the eighth minute |
+
+Throughput is about 45% lower from the second minute to the sixth, while compaction works through the load. The kernel had memory enough to cache the files, so a miss in
+Rookery's cache seldom reached the disk.
+
+## What does it cost to spread one load over many tenants?
+    make bench-tenants
+
+The same machine, on loopback and tmpfs: 128 clients on two cores and the nodes on six. Three runs of 15 s, each on a new cluster.
+
+| tenants | median tps | range | of one tenant's | CPU for a commit, µs |
+| --- | --- | --- | --- | --- |
+| 1 | 16,808 | 15,659 to 20,048 | | 241 |
+| 1,000 | 12,299 | 12,268 to 15,140 | 73% | 433 |
+| 9,000 | 12,194 | 11,301 to 12,499 | 73% | 427 |
+
+## Does an offender slow its neighbours?
+    scripts/neighbours OFFENDER
+
+Three nodes of two pinned cores and 2 GiB, with `--disk fsync=2ms,iops=500,mib=100`, on an idle virtual machine of eight cores, on loopback and tmpfs. The neighbours are one TPC-C tenant at 40 tps, 20 steady
+ones at 20, two that write 32 KiB ten times a second, and 100 that wake now and then. Figures are p99 in ms, in three runs of 30 s.
+
+| offender | worst small neighbour | TPC-C neighbour | the offender's own traffic |
+| --- | --- | --- | --- |
+| `none` | 11, 10, 9 | 19, 15, 16 | |
+| `flooding`: 50,000 tps, of 1,000 declared | 10, 10, 8 | 21, 25, 23 | 13,900 to 15,000 tps |
+| `scanning`: 16 scans of a million rows | 13, 11, 13 | 38, 34, 38 | all 50 tps, p99 9 |
+| `loading`: 4 updates of 250,000 rows | 25, 23, 32 | 46, 38, 32 | all, p99 54 to 73 |
+| `storming`: 5,000 clients that keep reconnecting | 15, 13, 12 | 24, 23, 25 | all, p99 10 |
+
+No neighbour was refused anything. Beside the bulk update there is little to spare. **At a round trip of 1 ms, `scanning` takes the TPC-C neighbour past the limit:** this build gave it 180, 196 and 288 ms,
+and the worst steady one 22, 22 and 27, in runs of 25 s on eight of 32 cores. On a machine that is busy with other work, a TPC-C tenant can miss the limit with no offender at all
+([why](orders-and-round-trips.md)). `sorting` has no current figure. For hostile statements, see [shares.md](../docs/shares.md#what-is-not-covered).
+
+## What if idle tenants all claim their rates at once?
+    scripts/neighbours claiming
+
+The same machine. An earlier autopilot had packed the tenants from six nodes of one core onto three. Then all connected and sent their 50 tps. None was refused.
+
+| claimants | tps | slowest transaction | all within the limit after | nodes in use at the end |
+| --- | --- | --- | --- | --- |
+| 100, three runs | 5,000 | 155 to 209 ms | 1 s | 3, 3, 4 |
+| 400, one run of 60 s | 20,000 | 1,026 ms | 39 s | 6 |
+
+## What does a slow node cost?
+    scripts/slow-node
+
+Six nodes on six cores of a busy machine, with a round trip of 1 ms, serve 520 tenants by name at 1,500 tps. The node that leads the directory becomes slow, and stays so for 55 s.
+One run each, of a build that was not fully optimised.
+
+| fault | found after | other tenants over the limit | its own that were not back within it in 30 s | the last was back after |
+| --- | --- | --- | --- | --- |
+| stopped for 40 ms in every 100 | 8.3 s | 0 of 435 | 6 of 85 | 45 s |
+| 5 ms more on all that it sends | 7.1 s | 0 of 434 | 0 of 86 | 29 s |
+| flushes of 18 ms and not 2 | 6.3 s | 0 of 432 | 1 of 88 | 37 s |
+
+Most of these tenants send less than one transaction a second, so one late answer puts them over. On the twelve separate machines, a delay of 5 ms was found after 6 s.
+A node that lost 40% of its processor to a real-time task was **not found** in 65 s, and 26 of its 37 tenants were not back within the limit in 30 s. Nor was one whose disk was capped at 120 operations a second, but its tenants kept the limit.
+
+## Does packing by measured load help?
+    scripts/packing overload
+    scripts/packing fleet
+
+Nodes of two cores on simulated disks, on an idle virtual machine of four or eight cores, on loopback and tmpfs. Three runs each, with an earlier autopilot, which emptied nodes sooner.
+
+| fleet | nodes on paper | nodes as packed | worst p99, ms |
+| --- | --- | --- | --- |
+| `overload`: 20 tenants write 24 MiB of log a second, on disks of 40 | 3, on which all 20 time out with the autopilot and fair shares off | 13, 14, 13 | 21, 23, 27, from a minute after the load began |
+| `fleet`: 3,000 of Larkspur's tenants, of which four run TPC-C and one floods | 31 by their declared rates | 3, 3, 3 | 28, 33, 38 while it packed; 22, 22, 29 at rest |
+
+In `fleet`, the declared sizes would take 18 nodes of 500 GB. Three nodes is the fewest possible, so plain sums of measured loads do as well there; `overload` is where they fail.
+When the node that led most was killed, 44 to 84 transactions were late or cut off, all within two seconds. On a busy machine the fleet swung between three and five nodes, and its TPC-C tenants passed the limit.
+
+## How well does a node predict its disk?
+    scripts/packing knee DISK
+
+The same setting. The model is fitted on documents of 16 KiB. Three other mixes then climb in steps of 30 s until the median tenant's p99 is 50 ms; the worst tenant gets there sooner.
+Each cell has the model's errors in three runs, and in brackets those of a linear one: bandwidth over the measured write amplification.
+
+| disk | 8 KiB documents | 48 KiB documents | 24 KiB, with small commits |
+| --- | --- | --- | --- |
+| `fsync=2ms,iops=500,mib=30` | +10%, +18%, +11% (+68 to +81%) | +9%, +15%, +8% (+65 to +77%) | +10%, +14%, +16% (+67 to +77%) |
+| `fsync=5ms,mib=50` | -12%, -10%, -13% (+66 to +77%) | -5%, -3%, -12% (+79 to +82%) | -3%, +3%, -9% (+86 to +90%) |
+| `fsync=1ms,iops=150,mib=60` | -5%, -5%, -5% (+74 to +84%) | -15%, -16%, -11% (+53 to +73%) | -7%, -7%, -2% (+70 to +90%) |
+
+On the first disk the model is hopeful, and the ceiling of 80% of the knee is what keeps such a node short of it.
+Working sets (`scripts/packing working-set`) of 2,000, 10,000 and 40,000 rows, of 400,000, were measured at 113%, 107% and 99% of their bytes.
+
+## How near is a plan to the fewest nodes?
+    cargo test --release -p rookery-packer --test plans larkspur -- --nocapture
+
+Generated profiles of 9,000 tenants on 150 nodes, planned on a busy machine. A second plan moves nothing. The bound takes partitions to be divisible at will, and keeps room for one failure.
+
+| nodes short of | planned | lower bound | time |
+| --- | --- | --- | --- |
+| disk writes | 51 | 49 | 0.42 s |
+| space | 66 | 65 | 0.76 s |
+| everything | 66 | 65 | 0.67 s |
+| processor | 54 | 50 | 0.72 s |
+
+## How many transactions cross a learned layout?
+    make cuts CUTS=shares
+
+Four nodes of two threads and the clients share an idle AMD EPYC virtual machine of 4 to 8 cores, on loopback, with a flush of 2 ms and the autopilot off. The build had no link-time optimisation.
+Each cell has the share that crosses in the first 15 s after the cut, the least possible, and the commits of the busiest partition over the mean. `market` is a schema that the partitioner was not developed on.
+
+| workload, closed loop | 4 partitions | 8 partitions |
+| --- | --- | --- |
+| `tpcc` | 8.4%, 8.0%, 1.04 | 9.8%, 9.4%, 1.22 |
+| `tpcc-disguised` | 8.3%, 8.0%, 1.13 | 9.8%, 9.4%, 1.32 |
+| `orm` | 1.9%, 1.7%, 1.01 | 2.0%, 2.0%, 1.04 |
+| `market` | 1.6%, 1.6%, 1.01 | 1.9%, 1.8%, 1.02 |
+| `circles` | 2.4%, 2.2%, 1.01 | 2.6%, 2.6%, 1.03 |
+| `tpcc`, open loop (`RATE=500`) | 8.5%, 8.0%, 1.00 | 9.8%, 9.4%, 1.02 |
+| `tpcc-disguised`, open loop | 8.4%, 8.0%, 1.00 | 9.8%, 9.4%, 1.06 |
+
+TPC-C's terminals are tied to warehouses, so in a closed loop a partition that answers sooner is sent more. New rows keep the share: it stayed within 0.1 points while the `orm` tenant grew fourfold (`growth`).
+Cutting a million transactions over a million families took 9.3 s and 1.0 GiB (`million`). Tracing costs less than runs differ by (`tracing`).
+
+## How does a learned layout compare with hashing?
+    make cuts CUTS=rivals
+
+The same setting. Three tenants on the same nodes take three turns of 6 s, and these are medians. Lock waits, lookups that fanned out and server CPU are for each commit.
+
+| workload | layout | tps | p99 ms | lock waits | waited ms | fanned out | CPU µs | learned over hash, each turn |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| TPC-C, 4 | learned | 1,942 | 214 | 0.43 | 7.5 | 0 | 2,872 | 2.38, 2.41, 2.92 |
+| | hash | 797 | 471 | 0.79 | 21.0 | 0 | 7,201 | |
+| | unsplit | 2,350 | 156 | 0.21 | 4.2 | 0 | 1,728 | |
+| TPC-C, 8 | learned | 3,269 | 118 | 0.38 | 4.5 | 0 | 1,769 | 3.17, 3.74, 3.08 |
+| | hash | 1,030 | 437 | 0.76 | 16.8 | 0 | 5,899 | |
+| | unsplit | 3,545 | 97 | 0.20 | 2.5 | 0 | 1,158 | |
+| `orm`, 4 | learned | 15,860 | 19 | 0.003 | 0.01 | 0.034 | 341 | 2.04, 1.70, 1.90 |
+| | hash | 8,200 | 41 | 0.012 | 0.08 | 0 | 734 | |
+| | unsplit | 19,207 | 15 | 0.002 | 0.00 | 0 | 221 | |
+| `orm`, 8 | learned | 15,732 | 20 | 0.003 | 0.01 | 0.041 | 361 | 2.27, 1.98, 2.17 |
+| | hash | 7,258 | 38 | 0.013 | 0.11 | 0 | 847 | |
+| | unsplit | 18,032 | 15 | 0.002 | 0.00 | 0 | 235 | |
+| `market`, 4 | learned | 9,975 | 32 | 0.042 | 0.18 | 0.056 | 601 | 2.60, 2.79, 2.31 |
+| | hash | 3,609 | 873 | 0.226 | 21.3 | 0 | 1,593 | |
+| | unsplit | 11,786 | 25 | 0.026 | 0.05 | 0 | 348 | |
+
+A tenant that fits one node is quickest unsplit. [The journal](cheap-split-transactions.md) says what a split costs a transaction.
+
+## Does one tenant scale out?
+    make scale-out
+
+Eight nodes, each pinned to a core of a virtual machine, with a round trip of 1 ms and the autopilot off. Clients use only the URL. It is one run of a `quick` build, and compilers shared those cores, so rates swing by half.
+Whole tenants had 48 and 128 clients, and split ones 128 and 384. A gain compares the better runs. 24 nodes have not been measured.
+
+| workload | whole, tps | learned | gain | hashed | cross | requests a commit | processor for a commit, µs: whole; learned |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `tpcc`, cut short | 365, 366 | 1,419 | 3.9 | | 9.8% | 1.4 | 3,630; 4,730 |
+| the same with 128 warehouses, and 96 and 256 clients | 212, in a slow spell | 1,592 | 4.3 over the row above | 290 | 9.3% | 1.8 | 5,910; 4,500 |
+| `orm`: serial ids | 1,528, 1,611 | 3,801, 5,344 | 3.3 | 1,397, 2,102 | 2.1% | 0.4 | 810; 1,170 |
+| `postings`: headers and hidden groups | 1,063, 1,273 | 2,284, 3,160 | 2.5 | 1,040, 1,180 | 2.4% | 0.8 | 940; 1,960 |
+| `hot-postings`: one group has an eighth of them | 1,433, 1,141 | 543, 418 | **0.4** | 375, 471 | 8.9% | 3.1 | 1,010; 5,400 |
+| `documents`: UUIDs and a queue | 1,552, 2,158 | 4,079, 3,741 | 1.9 | 1,451, 1,468 | 9.5% | 1.6 | 670; 1,520 |
+
+A database that is bound by the locks of a few rows gets slower, since each statement under those locks takes another round trip.
+
+    make cuts CUTS=outgrow
+
+TPC-C with 48 warehouses and 192 clients, on nodes of one core. Three nodes have the autopilot off. Twelve have it on, and are given no command. The command runs on one machine, as in the first row.
+
+| where | 3 nodes, tps | 12 nodes, tps | gain |
+| --- | --- | --- | --- |
+| pinned cores of one busy machine, on loopback | 466 to 968 | 2,099, 2,406, 2,371 | 2.4 over the best on three |
+| separate machines, about 1 ms apart | 911 to 1,170 | 1,237 to 1,450 | 1.3 |
+| the same, with `tpcc run --batched --clients 288` | 2,520, 2,082, 2,416 | 3,091, 3,400, 3,835 | 1.5 |
+
+What limits the last two is not known. On machines whose network took over half of their one core, the tenant was not split at all, since no node seemed full.
+
+## How fast is a split, and what do its clients notice?
+    make bench-split BENCH=700
+
+A schema with chains of foreign keys gets 4 and then 5 partitions. Five nodes of a quick build and the clients share twelve cores of a very busy machine, on tmpfs, at a round trip of 1 ms.
+Each row is one run, and no transaction met an error. The aims of 100 MB/s and a p99 of 50 ms were missed there. [The journal](pages-of-marks.md) has the worse runs too.
+
+| 683 MB | seconds | p99 before, ms | during | longest pause, ms | MB written, with compactions |
+| --- | --- | --- | --- | --- | --- |
+| to 4, idle | 13 | | | | 5,187 |
+| to 5, idle | 4.5 | | | | 2,749 |
+| to 4, at 500 transfers a second | 42 | 40 | 60 | 69 | 5,056 |
+| to 5, at 500 transfers a second | 12 | 31 | 62 | 84 | 1,498 |
+
+## What do clients notice when a replica moves?
+    rookery local up --dir D --nodes 4 --disk fsync=2ms --node-memory 1GiB --node-cores 4
+    rookery-bench moves --dir D --megabytes 500 --rate 1500 --orders move
+
+Ten pinned cores of a busy virtual machine, on loopback and tmpfs. Transfers between accounts of 1 kB arrive in an open loop while the table is summed again and again. No transaction met an error.
+
+| | 0.5 GB | 2 GB | 8 GB |
+| --- | --- | --- | --- |
+| seconds | 11 | 35 | 166 |
+| slowest transaction, ms | 28 | 39 | 166 |
+| p99 during, over p99 before | 0.97 | 1.25 | 0.91 |
+| most memory of a node, MiB | 339 | 562 | 733 |
+
+The slowest transaction is the slowest for any reason, and memory grows as the cache fills.
+
+## And when many move at once?
+    rookery local up --dir D --nodes 6 --zones 3 --node-cores 2 --disk fsync=2ms --rtt 1ms
+    rookery-bench handovers --dir D --tenants 100 --rate 600 --seconds 10
+
+Half of 100 tenants are moved at once. One run, on eight cores of a busy machine.
+
+| | at rest | leaders are transferred | replicas move | a node is drained |
+| --- | --- | --- | --- | --- |
+| slowest transaction, ms | 34 | 48 | 57 | 75 |
+
+On three cores it was 223 ms, and 203 for tenants that were not moved. The journal has the figures of [`make pools`](retiring-connections.md) and
+[`make failover-by-name`](names-that-follow-leaders.md#through-a-caching-resolver).
+
+## How many tenants fit on five nodes?
+    rookery local up --dir D --nodes 5 --node-cores 3 --node-memory 8GiB
+    rookery-bench tenants --dir D --tenants 100000 --creators 32 --rows 10 --busy 500 --idle-seconds 70,85 --wake 500
+
+100,000 tenants with ten rows each, of which 500 commit once a second. One run, on 16 cores of a busy machine, on loopback and tmpfs, so flushes cost nothing.
+
+| | p50 | p99 | slowest |
+| --- | --- | --- | --- |
+| create, the first 1,000 | 11.0 ms | 19.3 ms | 24 ms |
+| create, the last 1,000 | 11.7 ms | 25.7 ms | 36 ms |
+| a busy tenant's commit | 1.6 ms | 8.5 ms | 204 ms |
+| connect to a sleeping tenant and query it | 4.7 ms | 9.9 ms | 22 ms |
+| the same after all nodes were killed | 5.0 ms | 13.9 ms | 15 ms |
+
+A node held 398 to 628 MiB and used 11 to 32% of a core, the busy tenants included. After all five were killed, all were up again in 11.4 s.
+
+## Does it work with a thousand nodes?
+    make scale SCALE="--tenants-per-node 100"     # half an hour on one core, and 3.4 GB
+
+Only in the simulator: whole nodes in three zones, with the autopilot on, and one seed at each size. The 1,000 formed nine cells of 106 to 119. One tenant for every two nodes commits
+once a second, and at each fault connects anew through any node. The others are idle. Times are simulated, until every such tenant that kept a majority was served.
+
+| | 100 nodes | 300 | 1,000 |
+| --- | --- | --- | --- |
+| most links of a node, at rest | 99 | 107 | 125 |
+| a zone goes down | 2 s | 2 s | 3 s |
+| a controller goes down | 1 s | 2 s | 2 s |
+| all three nodes of the root go down | 2 s | 2 s | 2 s |
+| every node is back | 1 s | 1 s | 1 s |
+
+No acknowledged commit was lost. A node that restarts asks its peers about each of its replicas, so its traffic then grows with its replicas and not with the fleet. The root sees every name,
+so it does more than other directories while tenants are created. With a million tenants on 1,000 nodes, no faults have been run. To fit in one computer, the simulated mirrors of a cell share their records.
+
+An idle node in a cell of 100 real processes takes [1.0% of a core](restarts-by-degrees.md#an-idle-node), in a quick build on a busy machine. `make thousand-nodes` runs those faults on real processes.
+It has been run with 120 of them in three cells, and 6,000 tenants: all were served 0.4 s after a zone was killed, and no commit was lost.
+
+## What do going back and moving in cost?
+    make going-back
+
+Three nodes of two cores on one busy machine with 32 AMD EPYC cores, and MinIO on loopback as `PLACE`. One run of each.
+
+| | goal | found |
+| --- | --- | --- |
+| random moments under pgbench, across a split and a failover, that add up and are right to a second | 20 of 20 | 20 of 20 |
+| commits that a cluster lacks after it was lost under load | 10 s | 4.0 s |
+| archiving's share of the nodes' CPU, with 9,000 tenants at 4,000 tps | 5% | 1.0% |
+| files uploaded for those tenants | | 1.5 a second, and about 1,500 every two minutes to sort them |
+| their first backups | | 80 s, and 15 requests each |
+| an import of pgbench at scale 100 under 500 tps, with the importer and a node killed | both sides equal | equal, and following after 106 s |
+| how long nobody can write at its end | 10 s | 1.1 s |
+
+# Runs up to 686a2d9a
 
 This is docs/benchmarks.md as it was at that release: every run with its commit, the comparisons with earlier builds, and the aims that were met or missed.
-"Now" and "the present build" mean the build of each run. [The page](../docs/benchmarks.md) keeps the figures that still describe the product. These do not:
+"Now" and "the present build" mean the build of each run. These no longer describe the product:
 
 - Moves of rows under "Moves", and the drift under "Cutting", were made by [the mover that was removed](moving-rows.md). So were half of the transactions crossing during a move.
 - The `sorting` offender ran before sorts could [spill](spilling.md).

@@ -35,7 +35,7 @@ Retiring a session until it happens to land right was dropped on paper: the name
 At first the busiest node shed the newcomers as surplus before they had shown where they belong.
 
 ## What it all gains
-The goals were 6, 4, 3 and 2 times on eight nodes. [The gains](../docs/benchmarks.md#does-one-tenant-scale-out) are 4.7, 1.7, 1.6 and 1.3, so **all four are missed.**
+The goals were 6, 4, 3 and 2 times on eight nodes. [The gains](benchmark-runs.md#does-one-tenant-scale-out) are 4.7, 1.7, 1.6 and 1.3, so **all four are missed.**
 Before these changes, one run each gave `documents` 1,210 tps split and 1,500 whole, and `orm` 3,900 and 1,000. So `orm` split is no faster than it was, though it makes half the requests:
 its ratio follows the whole tenant's rate, which ran from 1,000 to 3,300 on this machine. The old and new builds were not timed in turn.
 

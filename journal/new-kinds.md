@@ -30,5 +30,5 @@ profile-guided and the new one quick, so compare the waits and not the speeds. N
 **A queue at the fence.** `scripts/crowds` lost 104 transactions when a database with one popular row was split. The queue was longer than the fence's patience, so those in it were made to give way, and could then not write.
 Most had shown their clients nothing. A first step that queues for a soft lock while a fence is up now ends, and its gateway begins it again under the new layout.
 
-**Left.** With 1,000 clients, a popular row or two rows in any order give a third of their best rate ([the figures](../docs/benchmarks.md#what-does-a-crowd-that-reads-and-then-writes-get)), and after a move a popular row
+**Left.** With 1,000 clients, a popular row or two rows in any order give a third of their best rate ([the figures](benchmark-runs.md#what-does-a-crowd-that-reads-and-then-writes-get)), and after a move a popular row
 gives a third for over 4 s. Neither was profiled. The lock table's queue is a list that each release searches, and a whole queue is carried, so that each turn then takes several round trips.

@@ -30,7 +30,7 @@ A key still costs 70 to 90 µs over all nodes, since every partition is asked ab
 A row with 300,000 children, whose family changes every 30 ms, took over two minutes to split. Each round carries all the children, and that leaves a tombstone for each in the shadow that they left.
 A lookup there searched for the next row, past all those tombstones. So the rounds took 9, 16, 18, 28 and 34 s, and outgrew the longest delay of 20 s. They now stay at 11 to 13 s, at a load of 80.
 
-A delay as long as one carry is also too short, since it takes two to get to an empty round. It is now three. Three such splits then took 26, 25 and 55 s, which is still slow:
+A delay as long as one carry is also too short, since it takes two to get to an empty round. It is now three. Three such splits then took 26, 25 and 55 s, and three more 224 s with their loading and merges. That is still slow:
 the family is carried at least three times, and its writers wait up to 20 s.
 
 ## Where the aims stand

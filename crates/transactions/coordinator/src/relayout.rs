@@ -665,9 +665,7 @@ impl Mover {
         } else if is_long || is_shrinking && bytes > NEGLIGIBLE_BYTES {
             if !is_shrinking {
                 let longest = if was_copied { SLOW_BATCH } else { DELAY_MAX };
-                let has_carried = batches == 1 && keys < BATCH_KEYS_MAX && took >= SLOW_BATCH;
-                let times = if has_carried { CARRIES_PER_DELAY } else { 1 };
-                self.stall(longest.min(batch_time(took, batches, keys) * times), OUTRUN);
+                self.stall(longest.min(delay_after_round(took, batches, keys)), OUTRUN);
             }
             self.bytes_before = bytes;
         } else if let Some(then) =
@@ -924,6 +922,11 @@ impl Branches {
 /// One that has sifted very many keys counts as several.
 fn batch_time(took: Duration, batches: u32, keys: usize) -> Duration {
     took / batches.max((keys / BATCH_KEYS_MAX) as u32).max(1)
+}
+
+fn delay_after_round(took: Duration, batches: u32, keys: usize) -> Duration {
+    let has_carried = batches == 1 && keys < BATCH_KEYS_MAX && took >= SLOW_BATCH;
+    if has_carried { took * CARRIES_PER_DELAY } else { batch_time(took, batches, keys) }
 }
 
 fn is_well_below(amount: usize, other: usize) -> bool {

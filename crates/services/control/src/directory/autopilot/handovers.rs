@@ -130,7 +130,9 @@ impl DirectoryLeader {
                 Some(Phase::NewLoad) => self.monitor().health.is_strained(id),
                 _ => self.monitor().health.has_long_been_strained(id),
             };
-            let is_strained = is_strained || self.monitor().tails.of(id).stays_over_limit;
+            // That takes as long to tell as a load is new, so until then it is about an earlier one.
+            let stays_over_limit = self.monitor().tails.of(id).stays_over_limit;
+            let is_strained = is_strained || stays_over_limit && phase != Some(Phase::NewLoad);
             let (capacity, line) = {
                 let census = self.directory.census.lock();
                 (census.capacity(id)?, census.processors.line(id, is_strained))

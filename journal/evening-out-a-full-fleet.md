@@ -47,7 +47,16 @@ always led nothing. A node's own use now includes what the kernel may have spent
 ## A rolling restart
 A stopping node looks idle and still has its clients, so the autopilot ordered their leaders back: 105 in one restart of six nodes. The orders were carried out after the restart, when the pools had gone elsewhere,
 and three tenths of the fleet's transactions were then forwarded. A stopping node now reports no capacity. It also deals its leaders out by their sessions, where it went by count.
+In one run since, no leader was ordered back, and no transaction that had begun failed. **The limit was still missed, and by more:** 9.6% were late against 2.4%. Both runs were void.
 
 ## A sixfold peak
 From three nodes of seven, to 10,000 tps, with tenants of 22 MB on average. The first plan came within six seconds, and made 36 copies to move 13 leaders, so as to keep the sets of nodes few.
 The swamped nodes sent them all at the least pace, and the first leaders arrived 17 s later.
+In each 10 s from the peak on, 14, 25, 22, 6 and 6% were late. A tenant of over 4 MiB now changes one replica only. In the next run the leaders arrived after 7 s, and 7, 2, 6, 2 and 1% were late.
+That run had spread over all seven nodes before its peak, so the two do not compare, and **30 s is not shown.** It had spread because the bulk load had kept tenants over the limit, which no longer counts against a new load.
+
+## Left
+- Forwarding seems to leave more than half of a leader's work behind. A node whose large pools are all pinned therefore stays the busiest.
+- On a swamped node a plan takes seconds, and the census waits for it: rounds were up to 6 s apart.
+- The packer may still relieve nodes for a bulk load that ended a few seconds ago.
+- Settling from twelve nodes was not run. On 32 cores that leaves the measure's network too few at 40,000 tps.

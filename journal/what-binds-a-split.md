@@ -66,4 +66,4 @@ So `documents` gained a fifth to a half, and `postings` nothing that shows throu
 ## A rising load
 `scripts/cuts ramp` on five nodes, from 480 to 2,400 tps in 195 s. The autopilot split `orm` in three at 800 tps, about half of what it can commit whole, and later in four. `strangers` stayed whole.
 **The split did not keep the limit.** The p99 was 614 ms while rows moved, against 83 without the autopilot, and both tenants fell behind by 1,600 tps. The worst minute committed 14% less than without.
-On three partitions a commit cost twice as much in all, and its busiest node as much as before. The cutter's prediction leaves out forwarding and followers, which is why it promised 7 times on eight nodes. That is left to do.
+On three partitions a commit cost twice as much in all, and its busiest node as much as before. The cutter's prediction leaves out forwarding and followers, which is why it promised 7 times on eight nodes. It now also gives a figure for short transactions, with 0.9 of a transaction for each that is forwarded and 0.4 for the followers. Those were fitted to the runs above, and decide nothing.

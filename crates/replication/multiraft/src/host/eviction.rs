@@ -17,7 +17,8 @@ use crate::replica::{IDLE_AFTER, Replica};
 const SHORT_EIGHTHS: usize = 7;
 /// Fewer replicas take too little memory to matter.
 const OVERRUN_REPLICAS_MIN: usize = 1024;
-const OVERRUN_FOLLOWER_IDLE_MIN: Duration = Duration::from_secs(5);
+/// An evicted follower forgets its leader, and two can unseat it. So this outlasts the pauses of ordinary transactions.
+const OVERRUN_FOLLOWER_IDLE_MIN: Duration = Duration::from_secs(15);
 /// A leader with a silent transaction is used every 15 s, and gives its sequences back within 25 s of its last.
 const OVERRUN_LEADER_IDLE_MIN: Duration = Duration::from_secs(30);
 
@@ -61,7 +62,7 @@ impl Host {
         for (partition, slot) in &self.slots {
             if let Slot::Loaded(replica) = slot
                 && self.out.now - replica.used_at >= idle_min(replica)
- && replica.is_evictable()
+                && replica.is_evictable()
                 && !self.awake.contains(partition)
                 && !self.untruncated.contains(partition)
                 // Its claim to be salvaged rests on having led, and must not weaken once it is made.

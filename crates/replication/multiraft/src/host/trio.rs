@@ -317,13 +317,13 @@ fn a_node_that_is_overrun_evicts_followers_within_seconds_and_leaders_in_half_a_
         for partition in (1..partitions).map(|it| PartitionId(100 + it)) {
             trio.tell(LEADER, Event::Create { partition, voters: NODES.into() });
         }
-        [25, 45].map(|second| {
+        [12, 35, 45].map(|second| {
             while trio.now.0.as_secs() < second {
                 trio.tick(0);
             }
             [LEADER, 1].map(|node| trio.nodes[node].0.replicas().count())
         })
     };
-    assert_eq!(loaded_of(1100), [[1100, 1100], [1100, 1100]]);
-    assert_eq!(loaded_of(1300), [[1300, 600], [600, 600]]);
+    assert_eq!(loaded_of(1100), [[1100, 1100]; 3]);
+    assert_eq!(loaded_of(1300), [[1300, 1300], [1300, 600], [600, 600]]);
 }

@@ -23,5 +23,5 @@ Median ms of five runs in turn, and in brackets the worst, on 150,000 rows: quic
 - **Seed 990007** had a query of 11 joins that spent the planner's effort, after which nothing was hashed. A join is now hashed then unless an index has a column of its condition.
   That query read 1,242,913 rows in 3.9 s on a whole tenant, and now 1,513 in 28 ms.
 
-**What the comparison still reports.** In six seeds of about 200, a plan by chance over the large table outlasted the tool's minute on a busy machine. Two others differed in an error.
+**What the comparison still reports.** In seven seeds of about 250, a plan by chance over the large table outlasted the tool's minute on a busy machine. One had a `LIMIT` among values of `char(n)` that are equal but for their spaces. Three differed in an error, whose causes are inferred from their schemas.
 PostgreSQL fails to check a foreign key again after `ALTER COLUMN TYPE` if forced row security hides the parents. And it makes that key anew, which then acts after the table's other keys. Here it keeps its place.

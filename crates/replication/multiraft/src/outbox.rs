@@ -59,6 +59,7 @@ impl Outbox {
         let (&to, first) = self.unsent.iter().min_by_key(|(_, unsent)| unsent.due)?;
         if self.paced_until <= now + BURST {
             self.paced_until = self.paced_until.max(now) + ENVELOPE_INTERVAL;
+            if crate::sw::on(0) { self.paced_until = self.paced_until + ENVELOPE_INTERVAL * 2; } // SWITCH
         } else if now < first.due {
             return None;
         }

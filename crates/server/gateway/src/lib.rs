@@ -231,3 +231,5 @@ async fn enforce_suspensions(tenants: Arc<Tenants>, registry: Arc<SessionRegistr
         registry.terminate_all_of(&tenants.await_suspension().await, SUSPENDED);
     }
 }
+#[path = "../../../switches.rs"] // SWITCH
+mod sw; // SWITCH

@@ -42,6 +42,7 @@ impl Batching {
     }
 
     fn share_of(&self, longest: Duration) -> Duration {
+        if crate::sw::on(4) { return longest * if crate::sw::on(6) && longest == LOOK_DELAY_MAX { 2 } else { 1 }; } // SWITCH
         longest / 100 * self.percent.load(Relaxed) as u32
     }
 }

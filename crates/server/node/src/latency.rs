@@ -2,8 +2,8 @@
 //!
 //! Only what a node sends is held back: for half the round trip on the way to another node, which
 //! does the same, and for all of it on the way to a client. A write is copied to a queue and returns
-//! at once. One thread passes each write to its socket when it is due, because the runtime's timers
-//! are no finer than a millisecond.
+//! at once. A thread passes each write to its socket when it is due, because the runtime's timers
+//! are no finer than a millisecond. A larger node has several, since one can send only some 80,000 a second.
 //!
 //! Left out: the round trip of TCP's own handshake, loss, and any limit on bandwidth.
 
@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use rand::seq::IndexedRandom;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -34,39 +35,46 @@ const RETRY_PAUSE: Duration = Duration::from_micros(200);
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(100);
 /// How long the last bytes of a closed connection wait for a receiver that does not read.
 const LINGER_MAX: Duration = Duration::from_secs(30);
+const CORES_PER_THREAD: usize = 4;
+const THREADS_MAX: usize = 4;
 
 pub type Connection = Either<Direct, Delayed>;
 
 /// The default adds nothing.
 #[derive(Clone, Default)]
-pub struct Latency(Option<(Duration, Arc<Schedule>)>);
+pub struct Latency {
+    round_trip: Duration,
+    /// The first is for other nodes, so that nothing sent to them waits behind the answers to clients.
+    schedules: Arc<[Arc<Schedule>]>,
+}
 
 impl Latency {
-    pub fn start(round_trip: Duration) -> io::Result<Latency> {
-        if round_trip.is_zero() {
-            return Ok(Latency::default());
-        }
-        let schedule = Arc::new(Schedule::default());
-        let served = schedule.clone();
-        std::thread::Builder::new().name("latency".into()).spawn(move || served.serve())?;
-        Ok(Latency(Some((round_trip, schedule))))
+    pub fn start(round_trip: Duration, cores: usize) -> io::Result<Latency> {
+        let start = |_| {
+            let schedule = Arc::new(Schedule::default());
+            let served = schedule.clone();
+            std::thread::Builder::new().name("latency".into()).spawn(move || served.serve())?;
+            Ok(schedule)
+        };
+        let threads = if round_trip.is_zero() { 0 } else { THREADS_MAX.min(1 + cores / CORES_PER_THREAD) };
+        Ok(Latency { round_trip, schedules: (0..threads).map(start).collect::<io::Result<_>>()? })
     }
 
     pub fn to_node(&self, stream: TcpStream) -> Connection {
-        self.delay(stream, |round_trip| round_trip / 2)
+        delay(stream, self.round_trip / 2, self.schedules.first())
     }
 
     pub fn to_client(&self, stream: TcpStream) -> Connection {
-        self.delay(stream, |round_trip| round_trip)
+        let own = self.schedules.get(1..).and_then(|it| it.choose(&mut rand::rng()));
+        let own = own.filter(|_| crate::sw::on(5)); // SWITCH
+        delay(stream, self.round_trip, own.or(self.schedules.first()))
     }
+}
 
-    fn delay(&self, stream: TcpStream, share: fn(Duration) -> Duration) -> Connection {
-        let Some((round_trip, schedule)) = self.0.clone() else {
-            return Either::Left(Direct(stream));
-        };
-        let socket = Arc::new(Socket { stream, queue: Mutex::default() });
-        Either::Right(Delayed { socket, delay: share(round_trip), schedule })
-    }
+fn delay(stream: TcpStream, delay: Duration, schedule: Option<&Arc<Schedule>>) -> Connection {
+    let Some(schedule) = schedule.cloned() else { return Either::Left(Direct(stream)) };
+    let socket = Arc::new(Socket { stream, queue: Mutex::default() });
+    Either::Right(Delayed { socket, delay, schedule })
 }
 
 pub struct Delayed {
@@ -240,7 +248,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (stream, _) = listener.accept().await.unwrap();
-        let mut server = Latency::start(round_trip).unwrap().to_client(stream);
+        let mut server = Latency::start(round_trip, 8).unwrap().to_client(stream);
         let sent = Vec::from_iter((0..8 * IN_FLIGHT_BYTES_MAX).map(|it| (it % 251) as u8));
 
         let writing = async {

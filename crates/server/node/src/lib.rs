@@ -20,6 +20,8 @@ mod direct;
 mod dns;
 mod env;
 mod gauges;
+mod heap;
+mod huge_pages;
 mod latency;
 mod listeners;
 mod machine;
@@ -40,9 +42,11 @@ mod watchdog;
 pub use config::{CertificateFiles, Config, Dns, Plaintext, SharedPorts};
 pub use credentials::read_secret;
 pub use cutter::serve_cut;
+pub use heap::{ALLOCATOR, Allocator};
 pub use latency::ROUND_TRIP_MAX;
 pub use node::{Node, Parts};
-pub use process::{ALLOCATOR, Allocator};
 pub use rookery_admission::Resources;
 pub use rookery_storage::{DiskSpec, parse_size};
 pub use server::run;
+#[path = "../../../switches.rs"] // SWITCH
+mod sw; // SWITCH

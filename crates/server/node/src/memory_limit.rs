@@ -6,11 +6,11 @@
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{io, ptr, thread};
+use std::{io, thread};
 
 use rookery_admission::{Resources, Shares};
 
-use crate::process;
+use crate::{heap, process};
 
 const RESIDENT_PERCENT_MAX: u64 = 90;
 /// Even if the process is too large already, since ending every session would not cure that.
@@ -38,7 +38,7 @@ pub fn start(shares: &Arc<Shares>) -> io::Result<()> {
             // Pages that were freed and not yet handed back must not get anyone refused.
             let may_bind = capacity < 2 * held_bytes || peak_bytes >= held_bytes + FREED_BYTES_MIN;
             if may_bind && capacity < resources.budgets_bytes_max() {
-                return_freed_pages();
+                heap::return_freed_pages();
                 capacity = capacity_bytes(resources, memory.held_bytes());
             }
             memory.set_capacity(capacity);
@@ -59,14 +59,4 @@ fn capacity_bytes(resources: Resources, held_bytes: u64) -> u64 {
     let room_bytes = (percent_bytes * RESIDENT_PERCENT_MAX).saturating_sub(other_bytes);
     let least_bytes = BUDGETS_BYTES_MIN.max(percent_bytes * BUDGETS_PERCENT_MIN);
     room_bytes.max(least_bytes).min(resources.budgets_bytes_max())
-}
-
-#[allow(unsafe_code)]
-fn return_freed_pages() {
-    // The number stands for all arenas.
-    let command = c"arena.4096.purge".as_ptr();
-    // SAFETY: the name ends in a zero, and this command neither reads nor writes a value.
-    unsafe {
-        tikv_jemalloc_sys::mallctl(command, ptr::null_mut(), ptr::null_mut(), ptr::null_mut(), 0)
-    };
 }

@@ -1,4 +1,4 @@
-//! The process as a whole: its allocator, its limits and its end.
+//! The process as a whole: its limits and its end.
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -9,26 +9,9 @@ use std::{env, fs, panic, thread};
 use anyhow::{Context, Result};
 use rookery_runtime::panic::is_changing_shared_state;
 use rustix::fs::Mode;
-use tikv_jemallocator::Jemalloc;
-
-/// The global allocator of a process that runs a node. Its jemalloc also stands in for `malloc`, so
-/// RocksDB uses it too. `.cargo/config.toml` tunes it to hand freed memory back within seconds.
-pub type Allocator = rookery_budget::Allocator<Jemalloc>;
-pub const ALLOCATOR: Allocator = rookery_budget::Allocator(Jemalloc);
 
 /// How long a node that must end goes on, so that its links can send what they have queued.
 const WARNING_TIME: Duration = Duration::from_millis(200);
-
-/// For a worker, which frees a batch's blocks and soon wants as many again. A thread's cache is otherwise
-/// emptied into its arena beyond twenty of the larger ones.
-#[allow(unsafe_code)]
-pub fn cache_more_blocks() {
-    let mut blocks_by_size = c"1-512:1000|513-14336:100".as_ptr();
-    let (name, none) = (c"thread.tcache.ncached_max.write".as_ptr(), std::ptr::null_mut());
-    let (value, bytes) = ((&raw mut blocks_by_size).cast(), size_of_val(&blocks_by_size));
-    // SAFETY: both strings end in a zero, and this command takes a pointer to one and gives nothing.
-    unsafe { tikv_jemalloc_sys::mallctl(name, none, none.cast(), value, bytes) };
-}
 
 /// Every client and every file of the store takes a descriptor.
 pub fn raise_open_file_limit() {

@@ -41,7 +41,7 @@ use tokio::task::coop::has_budget_remaining;
 use crate::batching::{Batching, LoadMeter};
 use crate::spares::Spares;
 use crate::watchdog::{Thread, Watchdog};
-use crate::{priority, process, thread_clock};
+use crate::{heap, priority, thread_clock};
 
 /// Several times what it costs to wake a thread.
 const ROUND_MAX: Duration = Duration::from_micros(300);
@@ -332,7 +332,7 @@ impl WorkerLocal {
     /// Returns only if another thread has taken over.
     fn work(mut self) {
         let (scheduler, desk, thread) = (self.scheduler, self.desk(), Thread::current());
-        process::cache_more_blocks();
+        heap::cache_more_blocks();
         *desk.thread.lock() = Some(thread.clone());
         desk.is_in_deferred_round.store(false, SeqCst);
         let (mut deferred_due, mut batch_began) = (Duration::ZERO, Duration::ZERO);

@@ -105,7 +105,7 @@ impl Server {
         let info = announce(&config, id, listening, &own);
 
         let env: SharedEnv = Arc::new(ServerEnv::start(cores).context("cannot start threads")?);
-        let latency = Latency::start(config.round_trip).context("cannot start threads")?;
+        let latency = Latency::start(config.round_trip, cores).context("cannot start threads")?;
         let network =
             start_network(&config, &directory, &env, &info, &keyring, &latency, listening)?;
         let disk_bytes = config.disk.size_bytes;
@@ -131,6 +131,8 @@ impl Server {
             .inspect_err(|error| halt_if_damaged(&directory, &scrubber, error))?;
         gauges::add(&node);
         memory_limit::start(&node.shares).context("cannot start threads")?;
+        crate::huge_pages::start(node.cluster.latencies().clone(), memory_bytes)
+            .context("cannot start threads")?;
         let addresses = recall_company(&network, &node, &directory, &*log, files, &info.address)?;
         network.connect(node_port.open()?, addresses);
         let name_server = start_name_server(&config, &node, dns_sockets)?;

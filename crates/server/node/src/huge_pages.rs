@@ -1,0 +1,206 @@
+//! Puts a busy node's heap on transparent huge pages, and takes it off them again. See `journal/huge-pages.md`.
+//!
+//! A transaction touches hundreds of small blocks, on as many pages, so it misses the TLB all the time. But
+//! a worker that faults a huge page in can stall for milliseconds, and handing any freed page back splits one.
+//! So the heap grows by ordinary pages, and a thread of its own *collapses* each stretch of 2 MiB that is mostly
+//! in memory (`MADV_COLLAPSE`, Linux 6.1). Meanwhile the allocator keeps freed pages for longer.
+//!
+//! Once the node is quiet or short of memory, those go back, and the huge pages are split. From Linux 6.12, that
+//! also frees what a collapse filled in and nobody has used.
+
+#![allow(unsafe_code)]
+
+use std::collections::BTreeMap;
+use std::ffi::c_int;
+use std::ptr::{null_mut, without_provenance_mut};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use rookery_transaction::LatencyCounter;
+
+use crate::{heap, process};
+
+const PAGE_BYTES: usize = 4 << 10;
+const HUGE_BYTES: usize = 2 << 20;
+const PAGES: usize = HUGE_BYTES / PAGE_BYTES;
+const RESIDENT_PAGES_MIN: usize = PAGES / 2;
+const MADV_COLLAPSE: c_int = 25;
+
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+const BUSY_TRANSACTIONS_PER_SECOND: f64 = 1000.0;
+/// So that a mere burst changes nothing.
+const BUSY_AFTER: Duration = Duration::from_secs(2);
+const QUIET_AFTER: Duration = Duration::from_secs(30);
+/// Of the node's memory. Up to the first it begins, and beyond the second it gives up.
+const RESIDENT_PERCENT: std::ops::Range<u64> = 65..80;
+/// A collapse holds up whoever touches its stretch, so there is a pause of this many times as long.
+const PAUSE_PER_COLLAPSE: u32 = 7;
+/// A stretch that was split and has been filled again looks like a huge page, so each is collapsed again.
+const RECOLLAPSE_AFTER: Duration = Duration::from_secs(60);
+
+pub fn start(commits: Arc<LatencyCounter>, memory_bytes: u64) -> io::Result<()> {
+    // A collapse does not heed this setting by itself.
+    let setting = fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
+    if !setting.is_ok_and(|it| !it.contains("[never]")) || rustix::param::page_size() != PAGE_BYTES
+        || std::env::var_os("NOHUGE").is_some() // SWITCH
+    {
+        return Ok(());
+    }
+    let tend = move || {
+        let (mut demand, mut pages) = (Demand::default(), None);
+        let (mut reviewed_at, mut counted) = (Instant::now(), 0);
+        loop {
+            thread::sleep(REVIEW_INTERVAL.saturating_sub(reviewed_at.elapsed()));
+            let (now, count) = (Instant::now(), commits.read().transactions());
+            demand.note(now - reviewed_at, count - counted);
+            (reviewed_at, counted) = (now, count);
+            let percent = || process::resident_bytes().unwrap_or(0) * 100 / memory_bytes;
+            if demand.wants_huge_pages(pages.is_some(), percent) {
+                let pages = pages.get_or_insert_with(HugePages::begin);
+                pages.collapse(heap_stretches(), now + REVIEW_INTERVAL);
+            } else {
+                pages = None;
+            }
+        }
+    };
+    thread::Builder::new().name("rookery-pages".into()).spawn(tend).map(drop)
+}
+
+#[derive(Default)]
+struct Demand {
+    busy_for: Duration,
+    /// Until the node counts as quiet.
+    time_left: Duration,
+}
+
+impl Demand {
+    fn note(&mut self, period: Duration, transactions: u64) {
+        let is_busy = transactions as f64 >= BUSY_TRANSACTIONS_PER_SECOND * period.as_secs_f64();
+        self.busy_for = if is_busy { self.busy_for + period } else { Duration::ZERO };
+        self.time_left = match self.busy_for >= BUSY_AFTER {
+            true => QUIET_AFTER,
+            false => self.time_left.saturating_sub(period),
+        };
+    }
+
+    fn wants_huge_pages(&self, has_them: bool, resident_percent: impl FnOnce() -> u64) -> bool {
+        let percent_max = if has_them { RESIDENT_PERCENT.end } else { RESIDENT_PERCENT.start };
+        !self.time_left.is_zero() && resident_percent() <= percent_max
+    }
+}
+
+/// The start of each stretch that was collapsed, and when it last was. Dropping it splits them.
+struct HugePages(BTreeMap<usize, Instant>);
+
+impl HugePages {
+    fn begin() -> HugePages {
+        heap::keep_freed_pages_for(Duration::from_secs(600));
+        HugePages(BTreeMap::new())
+    }
+
+    fn collapse(&mut self, stretches: Vec<usize>, until: Instant) {
+        for start in stretches.into_iter().take_while(|_| Instant::now() < until) {
+            let is_recent = self.0.get(&start).is_some_and(|it| it.elapsed() < RECOLLAPSE_AFTER);
+            if !is_recent && resident_pages(start) >= RESIDENT_PAGES_MIN {
+                let began = Instant::now();
+                touch_a_free_huge_page();
+                advise(start, HUGE_BYTES, MADV_COLLAPSE);
+                self.0.insert(start, began);
+                thread::sleep(REVIEW_INTERVAL.min(began.elapsed() * PAUSE_PER_COLLAPSE));
+            }
+        }
+    }
+}
+
+impl Drop for HugePages {
+    fn drop(&mut self) {
+        // Advice about part of a huge page splits it.
+        let halves = self.0.keys().flat_map(|&start| [start, start + HUGE_BYTES / 2]);
+        halves.for_each(|start| advise(start, HUGE_BYTES / 2, libc::MADV_COLD));
+        heap::keep_freed_pages_for(heap::USUAL_DECAY);
+    }
+}
+
+/// Of all memory that is private and no file's. The highest come first, since Linux maps downward, and
+/// what was allocated first is used most.
+fn heap_stretches() -> Vec<usize> {
+    let stretches = |line: &str| {
+        let [range, "rw-p", _, _, "0"] = Vec::from_iter(line.split_whitespace())[..] else {
+            return None;
+        };
+        let (start, end) = range.split_once('-')?;
+        let [start, end] = [start, end].map(|it| usize::from_str_radix(it, 16).ok());
+        Some((start?.div_ceil(HUGE_BYTES)..end? / HUGE_BYTES).map(|it| it * HUGE_BYTES))
+    };
+    let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
+    maps.lines().filter_map(stretches).flatten().rev().collect()
+}
+
+fn resident_pages(start: usize) -> usize {
+    let mut flags = [0_u8; PAGES];
+    // SAFETY: it writes a byte for each page, and only fails where nothing is mapped.
+    unsafe { libc::mincore(without_provenance_mut(start), HUGE_BYTES, flags.as_mut_ptr()) };
+    flags.iter().filter(|&&flag| flag & 1 == 1).count()
+}
+
+/// It may fail, as for want of a free huge page, and then changes nothing.
+fn advise(start: usize, bytes: usize, advice: c_int) {
+    assert!([MADV_COLLAPSE, libc::MADV_COLD, libc::MADV_HUGEPAGE].contains(&advice));
+    // SAFETY: none of these changes what memory holds, whoever has it by now.
+    unsafe { libc::madvise(without_provenance_mut(start), bytes, advice) };
+}
+
+/// A virtual machine's host may take milliseconds to supply the memory behind one. The next collapse is
+/// likely to be given this one, so the wait falls here, where it holds nobody up.
+fn touch_a_free_huge_page() {
+    let (access, kind) =
+        (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+    // SAFETY: the mapping is new, and the byte that is written lies within it.
+    unsafe {
+        let mapping = libc::mmap(null_mut(), 2 * HUGE_BYTES, access, kind, -1, 0);
+        if mapping != libc::MAP_FAILED {
+            advise(mapping.addr(), 2 * HUGE_BYTES, libc::MADV_HUGEPAGE);
+            mapping.map_addr(|it| it.next_multiple_of(HUGE_BYTES)).cast::<u8>().write_volatile(1);
+            libc::munmap(mapping, 2 * HUGE_BYTES);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_node_that_is_busy_and_has_room_wants_huge_pages() {
+        let (mut demand, mut has_them) = (Demand::default(), false);
+        let mut after = |seconds, rate, resident_percent| {
+            (0..seconds).for_each(|_| demand.note(Duration::from_secs(1), rate));
+            has_them = demand.wants_huge_pages(has_them, || resident_percent);
+            has_them
+        };
+        assert!(!after(100, 500, 10) && !after(1, 50_000, 10) && !after(1, 0, 10));
+        assert!(after(2, 5000, 10) && after(20, 0, 10) && !after(10, 0, 10));
+        assert!(after(2, 5000, 60) && after(1, 5000, 75) && !after(1, 5000, 85));
+        assert!(!after(1, 5000, 75) && after(1, 5000, 60));
+    }
+
+    /// Whether the kernel has a huge page to give is not up to the test.
+    #[test]
+    fn only_what_is_mostly_in_memory_is_collapsed_and_nothing_in_it_changes() {
+        let mut block = vec![0_u8; 16 * HUGE_BYTES];
+        let offset = block.as_ptr().align_offset(HUGE_BYTES) + HUGE_BYTES;
+        let [dense, unused] = [0, 4].map(|it| block.as_ptr().addr() + offset + it * HUGE_BYTES);
+        block[offset..][..HUGE_BYTES * 3 / 4].fill(7);
+        std::hint::black_box(&mut block);
+        assert!([dense, unused].iter().all(|it| heap_stretches().contains(it)));
+        // SAFETY: those bytes are this test's, and stay zeros.
+        unsafe { libc::madvise(without_provenance_mut(unused), HUGE_BYTES, libc::MADV_DONTNEED) };
+
+        let mut pages = HugePages::begin();
+        pages.collapse(vec![unused, dense], Instant::now() + Duration::from_secs(3600));
+        assert_eq!(Vec::from_iter(pages.0.keys()), [&dense]);
+        drop(pages);
+        assert_eq!(block.iter().map(|&it| usize::from(it)).sum::<usize>(), 7 * HUGE_BYTES * 3 / 4);
+    }
+}

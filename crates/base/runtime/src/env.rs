@@ -53,6 +53,11 @@ pub trait Env: Send + Sync + 'static {
     /// Somebody has many waits in a row ahead, so for a moment no task should wait to be batched.
     fn hurry(&self) {}
 
+    /// How much latency this node is spending to save processor time: from 0, with time to spare, to 100.
+    fn batching_percent(&self) -> u32 {
+        0
+    }
+
     /// Unpredictable on a server, so fit for passwords; drawn from the seed in the simulator.
     fn fill_random(&self, bytes: &mut [u8]);
 

@@ -39,7 +39,6 @@ pub(crate) struct GroupCommit {
     /// How long the last few writes took.
     flush: Duration,
     slow_writes_in_a_row: u32,
-    not_before: Moment, // SWITCH
     /// Writes are numbered from one.
     started: u64,
     pub durable: u64,
@@ -107,14 +106,12 @@ impl GroupCommit {
 
     /// When the next write is to start, unless that waits for the one under way.
     pub fn deadline(&self) -> Option<Moment> {
-        if crate::sw::on(1) && self.due.is_some() && self.writing_since.is_none() && !self.waiting.is_empty() { return self.due.max(Some(self.not_before)); } // SWITCH
         self.due.filter(|_| self.writing_since.is_none() && !self.waiting.is_empty())
     }
 
     pub fn start(&mut self, now: Moment) -> Option<Effect> {
         self.deadline().filter(|&due| due <= now)?;
         self.started += 1;
-        if self.waiting_for.len() >= 6 { self.not_before = now + Duration::from_millis(4); } // SWITCH
         self.stamp.advance(self.started);
         self.writing_stamp = self.stamp;
         self.waiting.push(self.stamp.write());

@@ -72,5 +72,3 @@ pub use survey::{StartupScan, index_at_rest, is_partition, state_at_rest};
 pub use timestamp::Timestamp;
 pub use view::{Space, View};
 pub use zones::{Refusal, Zones};
-#[path = "../../../switches.rs"] // SWITCH
-mod sw; // SWITCH

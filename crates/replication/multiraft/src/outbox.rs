@@ -4,6 +4,7 @@
 //! at once. Beyond [`ENVELOPE_INTERVAL`] they leave at that rate, oldest first, and gather more
 //! messages meanwhile. So a busier node sends fuller packets and hardly more of them. No envelope
 //! waits longer than a round trip to its peer, or than [`WAIT_MAX`], whatever the others do.
+//! A node that is short of processor time lowers the rate.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use crate::message::Message;
 /// An envelope is closed at about this size, so that none nears the network's limit.
 const ENVELOPE_BYTES: usize = 1 << 20;
 const ENVELOPE_INTERVAL: Duration = Duration::from_micros(250);
+const BUSY_ENVELOPE_INTERVAL: Duration = Duration::from_micros(750);
 /// How far ahead of that rate a node may be.
 const BURST: Duration = Duration::from_millis(4);
 const WAIT_MAX: Duration = Duration::from_millis(2);
@@ -26,6 +28,8 @@ pub(crate) struct Outbox {
     unsent: BTreeMap<NodeId, Unsent>,
     /// When the envelopes so far would all have left, one every [`ENVELOPE_INTERVAL`].
     paced_until: Moment,
+    /// How far the interval has grown toward [`BUSY_ENVELOPE_INTERVAL`].
+    pub batching_percent: u32,
 }
 
 struct Unsent {
@@ -58,8 +62,8 @@ impl Outbox {
     pub fn next_to_leave(&mut self, now: Moment) -> Option<NodeId> {
         let (&to, first) = self.unsent.iter().min_by_key(|(_, unsent)| unsent.due)?;
         if self.paced_until <= now + BURST {
-            self.paced_until = self.paced_until.max(now) + ENVELOPE_INTERVAL;
-            if crate::sw::on(0) { self.paced_until = self.paced_until + ENVELOPE_INTERVAL * 2; } // SWITCH
+            let added = (BUSY_ENVELOPE_INTERVAL - ENVELOPE_INTERVAL) / 100 * self.batching_percent;
+            self.paced_until = self.paced_until.max(now) + ENVELOPE_INTERVAL + added;
         } else if now < first.due {
             return None;
         }
@@ -100,6 +104,21 @@ mod tests {
             assert!(outbox.deadline().is_none_or(|deadline| now < deadline));
         }
         (envelopes, longest)
+    }
+
+    #[test]
+    fn a_node_that_is_short_of_processor_time_sends_a_third_as_many_envelopes() {
+        let envelopes = |batching_percent| {
+            let mut outbox = Outbox { batching_percent, ..Outbox::default() };
+            let leaves = |&number: &u64| {
+                let (now, partition) = (Moment(Duration::from_micros(50 * number)), PartitionId(1));
+                let message = Message::Dropped { partition, members: Default::default() };
+                outbox.push(NodeId(number % 2), message, 0, now + WAIT_MAX);
+                outbox.next_to_leave(now).map(|to| outbox.take(to)).is_some()
+            };
+            (0..20_000).filter(leaves).count()
+        };
+        assert_eq!([0, 50, 100].map(|percent| envelopes(percent) / 100), [40, 20, 13]);
     }
 
     #[test]

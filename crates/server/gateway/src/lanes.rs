@@ -1,8 +1,7 @@
 //! Tickets: the names under which commits record their outcome.
 //!
 //! A partition keeps one receipt for each lane, so the receipts of a gateway are as many as the
-//! commits that it ever had in flight at once for that tenant, however many it has made. Each tenant
-//! numbers its own lanes, so those few rows stay in the cache.
+//! commits that it ever had in flight at once, however many it has made.
 //!
 //! A leader may ask for consent before it commits under a ticket (`backend/src/consent.rs`).
 
@@ -12,12 +11,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use rookery_backend::protocol::{Reply, TxnOutcome, Work};
 use rookery_backend::resend::{is_among, words};
-use rookery_layout::TenantId;
 use rookery_runtime::panic::Mutex;
 use rookery_runtime::{Caller, NodeId, Service, UnixMicros, format};
 use rookery_transaction::CommitToken;
-use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 /// A lane that its last commit may still have locked rests until this many more have joined it.
 const RESTING_MAX: usize = 64;
@@ -33,22 +29,13 @@ pub struct Lanes {
 
 #[derive(Default)]
 struct State {
-    /// Those that have a lane in use.
-    tenants: FxHashMap<TenantId, TenantLanes>,
-    resting: VecDeque<(TenantId, u32)>,
-    /// The highest that any tenant must never use again. Tenants number theirs from here.
-    abandoned: u32,
-    sequence: u64,
-    /// By sequence. At most one for each connection.
-    unsettled: BTreeMap<u64, (CommitToken, TenantId, Consent)>,
-}
-
-#[derive(Default)]
-struct TenantLanes {
     /// At most one for each connection. The newest is taken first, so that few lanes are used.
-    free: SmallVec<[u32; 4]>,
+    free: Vec<u32>,
+    resting: VecDeque<u32>,
     opened: u32,
-    in_use: usize,
+    sequence: u64,
+    /// By lane. At most one for each connection.
+    unsettled: BTreeMap<u32, (CommitToken, Consent)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,30 +50,9 @@ enum Consent {
 impl State {
     /// Says whether the ticket is unsettled, and its consent was one of `from`.
     fn change_consent(&mut self, ticket: CommitToken, from: &[Consent], to: Consent) -> bool {
-        let entry = self.unsettled.get_mut(&ticket.sequence);
-        let entry = entry.filter(|(issued, _, consent)| *issued == ticket && from.contains(consent));
-        entry.map(|(.., consent)| *consent = to).is_some()
-    }
-
-    fn take_lane(&mut self, tenant: TenantId) -> u32 {
-        let new = || TenantLanes { opened: self.abandoned, ..TenantLanes::default() };
-        let lanes = self.tenants.entry(tenant).or_insert_with(new);
-        if tenant.0 == u64::MAX && lanes.in_use == 0 { (lanes.in_use, lanes.opened) = (1, 1 << 20); } // SWITCH
-        lanes.in_use += 1;
-        lanes.free.pop().unwrap_or_else(|| {
-            lanes.opened = lanes.opened.wrapping_add(1);
-            lanes.opened
-        })
-    }
-
-    /// `None` is for one that was abandoned.
-    fn return_lane(&mut self, tenant: TenantId, lane: Option<u32>) {
-        let lanes = self.tenants.get_mut(&tenant).expect("it has a lane in use");
-        lanes.free.extend(lane);
-        lanes.in_use -= 1;
-        if lanes.in_use == 0 {
-            self.tenants.remove(&tenant);
-        }
+        let entry = self.unsettled.get_mut(&ticket.lane);
+        let entry = entry.filter(|(issued, consent)| *issued == ticket && from.contains(consent));
+        entry.map(|(_, consent)| *consent = to).is_some()
     }
 }
 
@@ -95,15 +61,17 @@ impl Lanes {
         Lanes { gateway, state: Mutex::default() }
     }
 
-    pub fn issue(&self, tenant: TenantId, now: UnixMicros, needs_consent: bool) -> CommitToken {
+    pub fn issue(&self, now: UnixMicros, needs_consent: bool) -> CommitToken {
         let mut state = self.state.lock();
-        let tenant = if crate::sw::on(3) { tenant } else { TenantId(u64::MAX) }; // SWITCH
-        let lane = rookery_budget::uncharged(|| state.take_lane(tenant));
+        let lane = state.free.pop().unwrap_or_else(|| {
+            state.opened = state.opened.wrapping_add(1);
+            state.opened
+        });
         state.sequence += 1;
         let ticket =
             CommitToken { gateway: self.gateway, lane, sequence: state.sequence, issued: now };
         let consent = if needs_consent { Consent::Needed } else { Consent::Needless };
-        rookery_budget::uncharged(|| state.unsettled.insert(ticket.sequence, (ticket, tenant, consent)));
+        rookery_budget::uncharged(|| state.unsettled.insert(lane, (ticket, consent)));
         ticket
     }
 
@@ -115,24 +83,17 @@ impl Lanes {
     /// Frees a ticket's lane. It is never used again if the outcome is not known, or if a commit that
     /// failed may keep it locked throughout an outage.
     pub fn settle(&self, ticket: CommitToken, reply: &Reply) {
-        let mut state = self.state.lock();
-        let Some((_, tenant, _)) = state.unsettled.remove(&ticket.sequence) else { return };
-        let may_stay_locked = reply.effects.lingers && reply.result.is_err();
-        rookery_budget::uncharged(|| {
-            if reply.fate == TxnOutcome::Unknown || may_stay_locked {
-                state.abandoned = state.abandoned.max(ticket.lane);
-                state.return_lane(tenant, None);
-            } else if reply.effects.lingers {
-                state.resting.push_back((tenant, ticket.lane));
-                if state.resting.len() > RESTING_MAX
-                    && let Some((tenant, lane)) = state.resting.pop_front()
-                {
-                    state.return_lane(tenant, Some(lane));
-                }
-            } else {
-                state.return_lane(tenant, Some(ticket.lane));
+        let State { free, resting, unsettled, .. } = &mut *self.state.lock();
+        unsettled.remove(&ticket.lane);
+        match (reply.fate, reply.effects.lingers) {
+            (TxnOutcome::Unknown, _) => {}
+            (_, true) if reply.result.is_err() => {}
+            (_, true) => {
+                resting.push_back(ticket.lane);
+                free.extend(resting.drain(..resting.len().saturating_sub(RESTING_MAX)));
             }
-        });
+            (_, false) => free.push(ticket.lane),
+        }
     }
 }
 
@@ -226,7 +187,7 @@ mod tests {
             let answer = lanes.answer(caller, format::encode(&ticket).into());
             format::decode::<bool>(&answer.now_or_never().unwrap()).unwrap()
         };
-        let [unheard, overtaken, late] = [(); 3].map(|()| lanes.issue(TenantId(1), UnixMicros(0), false));
+        let [unheard, overtaken, late] = [(); 3].map(|()| lanes.issue(UnixMicros(0), false));
         assert!(!lanes.refuse_consent(unheard));
         assert!(ask(overtaken));
         notify(overtaken);
@@ -235,27 +196,9 @@ mod tests {
         assert!(lanes.refuse_consent(late) && !ask(late));
 
         lanes.settle(late, &Reply::failure(rookery_value::Error::internal("")));
-        let next = lanes.issue(TenantId(1), UnixMicros(0), false);
+        let next = lanes.issue(UnixMicros(0), false);
         notify(late);
         assert!(next.lane == late.lane && !ask(late) && !lanes.refuse_consent(next));
-    }
-
-    #[test]
-    fn a_tenant_keeps_to_its_few_lanes_and_never_gets_one_back_that_was_abandoned() {
-        let lanes = Lanes::new(1);
-        let issue = |tenant| lanes.issue(TenantId(tenant), UnixMicros(0), false);
-        let settle = |ticket: CommitToken, fate| {
-            lanes.settle(ticket, &Reply { fate, ..Reply::failure(rookery_value::Error::internal("")) });
-            ticket.lane
-        };
-        for expected in 1..50 {
-            assert_eq!((issue(1).lane, settle(issue(2), TxnOutcome::RolledBack)), (expected, 1));
-        }
-        let [first, second] = [issue(2), issue(2)];
-        assert_eq!(settle(second, TxnOutcome::Unknown), 2);
-        assert_eq!(settle(issue(2), TxnOutcome::RolledBack), 3);
-        settle(first, TxnOutcome::RolledBack);
-        assert_eq!([issue(2).lane, issue(2).lane], [3, 4]);
     }
 
     #[test]

@@ -231,5 +231,3 @@ async fn enforce_suspensions(tenants: Arc<Tenants>, registry: Arc<SessionRegistr
         registry.terminate_all_of(&tenants.await_suspension().await, SUSPENDED);
     }
 }
-#[path = "../../../switches.rs"] // SWITCH
-mod sw; // SWITCH

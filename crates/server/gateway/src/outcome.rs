@@ -421,8 +421,7 @@ impl RemoteTransaction {
             let must_not_wait = watch.deadline.is_some() || step.is_resent;
             let must_ask = if is_bare { !self.may_write } else { has_ticket && must_not_wait };
             step.needs_consent = if must_ask { Need::Always } else { Need::IfLong };
-            let tenant = self.tenant.account.tenant;
-            ticket = has_ticket.then(|| self.gateway.lanes.issue(tenant, watch.env.wall_clock(), must_ask));
+            ticket = has_ticket.then(|| self.gateway.lanes.issue(watch.env.wall_clock(), must_ask));
             step.then = Then::Commit(ticket);
         }
 

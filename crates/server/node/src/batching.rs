@@ -7,12 +7,14 @@
 //! - before its worker looks at the sockets again, so that what was begun is answered first;
 //! - before it calls for help. That leaves a core idle while tasks wait, so it is not done while
 //!   anybody is in a hurry.
+//!
+//! It also sends its peers fewer packets (`multiraft/src/outbox.rs`).
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 /// The share of the workers' time that ordinary tasks take. Batches grow evenly over this range.
-const LOAD: std::ops::Range<f64> = 0.7..0.8;
+const LOAD: std::ops::Range<f64> = 0.62..0.7;
 const LOOK_DELAY_MAX: Duration = Duration::from_millis(2);
 const HELP_DELAY_MAX: Duration = Duration::from_millis(1);
 /// Long enough that a burst is not taken for load.
@@ -32,6 +34,10 @@ impl Batching {
         self.hurried_until_nanos.store((now + HURRY).as_nanos() as u64, Relaxed);
     }
 
+    pub fn percent(&self) -> u32 {
+        self.percent.load(Relaxed) as u32
+    }
+
     pub fn look_delay(&self) -> Duration {
         self.share_of(LOOK_DELAY_MAX)
     }
@@ -42,8 +48,7 @@ impl Batching {
     }
 
     fn share_of(&self, longest: Duration) -> Duration {
-        if crate::sw::on(4) { return longest * if crate::sw::on(6) && longest == LOOK_DELAY_MAX { 2 } else { 1 }; } // SWITCH
-        longest / 100 * self.percent.load(Relaxed) as u32
+        longest / 100 * self.percent()
     }
 }
 

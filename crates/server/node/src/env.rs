@@ -110,6 +110,10 @@ impl Env for ServerEnv {
         self.scheduler.hurry();
     }
 
+    fn batching_percent(&self) -> u32 {
+        self.scheduler.batching_percent()
+    }
+
     fn fill_random(&self, bytes: &mut [u8]) {
         rand::rng().fill_bytes(bytes);
     }

@@ -32,6 +32,7 @@ const BUSY_TRANSACTIONS_PER_SECOND: f64 = 1000.0;
 /// So that a mere burst changes nothing.
 const BUSY_AFTER: Duration = Duration::from_secs(2);
 const QUIET_AFTER: Duration = Duration::from_secs(30);
+const BUSY_DECAY: Duration = Duration::from_secs(600);
 /// Of the node's memory. Up to the first it begins, and beyond the second it gives up.
 const RESIDENT_PERCENT: std::ops::Range<u64> = 65..80;
 /// A collapse holds up whoever touches its stretch, so there is a pause of this many times as long.
@@ -43,7 +44,6 @@ pub fn start(commits: Arc<LatencyCounter>, memory_bytes: u64) -> io::Result<()> 
     // A collapse does not heed this setting by itself.
     let setting = fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
     if !setting.is_ok_and(|it| !it.contains("[never]")) || rustix::param::page_size() != PAGE_BYTES
-        || std::env::var_os("NOHUGE").is_some() // SWITCH
     {
         return Ok(());
     }
@@ -58,7 +58,8 @@ pub fn start(commits: Arc<LatencyCounter>, memory_bytes: u64) -> io::Result<()> 
             let percent = || process::resident_bytes().unwrap_or(0) * 100 / memory_bytes;
             if demand.wants_huge_pages(pages.is_some(), percent) {
                 let pages = pages.get_or_insert_with(HugePages::begin);
-                pages.collapse(heap_stretches(), now + REVIEW_INTERVAL);
+                let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
+                pages.collapse(heap_stretches(&maps), now + REVIEW_INTERVAL);
             } else {
                 pages = None;
             }
@@ -95,7 +96,7 @@ struct HugePages(BTreeMap<usize, Instant>);
 
 impl HugePages {
     fn begin() -> HugePages {
-        heap::keep_freed_pages_for(Duration::from_secs(600));
+        heap::keep_freed_pages_for(BUSY_DECAY);
         HugePages(BTreeMap::new())
     }
 
@@ -124,7 +125,7 @@ impl Drop for HugePages {
 
 /// Of all memory that is private and no file's. The highest come first, since Linux maps downward, and
 /// what was allocated first is used most.
-fn heap_stretches() -> Vec<usize> {
+fn heap_stretches(maps: &str) -> Vec<usize> {
     let stretches = |line: &str| {
         let [range, "rw-p", _, _, "0"] = Vec::from_iter(line.split_whitespace())[..] else {
             return None;
@@ -133,7 +134,6 @@ fn heap_stretches() -> Vec<usize> {
         let [start, end] = [start, end].map(|it| usize::from_str_radix(it, 16).ok());
         Some((start?.div_ceil(HUGE_BYTES)..end? / HUGE_BYTES).map(|it| it * HUGE_BYTES))
     };
-    let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
     maps.lines().filter_map(stretches).flatten().rev().collect()
 }
 
@@ -185,6 +185,15 @@ mod tests {
         assert!(!after(1, 5000, 75) && after(1, 5000, 60));
     }
 
+    #[test]
+    fn only_whole_stretches_of_anonymous_memory_are_listed() {
+        let maps = "00200000-00800000 rw-p 00000000 fe:00 77 /usr/bin/rookery
+            00801000-00e01000 rw-p 00000000 00:00 0
+            01000000-02000000 ---p 00000000 00:00 0
+            02000000-03000000 rw-p 00000000 00:00 0 [stack]";
+        assert_eq!(heap_stretches(maps), [0xc0_0000, 0xa0_0000]);
+    }
+
     /// Whether the kernel has a huge page to give is not up to the test.
     #[test]
     fn only_what_is_mostly_in_memory_is_collapsed_and_nothing_in_it_changes() {
@@ -193,7 +202,6 @@ mod tests {
         let [dense, unused] = [0, 4].map(|it| block.as_ptr().addr() + offset + it * HUGE_BYTES);
         block[offset..][..HUGE_BYTES * 3 / 4].fill(7);
         std::hint::black_box(&mut block);
-        assert!([dense, unused].iter().all(|it| heap_stretches().contains(it)));
         // SAFETY: those bytes are this test's, and stay zeros.
         unsafe { libc::madvise(without_provenance_mut(unused), HUGE_BYTES, libc::MADV_DONTNEED) };
 

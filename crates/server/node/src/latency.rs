@@ -56,7 +56,8 @@ impl Latency {
             std::thread::Builder::new().name("latency".into()).spawn(move || served.serve())?;
             Ok(schedule)
         };
-        let threads = if round_trip.is_zero() { 0 } else { THREADS_MAX.min(1 + cores / CORES_PER_THREAD) };
+        let threads =
+            if round_trip.is_zero() { 0 } else { THREADS_MAX.min(1 + cores / CORES_PER_THREAD) };
         Ok(Latency { round_trip, schedules: (0..threads).map(start).collect::<io::Result<_>>()? })
     }
 
@@ -66,7 +67,6 @@ impl Latency {
 
     pub fn to_client(&self, stream: TcpStream) -> Connection {
         let own = self.schedules.get(1..).and_then(|it| it.choose(&mut rand::rng()));
-        let own = own.filter(|_| crate::sw::on(5)); // SWITCH
         delay(stream, self.round_trip, own.or(self.schedules.first()))
     }
 }

@@ -48,5 +48,3 @@ pub use node::{Node, Parts};
 pub use rookery_admission::Resources;
 pub use rookery_storage::{DiskSpec, parse_size};
 pub use server::run;
-#[path = "../../../switches.rs"] // SWITCH
-mod sw; // SWITCH

@@ -196,6 +196,10 @@ impl Scheduler {
         self.batching.hurry(self.now());
     }
 
+    pub fn batching_percent(&self) -> u32 {
+        self.batching.percent()
+    }
+
     pub fn spawn(&'static self, task: impl Future<Output = ()> + Send + 'static) {
         let queue = |ready, info: ScheduleInfo| self.queue(ready, info.woken_while_running);
         let (runnable, task) = async_task::spawn(task, WithInfo(queue));

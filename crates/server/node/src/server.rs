@@ -36,7 +36,7 @@ use crate::machine::RealMachine;
 use crate::network::{Addresses, TcpNetwork};
 use crate::port::{self, Port};
 use crate::shared_ports::Sharing;
-use crate::{Config, Node, Parts, SharedPorts, damage, gauges, memory_limit, process};
+use crate::{Config, Node, Parts, SharedPorts, damage, gauges, huge_pages, memory_limit, process};
 
 /// A node has this much memory for each idle replica that it keeps loaded, which takes about a twelfth of it.
 const MEMORY_BYTES_PER_LOADED_REPLICA: u64 = 192 << 10;
@@ -131,7 +131,7 @@ impl Server {
             .inspect_err(|error| halt_if_damaged(&directory, &scrubber, error))?;
         gauges::add(&node);
         memory_limit::start(&node.shares).context("cannot start threads")?;
-        crate::huge_pages::start(node.cluster.latencies().clone(), memory_bytes)
+        huge_pages::start(node.cluster.latencies().clone(), memory_bytes)
             .context("cannot start threads")?;
         let addresses = recall_company(&network, &node, &directory, &*log, files, &info.address)?;
         network.connect(node_port.open()?, addresses);

@@ -68,6 +68,7 @@ pub(crate) async fn run(
             }
         }
         let now = env.now();
+        host.batch_by(env.batching_percent());
         host.prefetch(batch.iter().filter_map(|event| match event {
             Event::Propose { partition, .. } | Event::Confirm { partition, .. } => Some(*partition),
             _ => None,

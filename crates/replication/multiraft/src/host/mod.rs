@@ -426,6 +426,11 @@ impl Host {
         }
     }
 
+    /// See `Env::batching_percent`.
+    pub fn batch_by(&mut self, percent: u32) {
+        self.out.outbox.batching_percent = percent;
+    }
+
     /// Acts on the events since the last call. The more there were, the more they share.
     pub fn flush(&mut self) -> Vec<Effect> {
         self.advance_touched();

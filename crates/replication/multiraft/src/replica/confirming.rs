@@ -5,7 +5,7 @@
 //!
 //! One round at a time is seen through to its end. Those who ask meanwhile would wait for that and then for
 //! their own. So once they are many, an *early* round follows it to the same followers. Nothing repeats that one:
-//! if it is lost, the next ordinary round answers for it.
+//! if it is lost, the next ordinary round answers for it. A node that is short of processor time sends none.
 //!
 //! A round goes to as few followers as make a majority: the quickest, or one that is nearly as quick
 //! and is being written to anyway. The others are asked only if an answer is late. Who is asked
@@ -22,7 +22,7 @@ use crate::outside::ReplicaContext;
 
 /// Every voter is asked this often, so that each stays in memory and can be a witness.
 const ASK_ALL_INTERVAL: Duration = Duration::from_secs(10);
-/// A round's number grows by two for each reader: see `Leader::count`.
+/// Four lone reads, each of which takes a number for its id and one for its round.
 const EARLY_ROUND_STEP_MIN: u64 = 8;
 const EARLY_ROUND_INTERVAL: Duration = Duration::from_micros(250);
 
@@ -54,9 +54,9 @@ impl Rounds {
 
     fn is_early_round_due(&self, now: Moment) -> bool {
         let (round, sent_at) = self.latest;
-        self.wanted >= round + EARLY_ROUND_STEP_MIN
+        self.is_in_flight()
+            && self.wanted >= round + EARLY_ROUND_STEP_MIN
             && (sent_at + EARLY_ROUND_INTERVAL..self.late_at).contains(&now)
-            && crate::sw::on(2) // SWITCH
     }
 }
 
@@ -90,7 +90,8 @@ impl Replica {
             }
             let is_confirmed = |&round: &u64| {
                 round > rounds.confirmed
-                    && members.majority(|voter| voter == out.me || rounds.has_answered(voter, round))
+                    && members
+                        .majority(|voter| voter == out.me || rounds.has_answered(voter, round))
             };
             let candidates = rounds.answers.iter().map(|&(_, round)| round).chain([rounds.sent]);
             let Some(round) = candidates.filter(is_confirmed).max() else { break };
@@ -103,11 +104,14 @@ impl Replica {
         if unsent && rounds.is_in_flight() {
             rounds.latest = (rounds.sent, out.now);
             self.ask_the_quickest(out);
-        } else if rounds.is_in_flight() && rounds.is_early_round_due(out.now) {
+        } else if rounds.is_early_round_due(out.now) && out.outbox.batching_percent == 0 {
             let (term, round) = (leadership.term, rounds.wanted);
             rounds.latest = (round, out.now);
             for &voter in &rounds.asked {
-                out.send(voter, Message::Replica(self.partition, ReplicaMessage::Confirm { term, round }));
+                out.send(
+                    voter,
+                    Message::Replica(self.partition, ReplicaMessage::Confirm { term, round }),
+                );
             }
         }
     }

@@ -130,6 +130,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A short path for a statement at its own leader](a-short-path.md)
 - [Why eight threads cost twice as much as one](the-leaders-mutex.md)
 - [The allocator](allocator.md)
+- [Huge pages, while a node is busy](huge-pages.md)
+- [What binds lone reads on one database](early-rounds.md)
 - [Rows in front of RocksDB](row-cache.md)
 - [When to flush the store](when-to-flush.md)
 - [Cheaper rows, and cheaper confirmations](cheaper-rows.md)

@@ -33,17 +33,23 @@ const BUSY_TRANSACTIONS_PER_SECOND: f64 = 1000.0;
 const BUSY_AFTER: Duration = Duration::from_secs(2);
 const QUIET_AFTER: Duration = Duration::from_secs(30);
 const BUSY_DECAY: Duration = Duration::from_secs(600);
+/// Huge pages take some 50 MiB more, which a smaller node cannot spare.
+const MEMORY_BYTES_MIN: u64 = 1536 << 20;
 /// Of the node's memory. Up to the first it begins, and beyond the second it gives up.
 const RESIDENT_PERCENT: std::ops::Range<u64> = 65..80;
 /// A collapse holds up whoever touches its stretch, so there is a pause of this many times as long.
 const PAUSE_PER_COLLAPSE: u32 = 7;
 /// A stretch that was split and has been filled again looks like a huge page, so each is collapsed again.
-const RECOLLAPSE_AFTER: Duration = Duration::from_secs(60);
+const RECOLLAPSE_AFTER: Duration = Duration::from_secs(120);
+/// For stretches that have filled since.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(4);
 
 pub fn start(commits: Arc<LatencyCounter>, memory_bytes: u64) -> io::Result<()> {
     // A collapse does not heed this setting by itself.
     let setting = fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
-    if !setting.is_ok_and(|it| !it.contains("[never]")) || rustix::param::page_size() != PAGE_BYTES
+    if memory_bytes < MEMORY_BYTES_MIN
+        || !setting.is_ok_and(|it| !it.contains("[never]"))
+        || rustix::param::page_size() != PAGE_BYTES
     {
         return Ok(());
     }
@@ -57,9 +63,7 @@ pub fn start(commits: Arc<LatencyCounter>, memory_bytes: u64) -> io::Result<()> 
             (reviewed_at, counted) = (now, count);
             let percent = || process::resident_bytes().unwrap_or(0) * 100 / memory_bytes;
             if demand.wants_huge_pages(pages.is_some(), percent) {
-                let pages = pages.get_or_insert_with(HugePages::begin);
-                let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
-                pages.collapse(heap_stretches(&maps), now + REVIEW_INTERVAL);
+                pages.get_or_insert_with(HugePages::begin).tend(now);
             } else {
                 pages = None;
             }
@@ -91,23 +95,37 @@ impl Demand {
     }
 }
 
-/// The start of each stretch that was collapsed, and when it last was. Dropping it splits them.
-struct HugePages(BTreeMap<usize, Instant>);
+/// Dropping it splits them.
+struct HugePages {
+    /// The start of each stretch that was collapsed, and when it last was.
+    collapsed: BTreeMap<usize, Instant>,
+    search_at: Option<Instant>,
+}
 
 impl HugePages {
     fn begin() -> HugePages {
         heap::keep_freed_pages_for(BUSY_DECAY);
-        HugePages(BTreeMap::new())
+        HugePages { collapsed: BTreeMap::new(), search_at: None }
+    }
+
+    /// Returns by about the next review.
+    fn tend(&mut self, now: Instant) {
+        if self.search_at.is_none_or(|it| now >= it) {
+            let (maps, until) = (fs::read_to_string("/proc/self/maps"), now + REVIEW_INTERVAL);
+            self.collapse(heap_stretches(&maps.unwrap_or_default()), until);
+            self.search_at = (Instant::now() < until).then_some(now + SEARCH_INTERVAL);
+        }
     }
 
     fn collapse(&mut self, stretches: Vec<usize>, until: Instant) {
         for start in stretches.into_iter().take_while(|_| Instant::now() < until) {
-            let is_recent = self.0.get(&start).is_some_and(|it| it.elapsed() < RECOLLAPSE_AFTER);
+            let is_recent =
+                self.collapsed.get(&start).is_some_and(|it| it.elapsed() < RECOLLAPSE_AFTER);
             if !is_recent && resident_pages(start) >= RESIDENT_PAGES_MIN {
                 let began = Instant::now();
                 touch_a_free_huge_page();
                 advise(start, HUGE_BYTES, MADV_COLLAPSE);
-                self.0.insert(start, began);
+                self.collapsed.insert(start, began);
                 thread::sleep(REVIEW_INTERVAL.min(began.elapsed() * PAUSE_PER_COLLAPSE));
             }
         }
@@ -117,9 +135,11 @@ impl HugePages {
 impl Drop for HugePages {
     fn drop(&mut self) {
         // Advice about part of a huge page splits it.
-        let halves = self.0.keys().flat_map(|&start| [start, start + HUGE_BYTES / 2]);
+        let halves = self.collapsed.keys().flat_map(|&start| [start, start + HUGE_BYTES / 2]);
         halves.for_each(|start| advise(start, HUGE_BYTES / 2, libc::MADV_COLD));
         heap::keep_freed_pages_for(heap::USUAL_DECAY);
+        // The allocator's own thread may sleep on for as long as it had meant to.
+        heap::return_freed_pages();
     }
 }
 
@@ -207,7 +227,7 @@ mod tests {
 
         let mut pages = HugePages::begin();
         pages.collapse(vec![unused, dense], Instant::now() + Duration::from_secs(3600));
-        assert_eq!(Vec::from_iter(pages.0.keys()), [&dense]);
+        assert_eq!(Vec::from_iter(pages.collapsed.keys()), [&dense]);
         drop(pages);
         assert_eq!(block.iter().map(|&it| usize::from(it)).sum::<usize>(), 7 * HUGE_BYTES * 3 / 4);
     }

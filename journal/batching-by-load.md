@@ -78,3 +78,25 @@ What this change alone does to the highest rate within the limit was not measure
 
 ## What is left
 At 18,000 tps the kernel had 22% of a node's samples, and `memmove` alone 6%. The rest of the cost is in the path of a statement, and not in wakings.
+
+## Again, across a network
+The measure's nodes miss the limit at 74 to 85% busy. The threshold counts only the workers' tasks, so by then batching had hardly begun. We switched each way on and off every 80 ms (4fbc2b92), in
+`rookery-bench fleet larkspur` with 2,000 tenants at 13,800 tps, on a quick build whose nodes were about 70% busy. There were 907 slots, and the standard error is 0.5%.
+
+| | processor time | TCP segments | |
+| --- | --- | --- | --- |
+| B whole, whatever the load | -8.6% | -1.5% | it now grows from 62% and is whole at 70% |
+| an envelope every 750 µs, not 250 | -3.3% | -5.9% | kept, and grows with B |
+| writes of the log 4 ms apart, when six replicas share them | -1.4% | | removed: it would add a millisecond to every commit |
+| no look for 4 ms, in the slots with B whole | +0.6% | | removed |
+
+Then every 2 s for three minutes at 16,770 tps, to see the tail. These are about 30 slots each.
+
+| | cores used, of six | late transactions in a second: quartiles |
+| --- | --- | --- |
+| as it was | 4.29 | 0, 1, 17 |
+| B whole | 3.92 | 0, 3, 68 |
+| and fewer envelopes | 3.81 | 1, 3, 21 |
+
+**So it saves processor time, and the tail is no better.** It is not shown to raise the highest rate on one machine. It should count for more where the network's own work competes for the cores.
+It starts no lower than 62%, which was half the peak of payments above. The medians at half the peak were not measured again.

@@ -14,7 +14,7 @@ good as one that takes two. Every figure that looked well on one machine and bad
 **Decision.** The fourth (`node/src/latency.rs`). Each node holds its writes to another for half the round trip. A client is
 not ours to change, so writes to it are held for the whole. A conversation of two cannot tell the difference, and locks are held just as
 long. The runtime's timers round up to a millisecond, which is the very figure to be simulated, so one thread keeps the time.
-It is named `latency`, and the system calls of sending are its own: count it in a node's CPU.
+It is named `latency`, and the system calls of sending are its own: count it in a node's CPU. It came to [bind lone reads](early-rounds.md), so a node of four cores or more now has several.
 
 **Checked** against the figures that were taken from outside, with 20 ms and six nodes, on a busy machine:
 

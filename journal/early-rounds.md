@@ -21,14 +21,17 @@ A quick build with switches (4fbc2b92), three nodes on eight cores, pgbench on f
 | | 128 clients, 2 s each | 512 clients, means of 3 or 4 s |
 | --- | --- | --- |
 | before | 18.6, 18.8, 19.8 | 52.7, 55.0, 57.5 |
-| **early rounds** | 24.9, 24.7, 25.0 | 52.4, 58.2, 61.6 |
-| several threads for the simulated round trip | 20.5, 19.2, 19.7 | 64.6, 61.2, 61.9 |
+| early rounds | 24.9, 24.7, 25.0 | 52.4, 58.2, 61.6 |
+| **several threads for the simulated round trip** | 20.5, 19.2, 19.7 | 64.6, 61.2, 61.9 |
 | both | 24.2, 24.7, 24.7 | 68.5, 64.1, 65.7 |
 
 The third row mends the measurement, and gains a real network nothing. simple-update was not measured again.
 
-An *early* round follows the one in flight, once four lone reads are waiting and 250 µs have passed (`multiraft/src/replica/confirming.rs`). It is the same message, and a follower needs no change.
-Nothing times or repeats it, so the handling of late followers is as it was. On the main job it costs 0.9% (±0.5) of the processor time, so a node that [batches](batching-by-load.md) sends none.
+An *early* round follows the one in flight, once four lone reads are waiting and 250 µs have passed. It is the same message, and a follower needs no change.
+Nothing times or repeats it, so the handling of late followers is as it was. On the main job it costs 0.9% (±0.5) of the processor time, so a node that [batches](batching-by-load.md) sent none.
+
+**Early rounds were withdrawn** (they are in c64d5c0b, with a test). With them the story `transactions_that_write_what_the_other_reads_are_kept_apart` got a 40001, where it allows none.
+They change only when answers leave, so the avoidance of aborts probably has a gap that this timing meets. The cause was not found. A chaos run of 100 s with them broke no promise.
 
 **Not built.** A lease would remove the second round trip, and R1 forbids it. Running the host's and the links' tasks ahead of others would shorten some hand-offs, and have them share less.
 

@@ -36,8 +36,6 @@ struct Trio {
     snapshots_begun: usize,
     /// Nothing reaches these.
     deaf: Vec<NodeId>,
-    /// `Some` while what is sent to the leader is on its way.
-    answers: Option<VecDeque<Event>>,
     committed: usize,
     confirmed: u64,
 }
@@ -58,7 +56,6 @@ impl Trio {
             chunks: None,
             snapshots_begun: 0,
             deaf: Vec::new(),
-            answers: None,
             committed: 0,
             confirmed: 0,
         };
@@ -84,10 +81,7 @@ impl Trio {
                     }
                     (Effect::Send { to, envelope }, _) if !self.deaf.contains(&to) => {
                         let received = Event::Received { from: NODES[node], envelope };
-                        match self.answers.as_mut().filter(|_| to == NODES[LEADER]) {
-                            Some(answers) => answers.push_back(received),
-                            None => events.push_back((to.0 as usize - 1, received)),
-                        }
+                        events.push_back((to.0 as usize - 1, received));
                     }
                     (Effect::Leading { term, .. }, _) => self.term = term,
                     (Effect::Applied { commands, .. }, _) => self.committed += commands,
@@ -229,34 +223,6 @@ fn a_follower_whose_log_stalls_takes_bounded_memory_of_every_node_and_then_catch
     for partition in partitions {
         assert_eq!(trio.nodes[2].0.applied(partition), trio.nodes[LEADER].0.applied(partition));
     }
-}
-
-#[test]
-fn many_readers_need_not_wait_for_the_round_in_flight_and_none_is_confirmed_by_it() {
-    // Asks for these rounds before any is answered. Returns how far each answer to them confirms.
-    let confirmed = |rounds: &[u64], batching_percent| {
-        let mut trio = Trio::with_held_log();
-        trio.release_log();
-        trio.tick(0);
-        trio.nodes[LEADER].0.batch_by(batching_percent);
-        // The first goes to both followers.
-        for &round in [1].iter().chain(rounds) {
-            trio.now = trio.now + TICK / 200;
-            trio.tell(LEADER, Event::Confirm { partition: PARTITION, term: trio.term, round });
-            trio.answers.get_or_insert_default();
-        }
-        let answers = trio.answers.replace(VecDeque::new()).unwrap();
-        let confirmed = Vec::from_iter(answers.into_iter().map(|answer| {
-            trio.tell(LEADER, answer);
-            trio.confirmed
-        }));
-        trio.answers.take().unwrap().into_iter().for_each(|answer| trio.tell(LEADER, answer));
-        assert_eq!(Some(&trio.confirmed), rounds.last());
-        confirmed
-    };
-    assert_eq!(confirmed(&[10, 20, 22, 30, 32], 0), [10, 20, 30]);
-    assert_eq!(confirmed(&[10, 12, 14], 0), [10]);
-    assert_eq!(confirmed(&[10, 20, 30], 100), [10]);
 }
 
 #[test]

@@ -1,11 +1,8 @@
 //! How a leader confirms that it still leads (R1).
 //!
 //! A round is numbered before it is sent, so a majority that answers it had seen no later term at
-//! some moment after the reader arrived. It answers for all who asked before it left.
-//!
-//! One round at a time is seen through to its end. Those who ask meanwhile would wait for that and then for
-//! their own. So once they are many, an *early* round follows it to the same followers. Nothing repeats that one:
-//! if it is lost, the next ordinary round answers for it. A node that is short of processor time sends none.
+//! some moment after the reader arrived. One is in flight at a time, and it answers for all who
+//! asked before it left.
 //!
 //! A round goes to as few followers as make a majority: the quickest, or one that is nearly as quick
 //! and is being written to anyway. The others are asked only if an answer is late. Who is asked
@@ -17,14 +14,11 @@ use rookery_runtime::{Moment, NodeId};
 
 use super::Replica;
 use crate::Effect;
-use crate::message::{Message, ReplicaMessage};
+use crate::message::ReplicaMessage;
 use crate::outside::ReplicaContext;
 
 /// Every voter is asked this often, so that each stays in memory and can be a witness.
 const ASK_ALL_INTERVAL: Duration = Duration::from_secs(10);
-/// Four lone reads, each of which takes a number for its id and one for its round.
-const EARLY_ROUND_STEP_MIN: u64 = 8;
-const EARLY_ROUND_INTERVAL: Duration = Duration::from_micros(250);
 
 #[derive(Default)]
 pub(super) struct Rounds {
@@ -39,8 +33,6 @@ pub(super) struct Rounds {
     /// These were late and have not answered since. They are still asked, but not counted on.
     late: Vec<NodeId>,
     ask_all_at: Moment,
-    /// The last round to have left, early or not, and when it did.
-    latest: (u64, Moment),
 }
 
 impl Rounds {
@@ -48,15 +40,8 @@ impl Rounds {
         self.sent > self.confirmed
     }
 
-    fn has_answered(&self, node: NodeId, round: u64) -> bool {
-        self.answers.iter().any(|&(from, answered)| from == node && answered >= round)
-    }
-
-    fn is_early_round_due(&self, now: Moment) -> bool {
-        let (round, sent_at) = self.latest;
-        self.is_in_flight()
-            && self.wanted >= round + EARLY_ROUND_STEP_MIN
-            && (sent_at + EARLY_ROUND_INTERVAL..self.late_at).contains(&now)
+    fn has_answered(&self, node: NodeId) -> bool {
+        self.answers.contains(&(node, self.sent))
     }
 }
 
@@ -88,31 +73,15 @@ impl Replica {
             if !rounds.is_in_flight() {
                 (rounds.sent, unsent) = (rounds.wanted, true);
             }
-            let is_confirmed = |&round: &u64| {
-                round > rounds.confirmed
-                    && members
-                        .majority(|voter| voter == out.me || rounds.has_answered(voter, round))
-            };
-            let candidates = rounds.answers.iter().map(|&(_, round)| round).chain([rounds.sent]);
-            let Some(round) = candidates.filter(is_confirmed).max() else { break };
-            rounds.confirmed = round;
-            if !rounds.is_in_flight() {
-                out.rounds_late_at.remove(&(rounds.late_at, self.partition));
+            if !members.majority(|voter| voter == out.me || rounds.has_answered(voter)) {
+                break;
             }
-            out.effects.push(Effect::Confirmed { partition: self.partition, round });
+            rounds.confirmed = rounds.sent;
+            out.rounds_late_at.remove(&(rounds.late_at, self.partition));
+            out.effects.push(Effect::Confirmed { partition: self.partition, round: rounds.sent });
         }
         if unsent && rounds.is_in_flight() {
-            rounds.latest = (rounds.sent, out.now);
             self.ask_the_quickest(out);
-        } else if rounds.is_early_round_due(out.now) && out.outbox.batching_percent == 0 {
-            let (term, round) = (leadership.term, rounds.wanted);
-            rounds.latest = (round, out.now);
-            for &voter in &rounds.asked {
-                out.send(
-                    voter,
-                    Message::Replica(self.partition, ReplicaMessage::Confirm { term, round }),
-                );
-            }
         }
     }
 
@@ -160,7 +129,7 @@ impl Replica {
     pub fn ask_the_rest(&mut self, out: &mut ReplicaContext) {
         let Some(rounds) = self.rounds(self.term()).filter(|it| it.is_in_flight()) else { return };
         for &node in &rounds.asked {
-            if !rounds.has_answered(node, rounds.sent) && !rounds.late.contains(&node) {
+            if !rounds.has_answered(node) && !rounds.late.contains(&node) {
                 rounds.late.push(node);
                 out.peers.note_unanswered(node, out.now - rounds.sent_at);
             }

@@ -56,6 +56,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What a split costs a transaction](cheap-split-transactions.md)
 - [A move copies differences, and lays them over the indexes](moving-differences.md)
 - [Marks in pages, and why a move's rows are not ingested](pages-of-marks.md)
+- [Gaining on the writers](gaining-on-the-writers.md)
 - [A new layout is built beside the old one, and then handed over to](rebuilding-beside.md)
 - [Rows moved in ordinary transactions](moving-rows.md)
 
@@ -134,6 +135,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A short path for a statement at its own leader](a-short-path.md)
 - [Why eight threads cost twice as much as one](the-leaders-mutex.md)
 - [The allocator](allocator.md)
+- [Huge pages, while a node is busy](huge-pages.md)
+- [What binds lone reads on one database](early-rounds.md)
 - [Rows in front of RocksDB](row-cache.md)
 - [When to flush the store](when-to-flush.md)
 - [Cheaper rows, and cheaper confirmations](cheaper-rows.md)

@@ -41,7 +41,7 @@ use tokio::task::coop::has_budget_remaining;
 use crate::batching::{Batching, LoadMeter};
 use crate::spares::Spares;
 use crate::watchdog::{Thread, Watchdog};
-use crate::{priority, process, thread_clock};
+use crate::{heap, priority, thread_clock};
 
 /// Several times what it costs to wake a thread.
 const ROUND_MAX: Duration = Duration::from_micros(300);
@@ -196,6 +196,10 @@ impl Scheduler {
         self.batching.hurry(self.now());
     }
 
+    pub fn batching_percent(&self) -> u32 {
+        self.batching.percent()
+    }
+
     pub fn spawn(&'static self, task: impl Future<Output = ()> + Send + 'static) {
         let queue = |ready, info: ScheduleInfo| self.queue(ready, info.woken_while_running);
         let (runnable, task) = async_task::spawn(task, WithInfo(queue));
@@ -332,7 +336,7 @@ impl WorkerLocal {
     /// Returns only if another thread has taken over.
     fn work(mut self) {
         let (scheduler, desk, thread) = (self.scheduler, self.desk(), Thread::current());
-        process::cache_more_blocks();
+        heap::cache_more_blocks();
         *desk.thread.lock() = Some(thread.clone());
         desk.is_in_deferred_round.store(false, SeqCst);
         let (mut deferred_due, mut batch_began) = (Duration::ZERO, Duration::ZERO);

@@ -6,6 +6,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Replication, and disks that cannot be trusted
 - [Raft groups with no timers](groups-that-sleep.md)
 - [What a tenant waits for when it wakes](waking.md)
+- [A hundred thousand replicas in a gibibyte](a-hundred-thousand-replicas.md)
 - [A restarted node asks what it promised](old-disks.md)
 - [What a restarted node believes from its own disk](what-a-disk-is-believed-on.md)
 - [Going on by proof](going-on-by-proof.md)
@@ -41,6 +42,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Reads without locks lost a race](reads-without-locks.md)
 - [What a new kind of transaction locks](new-kinds.md)
 - [Waits that were ended, and those that must remain](waits-that-remain.md)
+- [What a crowd of 1,000 really lost](crowds.md)
 - [What an old snapshot may cost](old-snapshots.md)
 - [A gateway as its leader's witness](witnesses.md)
 
@@ -64,6 +66,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [How the packer searches](packer.md)
 - [An autopilot that serves the limit](serving-the-limit.md)
 - [Finding the fewest nodes](finding-the-fewest-nodes.md)
+- [Evening out a fleet that is nearly full](evening-out-a-full-fleet.md)
 - [Finding a node that is slow and not dead](slow-nodes.md)
 - [Fair shares: rations and turns](fair-shares.md)
 - [Budgets: charging a tenant by construction](budgets.md)
@@ -86,6 +89,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Long scans](long-scans.md)
 - [Morsels at partitions, and cascades in batches](morsels-at-partitions.md)
 - [Rewriting conditions](rewriting-conditions.md)
+- [Skip scans, and four smaller rules](more-access-paths.md)
 - [GIN indexes](inverted-indexes.md)
 - [Spilling to disk](spilling.md)
 - [The catalog, and constraints in bounded memory](catalog-and-constraints.md)
@@ -131,6 +135,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A short path for a statement at its own leader](a-short-path.md)
 - [Why eight threads cost twice as much as one](the-leaders-mutex.md)
 - [The allocator](allocator.md)
+- [Huge pages, while a node is busy](huge-pages.md)
+- [What binds lone reads on one database](early-rounds.md)
 - [Rows in front of RocksDB](row-cache.md)
 - [When to flush the store](when-to-flush.md)
 - [Cheaper rows, and cheaper confirmations](cheaper-rows.md)
@@ -162,7 +168,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The siege](siege.md)
 
 ## Records of runs
-- [Benchmark runs up to 686a2d9a](benchmark-runs.md)
+- [Benchmark runs, and the goals that they met or missed](benchmark-runs.md)
 - [First figures beside PostgreSQL](first-figures.md)
 - [The baseline](baseline.md)
 - [What the fixes since 371472b cost](what-the-fixes-cost.md)

@@ -33,6 +33,7 @@ const POLL_PAUSE: Duration = Duration::from_millis(100);
 const NEEDS_UPGRADE: &str = "a database can be split or merged only after `rookery fleet upgrade`";
 /// More than a tenant ever has (S4).
 const ORDERS_PER_SALVAGE: u64 = 1 << 32;
+const TRANSFER_PATIENCE: Duration = Duration::from_secs(4);
 
 impl DirectoryLeader {
     /// Of `scheme.partitions` only the number counts. The tenant's own are used first, in order, so
@@ -48,7 +49,10 @@ impl DirectoryLeader {
             return Err(Error::Refused(NEEDS_UPGRADE.into()));
         }
         let room = self.room_for_tenant(name).await;
-        let (mut rows, mut record) = self.lock_tenant(name, |it| it.id == id).await?;
+        let (mut rows, mut record) = match provenance.author {
+            Author::Operator => self.lock_between_transfers(name, id).await?,
+            Author::Autopilot { .. } => self.lock_tenant(name, |it| it.id == id).await?,
+        };
         if record.is_restoring() {
             return rows.conclude(Err(Error::restoring(name))).await;
         }
@@ -106,6 +110,29 @@ impl DirectoryLeader {
         reservations.into_iter().for_each(|reservation| reservation.hand_to_mirror());
         self.nudge_steward();
         Ok(record)
+    }
+
+    /// The autopilot transfers leaders all day, each in a moment, and no order should be refused for that.
+    async fn lock_between_transfers(
+        &self,
+        name: &str,
+        id: TenantId,
+    ) -> Result<(Rows, TenantRecord)> {
+        let is_transferring = |it: &PartitionRecord| {
+            it.moving
+                .as_ref()
+                .is_some_and(|to| to.voters.iter().all(|node| it.replicas.contains(node)))
+        };
+        let env = self.cluster().env();
+        let deadline = env.now() + TRANSFER_PATIENCE;
+        loop {
+            let (rows, record) = self.lock_tenant(name, |it| it.id == id).await?;
+            if !record.partitions.iter().any(is_transferring) || env.now() >= deadline {
+                return Ok((rows, record));
+            }
+            drop(rows);
+            env.sleep(super::RETRY_PAUSE).await;
+        }
     }
 
     /// Another partition for a tenant. The point of that is to be led from another node.

@@ -5,6 +5,7 @@ mod keys;
 mod made_rows;
 mod queues;
 mod sequences;
+mod transfers;
 mod variations;
 mod waits;
 

@@ -900,3 +900,64 @@ and a queue at a popular row has no bound of 30 s, but all in it must commit. Th
 
 Of 19 bugs that were planted in the mover, four were missed. Two stories were added for them, and they were not planted again.
 Not run: all of `make regressions`, and `make mutants`, `make clients`, `make suites`, `make pools`, `make model` and `make crash-points`. `scripts/neighbours` settled nothing on the busy machine.
+
+## The checks at 1de146b7, and of the work after it
+They were run by someone who wrote none of the product, at a load average of 70 to 220. *The trial build* is a quick build of an unpublished merge of the later work, as it stood half an hour before it was finished.
+It had the young transactions at a fence, wide batches of catch-up, the indexed lock queue, skip scans and huge pages, and also early rounds, which were then withdrawn. **The final build was not checked here.**
+
+| check | build | outcome |
+| --- | --- | --- |
+| the black-box check, seed 227702, four clusters | 1de146b7, shipped | 612,580 transactions, 714 faults, no loss and no wrong answer. **The cluster of cells gave FAIL:** a node stopped unasked, and 44 probes found it gone |
+| that cluster again, with its seed | the same | passed: 282,634 transactions, 213 faults |
+| the cluster of moves for 400 s, seed 227706 | the same | passed: 117,423 transactions |
+| the black-box check, seed 331907, only three nodes and moves | trial | passed: 657,168 transactions, 395 faults |
+| `chaos --features`, for 100 and 330 s on six nodes, and 300 s in two cells | shipped | 90 faults. **All three failed** on the panic below, and two also on the old format. Nothing else was found |
+| `chaos --features`, seed 1476996054 | trial | **failed** after 28 faults, on a move that did not end in 90 s. No answer was wrong |
+
+The node that stopped logged an orderly stop, which only SIGTERM or SIGINT begins. An unrelated script had just then signalled a process id that it had saved earlier, and ids were being reused within minutes. We take that for the cause.
+
+**What the check excuses** was read for the failed cluster and for seed 227706. With no crash, no reader was aborted, and the longest writer took 14 s. Two things that earlier checks left open are traced.
+All 14 of "the transaction was aborted" followed another 40001 and a `ROLLBACK TO`, as documented. And 27 writers younger than half a second got "rows have moved", because a fence's eight tries are counted for the move and not for a transaction.
+
+| found | |
+| --- | --- |
+| `count(*)` or `sum` under a condition on an exclusion constraint's column panicked | mended; it passes on the trial build |
+| a node on an empty disk served for 0.4 s as before `fleet upgrade`: it refused a role's right password, `LISTEN` and `SET ROLE` | the same. Ten tries did not make such a node lead in that time |
+| five clients whose transactions took 0.3 s lost four of them at each split | it passes on the trial build, whose fence waits for young transactions |
+| a rewind brings a role's former password back, and `pg_xact_status` forgets earlier commits | now documented |
+| 16 of 127 statements with volatile functions, `OFFSET` or `FOR UPDATE` differed from PostgreSQL, half of them only in the number of calls | 14 still do on the trial build |
+| `db split --by workload` took 35 to 114 s for a small tenant with ten GIN indexes, in the run that was read nearly all before the move began. While connections were being reset, three of five such orders failed | open, and not traced |
+| a regular expression that is invalid, such as `^qq(`, gives no rows and no error if an index has nothing under its prefix | open; seen on the trial build |
+
+**The move that did not end** was the autopilot's new cut of a small tenant, and took 220 s. Another had taken 116 s on the shipped build. The likely cause is by design: the autopilot forces no fence while a session holds an advisory lock,
+and the new clients nearly always hold one. That was read, and not confirmed by a run without them. The limit of 90 s was left as it is, so **`make chaos` can fail in this way, and has not yet passed a whole run with `--features`.**
+
+**Nothing was found by these:**
+
+| aimed at | |
+| --- | --- |
+| restarts with proof | 42 restarts while a zone was down, during creations, splits and moves. A machine that its node had left, started beside a laggard that had been emptied, put back, had lost power, or was new: each waited |
+| resumed links | 987 resumptions under rows of 70 MB, large `COPY`s and results, and 112,800 notifications |
+| the mover, with triggers, GIN and exclusion constraints | 74 changes of layout, 29 of them on the trial build, with power cuts and resets. 20,000 statements and three restores agreed with PostgreSQL |
+| rewinding | 15 rewinds, with kills, cuts, pauses, splits, open sessions and idempotency keys |
+| row security | 1,900 random queries whose conditions fail on hidden rows, and 90 chosen statements. None showed a hidden row |
+| the planner | 8,300 random queries over unusual indexes, leaving out the panic. On the trial build, 1,900 more and 90 chosen ones |
+
+**`chaos` has new clients and faults.** The clients come with `--features`, so that the runs in `make test` and `scripts/upgrade` keep their workload. Each check was made to fail:
+
+| check | it failed when |
+| --- | --- |
+| a trigger's sums; no overlaps; hidden rows | the trigger, the constraint or row security was switched off |
+| a GIN index agrees with a scan | PostgreSQL was told not to keep the index up |
+| a slow reader has one snapshot | it ran on PostgreSQL, at its weaker levels too |
+| an advisory lock has one holder | another session wrote without the lock |
+| notifications come once, in order, and at all | one was repeated; one was left out; none was sent |
+| `move-leaders` | the paused writer's session was ended |
+| `kill-zone-and-restart-others` | it ran on 686a2d9a |
+
+`reset-connections` has no check of its own. The last check that no advisory lock is left behind was not made to fail, nor were the reader, lock and listener of `move-leaders`.
+
+**Changed tests** were read, and not run. The test of the cache's share keeps its bounds, but no longer shows by itself that the rows began on the disk; its run without shares limits what that can hide.
+The two tests of locking cursors follow the new behaviour, and still ask for exact rows. The story of an upgrade is stricter. `sudden_start`, which has no faults, now inserts at one partition where it used twenty banks, and so asks less.
+
+Not run: `scripts/upgrade`, the scripts of earlier bugs, `make regressions`, `make mutants`, `make clients`, `make model` and new seeds of the simulator. Not tried: rewinding across cells, and eviction on an overrun node.

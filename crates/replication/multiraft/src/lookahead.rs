@@ -87,8 +87,11 @@ impl Stretch {
                 let key = &key[prefix.bytes().len()..];
                 self.rows.push(key, row);
                 bytes += key.len() + row.len() + ROW_OVERHEAD_BYTES;
-                end = (bytes >= self.ahead_bytes).then(|| KeyRange::successor(key));
-                if end.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+                if bytes < self.ahead_bytes {
+                    return ControlFlow::Continue(());
+                }
+                end = Some(KeyRange::successor(key));
+                ControlFlow::Break(())
             },
         )?;
         self.known = Some((shadow, KeyRange { start: key.to_vec(), end }));

@@ -356,10 +356,10 @@ impl DirectoryLeader {
                 let slot = calendar.slots.clone().acquire_owned().await;
                 let record = self.agent().mirror.tenant(&name);
                 let Some(record) = record.filter(|it| it.can_be_backed_up()) else { continue };
-                let (office, task) = (self.clone(), Task::BackupJob(record.id));
+                let (controller, task) = (self.clone(), Task::BackupJob(record.id));
                 let work = async move {
                     let _slot = slot;
-                    office.back_up_on_schedule(&record, period).await
+                    controller.back_up_on_schedule(&record, period).await
                 };
                 self.launch(task, work).await;
             }

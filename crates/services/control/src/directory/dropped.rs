@@ -160,7 +160,7 @@ impl DirectoryLeader {
             _ => return rows.conclude(Ok(())).await,
         };
         if record.is_restoring() {
-            self.close_ledger(&mut rows, &record).await?;
+            self.monitoring().close_ledger(&mut rows, &record).await?;
             return self.erase(rows, record).await; // DROP-4
         }
         let former = record.name.clone();
@@ -184,7 +184,7 @@ impl DirectoryLeader {
         }
         record.name = dropped_name(&record.name, id).into();
         record.backup_job.take_if(|it| **it != BackupJob::LacksArchivedCommits);
-        self.book(rows, record).await?;
+        self.monitoring().book(rows, record).await?;
         let measured = |id| Some(self.directory.census.lock().profile(id)?.stored_bytes);
         let dropped_at = self.agent().cell_time().await;
         let retention = Retention {
@@ -227,7 +227,7 @@ impl DirectoryLeader {
         self.claim(&mut rows, name).await?;
         let former = std::mem::replace(&mut record.name, name.into());
         rows.remove_retention(id).await?;
-        self.book(&mut rows, &record).await?;
+        self.monitoring().book(&mut rows, &record).await?;
         self.publish_renamed(rows, former, record.clone()).await.map(|()| record)
     }
 
@@ -349,9 +349,10 @@ impl DirectoryLeader {
 
     /// Runs until the term ends.
     pub(super) async fn purge_when_due(&self) {
-        let (office, env) = (self.on_own_authority(), self.cluster().env());
+        let (controller, env) = (self.on_own_authority(), self.cluster().env());
         loop {
-            if let Err(error) = office.purge_surplus().await.and(office.count_time().await) {
+            if let Err(error) = controller.purge_surplus().await.and(controller.count_time().await)
+            {
                 tracing::info!(%error, "dropped databases will be looked at again");
             }
             _ = env.timeout(LOOK_INTERVAL, self.directory.retentions.growth.notified()).await;
@@ -421,7 +422,7 @@ impl DirectoryLeader {
         if rows.retention(seen.id, EXCLUSIVE).await?.serial != retention.serial {
             return Ok(());
         }
-        self.close_ledger(&mut rows, &record).await?;
+        self.monitoring().close_ledger(&mut rows, &record).await?;
         self.erase(rows, record).await?;
         let (name, id) = (seen.given_name(), seen.id);
         let details = format!("database {name:?}, with the id {id}, is purged {when}");

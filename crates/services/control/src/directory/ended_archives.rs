@@ -103,10 +103,10 @@ impl DirectoryLeader {
 
     /// Runs until the term ends.
     pub(super) async fn remove_archives_when_due(&self) {
-        let office = self.on_own_authority();
+        let controller = self.on_own_authority();
         loop {
             self.cluster().env().sleep(REMOVAL_INTERVAL).await;
-            if let Err(error) = Box::pin(office.remove_expired_archives()).await {
+            if let Err(error) = Box::pin(controller.remove_expired_archives()).await {
                 tracing::warn!(%error, "the archives of purged databases stay for now");
             }
         }

@@ -116,7 +116,7 @@ impl DirectoryLeader {
         if by == Author::Operator {
             record.ordered_at = self.cluster().env().wall_clock();
         }
-        self.book(&mut rows, &record).await?;
+        self.monitoring().book(&mut rows, &record).await?;
         tracing::info!(name, to = %to.cell, "a tenant leaves its cell");
         record.migration =
             Some(Box::new(CellMigration::Leaving { to, offer: self.stamp(&mut rows)? }));
@@ -233,6 +233,7 @@ impl DirectoryLeader {
         let replicas = demands.iter().flat_map(|it| (0..REPLICAS).map(|seat| it.peak(seat == 0)));
         let needed = replicas.fold(Amounts::default(), add);
         let spare = self
+            .autopilot()
             .packing()
             .outlooks
             .values()

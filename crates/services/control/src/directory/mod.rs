@@ -26,6 +26,7 @@ mod recovery;
 mod reservation;
 mod retirement;
 mod rewind;
+mod roles;
 mod room;
 mod root;
 mod root_sync;
@@ -424,19 +425,20 @@ impl Directory {
 #[async_trait]
 impl LeaderService for Service {
     async fn answer(&self, leader: Arc<Leader>, _: Caller, request: Bytes) -> Bytes {
-        let office = DirectoryLeader { directory: self.0.clone(), leader: Authority::own(leader) };
-        if let Err(error) = office.ensure_recovered().await {
+        let controller =
+            DirectoryLeader { directory: self.0.clone(), leader: Authority::own(leader) };
+        if let Err(error) = controller.ensure_recovered().await {
             return reply::<()>(Err(error));
         }
         // Every node waits here for news, so a new leader is soon asked something.
-        office.ensure_steward();
+        controller.ensure_steward();
         let (order, request) = match format::decode(&request) {
             Ok(Request::Order { order, request }) => (Some(order), format::decode(&request)),
             request => (None, request),
         };
         match (order, request) {
             (_, Err(error)) => reply::<()>(Err(error.into())),
-            (None, Ok(request)) => Service::dispatch(office, request).await,
+            (None, Ok(request)) => Service::dispatch(controller, request).await,
             (Some(order), Ok(request)) => {
                 let creates = matches!(
                     request,
@@ -444,103 +446,103 @@ impl LeaderService for Service {
                         | Request::Drops(DropRequest::Undrop { .. })
                         | Request::Archive(ArchiveRequest::Recreate { .. })
                 );
-                Service::dispatch(office.under(*order, creates), request).await
+                Service::dispatch(controller.under(*order, creates), request).await
             }
         }
     }
 }
 
 impl Service {
-    async fn dispatch(office: DirectoryLeader, request: Request) -> Bytes {
+    async fn dispatch(controller: DirectoryLeader, request: Request) -> Bytes {
         use Request::*;
         if request.is_for_root() {
-            return Service::dispatch_at_root(office, request).await;
+            return Service::dispatch_at_root(controller, request).await;
         }
         match request {
             Order { .. } => unreachable!("an order is issued once"),
-            Changes { after } => reply(office.changes(after).await),
-            AwaitNews { after } => reply(office.await_news(after).await),
-            Create(tenant) => reply(office.create(tenant, Vec::new()).await),
+            Changes { after } => reply(controller.changes(after).await),
+            AwaitNews { after } => reply(controller.await_news(after).await),
+            Create(tenant) => reply(controller.create(tenant, Vec::new()).await),
             Resize { name, id, resize, check } => {
-                reply(office.resize(&name, id, resize, check).await)
+                reply(controller.resize(&name, id, resize, check).await)
             }
             KeepSize { .. } => reply(Ok(true)),
-            Drop { name, id } => reply(office.drop_tenant(&name, id).await),
-            Drops(request) => Box::pin(office.answer_about_drops(request)).await,
+            Drop { name, id } => reply(controller.drop_tenant(&name, id).await),
+            Drops(request) => Box::pin(controller.answer_about_drops(request)).await,
             Move { name, partition, leader, to } => {
-                reply(office.order_move(&name, partition, leader, &to).await)
+                reply(controller.order_move(&name, partition, leader, &to).await)
             }
             Split { name, id, scheme, provenance } => {
-                reply(office.order_split(&name, id, scheme, &provenance).await)
+                reply(controller.order_split(&name, id, scheme, &provenance).await)
             }
             CancelSplit { name, id } => {
-                reply(office.cancel_split(&name, id, None, "an operator cancelled it").await)
+                reply(controller.cancel_split(&name, id, None, "an operator cancelled it").await)
             }
-            SplitState(id) => reply(office.split_state(id).await),
-            Provenance(id) => reply(office.provenance(id).await),
-            Autopilot { on } => reply(office.autopilot(on).await),
-            Profile { name } => reply(office.profile(&name)),
-            Archive(request) => office.answer_as_archivist(request).await,
-            Vouch { name, id } => reply(office.vouch(&name, id).await),
-            Plan => reply(office.fleet_plan().await),
-            Loads => reply(Ok(office.loads())),
-            Watch(question) => office.answer_watcher(question).await,
+            SplitState(id) => reply(controller.split_state(id).await),
+            Provenance(id) => reply(controller.provenance(id).await),
+            Autopilot { on } => reply(controller.autopilot().switch(on).await),
+            Profile { name } => reply(controller.autopilot().profile(&name)),
+            Archive(request) => controller.answer_as_archivist(request).await,
+            Vouch { name, id } => reply(controller.vouch(&name, id).await),
+            Plan => reply(controller.autopilot().fleet_plan().await),
+            Loads => reply(Ok(controller.autopilot().loads())),
+            Watch(question) => controller.monitoring().answer_watcher(question).await,
             AddPassword { name, id, verifier } => {
-                reply(office.add_password(&name, id, verifier).await)
+                reply(controller.add_password(&name, id, verifier).await)
             }
             RetirePasswords { name, id, verifiers } => {
-                reply(office.retire_passwords(&name, id, &verifiers).await)
+                reply(controller.retire_passwords(&name, id, &verifiers).await)
             }
             Leave { name, id, to } => {
-                reply(office.order_passage(&name, id, to, Author::Operator).await)
+                reply(controller.order_passage(&name, id, to, Author::Operator).await)
             }
-            Welcome { luggage, by } => reply(office.welcome(&luggage, by)),
-            Adopt(luggage) => reply(office.adopt(*luggage).await),
-            Enquire(enquiry) => reply(office.enquire(enquiry).await),
-            Liaise => reply(office.report_to_root().await),
-            Copy(news) => reply(office.copy_from_root(news).await),
-            News(copied) => reply(office.news_since(copied).await),
-            Holdings => reply(office.holdings().await),
+            Welcome { luggage, by } => reply(controller.welcome(&luggage, by)),
+            Adopt(luggage) => reply(controller.adopt(*luggage).await),
+            Enquire(enquiry) => reply(controller.enquire(enquiry).await),
+            Liaise => reply(controller.report_to_root().await),
+            Copy(news) => reply(controller.copy_from_root(news).await),
+            News(copied) => reply(controller.news_since(copied).await),
+            Holdings => reply(controller.as_root().holdings().await),
             Reclaim { .. } | Surrender(_) | IsOffered { .. } => {
                 reply::<()>(Err(Error::Refused("upgrade the nodes of this cell too".into())))
             }
-            Succeed(lost) => reply(office.succeed(lost).await),
-            Orphans(partitions) => reply(office.orphans(partitions).await),
+            Succeed(lost) => reply(controller.as_root().succeed(lost).await),
+            Orphans(partitions) => reply(controller.orphans(partitions).await),
             Salvaged { name, partition, survivor } => {
-                reply(office.note_survivor(&name, partition, survivor).await)
+                reply(controller.note_survivor(&name, partition, survivor).await)
             }
             MoveBack { name, moves_done, partition, members } => {
-                reply(office.move_back(&name, moves_done, partition, &members).await)
+                reply(controller.move_back(&name, moves_done, partition, &members).await)
             }
-            Members => reply(Ok(&office.leader.state().members)),
-            Fates(strangers) => reply(office.fates(strangers).await),
-            Dropped(partitions) => reply(office.dropped(partitions).await),
-            Register(info) => reply(office.register(info).await),
-            Drain { node, draining } => reply(office.drain(&node, draining).await),
+            Members => reply(Ok(&controller.leader.state().members)),
+            Fates(strangers) => reply(controller.fates(strangers).await),
+            Dropped(partitions) => reply(controller.dropped(partitions).await),
+            Register(info) => reply(controller.register(info).await),
+            Drain { node, draining } => reply(controller.drain(&node, draining).await),
             other => unreachable!("{other:?} is for the root"),
         }
     }
 
-    async fn dispatch_at_root(office: DirectoryLeader, request: Request) -> Bytes {
+    async fn dispatch_at_root(controller: DirectoryLeader, request: Request) -> Bytes {
         use Request::*;
-        if !office.is_root() {
+        if !controller.is_root() {
             return reply::<()>(Err(Error::Unavailable("this directory is not the root".into())));
         }
         match request {
-            Root(request) => office.answer_as_root(request).await,
-            IssueToken(record) => reply(office.issue_token(record).await),
-            RevokeToken(record) => reply(office.revoke_token(record).await),
-            Amend(amendment) => reply(office.amend(amendment).await),
-            SetQuota(order) => reply(office.set_quota(order).await),
+            Root(request) => controller.as_root().answer_as_root(request).await,
+            IssueToken(record) => reply(controller.issue_token(record).await),
+            RevokeToken(record) => reply(controller.revoke_token(record).await),
+            Amend(amendment) => reply(controller.amend(amendment).await),
+            SetQuota(order) => reply(controller.set_quota(order).await),
             Suspend { tenant, is_suspended } => {
-                reply(office.set_suspended(tenant, is_suspended).await)
+                reply(controller.set_suspended(tenant, is_suspended).await)
             }
-            Suspension(tenant) => reply(office.suspension(tenant).await),
+            Suspension(tenant) => reply(controller.suspension(tenant).await),
             SetRetirePolicy { tenant, policy } => {
-                reply(office.set_retire_policy(tenant, policy).await)
+                reply(controller.set_retire_policy(tenant, policy).await)
             }
-            GiveUpCell(cell) => reply(office.give_up_cell(cell).await),
-            Archive(request) => office.answer_as_archivist(request).await,
+            GiveUpCell(cell) => reply(controller.as_root().give_up_cell(cell).await),
+            Archive(request) => controller.answer_as_archivist(request).await,
             other => unreachable!("{other:?} is not for the root"),
         }
     }
@@ -604,7 +606,7 @@ impl DirectoryLeader {
         let health = self.agent().health(self.directory.reconciler.lost());
         let mut fleet =
             Fleet::new(members, health, |node| load.get(&node).copied().unwrap_or_default());
-        self.weigh(&mut fleet, &Default::default());
+        self.autopilot().weigh(&mut fleet, &Default::default());
         fleet
     }
 }

@@ -76,7 +76,8 @@ impl DirectoryLeader {
         }
         let asked = Quota { tps: quota.tps.saturating_sub(granted_tps), ..quota };
         let fits = arrival.as_ref().map_or(Ok(()), Arrival::admit);
-        let has_room = self.admit(None, asked).and(fits).map_err(|it| Error::Full(it.to_string()));
+        let has_room =
+            self.autopilot().admit(None, asked).and(fits).map_err(|it| Error::Full(it.to_string()));
         if let Err(refusal) = self.check_quota(&mut rows, check, name, quota).await?.and(has_room) {
             // An earlier attempt may have left a deed, which would keep the name from other cells.
             rows.confirm().await?;
@@ -87,11 +88,11 @@ impl DirectoryLeader {
         }
         self.claim(&mut rows, name).await?;
         let mut fleet = self.fleet(rows.members(SHARED).await?);
-        self.weigh(&mut fleet, &Demand::expected(quota.size_bytes, quota.tps));
+        self.autopilot().weigh(&mut fleet, &Demand::expected(quota.size_bytes, quota.tps));
         arrival.inspect(|it| it.mark_full(&mut fleet));
         fleet.shun_spares();
         let (mut home, reservation) = self.conceive(&mut rows, &fleet).await?;
-        self.packing().choose_leader(&fleet, &mut home.replicas, quota.tps);
+        self.autopilot().packing().choose_leader(&fleet, &mut home.replicas, quota.tps);
         self.found(&home, verifier.nonce(), &fleet).await?;
         let record = TenantRecord {
             name: name.into(),
@@ -108,7 +109,7 @@ impl DirectoryLeader {
             migration: None,
             backup_job: restore.map(|it| it.backup_job),
         };
-        self.book(&mut rows, &record).await?;
+        self.monitoring().book(&mut rows, &record).await?;
         if self.cluster().format() >= Format::FIVE {
             rows.set_creation(record.id, Some(self.agent().cell_time().await)).await?;
         }
@@ -126,7 +127,7 @@ impl DirectoryLeader {
     ) -> Result<(PartitionRecord, Reservation)> {
         let id = self.draw_partition_id().await?;
         rows.add_partition(id).await?;
-        let replicas = self.packing().place(fleet, id)?;
+        let replicas = self.autopilot().packing().place(fleet, id)?;
         let reservation = Reservation::new(self.clone(), replicas.clone());
         Ok((
             PartitionRecord { id, replicas, moving: None, abandoned: Vec::new(), retired_at: None },
@@ -168,7 +169,7 @@ impl DirectoryLeader {
             size_bytes: resize.size_bytes.unwrap_or(record.quota.size_bytes),
             tps: resize.tps.unwrap_or(record.quota.tps),
         };
-        let has_room = self.admit(Some(record.quota), quota);
+        let has_room = self.autopilot().admit(Some(record.quota), quota);
         if let Err(refusal) = self.check_quota(&mut rows, check, name, quota).await?.and(has_room) {
             return rows.conclude(Err(refusal)).await;
         }
@@ -176,7 +177,7 @@ impl DirectoryLeader {
             rows.forget_shrinking(id).await?;
         }
         record.quota = quota;
-        self.book(&mut rows, &record).await?;
+        self.monitoring().book(&mut rows, &record).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
         self.note_growth(&record);
         Ok(record)
@@ -193,7 +194,7 @@ impl DirectoryLeader {
                 .conclude(if has_left { Err(Error::changing_cells(name)) } else { Ok(()) })
                 .await;
         };
-        self.close_ledger(&mut rows, &record).await?;
+        self.monitoring().close_ledger(&mut rows, &record).await?;
         self.erase(rows, record).await
     }
 

@@ -109,15 +109,27 @@ impl DirectoryLeader {
         let this_term = Arc::downgrade(&self.leader);
         let last_term = std::mem::replace(&mut *self.reconciler().term.lock(), this_term.clone());
         if !last_term.ptr_eq(&this_term) {
-            (*self.directory.census.lock(), *self.packing()) = Default::default();
-            *self.monitor() = Default::default();
-            self.begin_watching();
-            let office = self.clone();
+            (*self.directory.census.lock(), *self.autopilot().packing()) = Default::default();
+            *self.autopilot().monitor() = Default::default();
+            self.monitoring().begin_watching();
+            let controller = self.clone();
             let rounds = self.for_term(async move {
-                if let Err(error) = office.recall_spare_nodes().await {
+                if let Err(error) = controller.autopilot().recall_spare_nodes().await {
                     tracing::debug!(%error, "could not read which nodes are spare");
                 }
-                tokio::join!(biased; office.keep_watch(), office.make_rounds(), office.fly(), office.liaise(), office.remind_silent_cells(), office.keep_calendar(), office.keep_archived(), office.purge_when_due(), office.remove_archives_when_due());
+                let (autopilot, root) = (controller.autopilot(), controller.as_root());
+                tokio::join!(
+                    biased;
+                    controller.keep_watch(),
+                    controller.make_rounds(),
+                    autopilot.run(),
+                    controller.liaise(),
+                    root.remind_silent_cells(),
+                    controller.keep_calendar(),
+                    controller.keep_archived(),
+                    controller.purge_when_due(),
+                    controller.remove_archives_when_due(),
+                );
             });
             self.cluster().env().spawn_in_background(rounds);
         }
@@ -254,7 +266,7 @@ impl DirectoryLeader {
         let slot = self.reconciler().slots.clone().acquire_many_owned(slots).await;
         self.spawn_for_term(async move {
             match work.await {
-                Ok(()) => running.office.nudge_steward(),
+                Ok(()) => running.controller.nudge_steward(),
                 Err(error) => tracing::info!(?task, %error, "this will be tried again"),
             }
             drop(slot);
@@ -263,8 +275,9 @@ impl DirectoryLeader {
 
     /// The directory needs no record of its own moves: its leader knows its voters.
     pub(super) async fn launch_directory_move(&self, voters: Vec<NodeId>) {
-        let (office, to, id) = (self.clone(), Move { voters, lead: None }, self.leader.partition());
-        let work = async move { Ok(office.reshape(id, &[], &to, MovePriority::Firm).await?) };
+        let (controller, to, id) =
+            (self.clone(), Move { voters, lead: None }, self.leader.partition());
+        let work = async move { Ok(controller.reshape(id, &[], &to, MovePriority::Firm).await?) };
         self.launch(Task::Move(id), work).await;
     }
 
@@ -372,20 +385,20 @@ impl DirectoryLeader {
 
 /// Marks a task as running, until it is dropped.
 struct Running {
-    office: DirectoryLeader,
+    controller: DirectoryLeader,
     task: Task,
 }
 
 impl Running {
-    fn claim(office: DirectoryLeader, task: Task) -> Option<Running> {
-        let is_new = office.reconciler().running.lock().insert(task);
-        is_new.then(|| Running { office, task })
+    fn claim(controller: DirectoryLeader, task: Task) -> Option<Running> {
+        let is_new = controller.reconciler().running.lock().insert(task);
+        is_new.then(|| Running { controller, task })
     }
 }
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.office.reconciler().running.lock().remove(&self.task);
+        self.controller.reconciler().running.lock().remove(&self.task);
     }
 }
 

@@ -144,7 +144,7 @@ impl DirectoryLeader {
         if let Some(leaving) = found {
             return rows.publish(&self.directory.feed, Change::Tenant(leaving)).await;
         }
-        self.close_ledger(&mut rows, &record).await?;
+        self.monitoring().close_ledger(&mut rows, &record).await?;
         let (subject, at) = (Subject::Tenant(record.name), self.cluster().env().wall_clock());
         rows.publish(&self.directory.feed, Change::Removed { subject, at }).await
     }
@@ -258,7 +258,7 @@ impl DirectoryLeader {
                 if let Some(Change::Tenant(former)) = former
                     && former.id != record.id
                 {
-                    self.close_ledger(&mut rows, &former).await?;
+                    self.monitoring().close_ledger(&mut rows, &former).await?;
                 }
                 self.relist(&mut rows, record).await?;
             } else if let Change::Cell(cell) = &change {
@@ -270,7 +270,7 @@ impl DirectoryLeader {
         let at = self.cluster().env().wall_clock();
         for gone in own.into_values() {
             if let Change::Tenant(record) = &gone {
-                self.close_ledger(&mut rows, record).await?;
+                self.monitoring().close_ledger(&mut rows, record).await?;
             }
             // Only the roster shows that a disk was replaced, so the steward strikes it off again.
             if !matches!(
@@ -312,7 +312,7 @@ impl DirectoryLeader {
             rows.set_target(record.id, record.schemes_ordered, &any).await?;
             rows.set_cancellation(record.id, Some(CANCELLATION)).await?;
         }
-        self.book(rows, record).await
+        self.monitoring().book(rows, record).await
     }
 
     /// Deeds are in no mirror, so the root asks each cell for its names. One that two cells list is on

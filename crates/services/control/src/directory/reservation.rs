@@ -6,23 +6,23 @@ use super::DirectoryLeader;
 use crate::node_sync::PATIENCE;
 
 pub struct Reservation {
-    office: DirectoryLeader,
+    controller: DirectoryLeader,
     nodes: Vec<NodeId>,
 }
 
 impl Reservation {
-    pub fn new(office: DirectoryLeader, nodes: Vec<NodeId>) -> Reservation {
+    pub fn new(controller: DirectoryLeader, nodes: Vec<NodeId>) -> Reservation {
         for &node in &nodes {
-            *office.directory.reserved.lock().entry(node).or_default() += 1;
+            *controller.directory.reserved.lock().entry(node).or_default() += 1;
         }
-        Reservation { office, nodes }
+        Reservation { controller, nodes }
     }
 
     /// For once the placement is committed.
     pub fn hand_to_mirror(self) {
-        self.office.cluster().env().clone().spawn(async move {
+        self.controller.cluster().env().clone().spawn(async move {
             // If this fails, the load is too low until the mirror next catches up, and no more.
-            _ = self.office.agent().mirror.catch_up(PATIENCE).await;
+            _ = self.controller.agent().mirror.catch_up(PATIENCE).await;
             drop(self);
         });
     }
@@ -30,7 +30,7 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        let mut reserved = self.office.directory.reserved.lock();
+        let mut reserved = self.controller.directory.reserved.lock();
         for &node in &self.nodes {
             reserved.entry(node).and_modify(|count| *count -= 1);
         }

@@ -65,7 +65,7 @@ impl DirectoryLeader {
             ..restored
         };
         self.mark_dropped(&mut rows, &mut former, None).await?;
-        self.book(&mut rows, &rewound).await?;
+        self.monitoring().book(&mut rows, &rewound).await?;
         let release = self.release(&mut rows, &own_name).await?;
         let at = self.cluster().env().wall_clock();
         let removal = Change::Removed { subject: Subject::Tenant(own_name), at };

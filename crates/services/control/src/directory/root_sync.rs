@@ -232,7 +232,7 @@ impl DirectoryLeader {
     /// Whether there are nodes enough that could each lead a partition with this demand.
     pub(super) fn has_room_for(&self, demand: &Demand) -> bool {
         let mut fleet = self.mirrored_fleet();
-        self.weigh(&mut fleet, demand);
+        self.autopilot().weigh(&mut fleet, demand);
         fleet.nodes().filter(|node| node.is_open() && !node.is_full).count() >= REPLICAS
     }
 }

@@ -17,7 +17,7 @@ impl DirectoryLeader {
         let info = NodeInfo { cell: Some(self.cell()), ..info };
         let mut rows = Rows::locking(&self.leader).await?;
         if self.cell() == CellId::FIRST {
-            self.note_place(&mut rows, &info).await?;
+            self.as_root().note_place(&mut rows, &info).await?;
         }
         let members = rows.members(EXCLUSIVE).await?;
         if members.iter().any(|member| member.info == info) {

@@ -73,7 +73,7 @@ impl DirectoryLeader {
         }
         let members = rows.members(SHARED).await?;
         let (first_born, mut reservations) = (record.partitions.len(), Vec::new());
-        let mut division = self.divide(&record, count);
+        let mut division = self.autopilot().divide(&record, count);
         if !record.is_split()
             && let Some(leader) = self.directory.census.lock().leader(record.home().id)
         {
@@ -81,7 +81,7 @@ impl DirectoryLeader {
         }
         while scheme.partitions.len() < count {
             let mut fleet = self.fleet(members.clone());
-            self.weigh_for(&division, &mut fleet);
+            self.autopilot().weigh_for(&division, &mut fleet);
             let (born, reservation) =
                 self.conceive_beside(&mut rows, &fleet, &record.partitions).await?;
             division.newborn.push(born.clone());
@@ -106,7 +106,7 @@ impl DirectoryLeader {
         rows.set_target(id, record.schemes_ordered, &scheme).await?;
         rows.set_provenance(id, provenance).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
-        self.begin_division(&record, division);
+        self.autopilot().begin_division(&record, division);
         reservations.into_iter().for_each(|reservation| reservation.hand_to_mirror());
         self.nudge_steward();
         Ok(record)
@@ -151,7 +151,7 @@ impl DirectoryLeader {
         // The tenant's own nodes look busy with the very load that is being divided.
         let is_relieved = |node| {
             siblings.iter().any(|it| it.replicas.contains(&node))
-                && self.has_room_but_for_processor(node)
+                && self.autopilot().has_room_but_for_processor(node)
         };
         let mut birth =
             self.conceive(rows, &fleet.starting_with_fewest(leads, is_relieved)).await?;
@@ -289,7 +289,7 @@ impl DirectoryLeader {
         for partition in record.partitions.iter_mut().filter(|it| !kept.contains(&it.id)) {
             partition.retired_at.get_or_insert(now);
         }
-        self.end_division(&record, kept);
+        self.autopilot().end_division(&record, kept);
         record.splitting = false;
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
     }

@@ -21,7 +21,7 @@ use rookery_transaction::Usage;
 use super::Division;
 use super::pins::Pins;
 use crate::api::{DatabaseProfile, PartitionProfile};
-use crate::directory::DirectoryLeader;
+use crate::directory::roles::Autopilot;
 use crate::directory::rows::Rows;
 use crate::machine::{Briefing, Reading, Readings};
 use crate::{Error, Result, agent};
@@ -272,7 +272,7 @@ impl Counted {
     }
 }
 
-impl DirectoryLeader {
+impl Autopilot {
     pub(super) async fn take_census(&self) -> Result<()> {
         let (env, census) = (self.cluster().env(), &self.directory.census);
         if !census.lock().is_loaded {
@@ -288,7 +288,7 @@ impl DirectoryLeader {
         let answers = self.agent().ask_all(&request, READING_PATIENCE).await;
         let answers = answers.into_iter().filter_map(|(node, it)| Some((node.id, it.ok()?)));
         let answers: Vec<_> = answers.collect();
-        self.watch(&answers);
+        self.monitoring().watch(&answers);
         census.lock().pins.observe(&answers);
         let asked = census.lock().count(now, &answers);
         self.take_vitals(&answers, &asked);

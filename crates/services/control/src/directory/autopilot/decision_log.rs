@@ -1,20 +1,20 @@
 //! The autopilot's switch and its latest decisions, both in the directory's rows.
 
 use crate::Result;
-use crate::api::{Autopilot, Decision};
-use crate::directory::DirectoryLeader;
+use crate::api::{self, Decision};
+use crate::directory::roles::Autopilot;
 use crate::directory::rows::{Rows, Single};
 use crate::record::Change;
 
 const DECISIONS_MAX: usize = 64;
 
-impl DirectoryLeader {
+impl Autopilot {
     pub(in crate::directory) async fn is_autopilot_on(&self) -> Result<bool> {
         Ok(Rows::snapshot(&self.leader)?.single(Single::Switch).await?.unwrap_or(true))
     }
 
     /// Switches it, if `on` is given, and says how it stands.
-    pub(in crate::directory) async fn autopilot(&self, on: Option<bool>) -> Result<Autopilot> {
+    pub(in crate::directory) async fn switch(&self, on: Option<bool>) -> Result<api::Autopilot> {
         if let Some(on) = on {
             let mut rows = Rows::locking(&self.leader).await?;
             rows.replace_single(Single::Switch, |_| on).await?;
@@ -28,7 +28,7 @@ impl DirectoryLeader {
         let mut rows = Rows::snapshot(&self.leader)?;
         let on = rows.single(Single::Switch).await?.unwrap_or(true);
         let decisions = rows.single(Single::Decisions).await?.unwrap_or_default();
-        rows.conclude(Ok(Autopilot { on, decisions })).await
+        rows.conclude(Ok(api::Autopilot { on, decisions })).await
     }
 
     /// Whoever switches the autopilot on hands it the tenants that were placed by hand, too.

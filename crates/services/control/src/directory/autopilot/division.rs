@@ -11,7 +11,7 @@ use rookery_layout::PartitionId;
 use rookery_packer::{Amounts, Demand, PooledProfile, Profile, Resource, Second};
 
 use super::Census;
-use crate::directory::DirectoryLeader;
+use crate::directory::roles::Autopilot;
 use crate::placement::Fleet;
 use crate::record::{PartitionRecord, TenantRecord};
 
@@ -48,7 +48,7 @@ impl Division {
     }
 }
 
-impl DirectoryLeader {
+impl Autopilot {
     /// For a tenant that is to have this many partitions.
     pub(in crate::directory) fn divide(
         &self,

@@ -17,7 +17,7 @@ use rookery_runtime::{Moment, NodeId};
 use super::Census;
 use super::packing::{CROSSING_MIN, seats};
 use crate::Result;
-use crate::directory::DirectoryLeader;
+use crate::directory::roles::Autopilot;
 use crate::record::{PartitionRecord, TenantRecord};
 
 /// Between one balancing and the next, so that connections have followed and that has been measured.
@@ -73,7 +73,7 @@ fn is_bunched(census: &Census, record: &TenantRecord) -> bool {
             > pairs(&|it| it.destined().first().copied())
 }
 
-impl DirectoryLeader {
+impl Autopilot {
     /// Returns whether it has begun to shift load between nodes that are not slow.
     pub(super) async fn hand_over_leaders(&self) -> Result<bool> {
         self.announce_slow_nodes().await?;
@@ -94,10 +94,13 @@ impl DirectoryLeader {
         if !may_balance && !is_any_slow || self.directory.census.lock().is_quiet() {
             return Ok(false);
         }
-        let office = self.clone();
+        let controller = self.clone();
         let choose = move || {
-            let (led, owners) = office.partitions_in_use(now);
-            (packer::handovers(&office.hosts(phase), &led, phase.filter(|_| may_balance)), owners)
+            let (led, owners) = controller.partitions_in_use(now);
+            (
+                packer::handovers(&controller.hosts(phase), &led, phase.filter(|_| may_balance)),
+                owners,
+            )
         };
         let (mut chosen, owners) = self.cluster().env().offload(choose).await;
         chosen.truncate(HANDOVERS_MAX);

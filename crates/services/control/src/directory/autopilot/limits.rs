@@ -7,7 +7,7 @@ use rookery_runtime::Moment;
 
 use super::Packing;
 use crate::Result;
-use crate::directory::DirectoryLeader;
+use crate::directory::roles::Autopilot;
 use crate::directory::rows::{Rows, Single};
 
 #[derive(Default)]
@@ -20,7 +20,7 @@ pub struct Limits {
     arrivals: Arrivals,
 }
 
-impl DirectoryLeader {
+impl Autopilot {
     /// Checks the last step toward fewer nodes, and bounds the next. That is put off while a tenant is near the limit.
     pub(super) async fn set_nodes_min(&self, now: Moment) -> Result<()> {
         if self.packing().limits.peaks.is_none() {

@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use rookery_runtime::Moment;
 
-use super::DirectoryLeader;
+use super::roles::Autopilot;
 use crate::Result;
 pub use census::Census;
 pub use division::Division;
@@ -40,10 +40,11 @@ const ROUND_PAUSE: Duration = Duration::from_secs(2);
 /// After a plan that had nothing to do, a fleet of many tenants waits so many times as long for the next.
 const SETTLED_PAUSE_FACTOR: u32 = 6;
 
-impl DirectoryLeader {
+impl Autopilot {
     /// Runs until the term ends.
-    pub(super) async fn fly(&self) {
-        tokio::join!(biased; self.keep_packing(), self.keep_resizing(), self.keep_books(), self.keep_shedding());
+    pub(super) async fn run(&self) {
+        let monitoring = self.monitoring();
+        tokio::join!(biased; self.keep_packing(), self.keep_resizing(), monitoring.keep_books(), self.keep_shedding());
     }
 
     async fn keep_packing(&self) {

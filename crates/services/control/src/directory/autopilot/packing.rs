@@ -16,7 +16,7 @@ use super::Census;
 use super::calm::{Hysteresis, Need};
 use super::limits::Limits;
 use crate::Result;
-use crate::directory::DirectoryLeader;
+use crate::directory::roles::Autopilot;
 use crate::directory::rows::{Rows, SHARED, Single};
 use crate::placement::{Fleet, Node};
 use crate::record::{Change, Move, PartitionRecord, TenantRecord};
@@ -105,7 +105,7 @@ pub(super) struct Picture {
     pub owners: Vec<Arc<TenantRecord>>,
 }
 
-impl DirectoryLeader {
+impl Autopilot {
     /// Plans even while the autopilot is off, since new tenants are placed by the outlook.
     pub(super) async fn pack(&self, is_on: bool) -> Result<()> {
         let (now, generation) = (self.cluster().env().now(), self.agent().mirror.generation());
@@ -183,11 +183,11 @@ impl DirectoryLeader {
     }
 
     pub(super) async fn picture(&self, is_calm: bool) -> Picture {
-        let (office, nodes) = (self.clone(), self.nodes_to_pack());
+        let (controller, nodes) = (self.clone(), self.nodes_to_pack());
         let nodes_min = self.packing().limits.nodes_min;
         let draw = move || {
-            let (mut partitions, owners) = office.partitions_to_pack();
-            partitions.push(office.directory_to_pack());
+            let (mut partitions, owners) = controller.partitions_to_pack();
+            partitions.push(controller.directory_to_pack());
             let fleet = packer::Fleet { nodes, partitions, is_calm, nodes_min };
             Picture { plan: packer::plan(&fleet), fleet, owners }
         };
@@ -420,9 +420,9 @@ impl DirectoryLeader {
         let unmeasured =
             fleet.partitions.iter().zip(owners).filter(|it| census.profile(it.0.id).is_none());
         for (partition, _) in unmeasured.take(ROUSED_MAX) {
-            let (office, id, hints) = (self.clone(), partition.id, partition.voters.clone());
+            let (controller, id, hints) = (self.clone(), partition.id, partition.voters.clone());
             self.cluster().env().spawn(async move {
-                office.directory.coordinator.report(id, &hints, super::ROUND_PAUSE).await;
+                controller.directory.coordinator.report(id, &hints, super::ROUND_PAUSE).await;
             });
         }
     }

@@ -8,11 +8,11 @@ use rookery_runtime::NodeId;
 use super::packing::Picture;
 use crate::Result;
 use crate::api::{FleetPlan, Fullness, NodePlan, PlannedMove};
-use crate::directory::DirectoryLeader;
+use crate::directory::roles::Autopilot;
 
 const MOVES_LISTED_MAX: usize = 1000;
 
-impl DirectoryLeader {
+impl Autopilot {
     /// What the autopilot would do now if the fleet were calm. It changes nothing.
     pub(in crate::directory) async fn fleet_plan(&self) -> Result<FleetPlan> {
         let picture = self.picture(true).await;

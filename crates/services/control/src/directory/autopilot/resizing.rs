@@ -15,7 +15,7 @@ use super::trial::{Outcome, Trial};
 use super::{Census, ROUND_PAUSE};
 use crate::Result;
 use crate::calls::consult_cutter;
-use crate::directory::DirectoryLeader;
+use crate::directory::roles::Autopilot;
 use crate::directory::rows::Rows;
 use crate::record::{Author, Provenance, TenantRecord};
 
@@ -32,7 +32,7 @@ const CHANCE_DEVIATIONS: f32 = 2.0;
 type Watches = BTreeMap<TenantId, Watch>;
 type Trials = BTreeMap<TenantId, Trial>;
 
-impl DirectoryLeader {
+impl Autopilot {
     /// Runs until the term ends.
     pub(super) async fn keep_resizing(&self) {
         let (mut watches, mut trials) = Default::default();

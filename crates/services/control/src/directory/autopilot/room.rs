@@ -7,11 +7,11 @@ use rookery_layout::Quota;
 use rookery_packer::{Amounts, Demand, FILL, Resource};
 use rookery_runtime::NodeId;
 
-use crate::directory::DirectoryLeader;
+use crate::directory::roles::Autopilot;
 use crate::placement::Fleet;
 use crate::{Error, Result};
 
-impl DirectoryLeader {
+impl Autopilot {
     /// Marks the nodes that are spare, and those that `demand` would fill too far.
     pub(in crate::directory) fn weigh(&self, fleet: &mut Fleet, demand: &Demand) {
         let packing = self.packing();

@@ -12,8 +12,9 @@ use rookery_runtime::{CellId, NodeId};
 use super::ROUND_PAUSE;
 use super::packing::demand;
 use crate::Result;
+use crate::directory::RootRequest;
 use crate::directory::migration::Destination;
-use crate::directory::{DirectoryLeader, RootRequest};
+use crate::directory::roles::Autopilot;
 use crate::node_sync::PATIENCE;
 use crate::record::{Author, TenantRecord};
 
@@ -24,7 +25,7 @@ const DEPARTURES_MAX: usize = 8;
 const TENANTS_OFFERED_MAX: usize = 4;
 const CELLS_ASKED_MAX: usize = 3;
 
-impl DirectoryLeader {
+impl Autopilot {
     /// Runs until the term ends.
     pub(super) async fn keep_shedding(&self) {
         let (env, mut short_since) = (self.cluster().env(), None);

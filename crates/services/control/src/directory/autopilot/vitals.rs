@@ -9,7 +9,7 @@ use super::handovers::Handovers;
 use super::latency::{RecentLatency, Served};
 use super::tails::Tails;
 use crate::api::NodeLoad;
-use crate::directory::DirectoryLeader;
+use crate::directory::roles::Autopilot;
 use crate::machine::Readings;
 
 /// Fewer writes of the log than this say nothing of a disk.
@@ -45,7 +45,7 @@ impl Monitor {
     }
 }
 
-impl DirectoryLeader {
+impl Autopilot {
     pub(in crate::directory) fn monitor(&self) -> parking_lot::MutexGuard<'_, Monitor> {
         self.directory.monitor.lock()
     }

@@ -22,8 +22,9 @@ use rookery_runtime::{CellId, Moment, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
 use crate::cells::{CellAssignment, CellRequest, directory_of};
+use crate::directory::roles::RootLeader;
 use crate::directory::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS, Single};
-use crate::directory::{self, DirectoryLeader, Request};
+use crate::directory::{self, Request};
 use crate::record::{CellRecord, Change, Subject};
 use crate::{Error, Result};
 
@@ -133,7 +134,7 @@ impl Queue {
     }
 }
 
-impl DirectoryLeader {
+impl RootLeader {
     pub(super) async fn admit_node(&self, node: NodeInfo) -> Result<Option<CellAssignment>> {
         let id = node.id;
         let Some(berth) = self.deal(node).await? else { return Ok(None) };
@@ -210,7 +211,7 @@ impl DirectoryLeader {
             directory::ask_of::<()>(self.cluster(), id, &voters, &register, STEP_PATIENCE).await?;
             Place::of(node, id).record(&mut rows).await?;
         }
-        if !self.is_autopilot_on().await? {
+        if !self.autopilot().is_autopilot_on().await? {
             let off = agent.issue(&Request::Autopilot { on: Some(false) });
             directory::ask_of::<()>(self.cluster(), id, &voters, &off.request, STEP_PATIENCE)
                 .await?;

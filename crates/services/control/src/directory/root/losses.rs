@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::succession::Holdings;
 use crate::calls::NAME_BYTES_MAX;
 use crate::cells::{CellRequest, Sighting};
+use crate::directory::roles::RootLeader;
 use crate::directory::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
 use crate::directory::{DirectoryLeader, Request};
 use crate::node_sync::PATIENCE;
@@ -46,7 +47,7 @@ impl Rows {
 }
 
 /// The root's part.
-impl DirectoryLeader {
+impl RootLeader {
     /// LOSS-1.
     pub(in crate::directory) async fn give_up_cell(&self, cell: CellId) -> Result<()> {
         // Another cell repeats the order sooner than the silent one is waited for.

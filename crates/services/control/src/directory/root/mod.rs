@@ -23,9 +23,10 @@ use serde::{Deserialize, Serialize};
 
 pub use name_ownership::{NameOwnership, OwnershipChange};
 
+use super::roles::RootLeader;
 use super::root_sync::{Edition, News};
 use super::rows::{EXCLUSIVE, Rows};
-use super::{DirectoryLeader, Request, reply};
+use super::{Request, reply};
 use crate::cells::CellRequest;
 use crate::node_sync::PATIENCE;
 use crate::record::{CellRecord, Change, Subject};
@@ -90,11 +91,7 @@ impl Root {
     }
 }
 
-impl DirectoryLeader {
-    pub(super) fn is_root(&self) -> bool {
-        self.agent().root() == self.cell()
-    }
-
+impl RootLeader {
     pub(super) async fn answer_as_root(&self, request: RootRequest) -> Bytes {
         match request {
             RootRequest::Admit(node) => reply(self.admit_node(node).await),

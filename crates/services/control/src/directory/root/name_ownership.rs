@@ -127,14 +127,14 @@ impl DirectoryLeader {
         name: &str,
     ) -> Result<impl Future<Output = ()> + use<>> {
         let release = OwnershipChange { name: name.to_owned(), by: self.stamp(rows)?, to: None };
-        let (office, is_root) = (self.clone(), self.is_root());
+        let (controller, is_root) = (self.clone(), self.is_root());
         if is_root {
             release.record(rows).await?;
         }
         Ok(async move {
             if !is_root {
                 let request = RootRequest::Convey(release);
-                _ = office.agent().ask_root::<Option<NameOwnership>>(request, PATIENCE).await;
+                _ = controller.agent().ask_root::<Option<NameOwnership>>(request, PATIENCE).await;
             }
         })
     }

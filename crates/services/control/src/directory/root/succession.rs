@@ -23,9 +23,10 @@ use rookery_runtime::{CellId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
 use crate::agent::Agent;
+use crate::directory::Request;
+use crate::directory::roles::RootLeader;
 use crate::directory::root_sync::{Edition, News};
 use crate::directory::rows::{Rows, SHARED, Single};
-use crate::directory::{DirectoryLeader, Request};
 use crate::node_sync::PATIENCE;
 use crate::record::{Change, Subject, Succession};
 use crate::{Error, Result};
@@ -132,7 +133,7 @@ impl Agent {
     }
 }
 
-impl DirectoryLeader {
+impl RootLeader {
     pub(in crate::directory) async fn holdings(&self) -> Result<Holdings> {
         let mirror = &self.agent().mirror;
         mirror.catch_up(PATIENCE).await?;
@@ -144,13 +145,13 @@ impl DirectoryLeader {
 
     /// Does nothing if `lost` is no longer the root.
     pub(in crate::directory) async fn succeed(&self, lost: CellId) -> Result<()> {
-        let (agent, office) = (self.agent(), self.on_own_authority());
+        let (agent, controller) = (self.agent(), self.on_own_authority());
         agent.mirror.catch_up(PATIENCE).await?;
         if agent.root() != lost {
             return Ok(());
         }
         let (listed, others) = (agent.cells(), self.other_survivors(lost).await);
-        office.seek_news(others.clone()).await.into_iter().collect::<Result<()>>()?;
+        controller.seek_news(others.clone()).await.into_iter().collect::<Result<()>>()?;
         agent.mirror.catch_up(PATIENCE).await?;
         let former = agent.mirror.read().succession;
         if former.root != lost {

@@ -13,7 +13,7 @@ use futures::future::join_all;
 use super::ledger::{Entry, Ledger, Month};
 use crate::api::{Totals, UsageReport};
 use crate::calls::REPORT_PATIENCE;
-use crate::directory::DirectoryLeader;
+use crate::directory::roles::Monitoring;
 use crate::directory::rows::Rows;
 use crate::machine::Size;
 use crate::record::TenantRecord;
@@ -23,7 +23,7 @@ const BOOKING_PAUSE: Duration = Duration::from_secs(30);
 const LEDGERS_PER_COMMIT_MAX: usize = 128;
 const SIZES_PATIENCE: Duration = Duration::from_secs(20);
 
-impl DirectoryLeader {
+impl Monitoring {
     /// Runs until the term ends.
     pub(in crate::directory) async fn keep_books(&self) {
         // The first comparison then has a result to hand on.

@@ -18,7 +18,8 @@ use rookery_layout::TenantId;
 use rookery_runtime::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::{DirectoryLeader, reply};
+use super::reply;
+use super::roles::Monitoring;
 use crate::Scope;
 use crate::machine::Readings;
 use history::History;
@@ -56,10 +57,10 @@ pub struct Watching {
     are_sizes_current: AtomicBool,
 }
 
-impl DirectoryLeader {
+impl Monitoring {
     pub(super) async fn answer_watcher(&self, question: Question) -> bytes::Bytes {
         match question {
-            Question::Overview => reply(Ok(self.offloaded(DirectoryLeader::overview).await)),
+            Question::Overview => reply(Ok(self.offloaded(Monitoring::overview).await)),
             Question::Search(scope, part) => {
                 reply(Ok(self.offloaded(move |it| it.search(&scope, &part)).await))
             }
@@ -111,9 +112,9 @@ impl DirectoryLeader {
     /// For work that goes through every tenant.
     async fn offloaded<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&DirectoryLeader) -> T + Send + 'static,
+        work: impl FnOnce(&Monitoring) -> T + Send + 'static,
     ) -> T {
-        let office = self.clone();
-        self.cluster().env().offload(move || work(&office)).await
+        let controller = self.clone();
+        self.cluster().env().offload(move || work(&controller)).await
     }
 }

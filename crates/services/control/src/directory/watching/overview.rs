@@ -10,7 +10,7 @@ use crate::api::{
     Activity, Filling, Found, Glance, NodePacking, Overview, Portion, RunningMove, Traffic,
 };
 use crate::calls::summary;
-use crate::directory::DirectoryLeader;
+use crate::directory::roles::Monitoring;
 use crate::record::TenantRecord;
 use crate::{Error, Result, Scope};
 
@@ -36,14 +36,15 @@ impl Found {
     }
 }
 
-impl DirectoryLeader {
+impl Monitoring {
     pub(super) fn overview(&self) -> Overview {
         let tenants = self.agent().mirror.served();
         let glances: Vec<_> = tenants.iter().map(|record| self.glance(record)).collect();
         let count = |is: fn(&Glance) -> bool| glances.iter().filter(|it| is(it)).count();
-        let (declared_bytes, declared_tps) = self.declared();
+        let (declared_bytes, declared_tps) = self.autopilot().declared();
         let (outlooks, bounds) = {
-            let packing = self.packing();
+            let autopilot = self.autopilot();
+            let packing = autopilot.packing();
             (packing.outlooks.clone(), packing.bounds)
         };
         let mut uses = self.uses(&tenants);

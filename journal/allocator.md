@@ -4,7 +4,7 @@
 allocates any more.
 
 **Choice.** jemalloc, standing in for `malloc` too, with a background thread that returns freed pages
-after a second (`node/src/heap.rs`). mimalloc was not tried. The options were first in `.cargo/config.toml`, which `cargo install`
+after a second (`node/src/memory/heap.rs`). mimalloc was not tried. The options were first in `.cargo/config.toml`, which `cargo install`
 does not read from a git URL. A busy node keeps freed pages for longer: see [huge pages](huge-pages.md).
 
 **Measured** with `rookery-bench tenants` (9,000 tenants of 100 rows, three nodes of 32 threads), idle:

@@ -23,7 +23,7 @@ As switches in one running cluster (61ad1caf, removed by the next commit), at an
 | the host's task yields once before it takes its events | 319 (279-331) | 0.78 | 239 (207-284) | 0.53 |
 
 ## Choice
-**B, by load** (`node/src/batching.rs`). Nothing changes until ordinary tasks take 70% of the workers' time, and the delays are whole at 80%. Deferred tasks do not count, and a long poll counts as 0.6 ms.
+**B, by load** (`node/src/threads/batching.rs`). Nothing changes until ordinary tasks take 70% of the workers' time, and the delays are whole at 80%. Deferred tasks do not count, and a long poll counts as 0.6 ms.
 Rounds still last 300 µs, and only the look and the call are put off. So the watch and the watchdog see a heavy task as soon as before. Putting off the look leaves no core idle. Putting off
 the call does, so that stops for 10 ms after a login, the start of a wait for a lock, or an exchange of a transaction that has had six. What those three hints gain was not measured apart.
 

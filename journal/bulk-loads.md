@@ -20,7 +20,7 @@ them, takes their locks at one go, and finds with one scan that their range is e
 On any doubt it declines, and the rows go in one by one, so errors and waits are what they were. A range lock for each batch
 would be simpler, but two small loads with interleaved keys would deadlock, as they do not in PostgreSQL.
 
-**Staging does not wait** (`transaction/src/staging.rs`). Up to 8 MiB is on its way through the log while the next rows are made, and
+**Staging does not wait** (`transaction/src/writing/staging.rs`). Up to 8 MiB is on its way through the log while the next rows are made, and
 only a read of the same index waits for it. Rows beyond all that was staged skip the buffer.
 
 **Parsing on other threads** (`sql/src/copy/parse.rs`) was built on a profile from a busy machine, where parsing was half of the
@@ -54,4 +54,4 @@ for the length of a list, and all 256 KiB were read as numbers, on each replica,
 standbys only copy pages. A load takes 1.4 to 4.6 times its processor time.
 
 **`pgbench -i` is still slower,** by half. It adds the primary key after the COPY, and that rewrites every row here, where PostgreSQL sorts
-the keys alone. Batches, less compaction and reading the scan ahead (`transaction/src/ahead.rs`, not measured apart) took it from 22.9 s to 10.3, against 6.9.
+the keys alone. Batches, less compaction and reading the scan ahead (`transaction/src/reading/ahead.rs`, not measured apart) took it from 22.9 s to 10.3, against 6.9.

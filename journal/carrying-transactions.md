@@ -8,7 +8,7 @@
 - *Ship the whole transaction.* Its cursors, portals and buffer have no encoding, and may be large.
 - *Ship only its locks.* Chosen. They go in the term's last log entry. The transaction stays on the former node, and asks a stand-in at the successor for each lock and row. Nothing is run twice.
 
-The rules are CARRY-1 to CARRY-4 in `transaction/src/succession.rs`. A session's advisory locks follow later, through its gateway, so that the former node can go.
+The rules are CARRY-1 to CARRY-4 in `transaction/src/transfer/succession.rs`. A session's advisory locks follow later, through its gateway, so that the former node can go.
 
 **Measured** with `scripts/leader-moves`, whose clients never retry. These are quick builds on a busy machine.
 

@@ -19,7 +19,7 @@ believed a count of rows before it discarded its source, and the numbered rules 
 The odd replica is not erased or stopped, as CockroachDB's is. Two replicas may have been copied from one that is wrong, and a bug in the checker must not cost a copy.
 
 ## Moves
-`coordinator/src/comparison.rs`. Sources and shadows agree only under the fence, which must not grow with the data.
+`coordinator/src/repartition/comparison.rs`. Sources and shadows agree only under the fence, which must not grow with the data.
 
 - A rehearsal of the handover, with views that are compared at leisure, pauses the tenant twice, pins views for hours, and starts again at any failover.
 - Counts of rows under the fence are cheap, but they are the bookkeeping that is in doubt, and one wrong count would bar a tenant from ever moving.

@@ -5,7 +5,7 @@ So one cluster's tombstones and lists of members were obeyed by another. The rul
 and says for what, and it never erases what may be the last copy of anything.**
 
 ## An id, checked where everything passes
-`rookery init` draws 128 bits, and every node keeps them in the file `cluster` (`node/src/cluster_identity.rs`). They are checked in one place, the handshake.
+`rookery init` draws 128 bits, and every node keeps them in the file `cluster` (`node/src/disk/cluster_identity.rs`). They are checked in one place, the handshake.
 A disk reaches others only through links, so that checks every disk too, and no message needs to carry the id. Nodes of two clusters refuse each other,
 and both say so in their logs and in `fleet status`. Neither takes the other for the node's former disk, or for its successor.
 

@@ -3,8 +3,8 @@
 **Problem.** A [snapshot across partitions](snapshots-across-partitions.md) closed every gate for about one commit. In an ORM's schema readers gave way 20 times
 a second, and the gates were closed for 10 to 40% of the time. A restore to a point in time also needs a way to cut several logs at one place in the serial order.
 
-**Decision.** Locks still decide the order, and a hybrid logical clock records it (`transaction/src/clock.rs`). A snapshot is an earlier view of each partition, with the next
-commits up to one timestamp laid over it in memory (`transaction/src/capture.rs`). The store keeps no versions. A whole tenant's entry grows by eight bytes, and its commit reads the time of day once.
+**Decision.** Locks still decide the order, and a hybrid logical clock records it (`transaction/src/commit/clock.rs`). A snapshot is an earlier view of each partition, with the next
+commits up to one timestamp laid over it in memory (`transaction/src/commit/capture.rs`). The store keeps no versions. A whole tenant's entry grows by eight bytes, and its commit reads the time of day once.
 
 ## Options, of which the rejected were reasoned through and not built
 | option | why not |

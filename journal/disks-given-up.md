@@ -14,7 +14,7 @@ ended, and a commit was lost. And nothing but `fleet forget` ended it, so a powe
 3. In each partition's log, by removing the voter. That wakes every sleeping group, and needs the leader that the wait is keeping from us.
 4. On the peers' disks: a replica believes a bar only if another member reports it too, and a bar can be lifted.
 
-**Decision.** The fourth. The rules are BAR-1 to BAR-5 in `multiraft/src/quarantines.rs`, and P8 to P10 in `rejoin.rs`. Bars are one small
+**Decision.** The fourth. The rules are BAR-1 to BAR-5 in `multiraft/src/recovery/quarantines.rs`, and P8 to P10 in `rejoin.rs`. Bars are one small
 record per node, whatever the number of groups, and nothing in them needs the directory.
 
 **Our first design was wrong** in assuming that a forgotten node restarts, and so must speak to every member before it takes part. One that was

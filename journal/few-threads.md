@@ -12,7 +12,7 @@ lone SELECT cost 35 µs over all three nodes, and with eight 88.
    put one or two frames in each write, where now there are dozens.
 3. *One queue, and a lead thread that alone watches the sockets* (e7b9839, removed in 0b38c50). It lost at the peak, and a long
    task stalled the sockets.
-4. *Rounds* (`node/src/scheduler.rs`). Any worker looks at the sockets, and runs what it finds. It calls another only
+4. *Rounds* (`node/src/threads/scheduler.rs`). Any worker looks at the sockets, and runs what it finds. It calls another only
    once its round is overdue, and a watch calls for one that is stuck. Tokio still keeps sockets and timers.
 5. The same, *spinning* for 30 or 150 µs before a worker rests. It cost more CPU in all twelve comparisons of writes, and was never committed.
 

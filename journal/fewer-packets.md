@@ -9,7 +9,7 @@ R1 needs a majority, so one follower of two. A round goes to the one with the sh
 envelope for it is waiting anyway. The other is asked if no answer has come after the usual time and 4 ms more. The late one is then no longer
 counted on, until it answers. So a follower that stalls delays one round of each partition by a few milliseconds, and one that is slow delays none.
 
-Round trips are measured on all envelopes, as TCP's timestamps do it (`multiraft/src/round_trip.rs`). Timing the rounds alone was the first idea,
+Round trips are measured on all envelopes, as TCP's timestamps do it (`multiraft/src/messaging/round_trip.rs`). Timing the rounds alone was the first idea,
 but the follower that is not asked would never be found to have become the quicker.
 
 Every ten seconds a round goes to all. Otherwise a follower of a tenant that only reads would leave memory, and could not be a [witness](witnesses.md).

@@ -8,7 +8,7 @@ volume shows nothing. Commits were lost in silence, and their last copies erased
 Which cluster a disk belongs to is in [cluster-identity.md](cluster-identity.md).
 
 ## The design
-The code has the rules in full: RUN-1 to 6 in `multiraft/src/runs.rs`, P9 to P14 in `rejoin.rs`, and ASIDE-1 to 4 in `host/aside.rs`.
+The code has the rules in full: RUN-1 to 6 in `multiraft/src/recovery/runs.rs`, P9 to P14 in `rejoin.rs`, and ASIDE-1 to 4 in `host/aside.rs`.
 
 1. **A disk is current, unproved or old.** It is current if this run made it, has caught up on it, or was given proof. A single replica is also
    current once it has recalled and owes nothing.

@@ -24,7 +24,7 @@ freed pages back at once, which by our understanding `hpa` does at its own pace.
 An arena whose pages are faulted in ahead was weighed on paper. Whatever was allocated before the load began would stay on small pages, and after any giving back it would need collapsing anyway.
 
 ## Choice
-The last row (`node/src/huge_pages.rs`). Nothing changes for a node that is small, quiet, or short of memory, but for a thread that looks once a second on the larger ones.
+The last row (`node/src/memory/huge_pages.rs`). Nothing changes for a node that is small, quiet, or short of memory, but for a thread that looks once a second on the larger ones.
 
 A collapse holds up whoever touches those 2 MiB. Here its median was 7.4 to 8.1 ms, and 16 in a bad spell, presumably because the host must first supply the memory. So the thread first touches a
 huge page of its own and frees it, which the kernel is likely to hand out next. The median was then 1.7 ms, and 3.1 in that spell. With its pauses it collapses 100 to 200 MiB in ten seconds.

@@ -12,7 +12,7 @@ Yet a value of 100 MB must work.
 2. *Cut the entry up, and join it when it is applied.* The store would still write, compact and read it as one value.
 3. *Keep large cells out of line, as small rows of an index of their own,* as PostgreSQL's TOAST does.
 
-**Decision.** The third (`transaction/src/overflow.rs`). The pieces are ordinary writes, so staging, pacing, savepoints, prepared
+**Decision.** The third (`transaction/src/writing/overflow.rs`). The pieces are ordinary writes, so staging, pacing, savepoints, prepared
 transactions and replicas' snapshots needed no change, and nothing above `transaction` sees them. It is by cell and not by row, because two
 transactions may patch different columns of one row at once (H6). An update of a small column no longer makes the store rewrite the rest.
 

@@ -14,7 +14,7 @@ not even that its own update did not fail.
    an overflow, and followers would have to read rows to apply it. Rejected unbuilt.
 3. The commit keeps its locks until it is applied, so nothing changes for anyone else. Only a writer
    that reads one row by its key may pass them, and it reads the changed cells out of the lender's own log
-   entry. Chosen: `transaction/src/early_release.rs`.
+   entry. Chosen: `transaction/src/commit/early_release.rs`.
 
 With 3 alone, a statement that commits by itself gains, since its reply waits for its own entry, which is
 later in the same log. Inside a block, `UPDATE 1` would still wait for the lender, holding the lock.

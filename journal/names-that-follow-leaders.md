@@ -2,7 +2,7 @@
 
 Through a balancer, most statements take a second hop, and every tenant has connections through every node, so one slow
 machine slows all. With `--dns-zone` a database's host leads to its leader instead (R15). `control/src/names.rs` decides, and
-`node/src/dns.rs` has the sockets. The alternatives below were reasoned about, and not built.
+`node/src/sockets/dns.rs` has the sockets. The alternatives below were reasoned about, and not built.
 
 ## The label
 It must be unguessable, last for life, and need no new stored field. One derived from the cluster's secret would change
@@ -33,7 +33,7 @@ asking two cells, whether it is real. They can also watch whether its address ev
 all answers SERVFAIL to everything, and one in a minority does so for the tenants of which it reaches no majority. That alone would show which labels are real, so it
 does the same for a made-up label whose three decoys it mostly does not reach.
 
-Sessions go by the same test (`control/src/isolation.rs`), once it has held for a second beyond the loss of the links. They used to wait ten seconds for each statement, and thirty for a
+Sessions go by the same test (`control/src/node/isolation.rs`), once it has held for a second beyond the loss of the links. They used to wait ten seconds for each statement, and thirty for a
 commit. A statement is still tried once, since the mirror may be wrong about the replicas, and then fails with 40001, or a commit under way with 40003. In the
 simulator that came within 4 s of the cut and within 1 s from then on, for a node and for a zone, and a cut of 1.7 s failed nothing. Only sessions that came by the
 name are also ended. A node cannot tell being cut off from having outlived its peers, and in that case another connection would be no better, while its session's state would be lost.

@@ -13,7 +13,7 @@ With one lagging replica beside it, it can elect a leader that lacks a commit (h
 4. Ask the peers, in one message each, for the term and the end of the log of every partition that
    is shared. They answer from a small record, without loading a replica.
 
-**Decision.** The fourth; the rules are P1 to P4 in `multiraft/src/rejoin.rs`. A replica that turns
+**Decision.** The fourth; the rules are P1 to P4 in `multiraft/src/recovery/rejoin.rs`. A replica that turns
 out to be up to date is never woken. One that is behind *owes* the longest log that was reported, and
 until it has it, votes only for a candidate that does.
 

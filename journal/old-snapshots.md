@@ -15,7 +15,7 @@ snapshot, a version of every row that *any* tenant overwrites. An outside check 
    read before each write on the commit path, and a copy of whatever a `DROP TABLE` deletes by range.
 5. *Copy its partition out, and let the snapshot go.*
 
-**Decision.** The fifth (`transaction/src/old_views.rs`). A snapshot pins no more than the store has been written since, which is one
+**Decision.** The fifth (`transaction/src/reading/old_views.rs`). A snapshot pins no more than the store has been written since, which is one
 counter. When that reaches the size of the reader's own partition, the copy is made, so it never writes more than the node already has.
 From then on the reader costs only its own tenant's temporary space, for any length of time. What is bounded is the number of copies,
 and the oldest readers get them. So only a tenant's own other readers can make its dump fail, with 53000.

@@ -10,7 +10,7 @@ hung until it woke. So did a node that was cut off from the rest, which could on
    socket numbers that shift when a node dies, and hangs clients until the pause is noticed.
 3. One socket, held by all. A paused node simply does not call `accept`.
 
-We built the third (`node/src/shared_ports.rs`). Its difficulty is how a restarted node gets the socket with
+We built the third (`node/src/sockets/shared_ports.rs`). Its difficulty is how a restarted node gets the socket with
 nobody in charge. It asks at an abstract Unix socket that is itself shared in the same way, so any node that
 runs will answer. If nobody holds that name, it binds the name, which elects it to make the others.
 

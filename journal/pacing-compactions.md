@@ -23,7 +23,7 @@ So compaction was one cause of six. The other five grow with the number of tenan
 - **A compaction filter that waits** (`storage/src/durable/pacing.rs`). The rate follows the files that wait, so it corrects itself. Flushes pass no filter, and are only demoted.
 
 ## What it gained
-Pacing, the lower priorities of the store and the plan, and [a thread for the log](../crates/server/node/src/priority.rs) with a short time slice were measured together with
+Pacing, the lower priorities of the store and the plan, and [a thread for the log](../crates/server/node/src/threads/priority.rs) with a short time slice were measured together with
 [the store's cheaper reads](cheaper-rows.md), in three runs on a quiet machine, without profile guidance. At 7,680 tps:
 
 | | late, of 115,000 | median, ms | flushes a second |

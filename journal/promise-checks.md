@@ -448,7 +448,7 @@ Every kind of fault that a cluster allows worked on it at least once.
 
 **`reader-aborted`: a short reader got 40001, "the transaction was lost in a failover", during a drain.** It was not declared `READ ONLY`, and was sent as one query with its BEGIN and COMMIT. Its first `SELECT` was answered, and the error came
 after 0.65 s. In that second two of its database's three partitions left the drained node. The cluster had 77 drains. **The cause is not known, nor whether it is new.** A handover waits only 100 ms for its readers to be confirmed
-(`CONFIRMATION_MAX` in `transaction/src/handover.rs`, which is as it was at f7406d8) and then loses them, which would fit a starved machine. But that is only a reading. A throwaway driver moved the leaders of three partitions 379 times under 50,000 such
+(`CONFIRMATION_MAX` in `transaction/src/transfer/handover.rs`, which is as it was at f7406d8) and then loses them, which would fit a starved machine. But that is only a reading. A throwaway driver moved the leaders of three partitions 379 times under 50,000 such
 readers, with and without writers, also with round trips of 30 and 120 ms and with nodes that kept pausing for up to 0.2 s. It lost no reader, and none in a like run on f7406d8. It did not drain nodes.
 
 **Within the limits.** No busy tenant went more than 18 s without a commit, where a fault lasts up to 16 s, or 20 s with a `fleet forget` (2.8 s with no crash). Every node was `up` within 15 s, where it was 8 s at 03bfeef.

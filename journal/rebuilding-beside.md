@@ -19,12 +19,12 @@ while it lasts. One mechanism has to serve first splits, re-cuts and merges, wit
    stay are copied too. In return the handover swaps one key prefix for another, the old index goes with one tombstone, so does a move
    that is abandoned, and no reader knows that anything is going on.
 
-**Decision.** The third (`coordinator/src/relayout.rs`). The first two were not built. The old mover is last in 3952e30, and 2d7ea62 removes it.
+**Decision.** The third (`coordinator/src/repartition/relayout.rs`). The first two were not built. The old mover is last in 3952e30, and 2d7ea62 removes it.
 
 ## How changes are caught
 Following the Raft log would hold it from being truncated for hours, and a new leader may not have it. A set of keys in the leader's memory
 is lost in a failover, and with it the whole copy. So *applying* an entry notes each key that it writes, in the same batch, at every replica
-(`multiraft/src/shadow.rs`). It is the one place that all writes pass, and it adds nothing to the log.
+(`multiraft/src/repartition/shadow.rs`). It is the one place that all writes pass, and it adds nothing to the log.
 
 Keys are noted in numbered *rounds*. A round is closed everywhere before any of its rows is read, and is then never written again. So there is
 no note to clear and no race in clearing it. Catching up does not replay: it reads the row as it is now, wherever it is, and makes the shadows agree.

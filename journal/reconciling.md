@@ -19,7 +19,7 @@ The mending so far had each time added one more way to send such a message.
    have a change of members on its way, and a salvaged directory still has old records.
 3. Let it happen, and compare. R13 holds whoever gives the order, so a late one costs only a needless move.
 
-**Decision.** The third, for both causes: a reconciliation loop (`control/src/strays.rs`). Every 8 s a node compares all that it holds *or is recalling* with its mirror. What differs twice running
+**Decision.** The third, for both causes: a reconciliation loop (`control/src/recovery/strays.rs`). Every 8 s a node compares all that it holds *or is recalling* with its mirror. What differs twice running
 is put to every cell, and ends in one of three ways: the partition is gone, here are its members, or the record is what must be restored. It asks nothing of how the difference came about.
 
 It releases nobody from R6. A list of members is a committed fact from whomever it comes. One that leaves the node out ends its wait, and one that includes it only says whom to ask, all of them anew.

@@ -7,7 +7,7 @@
 1. *The leader remembers who has sent it steps.* It never hears of a session that is idle or has only said BEGIN, and forgets all in a failover.
 2. *Gateways register with the tenant's home.* A look then asks only the nodes that matter. But every login wakes the tenant, and an idle
    connection must register again with each new leader, which needs a timer (R8).
-3. *Ask every node* (chosen, `gateway/src/survey.rs`). Nothing is kept, so nothing can be stale, and the same message brings back the locks of
+3. *Ask every node* (chosen, `gateway/src/monitoring/survey.rs`). Nothing is kept, so nothing can be stale, and the same message brings back the locks of
    whichever partitions a node leads, so split tenants need no code of their own. It costs a message for each node of the fleet. So a tenant's
    surveys take turns, each is followed by a pause of 2 ms for each node that answered, and those who wait together share one answer. At 1,000
    nodes that is one look in two seconds. If thousands of tenants come to poll a fleet of that size, option 2 is the next step.

@@ -59,8 +59,8 @@ About a third of those tried failed again on reserved cores. Profiles of the mom
 
 | kind | what bound it | cure |
 | --- | --- | --- |
-| many tenants begin at once | 64 statements each got 4 ms, in order of arrival, before any counted as long | heavy tasks are *deferred* behind ordinary ones, and kept from one worker (`node/src/scheduler.rs`) |
-| many threads overrun | 96 tenants' regular expressions stalled a node for 1.5 s, and cost it its leaderships | they take turns, and the rest sleep at a checkpoint (`node/src/watchdog.rs`) |
+| many tenants begin at once | 64 statements each got 4 ms, in order of arrival, before any counted as long | heavy tasks are *deferred* behind ordinary ones, and kept from one worker (`node/src/threads/scheduler.rs`) |
+| many threads overrun | 96 tenants' regular expressions stalled a node for 1.5 s, and cost it its leaderships | they take turns, and the rest sleep at a checkpoint (`node/src/threads/watchdog.rs`) |
 | many locks end | each key was removed under the leader's mutex | they stop counting at once, and are swept later (`transaction/src/locks/stale.rs`) |
 | huge messages | a read went on for tens of milliseconds, and starting a new worker waited for memory being handed back | reads yield every 256 KiB, and spare threads stand by |
 | logins from the neighbour's address | one line for all suspects, and a refusal for rate counted as a failure | the lobby has a group for each database (`auth/src/preauth.rs`) |

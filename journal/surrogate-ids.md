@@ -18,7 +18,7 @@ Only the chosen designs were built. The others were dropped on the reasoning giv
 4. **Each anchor keeps a ceiling** over the keys that were not drawn from the sequence. Whoever inserts such a
    key already visits every partition, so keeping ceilings costs no message, and they need not be durable.
 
-The fourth (`coordinator/src/fresh.rs`). Sequences behave exactly as on a whole tenant, and a forgotten
+The fourth (`coordinator/src/route/fresh.rs`). Sequences behave exactly as on a whole tenant, and a forgotten
 `setval` still ends in 23505. A `gen_random_uuid()` key is fresh with no ceiling at all.
 
 Three things were wrong in the first drafts, all found on paper. `setval` backwards gives a value twice, so a
@@ -29,7 +29,7 @@ way between two partitions, so there are two.
 ## Lists of children
 1. *All entries with one prefix are together, wherever that is.* It needs no parent, but an empty list and a
    first child must lock everywhere, and those are the common cases.
-2. **All entries under a parent are in the parent's partition** (`coordinator/src/parents.rs`). Finding the
+2. **All entries under a parent are in the parent's partition** (`coordinator/src/route/parents.rs`). Finding the
    parent says where to scan, even for an empty list.
 
 It must hold without a foreign key, since the cutter finds undeclared ones, so orphans are allowed and a new

@@ -5,7 +5,7 @@ Forgotten nodes that are only cut off make tombstones of live databases, and a d
 in which to wait, and six known issues lay between them: two erased or crippled a live database, and in four a replica stayed for ever. [One fix](bugs/salvage-forgot-a-drop.md) erased five live databases.
 
 ## The rules
-They are END-1 to 6 in `control/src/disposal.rs`, and ASIDE-6 in `multiraft/src/host/aside.rs`.
+They are END-1 to 6 in `control/src/recovery/disposal.rs`, and ASIDE-6 in `multiraft/src/host/aside.rs`.
 
 1. **The directory records each purge and each retirement, for good.** That is one small row for each partition, as each node keeps a tombstone for good already.
 2. **Only that record erases,** and only a replica that the node's own mirror does not give it.

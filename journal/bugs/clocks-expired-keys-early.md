@@ -4,7 +4,7 @@
 
 **Cause.** An outcome is dropped once 26 marks have come after it. A mark was added whenever the wall clock was an hour past the last, and every new leader looks after 30 s. So one jump added only one mark, but nothing limited the jumps.
 
-**Fix.** A mark now also needs an hour in which the partition had a leader, by those leaders' steady clocks (`transaction/src/expiry.rs`). That time is added up in a record, once the wall clock says that a mark is due. A leader looks after 30 s,
+**Fix.** A mark now also needs an hour in which the partition had a leader, by those leaders' steady clocks (`transaction/src/commit/expiry.rs`). That time is added up in a record, once the wall clock says that a mark is due. A leader looks after 30 s,
 and then at doubling intervals up to ten minutes, so that short leaderships count too. A median of the nodes' clocks would still have failed when most were wrong.
 
 **Test.** `clocks_that_jump_do_not_expire_an_idempotency_key`, and `outcomes_expire_after_a_day_of_service` for the other direction.

@@ -6,7 +6,7 @@ the midst of a compaction; a write to its log at that moment would have ended th
 **Cause.** Small deletes are never refused, and a snapshot keeps both the rows and their tombstones, so a compaction rewrote twice what was set aside for it. A snapshot was
 released only after 32 MiB of writes, whatever the disk. The refused delete had left its staged keys in the store's memory, where they counted several times over. That left no room to compact, and nothing else flushed them.
 
-**Fix.** Once half of the reserve is used, a view that pins a quarter of the reserve is due (VIEW-3 in `transaction/src/old_views.rs`). A node that is below its reserve flushes its store when that holds as much.
+**Fix.** Once half of the reserve is used, a view that pins a quarter of the reserve is due (VIEW-3 in `transaction/src/reading/old_views.rs`). A node that is below its reserve flushes its store when that holds as much.
 
 **Test.** `a_reader_does_not_keep_deletes_from_freeing_a_disk_that_is_nearly_full`, `deletes_in_memory_that_leave_no_room_to_compact_are_flushed`. On real file systems the disk ran out in three runs of three before, and in none of three after.
 

@@ -7,7 +7,7 @@ free byte. And with two exhausted followers a delete of 20,000 rows never ended,
 sheds bulk, so with two of them such an entry was never committed, and all others waited behind it.
 
 **Fix.** A delete of over 16 KiB of keys must fit in what is left of the whole reserve, and needs a leader and a majority that are not exhausted (DISK-5
-in `transaction/src/disks.rs`). Otherwise it gets 53100, which says to delete in parts. Smaller deletes, `TRUNCATE` and drops always go on.
+in `transaction/src/writing/disks.rs`). Otherwise it gets 53100, which says to delete in parts. Smaller deletes, `TRUNCATE` and drops always go on.
 
 **Test.** `a_delete_whose_keys_the_disks_cannot_take_is_refused_and_holds_no_smaller_one_up`.
 

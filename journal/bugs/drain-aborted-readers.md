@@ -6,7 +6,7 @@
 them, and even a drain that had succeeded let one join between its end and the handover.
 
 **Fix.** Every transaction is asked, 40 ms after the drain first sees it. A drain that has ended lets nobody join until the leader has gone, and they then join its heir. Before writers are aborted,
-all readers are asked at once and waited for, for at most half a second (`transaction/src/handover.rs`).
+all readers are asked at once and waited for, for at most half a second (`transaction/src/transfer/handover.rs`).
 
 **Test.** `a_drain_has_late_readers_give_way_and_then_lets_nobody_join`, `a_handover_that_aborts_writers_first_has_readers_give_way`.
 

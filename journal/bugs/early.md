@@ -13,7 +13,7 @@ says how a bug was found, nor does this.
 
 **A restarted replica owed a log that no longer existed** (8fa39a6). It heard of a peer's longer log,
 that peer then went back to an old disk, and nobody could ever lead. A report now lapses when its
-reporter restarts (P5 in `multiraft/src/rejoin.rs`). Story `debt_to_a_lost_log`.
+reporter restarts (P5 in `multiraft/src/recovery/rejoin.rs`). Story `debt_to_a_lost_log`.
 
 **Groups slept with work undone** (8fa39a6, e21c400), three times, all found by the simulator: a move
 whose leader fell asleep, a removed replica that never heard of it, and a founder whose invitations were
@@ -51,7 +51,7 @@ told when all have prepared, before any has applied. The answer now waits for a 
 checker's `WrongStatus` covers it, and `the_status_of_a_prepared_transaction_waits_for_its_decision`.
 
 **Reads without locks missed an acknowledged commit** (0ab8137), for the same reason: the catalog, SKIP
-LOCKED and NOWAIT did not wait for what was prepared (COMMIT-4 in `transaction/src/prepared.rs`).
+LOCKED and NOWAIT did not wait for what was prepared (COMMIT-4 in `transaction/src/commit/prepared.rs`).
 `what_was_acknowledged_is_seen_without_locks_too`.
 
 **A reader that gave way to a change of schema could still write** (9a94ea9). It had locked only the
@@ -177,7 +177,7 @@ them in that zone. One voter now replaces another by joint consensus (`multiraft
 **A node waited for ever for a lost disk that had long been replaced.** Found by chaos's `lose-zone`, twice. It
 had been invited to a partition whose leader then died, so nobody vouched for it and it had to hear from every
 member. It asked only those that had not answered, and so never saw a later list. It now asks the others again
-(P6 in `multiraft/src/rejoin.rs`). `a_node_that_waits_for_a_dead_member_learns_that_it_was_replaced`.
+(P6 in `multiraft/src/recovery/rejoin.rs`). `a_node_that_waits_for_a_dead_member_learns_that_it_was_replaced`.
 **Half a snapshot outlived its dropped tenant.** The simulator dropped a tenant while a new replica was
 being filled, and crashed that node before the erasure was flushed. The survey at the next start erased
 only partitions that had a state, and a snapshot's state comes with its last chunk. It now looks for any
@@ -358,7 +358,7 @@ lasted. It now counts only where there are no neighbours. `load_beyond_the_decla
 **A node waited for ever for two disks that had both been replaced.** Found by chaos's `kill-all`, ten seconds after two
 other nodes had been rebuilt in turn. The cause is inferred, and a story shows the same: it had missed its own removal from
 a partition, and asked only those whom it took for the members. It now asks its other peers too (P7 in
-`multiraft/src/rejoin.rs`). `a_node_that_missed_its_removal_outlives_all_the_members_that_it_knew`.
+`multiraft/src/recovery/rejoin.rs`). `a_node_that_missed_its_removal_outlives_all_the_members_that_it_knew`.
 
 **A node was not `up` while a replica was being moved to it,** for as long as 55 s. Found by chaos's longest waits, after
 faults that had cost the node nothing. A learner owes its leader's log like any replica, but no majority counts on it.
@@ -445,7 +445,7 @@ the real ones stayed behind. That partition was retired, but a live one could ha
 **A replica that had missed its removal stayed for good** (700000307). It asked only the members that it knew, and those had been removed before
 it, so their lists still had it. Nor did anybody tell it if its partition was dropped in another cell, which is what was inferred for 113300243;
 that seed no longer failed, so it could not be traced. A node now asks every cell about a replica that its mirror does not give it
-(`control/src/strays.rs`), and a cell remembers what it has taken from another (C5).
+(`control/src/recovery/strays.rs`), and a cell remembers what it has taken from another (C5).
 `a_replica_that_missed_its_removal_is_erased_wherever_its_partition_has_gone`, `..._once_another_cell_has_dropped_it`.
 
 **A new cell lost the root for good** (113600159, 313500170, 700000348, 710000944, 710001681). It was founded before the root's nodes had
@@ -534,7 +534,7 @@ enough for rows and not for what lies outside it. Looking for more of the kind f
 
 ## SKIP LOCKED missed a row that was moving
 **Found** by reading. It looks without locks, so it could read the destination before a row arrived and the source after it had left. Where rows
-move, it now reads each partition in two rounds (`coordinator/src/merge.rs`). A row moves once in a move, since parents go first, so what had
+move, it now reads each partition in two rounds (`coordinator/src/route/merge.rs`). A row moves once in a move, since parents go first, so what had
 left by the first round has arrived by the second. Locking the mover out instead would have let a queue's workers stop a move for good.
 `skip_locked_skips_no_row_for_being_moved`.
 
@@ -616,7 +616,7 @@ length. Only the siege shows it.
   `a_node_that_is_forgotten_just_after_it_fell_silent_leaves_the_roster`.
 - **A node with a new disk was not `up` until whole moves had ended,** which took up to 66 s in chaos. Nearly all the long waits followed a lost disk. The node waited for its former disk
   to leave the roster, but a record names the old holders until its move ends, and a large tenant's move is paced. That was seen by sampling a new run; the old ones did not record what was waited for.
-  The node now asks such partitions for their members (`control/src/rebuilding.rs`). `a_node_with_a_new_disk_waits_for_repairs_and_not_for_the_rest_of_a_move`.
+  The node now asks such partitions for their members (`control/src/recovery/rebuilding.rs`). `a_node_with_a_new_disk_waits_for_repairs_and_not_for_the_rest_of_a_move`.
 - **Two cells that both had the disks of all their contacts replaced stayed apart.** The root now also tries whichever node has a contact's address.
   `two_cells_find_each_other_again_after_the_disks_of_all_their_contacts_were_replaced`.
 

@@ -6,7 +6,7 @@ with ids ahead of its sequence. The simulator found it about once in 9,000 seeds
 **Cause.** Each partition takes up a handover when it hears the decision. An anchor that had done so surveyed the others for their last key, outside any transaction and without the layout's
 version. One that had only prepared answered from its old index, and the rows that it was about to own were in a shadow, under no lock. So nobody reported them, the ceiling was too low, and the insert was a blind put.
 
-**Fix.** A survey names its layout, and a partition answers only under that one, as it does for a transaction's part (FRESH-5 in `coordinator/src/fresh.rs`). The partition that gets a fresh row now looks
+**Fix.** A survey names its layout, and a partition answers only under that one, as it does for a transaction's part (FRESH-5 in `coordinator/src/route/fresh.rs`). The partition that gets a fresh row now looks
 for the key first. If it is there, the transaction ends with 40001 and its anchor surveys again (FRESH-6). And a move that finds one key at two sources has the next round look again. If both still have it, the move
 logs an error and gets no further until one of the rows is deleted (CATCH-UP-2). Counting rows at the handover would have been simpler, but the blind put miscounted them, so a tenant that it had hit could never have moved again.
 

@@ -7,7 +7,7 @@ write, some could not start again, and the database could not be dropped.
 
 **Fix.** Each node measures what it can spare after a reserve, its unflushed writes and one compaction (`storage/src/durable/reserve.rs`), and tells
 the others (`cluster/src/room.rs`). A leader admits a commit, a prepare or a staged write only if it fits on every voter's disk, and refuses large
-tenants before small ones, growth before rewrites, and deletes never (`transaction/src/disks.rs`). A node that is short compacts after deletes. One
+tenants before small ones, growth before rewrites, and deletes never (`transaction/src/writing/disks.rs`). A node that is short compacts after deletes. One
 that is all but full takes no bulk from its leaders, since they did not count with it while it was away. A file of ballast lets a node start on a disk
 that something else has filled. The log is sized by its disk.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A reader of a snapshot goes on at its former leader. But sequences and outcomes are in no snapshot, and it asked that leader for them.
 
-**Fix.** It asks whoever leads now, as a split database's transactions always did (`PresentLeaders` in `transaction/src/handover.rs`).
+**Fix.** It asks whoever leads now, as a split database's transactions always did (`PresentLeaders` in `transaction/src/transfer/handover.rs`).
 
 **Test.** `a_reader_whose_leader_has_moved_hears_of_sequences_and_outcomes_from_the_present_one`.
 

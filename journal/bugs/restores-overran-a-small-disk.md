@@ -9,7 +9,7 @@
 - The store's flush, which lets the log be truncated, was put off for ten seconds and more, whatever the room.
 
 **Fix.** The log is not reclaimed while most of it was appended since entries were last dropped (D7 in `storage/src/durable/log.rs`). What a long log may still have to copy, as when it is kept for a follower,
-is taken from the room above the reserve. And the restores of all nodes together take about a quarter of that room at a time (DISK-6 in `transaction/src/disks.rs`).
+is taken from the room above the reserve. And the restores of all nodes together take about a quarter of that room at a time (DISK-6 in `transaction/src/writing/disks.rs`).
 Staged writes are never small, as docs/shares.md already said. And a flush is due once the log has taken a quarter of the room that the last one left, or 2 MiB.
 
 **Test.** `entries_that_await_their_truncation_are_not_copied`, `what_the_log_may_copy_is_taken_from_the_room_above_the_reserve_alone`, `the_restores_of_all_nodes_leave_the_reserve_though_the_room_is_reported_late`,

@@ -6,7 +6,7 @@ ended every new session at its first statement with 57P04, "has been dropped". N
 **Cause.** A node remembers the ids of other cells' databases that a session has looked for in vain, to end their other sessions. It never forgot one, since a database that is dropped stays so.
 But one whose cell is given up is missed in just the same way.
 
-**Fix.** A search that finds the database, as each login does, takes it off that list (`control/src/tenants.rs`). The list also has the name under which it was missed, so an old session of a database
+**Fix.** A search that finds the database, as each login does, takes it off that list (`control/src/node/tenants.rs`). The list also has the name under which it was missed, so an old session of a database
 that was renamed at its return ends no session that uses the new name.
 
 **Test.** `a_node_whose_session_missed_a_database_serves_it_again_once_its_cell_is_back`, with the name free and taken. On real processes, three sessions in a row got the error without the fix, and none with it.

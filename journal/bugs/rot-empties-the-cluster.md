@@ -4,9 +4,9 @@
 
 **Cause.** A node that found damage started over at once, without asking whether anybody could rebuild it. Rot is found after restarts, so after a power cut all find theirs together.
 
-**Fix.** It asks first (`control/src/damage.rs`). Each of its partitions needs a majority without it, all of which have read their whole stores since the damage was found,
+**Fix.** It asks first (`control/src/recovery/damage.rs`). Each of its partitions needs a majority without it, all of which have read their whole stores since the damage was found,
 and one of which is sound. Two damaged nodes go one after the other. Until then the node serves on, hands its leaderships to sound peers, is not `up`, and says why. It stops compacting,
-since RocksDB takes no writes after a compaction has met a bad block. A node that cannot run on its files leaves them in place, has a peer judge, and keeps trying them (`node/src/damage.rs`).
+since RocksDB takes no writes after a compaction has met a bad block. A node that cannot run on its files leaves them in place, has a peer judge, and keeps trying them (`node/src/disk/damage.rs`).
 
 Replicas are not repaired block by block. If all three of a partition are damaged, the rows in the leader's bad block give 58030, and the three nodes stay as they are until it is restored and dropped.
 

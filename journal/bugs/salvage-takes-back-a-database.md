@@ -5,7 +5,7 @@ real partition, and its directory listed the database as its own, so that its cl
 
 **Cause.** A salvage asked only its own cell for later members. And no mirror that was left knew of the passage.
 
-**Fix.** A salvage asks the other cells too (`control/src/salvage.rs`). A directory that recovers gives up a tenant that another cell has taken, or goes on seeing it off (RECOVER-6).
+**Fix.** A salvage asks the other cells too (`control/src/recovery/salvage.rs`). A directory that recovers gives up a tenant that another cell has taken, or goes on seeing it off (RECOVER-6).
 
 A cell that does not answer, and a database that was dropped in its new cell, [were fixed later](salvage-passes-a-silent-cell.md).
 

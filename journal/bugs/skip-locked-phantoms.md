@@ -8,7 +8,7 @@
 is read again around later statements, and once the transaction has all its locks. A row that it should have found, and that
 nobody has claimed, is a 40001. By itself that aborted half the takes of a queue with two busy producers, if batches were not full
 or jobs had priorities. So an insert into a range that has just been searched now waits for the searcher, for half a second at
-most (`transaction/src/searched.rs`).
+most (`transaction/src/contention/searched.rs`).
 
 **Test.** `tests/sql/rookery/skip_locked.slt`.
 

@@ -5,7 +5,7 @@ row was given, and behind a mere read if its table had over 60 columns.
 
 **Cause.** A scan that expected to keep its rows claimed them before it knew. And the marks that tell a claim from other locks were whatever bits a table had to spare.
 
-**Fix.** A claim by key whose row fails its test becomes a read lock on the same columns (`transaction/src/conditional.rs`). So all that was read stays locked, and nothing was written under the
+**Fix.** A claim by key whose row fails its test becomes a read lock on the same columns (`transaction/src/contention/conditional.rs`). So all that was read stays locked, and nothing was written under the
 lock that goes. If a join or a sort may drop the row, the lock is marked as taken in passing, and is waited for. A claiming scan reads no further ahead than it is asked, and across partitions it
 first looks without locks for how far that is. It then locks and reads that stretch as ever, so the look decides no answer. The marks have bits of their own (`kv/src/columns.rs`), which are not stored.
 

@@ -5,7 +5,7 @@
 **Cause.** The throttle raised the fence for one batch at a time, so every client got a transaction in between two batches. If those wrote more than a batch, no round got shorter, and nothing stronger followed.
 A round with a bulk copy never counted as stalled, and nor did a handover that found too much to do.
 
-**Fix.** Each of those is now a *stall* (MOVE-8). The first drops the pace, as before. Every further one doubles a delay, which each transaction must have lasted before it begins to write (`transaction/src/throttle.rs`).
+**Fix.** Each of those is now a *stall* (MOVE-8). The first drops the pace, as before. Every further one doubles a delay, which each transaction must have lasted before it begins to write (`transaction/src/repartition/throttle.rs`).
 A tenant has a bounded number of transactions, so some delay is enough for any load, and nobody has to know beforehand what a write will cost the move. Readers do not wait. The delay is a lease, and ends with the move.
 If 20 s is not enough, the move is called off, with the reason. A throttled tenant's statements no longer count towards the p99 that paces copies, or their waiting would slow what they wait for.
 

@@ -6,7 +6,7 @@ to let the earlier build finish. That could no longer start. And any cluster of 
 **Cause.** A disk was marked before anything in it had been read. And those builds wrote no file `inodes`, whose lack was taken for the sign of a copy.
 
 **Fix.** Before it marks a disk of format 1, a node reads each replica's layout from the store and the log, prepared ones too. If one is half moved it does
-not start, and says why. If the disk has no file `inodes`, its files are taken for its own (`prepare_upgrade` in `node/src/data_dir.rs`).
+not start, and says why. If the disk has no file `inodes`, its files are taken for its own (`prepare_upgrade` in `node/src/disk/data_dir.rs`).
 
 **Test.** `a_move_that_an_earlier_build_left_half_done_is_found_on_the_disk_flushed_or_not`,
 `only_in_the_first_format_are_files_without_a_note_of_their_inodes_no_copies`.

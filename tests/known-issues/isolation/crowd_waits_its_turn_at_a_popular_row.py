@@ -4,7 +4,7 @@
 This is what is left of Vendure's stall with 32 shoppers. On PostgreSQL no read waits, and at its default level updates are lost.
 
 Cause: a read that went on before those ahead had ended would be shown a value that they replace, and then could not write the row. So it waits
-for up to 30 s in a queue that moves (crates/transaction/src/soft_locks.rs). See journal/bugs/soft-waits-add-up.md.
+for up to 30 s in a queue that moves (crates/transaction/src/contention/soft_locks.rs). See journal/bugs/soft-waits-add-up.md.
 """
 import sys
 from concurrent.futures import ThreadPoolExecutor

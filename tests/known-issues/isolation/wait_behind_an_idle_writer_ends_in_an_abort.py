@@ -4,7 +4,7 @@
 So does one that has locked a row and then searches the writer's rows in a statement that is no plain query, though it writes nothing.
 
 Cause: the writer may be waiting for that very connection, so a query reads around it after 15 s, and any other search is refused after 20 s
-(crates/transaction/src/idle.rs). Neither can know that the writer will come back.
+(crates/transaction/src/contention/idle.rs). Neither can know that the writer will come back.
 """
 import sys
 from concurrent.futures import ThreadPoolExecutor

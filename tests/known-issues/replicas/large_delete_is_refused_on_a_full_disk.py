@@ -5,7 +5,7 @@ Promise: docs/promises.md: "growth gets 53100 first, and reads, deletes and drop
 
 Each node has a disk of 100 MB, a tmpfs in a mount namespace of this script's own.
 
-Cause: a delete logs and stages every key before it commits, and frees nothing until then. So its keys, with their copies, must fit in the reserve (DISK-5 in transaction/src/disks.rs).
+Cause: a delete logs and stages every key before it commits, and frees nothing until then. So its keys, with their copies, must fit in the reserve (DISK-5 in transaction/src/writing/disks.rs).
 For any condition that cannot be avoided. A DELETE of all of a table's rows could be logged as a range, and is not.
 """
 import sys

@@ -6,7 +6,7 @@ Promise (docs/formats.md): a later build takes over the disks of an earlier one.
 `missed_the_end_of_a_move.tar.xz` is the disk of node 2 of three, all of e1f23b6. It was killed while a table of 12,000 rows was being
 merged from two partitions into one, and the other two nodes finished that.
 
-Cause (`prepare_upgrade` in crates/node/src/data_dir.rs): a node judges by its own disk, before it has heard from any other.
+Cause (`prepare_upgrade` in crates/node/src/disk/data_dir.rs): a node judges by its own disk, before it has heard from any other.
 """
 import sys
 from pathlib import Path

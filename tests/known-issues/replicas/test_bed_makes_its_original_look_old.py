@@ -3,7 +3,7 @@
 
 A cluster whose processes were all killed should serve again without a command.
 
-A machine keeps one stamp for each node (node/src/proof.rs), and a copy takes that over: it cannot be told from a successor, whose
+A machine keeps one stamp for each node (node/src/disk/proof.rs), and a copy takes that over: it cannot be told from a successor, whose
 original really is old. Nothing is lost by the `fleet forget` that is asked for.
 
 With `control`, no test bed is started.

@@ -13,11 +13,11 @@ use rookery_storage::{
 };
 use serde_bytes::ByteBuf;
 
-use crate::apply::Applier;
-use crate::message::Chunk;
+use crate::messaging::message::Chunk;
 use crate::record::{Record, Standing};
-use crate::set_aside::set_aside;
-use crate::state::{Generation, Prefix, decode};
+use crate::recovery::set_aside::set_aside;
+use crate::rows::apply::Applier;
+use crate::rows::state::{Generation, Prefix, decode};
 use crate::{Command, Members, State, Timestamp, View};
 
 /// The most that one job reads from the log.

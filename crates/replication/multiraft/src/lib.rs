@@ -20,55 +20,40 @@
 //!
 //! Left out: locks and transactions, which a leader keeps in memory above this crate.
 
-mod apply;
 mod checkpoint;
-mod command;
-mod fold;
 mod goal;
 mod group_commit;
 mod host;
 mod job;
-mod lookahead;
-mod mark_pages;
 mod members;
-mod message;
-mod outbox;
+mod messaging;
 mod outside;
-mod overlay;
-mod peers;
-mod quarantines;
 mod record;
-mod rejoin;
+mod recovery;
+mod repartition;
 mod replica;
-mod round_trip;
-mod runs;
-mod set_aside;
-mod shadow;
-mod state;
-mod survey;
+mod rows;
 mod tail;
-mod timestamp;
-mod view;
 mod zones;
 
-pub use command::{Change, Command, Commit, Part, RunId, Tally, Write};
 pub use goal::{Goal, Progress};
 pub use host::{
     Candidate, Claim, Disposal, Effect, Event, HeldLog, Host, Lag, SLICE_REPLICAS_MAX, Status, TICK,
 };
 pub use job::{Done, Job, Purpose};
-pub use lookahead::Lookahead;
 pub use members::{MemberChange, Members, Swap};
-pub use message::Envelope;
-pub use quarantines::{Quarantine, Quarantines, Returns};
+pub use messaging::message::Envelope;
 pub use record::{Position, RecordSummary};
-pub use rejoin::DiskOrigin;
+pub use recovery::quarantines::{Quarantine, Quarantines, Returns};
+pub use recovery::rejoin::DiskOrigin;
+pub use recovery::runs::Stamp;
+pub use recovery::set_aside::{SetAsideSurvey, SetAsideView};
+pub use recovery::survey::{StartupScan, index_at_rest, is_partition, state_at_rest};
+pub use repartition::lookahead::Lookahead;
+pub use repartition::shadow::{ShadowStep, Shadowing};
 pub use replica::IDLE_AFTER;
-pub use runs::Stamp;
-pub use set_aside::{SetAsideSurvey, SetAsideView};
-pub use shadow::{ShadowStep, Shadowing};
-pub use state::State;
-pub use survey::{StartupScan, index_at_rest, is_partition, state_at_rest};
-pub use timestamp::Timestamp;
-pub use view::{Space, View};
+pub use rows::command::{Change, Command, Commit, Part, RunId, Tally, Write};
+pub use rows::state::State;
+pub use rows::timestamp::Timestamp;
+pub use rows::view::{Space, View};
 pub use zones::{Refusal, Zones};

@@ -11,7 +11,7 @@ use rookery_runtime::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
-use crate::rejoin::TERM_JUMP;
+use crate::recovery::rejoin::TERM_JUMP;
 
 /// One of this many leaders in a row lasts long enough to look for what was lost in a leap.
 const FIRST_LEADERS_MAX: u64 = 16;

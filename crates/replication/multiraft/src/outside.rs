@@ -8,10 +8,10 @@ use rookery_runtime::{Moment, NodeId};
 
 use crate::group_commit::GroupCommit;
 use crate::job::{Application, Work};
-use crate::message::{Envelope, Message};
-use crate::outbox::{self, Outbox};
-use crate::peers::{Incarnation, Peers};
-use crate::quarantines::{Digest, Quarantines};
+use crate::messaging::message::{Envelope, Message};
+use crate::messaging::outbox::{self, Outbox};
+use crate::messaging::peers::{Incarnation, Peers};
+use crate::recovery::quarantines::{Digest, Quarantines};
 use crate::tail::NodeCacheBytes;
 use crate::{Effect, Job, Members};
 

@@ -7,7 +7,7 @@ use rookery_storage::{GroupId, LogWrite};
 use serde::{Deserialize, Serialize};
 
 use crate::Members;
-use crate::rejoin::TERM_JUMP;
+use crate::recovery::rejoin::TERM_JUMP;
 
 /// A place in a log. The order is the one in which Raft compares logs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

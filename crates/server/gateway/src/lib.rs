@@ -13,37 +13,23 @@
 //! All of a session's state is here, so it survives the death of any other node. This crate knows
 //! nothing of how rows are stored, nor of sockets: it is handed a stream.
 
-mod block;
+mod authentication;
 mod blockers;
-mod by_name;
-mod client;
-mod command;
-mod extended;
-mod held;
 mod lanes;
 mod limits;
 mod listening;
-mod login;
-mod message;
+mod monitoring;
 mod outcome;
-mod parsing;
-mod pipeline;
-mod portal;
-mod prepared;
 mod registry;
 mod retirement;
 mod route_cache;
-mod scram;
 mod session;
 mod settings;
 mod sightings;
-mod startup;
-mod statistics;
-mod status;
-mod survey;
+mod statements;
 mod temporary;
-mod transcoding;
 mod watch;
+mod wire;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -60,14 +46,14 @@ use rookery_runtime::panic::Panicked;
 use rookery_runtime::{ServiceId, SharedEnv};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use client::Client;
 use lanes::Lanes;
+use monitoring::statistics::Statistics;
+use monitoring::survey::Surveys;
 use registry::SessionRegistry;
 use retirement::Pools;
 use route_cache::RouteCache;
 use session::Session;
-use statistics::Statistics;
-use survey::Surveys;
+use wire::client::Client;
 
 /// For a whole node. One with little memory has fewer.
 const SESSIONS_MAX: u64 = 20_000;
@@ -104,7 +90,7 @@ pub struct Gateway {
     registry: Arc<SessionRegistry>,
     statistics: Arc<Statistics>,
     lanes: Arc<Lanes>,
-    login_timer: Arc<login::CheckTimer>,
+    login_timer: Arc<authentication::login::CheckTimer>,
     route_cache: RouteCache,
     /// Tells this run of the node from the others.
     boot: u64,
@@ -177,7 +163,7 @@ impl Gateway {
         origin: Origin,
     ) {
         let client = Client::new(Box::new(stream));
-        let admission = Box::pin(startup::host(&self, client, origin));
+        let admission = Box::pin(authentication::startup::host(&self, client, origin));
         let Ok(Some((client, admission))) = self.env.timeout(STARTUP_LIMIT, admission).await else {
             return;
         };

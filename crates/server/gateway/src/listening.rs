@@ -11,8 +11,8 @@ use rookery_runtime::format::Format;
 use rookery_value::{AbortCause, Error, Result, SqlState};
 use tokio::sync::mpsc;
 
-use crate::message::Output;
 use crate::session::Session;
+use crate::wire::message::Output;
 
 const CHANNELS_MAX: usize = 1024;
 const CHANGES_MAX: usize = 4 * CHANNELS_MAX;

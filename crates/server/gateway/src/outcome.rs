@@ -41,10 +41,10 @@ use rookery_transaction::CommitToken;
 use rookery_value::{AbortCause, Error, Result, SqlState};
 
 use crate::Gateway;
-use crate::client::Client;
 use crate::lanes::{WritingQueries, seems_to_write};
 use crate::route_cache::Route;
 use crate::watch::Watch;
+use crate::wire::client::Client;
 
 /// How long a first step is tried again, from its first failure.
 pub const RETRY_LIMIT: Duration = Duration::from_secs(10);

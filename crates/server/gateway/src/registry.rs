@@ -22,7 +22,7 @@ use rookery_runtime::{
 use rookery_value::{Error, Result, SqlState};
 use tokio::sync::Notify;
 
-use crate::status::Status;
+use crate::monitoring::status::Status;
 use crate::watch::Signal;
 
 /// On one node, so that no tenant can take all of its connections. `max_connections` shows it.

@@ -17,20 +17,20 @@ use rookery_syntax::{Class, Piece, parse_script};
 use rookery_value::{Encoding, Error, Notice, Result, Severity, SqlState};
 
 use crate::Gateway;
-use crate::block::Block;
-use crate::client::{Client, Frame, violation};
-use crate::command::{Wanted, lifted};
-use crate::message::{self, Output};
+use crate::authentication::startup::Admission;
+use crate::monitoring::statistics::Recorder;
 use crate::outcome::RemoteTransaction;
-use crate::pipeline::{Next, Pipeline, Source};
-use crate::portal::Portals;
-use crate::prepared::Statements;
 use crate::registry::Registration;
 use crate::retirement::Retirement;
 use crate::settings::Layers;
-use crate::startup::Admission;
-use crate::statistics::Recorder;
+use crate::statements::block::Block;
+use crate::statements::command::{Wanted, lifted};
+use crate::statements::pipeline::{Next, Pipeline, Source};
+use crate::statements::portal::Portals;
+use crate::statements::prepared::Statements;
 use crate::watch::Watch;
+use crate::wire::client::{Client, Frame, violation};
+use crate::wire::message::{self, Output};
 
 /// Replies are written once this many have gathered, even if the client has not asked for them.
 const OUTPUT_BYTES_MAX: usize = 64 << 10;
@@ -204,7 +204,7 @@ impl Session {
         }
         match self.client.encoding {
             Encoding::Utf8 => body,
-            other => crate::transcoding::incoming(other, tag, body?),
+            other => crate::wire::transcoding::incoming(other, tag, body?),
         }
     }
 

@@ -8,9 +8,9 @@ use rookery_backend::wire::Column;
 use rookery_syntax::{Setting, TransactionModes};
 use rookery_value::{Error, Notice, Result, SqlState, Type, Typmod};
 
-use crate::message::Output;
 use crate::outcome::Ending;
 use crate::session::Session;
+use crate::wire::message::Output;
 
 const IDENTITY: [&str; 2] = ["session_authorization", "role"];
 const MODES: [&str; 3] =
@@ -297,7 +297,7 @@ impl Session {
     /// Sends the rows of SHOW, and returns its tag.
     pub fn show(&mut self, name: Option<&str>) -> &'static str {
         let (current, output) = (self.settings.current(), &mut self.client.output);
-        let shown = |text| crate::transcoding::lossily(self.client.encoding, text);
+        let shown = |text| crate::wire::transcoding::lossily(self.client.encoding, text);
         match name {
             Some(name) => output.text_row(&[shown(current.get(name).unwrap_or_default())]),
             None => current

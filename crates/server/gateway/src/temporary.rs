@@ -7,10 +7,10 @@ use rookery_backend::wire::{Formats, Preface};
 use rookery_syntax::Class;
 use rookery_value::{Result, SqlState};
 
-use crate::command::Wanted;
 use crate::outcome::Ending;
 use crate::session::Session;
 use crate::settings::Layers;
+use crate::statements::command::Wanted;
 
 /// How long a session that is over keeps trying to drop them.
 const CLEANING_LIMIT: Duration = Duration::from_secs(60);

@@ -12,8 +12,8 @@ use rookery_budget::Budget;
 use rookery_runtime::{Env, Moment};
 use rookery_value::{Error, Result, SqlState};
 
-use crate::client::Client;
-use crate::login::CheckState;
+use crate::authentication::login::CheckState;
+use crate::wire::client::Client;
 
 /// A client may send its last statements and leave without waiting, and still expect them to run.
 const HANG_UP_GRACE: Duration = Duration::from_millis(250);

@@ -15,8 +15,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rookery_auth::{Certificate, Certificates, Fingerprint, Keyring, Secret, hex};
 use tokio::sync::watch;
 
-use crate::data_dir::DataDir;
-use crate::{CertificateFiles, Config, port};
+use crate::disk::data_dir::DataDir;
+use crate::sockets::port;
+use crate::{CertificateFiles, Config};
 
 const SELF_SIGNED: &str = "certificate.pem";
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);

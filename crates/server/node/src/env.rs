@@ -14,8 +14,8 @@ use rookery_budget::{Budget, uninterruptible};
 use rookery_runtime::{Env, Lane, Moment, UnixMicros};
 use rustix::thread::gettid;
 
-use crate::priority::{DEMOTED_NICENESS, demote, wake_promptly};
-use crate::scheduler::{STACK_BYTES, Scheduler};
+use crate::threads::priority::{DEMOTED_NICENESS, demote, wake_promptly};
+use crate::threads::scheduler::{STACK_BYTES, Scheduler};
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -60,7 +60,7 @@ impl Env for ServerEnv {
     }
 
     fn running_time(&self, elapsed: Duration) -> Duration {
-        crate::thread_clock::running_time(elapsed)
+        crate::threads::thread_clock::running_time(elapsed)
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
@@ -103,7 +103,7 @@ impl Env for ServerEnv {
     }
 
     fn lower_priority(&self) {
-        crate::scheduler::defer_present_task();
+        crate::threads::scheduler::defer_present_task();
     }
 
     fn hurry(&self) {

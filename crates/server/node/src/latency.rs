@@ -24,7 +24,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_util::either::Either;
 
-use crate::direct::Direct;
+use crate::sockets::direct::Direct;
 
 /// Beyond this, peers would take each other for dead.
 pub const ROUND_TRIP_MAX: Duration = Duration::from_millis(200);

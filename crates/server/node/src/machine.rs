@@ -13,8 +13,8 @@ use rookery_storage::{DiskActivity, DiskGauge, DiskProbe, Scrubber};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::audit::Audit;
-use crate::cpu::CpuMeter;
-use crate::data_dir::DataDir;
+use crate::disk::data_dir::DataDir;
+use crate::threads::cpu::CpuMeter;
 
 const LESSONS_FILE: &str = "disk-lessons";
 const SAVE_PAUSE: Duration = Duration::from_secs(20);

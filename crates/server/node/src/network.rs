@@ -43,7 +43,7 @@ pub use self::discovery::Addresses;
 use self::failure_detector::FalseAlarms;
 use self::far::Far;
 use self::peer::Peer;
-use crate::cluster_identity::ClusterIdentity;
+use crate::disk::cluster_identity::ClusterIdentity;
 use crate::env::poll_vital;
 use crate::latency::Latency;
 

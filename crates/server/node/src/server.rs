@@ -23,20 +23,23 @@ use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-use crate::api::Api;
 use crate::backup_store::ObjectVault;
-use crate::cluster_identity::ClusterIdentity;
 use crate::credentials::Credentials;
-use crate::data_dir::{DataDir, Fate, Opened};
-use crate::dns::{self, NameServer, Readers};
+use crate::disk::cluster_identity::ClusterIdentity;
+use crate::disk::damage;
+use crate::disk::data_dir::{DataDir, Fate, Opened};
 use crate::env::ServerEnv;
 use crate::latency::Latency;
-use crate::listeners::{Acceptor, Listeners};
 use crate::machine::RealMachine;
+use crate::memory::huge_pages;
+use crate::memory::memory_limit;
 use crate::network::{Addresses, TcpNetwork};
-use crate::port::{self, Port};
-use crate::shared_ports::Sharing;
-use crate::{Config, Node, Parts, SharedPorts, damage, gauges, huge_pages, memory_limit, process};
+use crate::sockets::api::Api;
+use crate::sockets::dns::{self, NameServer, Readers};
+use crate::sockets::listeners::{Acceptor, Listeners};
+use crate::sockets::port::{self, Port};
+use crate::sockets::shared_ports::Sharing;
+use crate::{Config, Node, Parts, SharedPorts, gauges, process};
 
 /// A node has this much memory for each idle replica that it keeps loaded, which takes about a twelfth of it.
 const MEMORY_BYTES_PER_LOADED_REPLICA: u64 = 192 << 10;
@@ -95,7 +98,7 @@ impl Server {
             open(&directory, &config, &credentials, listening, cores, memory_bytes).await?;
         let Storage { log, store, scrubber, reserve, gauge, cache_bytes } = storage;
         let scrubber = Arc::new(scrubber);
-        let (log, origin) = crate::proof::check(&directory, id, log, files)?;
+        let (log, origin) = crate::disk::proof::check(&directory, id, log, files)?;
         std::thread::spawn(move || reserve.keep());
         let resources = Resources { cores, memory_bytes, cache_bytes, is_fair: config.fair_shares };
         let (keyring, certificates) =

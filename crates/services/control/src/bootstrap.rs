@@ -19,10 +19,10 @@ use rookery_runtime::{CellId, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
-use crate::agent::{self, Agent, Request};
 use crate::cells::{CellAssignment, CellRequest};
 use crate::directory::RootRequest;
-use crate::local_state::{Keyspace, LocalState};
+use crate::node::agent::{self, Agent, Request};
+use crate::node::local_state::{Keyspace, LocalState};
 use crate::placement::{Fleet, Health};
 use crate::record::Member;
 use crate::{Control, Error, Result, directory};

@@ -12,7 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rookery_runtime::{Moment, UnixMicros};
 
-use crate::agent::{Agent, Request};
+use crate::node::agent::{Agent, Request};
 
 const CLOCK_PATIENCE: Duration = Duration::from_secs(1);
 

@@ -13,39 +13,24 @@
 //!
 //! All of that is one cell. A large fleet has several, and `cells` is how they reach each other.
 
-mod agent;
 pub mod api;
-mod archiving;
 mod bootstrap;
 mod calls;
 mod cells;
 mod clock;
 mod connections;
 mod credentials;
-mod damage;
 mod directory;
-mod disposal;
 mod error;
 pub mod http;
-mod isolation;
-mod local_state;
-mod lost_disks;
-mod machine;
-mod mirror;
 mod names;
-mod nested_lock;
-mod node_sync;
+mod node;
 mod orders;
 mod placement;
-mod probes;
-mod rebuilding;
 mod record;
+mod recovery;
 mod revocations;
-mod salvage;
-mod stopping;
-mod strays;
 mod strikes;
-mod tenants;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -63,17 +48,17 @@ pub use calls::{Bearer, Gauge, Scope};
 pub use cells::{CELL_NODES_DEFAULT, directory_of};
 pub use connections::{Connections, Entered};
 pub use credentials::password_id;
-pub use damage::Prospect;
 pub use error::{Error, Result};
-pub use machine::{Commons, Machine};
 pub use names::{NAME_LIFETIME, NameAnswer, NameSettings, Names};
+pub use node::machine::{Commons, Machine};
+pub use node::tenants::{Edition, Tenant, Tenants};
+pub use recovery::damage::Prospect;
 pub use strikes::Strikes;
-pub use tenants::{Edition, Tenant, Tenants};
 
-use crate::agent::Agent;
 use crate::directory::Directory;
-use crate::local_state::LocalState;
-use crate::mirror::Mirror;
+use crate::node::agent::Agent;
+use crate::node::local_state::LocalState;
+use crate::node::mirror::Mirror;
 
 pub struct Settings {
     /// The same on every node. Passwords and the operator's token are derived from it.
@@ -146,15 +131,15 @@ impl Control {
             settings.backup_store,
             settings.site,
             Box::new(cell_time),
-            Box::new(archiving::Archiving::new(agent.clone())),
+            Box::new(node::archiving::Archiving::new(agent.clone())),
         );
         let directory = Directory::service(agent.clone(), coordinator.clone(), backups.clone());
         cluster.serve(ServiceId::Directory, directory);
-        cluster.env().spawn_in_background(Box::pin(node_sync::run(agent.clone())));
-        cluster.env().spawn(rebuilding::watch(agent.clone()));
-        cluster.env().spawn_in_background(Box::pin(strays::watch(agent.clone())));
-        cluster.env().spawn(lost_disks::watch(agent.clone()));
-        cluster.env().spawn(isolation::watch(agent.clone()));
+        cluster.env().spawn_in_background(Box::pin(node::node_sync::run(agent.clone())));
+        cluster.env().spawn(recovery::rebuilding::watch(agent.clone()));
+        cluster.env().spawn_in_background(Box::pin(recovery::strays::watch(agent.clone())));
+        cluster.env().spawn(recovery::lost_disks::watch(agent.clone()));
+        cluster.env().spawn(node::isolation::watch(agent.clone()));
         cluster.env().spawn(cluster.clone().verify_routinely(calls::CHECK_INTERVAL));
         cells::start(&agent);
         let control = Arc::new(Control {
@@ -173,7 +158,7 @@ impl Control {
             public_address: settings.public_address,
         });
         let (agent, tenants) = (control.agent.clone(), control.tenants());
-        control.cluster.env().spawn(isolation::make_up_for_absences(agent, tenants));
+        control.cluster.env().spawn(node::isolation::make_up_for_absences(agent, tenants));
         control
             .cluster
             .network()

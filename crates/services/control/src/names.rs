@@ -32,8 +32,8 @@ use serde::{Deserialize, Serialize};
 
 use self::screening::Screening;
 use self::spread::Endpoint;
-use crate::agent::Agent;
 use crate::cells::CellRequest;
+use crate::node::agent::Agent;
 use crate::placement::REPLICAS;
 use crate::record::{PartitionRecord, TenantRecord};
 use crate::{Error, Result, Tenant};

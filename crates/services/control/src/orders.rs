@@ -28,11 +28,11 @@ use rookery_runtime::{CellId, Moment, NodeInfo, format};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::agent::Agent;
 use crate::calls::CHANGE_PATIENCE;
 use crate::cells::CellRequest;
 use crate::directory::Request;
-use crate::node_sync::PATIENCE;
+use crate::node::agent::Agent;
+use crate::node::node_sync::PATIENCE;
 use crate::record::TenantRecord;
 use crate::{Control, Error, Result};
 

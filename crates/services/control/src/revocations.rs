@@ -11,9 +11,9 @@ use futures::future::try_join_all;
 use rookery_coordinator::Coordinator;
 use rookery_transaction::Revocations;
 
-use crate::agent::Agent;
 use crate::calls::CHANGE_PATIENCE;
 use crate::directory::Request;
+use crate::node::agent::Agent;
 use crate::record::{PartitionRecord, TenantRecord};
 use crate::{Error, Result};
 

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::Coordinator;
-use crate::participant::{Request, reply};
+use crate::two_phase::participant::{Request, reply};
 
 const HOME_SEARCH_MAX: Duration = Duration::from_millis(100);
 /// Well within the time for which a holder may be idle.

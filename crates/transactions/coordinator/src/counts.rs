@@ -2,9 +2,9 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use crate::key_map::MapAsk;
-use crate::op::Op;
-use crate::participant::Request;
+use crate::route::key_map::MapAsk;
+use crate::two_phase::op::Op;
+use crate::two_phase::participant::Request;
 
 const KINDS: [&str; 9] = [
     "rows",

@@ -13,9 +13,9 @@ use rookery_transaction::{Leader, LocalTransaction};
 use serde::{Deserialize, Serialize};
 
 use crate::Coordinator;
-use crate::branches::{Branches, Mode};
-use crate::op::{Answer, Op};
-use crate::snapshot::SharedBranches;
+use crate::two_phase::branches::{Branches, Mode};
+use crate::two_phase::op::{Answer, Op};
+use crate::two_phase::snapshot::SharedBranches;
 
 pub struct Export {
     cell: Arc<SharedBranches>,

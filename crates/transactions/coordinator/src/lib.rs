@@ -18,37 +18,16 @@
 //! Left out: a transaction keeps the anchor of its first row that is no copy, so a later statement
 //! whose rows lie elsewhere pays a round trip for each read. And only the anchor borrows hot rows.
 
-mod branches;
-mod bulk_copy;
-mod catch_up;
-mod claims;
-mod commit;
-mod comparison;
 mod contention;
 mod counts;
-mod deadlock;
 mod export;
-mod folding;
-mod fresh;
-mod glance;
-mod key_map;
-mod load;
-mod member;
-mod merge;
-mod op;
-mod parents;
-mod participant;
-mod prefetch;
-mod prefetch_scans;
-mod relayout;
+mod repartition;
 mod report;
-mod router;
+mod route;
 mod sequence;
-mod site;
 mod size;
-mod snapshot;
-mod split;
 mod tenant;
+mod two_phase;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -68,13 +47,13 @@ use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
 pub use contention::SerialLock;
-pub use deadlock::AdvisoryWaitEdge;
 pub use export::{Export, Inventory};
-use participant::{Notice, Request};
-pub use relayout::Progress;
+pub use repartition::relayout::Progress;
 pub use report::{PartitionReport, Report};
 pub use sequence::Draws;
 pub use tenant::{Begun, Redirect, TenantTransaction};
+pub use two_phase::deadlock::AdvisoryWaitEdge;
+use two_phase::participant::{Notice, Request};
 
 /// How long a request looks for a partition's leader.
 const SEARCH_MAX: Duration = Duration::from_secs(5);
@@ -88,9 +67,9 @@ pub struct Coordinator {
     cluster: Arc<Cluster>,
     env: SharedEnv,
     /// By partition and term. Those of former leaders stay for as long as they have readers.
-    sites: Mutex<BTreeMap<(PartitionId, u64), Arc<site::CoordinatorState>>>,
+    sites: Mutex<BTreeMap<(PartitionId, u64), Arc<two_phase::site::CoordinatorState>>>,
     /// The split transactions that are anchored on this node.
-    anchored: Mutex<FxHashMap<GlobalTxnId, Weak<snapshot::SharedBranches>>>,
+    anchored: Mutex<FxHashMap<GlobalTxnId, Weak<two_phase::snapshot::SharedBranches>>>,
     evaluator: OnceLock<kv::Evaluator>,
     shares: OnceLock<Arc<Shares>>,
     requests: counts::RequestCounts,
@@ -116,11 +95,11 @@ impl Coordinator {
             requests: Default::default(),
             key_map_bytes: Arc::default(),
             batch_rows_max: usize::MAX.into(),
-            streams: Semaphore::new(bulk_copy::STREAMS_PER_NODE_MAX),
+            streams: Semaphore::new(repartition::bulk_copy::STREAMS_PER_NODE_MAX),
             large_batch: Semaphore::new(1),
         });
         cluster.reach_leaders_by(coordinator.clone());
-        let service = Arc::new(participant::Services(coordinator.clone()));
+        let service = Arc::new(two_phase::participant::Services(coordinator.clone()));
         cluster.serve(ServiceId::Participant, service.clone());
         cluster.network().serve(ServiceId::Coordinator, service);
         coordinator
@@ -202,7 +181,10 @@ impl Coordinator {
         self.cluster.network().send(node, ServiceId::Coordinator, format::encode(notice).into());
     }
 
-    fn anchored_here(&self, owner: GlobalTxnId) -> Option<Arc<snapshot::SharedBranches>> {
+    fn anchored_here(
+        &self,
+        owner: GlobalTxnId,
+    ) -> Option<Arc<two_phase::snapshot::SharedBranches>> {
         self.anchored.lock().get(&owner)?.upgrade()
     }
 

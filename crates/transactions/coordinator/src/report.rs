@@ -13,8 +13,8 @@ use rookery_transaction::{Counters, Revocations, Tally};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::participant::Request;
-use crate::site::CoordinatorState;
+use crate::two_phase::participant::Request;
+use crate::two_phase::site::CoordinatorState;
 use crate::{Coordinator, Progress};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);

@@ -21,9 +21,9 @@ use serde_bytes::ByteBuf;
 use tokio::sync::oneshot;
 
 use crate::Coordinator;
-use crate::key_map::MapGeneration;
-use crate::participant::Request;
-use crate::site::CoordinatorState;
+use crate::route::key_map::MapGeneration;
+use crate::two_phase::participant::Request;
+use crate::two_phase::site::CoordinatorState;
 
 const SINGLE_DRAWS: u32 = 4;
 const SPARE_VALUES_MAX: u32 = 1024;

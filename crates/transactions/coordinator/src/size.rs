@@ -12,9 +12,9 @@ use rookery_kv::{self as kv, IndexId, Savepoint};
 use rookery_runtime::format::Format;
 
 use crate::Coordinator;
-use crate::branches::Branches;
-use crate::op::{Answer, Op};
-use crate::site::CoordinatorState;
+use crate::two_phase::branches::Branches;
+use crate::two_phase::op::{Answer, Op};
+use crate::two_phase::site::CoordinatorState;
 
 /// More than a tenant is likely to grow between one census and the next.
 const NEAR_BYTES: i64 = 64 << 20;

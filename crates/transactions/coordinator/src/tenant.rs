@@ -14,11 +14,11 @@ use rookery_transaction::{
     PresentLeaders, Returned,
 };
 
-use crate::branches::Branches;
-use crate::op::{Answer, Mark, Op};
-use crate::participant::Request;
-use crate::router::AnchorChoice;
-use crate::split::SplitTransaction;
+use crate::route::router::AnchorChoice;
+use crate::route::split::SplitTransaction;
+use crate::two_phase::branches::Branches;
+use crate::two_phase::op::{Answer, Mark, Op};
+use crate::two_phase::participant::Request;
 use crate::{Coordinator, Draws, SEARCH_MAX};
 
 /// Dropping it rolls it back. The methods are those of [`LocalTransaction`].

@@ -29,19 +29,19 @@ use self::readers::Readers;
 pub(crate) use self::readers::RetainedSnapshot;
 pub(crate) use self::transactions::Hold;
 use self::transactions::Transactions;
-use crate::anchor_guard::Barriers;
 use crate::atomics::LeaderAtomics;
-use crate::capture::Captures;
-use crate::clock::Clock;
-use crate::early_release::EarlyReleaser;
-use crate::expiry::Sweeps;
+use crate::commit::anchor_guard::Barriers;
+use crate::commit::capture::Captures;
+use crate::commit::clock::Clock;
+use crate::commit::early_release::EarlyReleaser;
+use crate::commit::expiry::Sweeps;
+use crate::commit::prepared::Prepared;
+use crate::contention::soft_locks::SoftLocks;
 use crate::locks::LockTable;
-use crate::old_views::OldViews;
-use crate::prepared::Prepared;
+use crate::reading::old_views::OldViews;
 use crate::sequence::Sequences;
-use crate::soft_locks::SoftLocks;
-use crate::succession::Succession;
 use crate::transaction::StandIns;
+use crate::transfer::succession::Succession;
 use crate::{Disks, GlobalTxnId, Meter, PresentLeaders, WaitCounter};
 
 const SPINS_MAX: usize = 400;
@@ -107,8 +107,8 @@ pub struct Leader {
 pub(crate) struct Shared {
     pub deposed: bool,
     pub succession: Option<Box<Succession>>,
-    pub drain: crate::handover::Drain,
-    pub services: crate::service_state::ServiceStates,
+    pub drain: crate::transfer::handover::Drain,
+    pub services: crate::transfer::service_state::ServiceStates,
     activity: Activity,
     pub sweeps: Sweeps,
 
@@ -129,7 +129,7 @@ pub(crate) struct Shared {
     pub update_locks: SoftLocks,
     /// Only a tenant's home uses it.
     pub serial_lock: SoftLocks,
-    pub searched: crate::searched::Searched,
+    pub searched: crate::contention::searched::Searched,
     /// In the order of the log.
     pub lenders: VecDeque<EarlyReleaser>,
 
@@ -138,8 +138,8 @@ pub(crate) struct Shared {
     pub prepared: BTreeMap<GlobalTxnId, Prepared>,
     pub forgotten: Vec<GlobalTxnId>,
 
-    pub throttle: crate::throttle::Throttle,
-    pub moving: crate::shadow::MoveMemory,
+    pub throttle: crate::repartition::throttle::Throttle,
+    pub moving: crate::repartition::shadow::MoveMemory,
 }
 
 /// `None` if the leader has handed over, so that its successor is to be asked.

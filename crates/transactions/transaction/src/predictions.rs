@@ -6,8 +6,8 @@ use rookery_kv::{self as kv, IndexId};
 use serde_bytes::ByteBuf;
 
 use crate::Leader;
-use crate::outcome::decode;
-use crate::read::Reader;
+use crate::commit::outcome::decode;
+use crate::reading::read::Reader;
 
 impl Leader {
     /// No answer depends on them, so this takes no lock and does not confirm the leader.

@@ -11,8 +11,8 @@ use rookery_runtime::panic::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::Leader;
-use crate::outcome::decode;
-use crate::read::Reader;
+use crate::commit::outcome::decode;
+use crate::reading::read::Reader;
 use crate::tenancy::TENANT;
 
 const KEY: &[u8] = b"withdrawals";

@@ -15,8 +15,8 @@ use rookery_runtime::Moment;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
-use crate::outcome::decode;
-use crate::read::Reader;
+use crate::commit::outcome::decode;
+use crate::reading::read::Reader;
 use crate::{Leader, LocalTransaction};
 
 pub(crate) const SEQUENCES: IndexId = IndexId::SEQUENCES;

@@ -11,8 +11,8 @@ use rookery_multiraft::index_at_rest;
 use rookery_storage::{Log, Store};
 
 use crate::Leader;
-use crate::outcome::decode;
-use crate::read::Reader;
+use crate::commit::outcome::decode;
+use crate::reading::read::Reader;
 
 /// The row with the empty key is the [`TenantNonce`].
 pub(crate) const TENANT: IndexId = IndexId(13);

@@ -31,22 +31,22 @@ use rookery_runtime::{Moment, NodeId};
 use tokio::sync::oneshot;
 
 pub(crate) use self::stand_in::StandIns;
-use crate::ahead::ReadAhead;
-use crate::buffer::{Buffer, Pending};
-use crate::clock::trace_timestamp;
-use crate::conditional::Conditional;
-use crate::early_release::{CommitDependencies, LENDER_BYTES_MAX};
-use crate::forwarded::{ForwardedAnswer, ForwardedCall, LockManner};
-use crate::forwarding::is_remote;
-use crate::idle::{IDLE_NOTICE_INTERVAL, REFUSE_AFTER};
+use crate::commit::clock::trace_timestamp;
+use crate::commit::early_release::{CommitDependencies, LENDER_BYTES_MAX};
+use crate::commit::prepared::STUCK_AFTER;
+use crate::contention::conditional::Conditional;
+use crate::contention::idle::{IDLE_NOTICE_INTERVAL, REFUSE_AFTER};
+use crate::contention::soft_locks::{self, SoftLockRequest};
 use crate::leader::{Hold, OnApply, RetainedSnapshot, Shared, unless_moved, uphold};
 use crate::locks::{GlobalTxnId, LockRequest, Role, Standing};
-use crate::overflow::{INLINE_ROW_BYTES_MAX, may_overflow};
-use crate::prepared::STUCK_AFTER;
-use crate::read::{BATCH_ROWS_MAX, Reader, UnlockedRead};
-use crate::soft_locks::{self, SoftLockRequest};
-use crate::staging::Staging;
-use crate::waits::WaitKind;
+use crate::reading::ahead::ReadAhead;
+use crate::reading::read::{BATCH_ROWS_MAX, Reader, UnlockedRead};
+use crate::transfer::forwarded::{ForwardedAnswer, ForwardedCall, LockManner};
+use crate::transfer::forwarding::is_remote;
+use crate::usage::waits::WaitKind;
+use crate::writing::buffer::{Buffer, Pending};
+use crate::writing::overflow::{INLINE_ROW_BYTES_MAX, may_overflow};
+use crate::writing::staging::Staging;
 use crate::{AnchorGuard, CommitRecord, Leader, SoftWait, YieldRequest, sequence};
 
 /// A writer waits this long for a transaction that has only read, which then gives way.

@@ -21,9 +21,9 @@ use rookery_runtime::{Moment, NodeId};
 use super::Host;
 use super::slots::{Input, Slot};
 use crate::job::Work;
-use crate::quarantines::Quarantine;
 use crate::record::Standing;
-use crate::rejoin::TERM_JUMP;
+use crate::recovery::quarantines::Quarantine;
+use crate::recovery::rejoin::TERM_JUMP;
 use crate::replica::Replica;
 use crate::{Members, Position};
 
@@ -232,8 +232,8 @@ mod tests {
     use rookery_storage::{MemoryLog, MemoryStore, Room};
 
     use super::*;
-    use crate::quarantines::Quarantines;
     use crate::record::Record;
+    use crate::recovery::quarantines::Quarantines;
     use crate::{DiskOrigin, Effect, Event, StartupScan};
 
     const PARTITION: PartitionId = PartitionId(7);

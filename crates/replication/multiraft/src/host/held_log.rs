@@ -11,7 +11,7 @@ use rookery_storage::{self as storage, Entry, GroupId, Log};
 use super::Host;
 use super::slots::Slot;
 use crate::record::{Record, Standing};
-use crate::state::decode;
+use crate::rows::state::decode;
 use crate::{Position, State};
 
 /// A restart reads all of the log, so this also bounds how much longer that takes.

@@ -9,10 +9,10 @@ use rookery_runtime::{NodeId, heartbeat_interval};
 
 use super::slots::{Input, Slot};
 use super::{Host, RECALL_AGAIN_INTERVAL, RECALL_INTERVAL, TICK, is_due, take_slice};
-use crate::message::{Message, ReplicaMessage};
+use crate::messaging::message::{Message, ReplicaMessage};
 use crate::record::Standing;
-use crate::rejoin::ReplicaReport;
-use crate::runs::KnownRun;
+use crate::recovery::rejoin::ReplicaReport;
+use crate::recovery::runs::KnownRun;
 use crate::{Envelope, Position};
 
 /// A pulse may be lost.
@@ -385,11 +385,11 @@ mod tests {
     use rookery_storage::{MemoryLog, MemoryStore};
 
     use super::*;
-    use crate::message::RaftMessage;
-    use crate::quarantines::{Quarantine, Quarantines};
+    use crate::messaging::message::RaftMessage;
     use crate::record::Record;
-    use crate::rejoin::Disk;
-    use crate::runs::Run;
+    use crate::recovery::quarantines::{Quarantine, Quarantines};
+    use crate::recovery::rejoin::Disk;
+    use crate::recovery::runs::Run;
     use crate::{DiskOrigin, Effect, Event, Members, Position, StartupScan, TICK};
 
     fn recalled(promises: Vec<(PartitionId, ReplicaReport)>) -> Message {

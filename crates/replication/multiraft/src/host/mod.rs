@@ -27,12 +27,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::checkpoint::Checkpoints;
 use crate::job::{Application, Outcome, Work};
-use crate::message::{Message, ReplicaMessage};
+use crate::messaging::message::{Message, ReplicaMessage};
+use crate::messaging::peers::PULSE_INTERVAL;
 use crate::outside::ReplicaContext;
-use crate::peers::PULSE_INTERVAL;
-use crate::quarantines::{Digest, Quarantine, Returns};
 use crate::record::{Record, Standing};
-use crate::rejoin::{DiskOrigin, PeerReports, Rejoin, Trust};
+use crate::recovery::quarantines::{Digest, Quarantine, Returns};
+use crate::recovery::rejoin::{DiskOrigin, PeerReports, Rejoin, Trust};
 use crate::replica::{DOZE, Replica};
 use crate::{Done, Envelope, Goal, Job, Members, Position, StartupScan, State, View};
 use aside::Aside;

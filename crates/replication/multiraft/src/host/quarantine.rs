@@ -5,10 +5,10 @@ use rookery_runtime::{NodeId, format};
 use rookery_storage::{GroupId, LogWrite};
 
 use super::Host;
-use crate::quarantines::{Digest, Quarantine, Quarantines};
 use crate::record::Standing;
-use crate::runs::Mark;
-use crate::survey::{BARS, TOLD};
+use crate::recovery::quarantines::{Digest, Quarantine, Quarantines};
+use crate::recovery::runs::Mark;
+use crate::recovery::survey::{BARS, TOLD};
 
 impl Host {
     pub fn is_barred(&self, node: NodeId) -> bool {

@@ -19,7 +19,7 @@ use super::Host;
 use super::slots::Slot;
 use crate::job::Work;
 use crate::record::{Record, Standing};
-use crate::rejoin::TERM_JUMP;
+use crate::recovery::rejoin::TERM_JUMP;
 use crate::{Members, Position};
 
 /// What one node has of a partition that may have to be salvaged.

@@ -15,11 +15,11 @@ use rookery_storage::Entry;
 
 use super::{Disposal, Host};
 use crate::job::Work;
-use crate::message::{Message, ReplicaMessage};
+use crate::messaging::message::{Message, ReplicaMessage};
+use crate::messaging::peers::Incarnation;
 use crate::outside::ReplicaContext;
-use crate::peers::Incarnation;
 use crate::record::{Record, Standing};
-use crate::rejoin::{PeerReports, TERM_JUMP};
+use crate::recovery::rejoin::{PeerReports, TERM_JUMP};
 use crate::replica::Replica;
 use crate::tail::Tail;
 use crate::{Effect, Members, Position, State};

@@ -8,12 +8,12 @@ use rookery_storage::{GroupId, LogWrite};
 
 use super::slots::Slot;
 use super::{Host, is_due};
-use crate::message::Message;
+use crate::messaging::message::Message;
 use crate::record::Standing;
-use crate::rejoin::{Disk, Trust};
+use crate::recovery::rejoin::{Disk, Trust};
+use crate::recovery::runs::{KnownRun, Mark, Run, next_epoch};
+use crate::recovery::survey::{SIGHTINGS, STAMP};
 use crate::replica::Replica;
-use crate::runs::{KnownRun, Mark, Run, next_epoch};
-use crate::survey::{SIGHTINGS, STAMP};
 use crate::{DiskOrigin, Envelope};
 
 /// How often a node that is writing keeps the marks that it has heard, to know old disks after a restart.

@@ -11,7 +11,7 @@ use rookery_storage::{MemoryLog, MemoryStore, Room, Store};
 use super::slots::Slot;
 use crate::group_commit::INTAKE_BYTES_MAX;
 use crate::job::Work;
-use crate::message::ReplicaMessage;
+use crate::messaging::message::ReplicaMessage;
 use crate::tail::NODE_CACHE_BYTES_MAX;
 use crate::{
     Change, Command, Commit, DiskOrigin, Effect, Event, Goal, Host, Job, StartupScan, TICK, Write,

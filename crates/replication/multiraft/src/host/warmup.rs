@@ -9,7 +9,7 @@ use rookery_runtime::Moment;
 
 use crate::Position;
 use crate::outside::ReplicaContext;
-use crate::rejoin::PeerReports;
+use crate::recovery::rejoin::PeerReports;
 
 /// So many replicas begin to catch up at each tick, and one more for so many that wait.
 const TURNS_MIN: usize = 16;

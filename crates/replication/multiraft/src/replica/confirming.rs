@@ -14,7 +14,7 @@ use rookery_runtime::{Moment, NodeId};
 
 use super::Replica;
 use crate::Effect;
-use crate::message::ReplicaMessage;
+use crate::messaging::message::ReplicaMessage;
 use crate::outside::ReplicaContext;
 
 /// Every voter is asked this often, so that each stays in memory and can be a witness.

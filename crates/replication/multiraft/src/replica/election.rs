@@ -11,9 +11,9 @@ use raft::eraftpb::{self, MessageType};
 use rookery_runtime::{Moment, NodeId};
 
 use super::Replica;
-use crate::message::{Message, ReplicaMessage};
+use crate::messaging::message::{Message, ReplicaMessage};
 use crate::outside::ReplicaContext;
-use crate::rejoin::PeerReports;
+use crate::recovery::rejoin::PeerReports;
 use crate::{Effect, Position};
 
 /// How long one request for a leader keeps a replica trying.

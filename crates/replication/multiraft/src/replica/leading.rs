@@ -15,8 +15,8 @@ use rookery_storage::Entry;
 
 use super::Replica;
 use super::confirming::Rounds;
+use crate::messaging::peers::Incarnation;
 use crate::outside::ReplicaContext;
-use crate::peers::Incarnation;
 use crate::{Effect, Goal, MemberChange, Progress};
 
 /// A learner this close to the end of the log can be promoted without stalling commits.

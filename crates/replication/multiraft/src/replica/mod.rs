@@ -30,11 +30,11 @@ use rookery_storage::{Entry, GroupId, LogWrite};
 
 use crate::job::{Application, READ_BYTES_MAX, Work};
 use crate::members::{MemberChange, Swap};
-use crate::message::{Message, RaftMessage, ReplicaMessage};
+use crate::messaging::message::{Message, RaftMessage, ReplicaMessage};
+use crate::messaging::peers::Incarnation;
 use crate::outside::ReplicaContext;
-use crate::peers::Incarnation;
 use crate::record::Record;
-use crate::rejoin::ReplicaReport;
+use crate::recovery::rejoin::ReplicaReport;
 use crate::tail::{Need, Tail};
 use crate::{Command, Effect, Members, Position, State, View};
 

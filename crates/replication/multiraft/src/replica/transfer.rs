@@ -21,7 +21,7 @@ use serde_bytes::ByteBuf;
 
 use super::Replica;
 use crate::job::{Installation, Intake, Purpose, Work};
-use crate::message::{Chunk, ReplicaMessage};
+use crate::messaging::message::{Chunk, ReplicaMessage};
 use crate::outside::ReplicaContext;
 use crate::{Position, State, View};
 

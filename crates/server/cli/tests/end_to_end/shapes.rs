@@ -45,6 +45,21 @@ fn without_skipped(shape: &str) -> String {
     without_skipped(&format!("{before}{after}"))
 }
 
+/// Nor is the module of a type: `crate::one::Two` becomes `crate::Two`.
+fn without_modules(shape: &str) -> String {
+    let shorten = |rest: &str| {
+        let path = rest.split(|c| !is_in_word(c) && c != ':').next().unwrap();
+        rest[path.rfind(':').map_or(0, |at| at + 1)..].to_owned()
+    };
+    let mut parts = shape.split("crate::");
+    let first = parts.next().map(str::to_owned);
+    Vec::from_iter(first.into_iter().chain(parts.map(shorten))).join("crate::")
+}
+
+fn normalized(shape: &str) -> String {
+    without_modules(&without_skipped(shape))
+}
+
 /// One file's code, on one line and without comments, visibilities and tests. It relies on `cargo fmt`.
 struct Source {
     package: String,
@@ -107,7 +122,7 @@ fn declared(sources: &[Source]) -> Shapes {
     let aliases =
         Vec::from_iter(sources.iter().flat_map(|it| it.aliases.iter().map(move |one| (it, one))));
     while let Some((source, text)) = pending.pop() {
-        if shapes.insert(without_skipped(&format!("{}: {text}", source.package))) {
+        if shapes.insert(normalized(&format!("{}: {text}", source.package))) {
             let used = aliases.iter().filter(|(home, (name, _))| {
                 words(&text).any(|it| it == *name)
                     && (std::ptr::eq(*home, source) || source.imports(name, home))
@@ -148,7 +163,7 @@ fn present() -> Shapes {
 
 fn read_pin(format: Format) -> Shapes {
     let pin = fs::read_to_string(pinned(format, "shapes.txt")).expect(ADVICE);
-    pin.lines().map(without_skipped).collect()
+    pin.lines().map(normalized).collect()
 }
 
 /// Gives what has been renamed since a format was pinned the name that it had then. Bytes carry no names.
@@ -204,7 +219,7 @@ fn the_shapes_of_every_format_that_can_be_in_force_have_only_grown() {
             let excused = root().join(format!("tests/formats/unneeded-since-{}", format.0));
             let excused = fs::read_to_string(excused).unwrap_or_default();
             let mut lost = outgrown(&pin, &shapes);
-            lost.retain(|it| !excused.lines().any(|line| line == *it));
+            lost.retain(|it| !excused.lines().any(|line| normalized(line) == *it));
             assert!(
                 lost.is_empty(),
                 "{format} has these, and this build has not:\n{}",

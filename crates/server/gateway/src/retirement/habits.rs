@@ -7,7 +7,7 @@ use rookery_budget::prefetch::Lines;
 use rookery_syntax::{Class, TransactionControl};
 use rustc_hash::FxBuildHasher;
 
-use crate::command::is_remote;
+use crate::statements::command::is_remote;
 
 /// `SELECT 1` is taken for a pool's check once it has come like one this often in a row, with work between.
 const ALTERNATIONS_MIN: u32 = 3;

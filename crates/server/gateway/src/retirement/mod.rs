@@ -33,8 +33,8 @@ use rookery_value::{Error, Result, SqlState};
 use self::affinity::Affinity;
 use self::habits::{ClientProfile, Driver, is_check};
 pub use self::pool::{Membership, Pools};
-use crate::command::is_remote;
 use crate::session::Session;
+use crate::statements::command::is_remote;
 
 /// A request that crosses the closing on the wire fails. After this long one is unlikely to.
 const IDLE_MIN: Duration = Duration::from_secs(5);

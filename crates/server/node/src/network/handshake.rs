@@ -28,7 +28,7 @@ use super::admission::check_formats;
 use super::peer::Peer;
 use super::resumption::{LinkToken, Path};
 use super::secure::{self, Secured, Stream};
-use crate::port;
+use crate::sockets::port;
 
 /// Short, so that the kernel's own backing off does not delay a link once a cut has healed.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);

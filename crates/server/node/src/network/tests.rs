@@ -23,11 +23,11 @@ use tokio::sync::Notify;
 use super::frame::{Flow, Inbox, Kind, Outbox};
 use super::peer::Peer;
 use super::{Addresses, TcpNetwork, handshake, secure};
-use crate::cluster_identity::ClusterIdentity;
+use crate::disk::cluster_identity::ClusterIdentity;
 use crate::env::ServerEnv;
 use crate::latency::Latency;
-use crate::port::Port;
 use crate::process::CHILDREN;
+use crate::sockets::port::Port;
 
 struct Node {
     network: Arc<TcpNetwork>,

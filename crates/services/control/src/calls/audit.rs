@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 
+use crate::Control;
 use crate::api::{AuditEntry, AuditLog, AuditQuery, NodeName};
 use crate::cells::CellRequest;
-use crate::{Control, agent};
+use crate::node::agent;
 
 const ENTRIES_DEFAULT: usize = 100;
 const ENTRIES_MAX: usize = 10_000;

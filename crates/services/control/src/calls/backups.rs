@@ -13,12 +13,12 @@ use rookery_runtime::format::{self, Format};
 use super::CHANGE_PATIENCE;
 use super::databases::{SIZE_BYTES_MIN, check_name, summary};
 use super::moments::parse_moment;
-use crate::agent::Agent;
 use crate::api::{
     Backup, BackupSchedule, CreateDatabase, CreatedDatabase, Database, FleetBackups, OrderBackup,
     Propagated, RestoreDatabase, RestoreDatabaseAt,
 };
 use crate::directory::{Archive, ArchiveRequest, Request, Restore};
+use crate::node::agent::Agent;
 use crate::orders::Call;
 use crate::record::{BackupJob, FleetSettings, SettingsChange, TenantRecord};
 use crate::{Control, Error, Result, Scope};

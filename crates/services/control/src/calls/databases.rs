@@ -20,9 +20,10 @@ use crate::api::{
 use crate::cells::CellRequest;
 use crate::credentials::Password;
 use crate::directory::{NewTenant, Request, Restore};
+use crate::node::agent;
 use crate::orders::MEANT;
 use crate::record::{BackupJob, TenantRecord};
-use crate::{Control, Error, Result, Scope, agent};
+use crate::{Control, Error, Result, Scope};
 
 /// PostgreSQL's own limit, past which clients cut a name short.
 pub const NAME_BYTES_MAX: usize = 63;

@@ -8,11 +8,11 @@ use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, UnixMicros};
 
 use super::{CHANGE_PATIENCE, REPORT_PATIENCE, summary};
-use crate::agent::{self, Agent};
 use crate::api::{DROPS_NOT_KEPT, Database, DroppedDatabase, RetirePolicy};
 use crate::cells::CellRequest;
 use crate::directory::{DropRequest, DroppedTenant, NameOwnership, Request, RootRequest};
-use crate::node_sync::PATIENCE;
+use crate::node::agent::{self, Agent};
+use crate::node::node_sync::PATIENCE;
 use crate::orders::MEANT;
 use crate::record::TenantRecord;
 use crate::{Control, Error, Result, Scope};

@@ -10,12 +10,12 @@ use rookery_runtime::{CellId, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
 use super::CHANGE_PATIENCE;
-use crate::agent::{Report, Request};
 use crate::api::{
     Autopilot, DatabaseProfile, FleetPlan, FleetStatus, Forgotten, NodeLoad, NodeName, NodeStatus,
 };
 use crate::cells::CellRequest;
-use crate::lost_disks::GivenUp;
+use crate::node::agent::{Report, Request};
+use crate::recovery::lost_disks::GivenUp;
 use crate::{Control, Error, Result, directory};
 
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);

@@ -9,7 +9,8 @@ use super::databases::{check_name, summary};
 use crate::api::{CreatedDatabase, Database};
 use crate::credentials::{Password, password_id};
 use crate::directory::{NewTenant, Request};
-use crate::{Control, Error, Result, Scope, agent};
+use crate::node::agent;
+use crate::{Control, Error, Result, Scope};
 
 impl Control {
     /// Nobody can log in to it until a password is added. That spares the hashing, which is a third

@@ -12,8 +12,9 @@ use super::{CHANGE_PATIENCE, REPORT_PATIENCE};
 use crate::api::{CreateDatabase, CreatedDatabase, RestoreSetAside, SetAside, SetAsideReplica};
 use crate::cells::CellRequest;
 use crate::directory::Restore;
+use crate::node::agent;
 use crate::record::BackupJob;
-use crate::{Control, Error, Result, Scope, agent};
+use crate::{Control, Error, Result, Scope};
 
 /// The least that a database is given whose own record is gone.
 const QUOTA_DEFAULT: Quota = Quota { size_bytes: 100_000_000, tps: 10 };

@@ -10,10 +10,10 @@ use futures::future::join_all;
 use rookery_runtime::format::{Format, Formats};
 
 use super::CHANGE_PATIENCE;
-use crate::agent::{self, Agent};
 use crate::api::{FleetFormat, NodeFormat, Propagated};
 use crate::cells::CellRequest;
 use crate::directory::Request;
+use crate::node::agent::{self, Agent};
 use crate::record::{FleetSettings, SettingsChange};
 use crate::{Control, Error, Result};
 

@@ -9,8 +9,8 @@ use rookery_runtime::{CellId, NodeId};
 use rookery_transaction::Difference;
 
 use super::REPORT_PATIENCE;
-use crate::agent::Agent;
 use crate::api::{Verification, Verify};
+use crate::node::agent::Agent;
 use crate::{Control, Error, Result, directory_of};
 
 /// From the end of one routine check of a partition to the beginning of the next.

@@ -13,13 +13,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::CellAssignment;
-use crate::agent::Agent;
 use crate::api::AuditQuery;
 use crate::directory::{self, reply};
 use crate::http::ForwardedHttp;
 use crate::names::{Label, Resolution};
+use crate::node::agent::Agent;
 use crate::orders::Call;
-use crate::strays::Lists;
+use crate::recovery::strays::Lists;
 use crate::{Control, Error, Result, Scope};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -55,7 +55,7 @@ pub enum CellRequest {
     /// `Disks`
     Disks,
     /// The nodes that will never again wait for those, each with the databases that it knows to be at risk.
-    Forget(crate::lost_disks::GivenUp),
+    Forget(crate::recovery::lost_disks::GivenUp),
     /// `Vec<(String, Result<Formats>)>`: where each node stands, once it requires that format.
     Require(Format),
     /// `Fates`: what became of those partitions.

@@ -11,9 +11,10 @@ use super::CellRequest;
 use crate::api::Propagated;
 use crate::calls::CHANGE_PATIENCE;
 use crate::directory::{self, Request, RootRequest};
-use crate::node_sync::PATIENCE;
+use crate::node::agent;
+use crate::node::node_sync::PATIENCE;
 use crate::record::{Succession, TenantRecord};
-use crate::{Control, Error, Result, agent};
+use crate::{Control, Error, Result};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const SPREAD_PATIENCE: Duration = Duration::from_secs(4);

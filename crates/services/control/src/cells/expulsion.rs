@@ -17,10 +17,10 @@ use rookery_runtime::{CellId, NodeInfo, format};
 use tokio::sync::watch;
 
 use super::CellRequest;
-use crate::agent::Agent;
 use crate::directory::{Request, RootRequest};
-use crate::local_state::{Keyspace, LocalState};
-use crate::node_sync::PATIENCE;
+use crate::node::agent::Agent;
+use crate::node::local_state::{Keyspace, LocalState};
+use crate::node::node_sync::PATIENCE;
 use crate::{Control, Error, Result};
 
 const ASKING_PAUSE: Duration = Duration::from_secs(3);

@@ -15,10 +15,10 @@ use serde::{Deserialize, Serialize};
 
 use super::CellRequest;
 use super::expulsion::Expulsion;
-use crate::agent::Agent;
 use crate::directory::RootRequest;
-use crate::local_state::{Keyspace, LocalState};
-use crate::node_sync::PATIENCE;
+use crate::node::agent::Agent;
+use crate::node::local_state::{Keyspace, LocalState};
+use crate::node::node_sync::PATIENCE;
 use crate::record::{CellRecord, Succession};
 use crate::{Error, Result};
 

@@ -31,8 +31,8 @@ pub use cell_rpc::CellRequest;
 pub use joining::{CellAssignment, Joining};
 pub use search::Sighting;
 
-use crate::agent::Agent;
-use crate::node_sync::PATIENCE;
+use crate::node::agent::Agent;
+use crate::node::node_sync::PATIENCE;
 use crate::{Error, Result, directory};
 
 pub const CELL_NODES_DEFAULT: usize = 100;

@@ -15,8 +15,8 @@ use rookery_runtime::{CellId, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
 use super::{CellRequest, birthplace};
-use crate::agent::Agent;
 use crate::directory::{NameOwnership, RootRequest};
+use crate::node::agent::Agent;
 use crate::record::{TenantRecord, dropped_name};
 use crate::{Error, Result};
 

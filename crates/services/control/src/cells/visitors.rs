@@ -15,8 +15,8 @@ use rookery_runtime::{NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
 use super::CellRequest;
-use crate::agent::Agent;
-use crate::node_sync::PATIENCE;
+use crate::node::agent::Agent;
+use crate::node::node_sync::PATIENCE;
 
 const ROUND_PAUSE: Duration = Duration::from_millis(250);
 /// While nothing is going on, replicas are looked at once in so many rounds.

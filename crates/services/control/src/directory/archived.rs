@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::DirectoryLeader;
 use crate::api::{RetirePolicy, Totals};
 use crate::credentials::{Inheritance, Verifier};
-use crate::mirror::Mirror;
+use crate::node::mirror::Mirror;
 use crate::record::{TenantRecord, TokenRecord};
 
 const SAVE_PAUSE: Duration = Duration::from_secs(2);

@@ -17,9 +17,9 @@ use super::DirectoryLeader;
 use super::precedence::{Instant, MARKS, Mark};
 use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
 use crate::Result;
-use crate::agent::Agent;
 use crate::cells::CellRequest;
-use crate::node_sync::PATIENCE;
+use crate::node::agent::Agent;
+use crate::node::node_sync::PATIENCE;
 use crate::orders::{Call, Order};
 use crate::record::Subject;
 

@@ -29,7 +29,7 @@ use super::{DirectoryLeader, NewTenant, reply};
 use crate::api::Database;
 use crate::calls::summary;
 use crate::credentials::{Inheritance, Verifier};
-use crate::mirror::{Mirror, State};
+use crate::node::mirror::{Mirror, State};
 use crate::record::{BackupJob, BackupPolicy, Change, TenantRecord};
 use crate::{Error, Result};
 
@@ -260,7 +260,7 @@ impl DirectoryLeader {
         }
         rows.publish(&self.directory.feed, Change::Tenant(record)).await?;
         // Or the steward would find the same chore there, and do it again.
-        self.agent().mirror.catch_up(crate::node_sync::PATIENCE).await
+        self.agent().mirror.catch_up(crate::node::node_sync::PATIENCE).await
     }
 
     async fn restore<F: Future<Output = backup::Result<()>>>(

@@ -11,7 +11,7 @@ use rookery_runtime::NodeId;
 use super::rows::{EXCLUSIVE, Rows, Single};
 use super::{ArchiveRequest, DirectoryLeader, Request};
 use crate::Result;
-use crate::node_sync::PATIENCE;
+use crate::node::node_sync::PATIENCE;
 use crate::record::{Change, Subject};
 
 /// The term in which the sites were last recorded, and the nodes that were linked then.

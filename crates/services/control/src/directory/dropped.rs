@@ -27,7 +27,7 @@ use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
 use super::{DirectoryLeader, Request, reply};
 use crate::api::{Database, Totals};
 use crate::calls::{QuotaCheck, summary};
-use crate::node_sync::PATIENCE;
+use crate::node::node_sync::PATIENCE;
 use crate::record::{BackupJob, TenantRecord, dropped_name};
 use crate::{Error, Result, Scope};
 

@@ -14,7 +14,7 @@ use tokio::sync::OnceCell;
 use super::DirectoryLeader;
 use super::rows::{Rows, SHARED, SUBJECTS};
 use crate::Result;
-use crate::node_sync::PATIENCE;
+use crate::node::node_sync::PATIENCE;
 use crate::record::{TenantRecord, Version};
 
 /// From a partition to its [`Fate`], if it was purged or retired here.
@@ -121,7 +121,7 @@ impl DirectoryLeader {
     }
 }
 
-impl crate::agent::Agent {
+impl crate::node::agent::Agent {
     /// The mirror knows the format a moment before the cluster takes it up.
     pub fn records_fates(&self) -> bool {
         self.cluster.format().max(self.mirror.read().fleet_settings.format) >= Format::FIVE

@@ -28,7 +28,7 @@ use super::root::OwnershipChange;
 use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
 use super::watching::Ledger;
 use super::{DirectoryLeader, NameOwnership, Request, RootRequest};
-use crate::node_sync::PATIENCE;
+use crate::node::node_sync::PATIENCE;
 use crate::placement::REPLICAS;
 use crate::record::{Author, CellMigration, Change, Provenance, Subject, TenantRecord};
 use crate::{Error, Result};

@@ -63,11 +63,11 @@ pub use rewind::rewinding_name;
 pub use root::{NameOwnership, RootRequest};
 pub use watching::Question;
 
-use crate::agent::Agent;
 use crate::api::{ResizeDatabase, SetQuota};
 use crate::calls::QuotaCheck;
 use crate::cells::{birthplace, directory_of};
 use crate::credentials::Verifier;
+use crate::node::agent::Agent;
 use crate::orders::Order;
 use crate::placement::Fleet;
 use crate::record::{

@@ -11,7 +11,7 @@ use super::DirectoryLeader;
 use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
 use crate::api::{RetirePolicy, SetQuota, Totals};
 use crate::calls::QuotaCheck;
-use crate::node_sync::PATIENCE;
+use crate::node::node_sync::PATIENCE;
 use crate::record::{CUSTOMER_QUOTA_DEFAULT, Change, Subject};
 use crate::{Error, Result};
 

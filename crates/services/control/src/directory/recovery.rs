@@ -24,13 +24,14 @@ use super::rows::{Rows, SHARED, Single};
 use super::{Destination, DirectoryLeader};
 use crate::api::Database;
 use crate::cells::{CellRequest, Sighting};
-use crate::lost_disks::advice;
-use crate::node_sync::{PARTITIONS_PER_REQUEST_MAX, PATIENCE};
+use crate::node::agent;
+use crate::node::node_sync::{PARTITIONS_PER_REQUEST_MAX, PATIENCE};
 use crate::placement::Health;
 use crate::record::{
     CellMigration, Change, Subject, Succession, TenantRecord, Version, dropped_name,
 };
-use crate::{Error, Result, Scope, agent};
+use crate::recovery::lost_disks::advice;
+use crate::{Error, Result, Scope};
 
 const CANCELLATION: &str = "the directory lost the order, with the nodes that were forgotten";
 

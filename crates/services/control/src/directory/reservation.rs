@@ -3,7 +3,7 @@
 use rookery_runtime::NodeId;
 
 use super::DirectoryLeader;
-use crate::node_sync::PATIENCE;
+use crate::node::node_sync::PATIENCE;
 
 pub struct Reservation {
     controller: DirectoryLeader,

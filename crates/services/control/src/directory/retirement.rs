@@ -14,7 +14,7 @@ use tokio::sync::OnceCell;
 use super::rows::{Rows, SHARED, SUBJECTS};
 use super::{DirectoryLeader, Fate};
 use crate::Result;
-use crate::node_sync::PATIENCE;
+use crate::node::node_sync::PATIENCE;
 use crate::record::{Change, TenantRecord};
 
 /// From a retired partition to how long it has been so, at least.

@@ -12,9 +12,10 @@ use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, NodeInfo};
 
 use super::{DirectoryLeader, Restore};
+use crate::node::agent;
 use crate::placement::{Fleet, REPLICAS};
 use crate::record::{PartitionRecord, TenantRecord};
-use crate::{Error, Result, agent};
+use crate::{Error, Result};
 
 const SURVEY_PATIENCE: Duration = Duration::from_secs(2);
 const SHORTAGE_INTERVAL: Duration = Duration::from_millis(250);

@@ -8,7 +8,7 @@ use rookery_runtime::{CellId, NodeId, NodeInfo};
 use super::room::Room;
 use super::rows::{EXCLUSIVE, Rows};
 use super::{DirectoryLeader, RootRequest};
-use crate::node_sync::PATIENCE;
+use crate::node::node_sync::PATIENCE;
 use crate::record::{Change, Member, Subject};
 use crate::{Error, Result};
 

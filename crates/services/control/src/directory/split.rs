@@ -23,7 +23,7 @@ use rookery_transaction::MovePriority;
 use super::DirectoryLeader;
 use super::reservation::Reservation;
 use super::rows::{Rows, SHARED, Single};
-use crate::node_sync::PATIENCE;
+use crate::node::node_sync::PATIENCE;
 use crate::placement::Fleet;
 use crate::record::{Author, Change, PartitionRecord, Provenance, TenantRecord};
 use crate::revocations::Withdrawer;

@@ -13,8 +13,8 @@ use rookery_runtime::format::Format;
 use tokio::sync::{Semaphore, oneshot};
 
 use super::{CELL_PATIENCE, Label};
-use crate::agent::Agent;
 use crate::cells::CellRequest;
+use crate::node::agent::Agent;
 
 const GATHERING: Duration = Duration::from_millis(5);
 /// Half of the queries that a name server has in progress, so that a cell which is down holds up no known name.

@@ -8,9 +8,9 @@ use rookery_multiraft::View;
 
 use super::{Leader, Shared};
 use crate::GlobalTxnId;
-use crate::exported::ExportedViews;
-use crate::forwarded::ForwardedCall;
 use crate::locks::LockRequest;
+use crate::reading::exported::ExportedViews;
+use crate::transfer::forwarded::ForwardedCall;
 
 #[derive(Default)]
 pub(crate) struct Readers {

@@ -9,7 +9,7 @@ use rookery_multiraft::RunId;
 use rookery_runtime::Moment;
 
 use super::{Leader, Shared};
-use crate::succession::OpenPart;
+use crate::transfer::succession::OpenPart;
 use crate::{GlobalTxnId, LocalTransaction};
 
 const TRANSACTIONS_MAX: usize = 4096;

@@ -9,12 +9,12 @@ use rookery_multiraft::{Tally, Timestamp, View};
 use rookery_runtime::format;
 
 use super::Mode;
-use crate::forwarded::{
+use crate::commit::outcome::{LANES, TRANSACTIONS};
+use crate::locks::{LockRequest, Span};
+use crate::transfer::forwarded::{
     ForwardedAnswer as Answer, ForwardedCall as Call, ForwardedCommit, LockManner,
 };
-use crate::forwarding::is_remote;
-use crate::locks::{LockRequest, Span};
-use crate::outcome::{LANES, TRANSACTIONS};
+use crate::transfer::forwarding::is_remote;
 use crate::{CommitRecord, GlobalTxnId, LocalTransaction};
 
 /// A statement that writes what it has scanned asks for no lock within the last few ranges.

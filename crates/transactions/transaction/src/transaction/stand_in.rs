@@ -22,15 +22,15 @@ use serde_bytes::ByteBuf;
 use tokio::sync::oneshot;
 
 use super::Mode;
-use crate::buffer::{Pending, Run};
-use crate::forwarded::{
+use crate::leader::{Hold, Shared};
+use crate::locks::Role;
+use crate::reading::read::Reader;
+use crate::transfer::forwarded::{
     Forwarded, ForwardedAnswer as Answer, ForwardedCall as Call, ForwardedCommit, LockManner,
     Returned, ReturnedKind, StandInAddress, SuccessorNews,
 };
-use crate::leader::{Hold, Shared};
-use crate::locks::Role;
-use crate::read::Reader;
-use crate::succession::{CarriedTransaction, OpenPart, StandInTerms};
+use crate::transfer::succession::{CarriedTransaction, OpenPart, StandInTerms};
+use crate::writing::buffer::{Pending, Run};
 use crate::{AnchorGuard, GlobalTxnId, Leader, LocalTransaction};
 
 /// STAND-IN-2.

@@ -9,8 +9,8 @@ use rookery_storage::{GroupId, Log, MemoryLog, MemoryStore, Store};
 use super::MachineId;
 use crate::host::slots::Slot;
 use crate::job::Work;
-use crate::runs::next_epoch;
-use crate::survey::{BARS, TOLD};
+use crate::recovery::runs::next_epoch;
+use crate::recovery::survey::{BARS, TOLD};
 use crate::{DiskOrigin, Effect, Envelope, Event, Host, Stamp, StartupScan, View};
 
 pub const PARTITION: PartitionId = PartitionId(7);

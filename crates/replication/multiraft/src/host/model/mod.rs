@@ -502,7 +502,10 @@ fn restarts_beside_a_forgotten_voter_do_not_use_up_the_terms() {
     let without = [Step::CopyDisk(me), Step::RestartOnCopy(me), run("01", 0)].repeat(5);
     for (restarts, leaps) in [(with_proof, 0), (without, 1)] {
         let world = Bounds { budget, ..THREE }.replay(&[&forget[..], &restarts].concat());
-        assert_eq!((world.term() / crate::rejoin::TERM_JUMP, world.violation), (leaps, None));
+        assert_eq!(
+            (world.term() / crate::recovery::rejoin::TERM_JUMP, world.violation),
+            (leaps, None)
+        );
     }
 }
 

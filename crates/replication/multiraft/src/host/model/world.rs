@@ -190,7 +190,7 @@ impl World {
 
     pub fn is_within_bounds(&self) -> bool {
         let term_max = Position::BIRTH.term + 1 + self.bounds.terms;
-        let elections = |machine: &Machine| machine.term() % crate::rejoin::TERM_JUMP;
+        let elections = |machine: &Machine| machine.term() % crate::recovery::rejoin::TERM_JUMP;
         let mut own = self.machines.iter().filter(|it| it.disk.cluster == self.cluster);
         !self.zone_is_lost && own.all(|machine| elections(machine) <= term_max)
     }

@@ -23,8 +23,9 @@ use super::pins::Pins;
 use crate::api::{DatabaseProfile, PartitionProfile};
 use crate::directory::roles::Autopilot;
 use crate::directory::rows::Rows;
-use crate::machine::{Briefing, Reading, Readings};
-use crate::{Error, Result, agent};
+use crate::node::agent;
+use crate::node::machine::{Briefing, Reading, Readings};
+use crate::{Error, Result};
 
 const READING_PATIENCE: Duration = Duration::from_secs(1);
 const SAVE_PAUSE: Duration = Duration::from_secs(20);

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
 
-use crate::machine::Readings;
+use crate::node::machine::Readings;
 
 /// What each round keeps of the earlier ones' sums, so they are of about ten rounds.
 const MEMORY: f32 = 0.9;

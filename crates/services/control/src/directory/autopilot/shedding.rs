@@ -15,7 +15,7 @@ use crate::Result;
 use crate::directory::RootRequest;
 use crate::directory::migration::Destination;
 use crate::directory::roles::Autopilot;
-use crate::node_sync::PATIENCE;
+use crate::node::node_sync::PATIENCE;
 use crate::record::{Author, TenantRecord};
 
 /// Moves within the cell are cheaper, and have this long to help.

@@ -10,7 +10,7 @@ use super::latency::{RecentLatency, Served};
 use super::tails::Tails;
 use crate::api::NodeLoad;
 use crate::directory::roles::Autopilot;
-use crate::machine::Readings;
+use crate::node::machine::Readings;
 
 /// Fewer writes of the log than this say nothing of a disk.
 const LOG_WRITES_MIN: u64 = 5;

@@ -22,7 +22,7 @@ use crate::cells::{CellRequest, Sighting};
 use crate::directory::roles::RootLeader;
 use crate::directory::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
 use crate::directory::{DirectoryLeader, Request};
-use crate::node_sync::PATIENCE;
+use crate::node::node_sync::PATIENCE;
 use crate::record::{Change, PartitionRecord, Subject, TenantRecord};
 use crate::{Error, Result};
 

@@ -28,7 +28,7 @@ use super::root_sync::{Edition, News};
 use super::rows::{EXCLUSIVE, Rows};
 use super::{Request, reply};
 use crate::cells::CellRequest;
-use crate::node_sync::PATIENCE;
+use crate::node::node_sync::PATIENCE;
 use crate::record::{CellRecord, Change, Subject};
 use crate::{Error, Result};
 

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::RootRequest;
 use crate::directory::DirectoryLeader;
 use crate::directory::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
-use crate::node_sync::PATIENCE;
+use crate::node::node_sync::PATIENCE;
 use crate::{Error, Result};
 
 /// From a name to its [`NameOwnership`].

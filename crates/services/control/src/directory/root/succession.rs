@@ -22,12 +22,12 @@ use futures::stream::FuturesUnordered;
 use rookery_runtime::{CellId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
-use crate::agent::Agent;
 use crate::directory::Request;
 use crate::directory::roles::RootLeader;
 use crate::directory::root_sync::{Edition, News};
 use crate::directory::rows::{Rows, SHARED, Single};
-use crate::node_sync::PATIENCE;
+use crate::node::agent::Agent;
+use crate::node::node_sync::PATIENCE;
 use crate::record::{Change, Subject, Succession};
 use crate::{Error, Result};
 

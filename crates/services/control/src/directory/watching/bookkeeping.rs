@@ -15,9 +15,10 @@ use crate::api::{Totals, UsageReport};
 use crate::calls::REPORT_PATIENCE;
 use crate::directory::roles::Monitoring;
 use crate::directory::rows::Rows;
-use crate::machine::Size;
+use crate::node::agent;
+use crate::node::machine::Size;
 use crate::record::TenantRecord;
-use crate::{Result, Scope, agent};
+use crate::{Result, Scope};
 
 const BOOKING_PAUSE: Duration = Duration::from_secs(30);
 const LEDGERS_PER_COMMIT_MAX: usize = 128;

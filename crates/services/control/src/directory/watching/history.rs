@@ -12,7 +12,7 @@ use rookery_runtime::{Moment, UnixMicros};
 use rookery_transaction::Latencies;
 
 use crate::api::{Period, Traffic};
-use crate::machine::Reading;
+use crate::node::machine::Reading;
 
 /// Of all tenants and periods on one track, at 24 bytes each. Past it the track is shorter.
 const POINTS_MAX: usize = 1 << 20;

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::api::{DatabaseUsage, Usage};
-use crate::machine::Reading;
+use crate::node::machine::Reading;
 use crate::record::TenantRecord;
 
 /// A ledger counts no hours beyond this many months.

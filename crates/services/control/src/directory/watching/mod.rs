@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::reply;
 use super::roles::Monitoring;
 use crate::Scope;
-use crate::machine::Readings;
+use crate::node::machine::Readings;
 use history::History;
 use ledger::Entry;
 pub use ledger::Ledger;

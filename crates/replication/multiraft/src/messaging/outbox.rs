@@ -1,0 +1,132 @@
+//! The messages that wait to leave, one envelope for each peer, and when each envelope goes.
+//!
+//! A packet costs far more than the messages in it. While a node sends few, every envelope leaves
+//! at once. Beyond [`ENVELOPE_INTERVAL`] they leave at that rate, oldest first, and gather more
+//! messages meanwhile. So a busier node sends fuller packets and hardly more of them. No envelope
+//! waits longer than a round trip to its peer, or than [`WAIT_MAX`], whatever the others do.
+//! A node that is short of processor time lowers the rate.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rookery_runtime::{Moment, NodeId};
+
+use crate::messaging::message::Message;
+
+/// An envelope is closed at about this size, so that none nears the network's limit.
+const ENVELOPE_BYTES: usize = 1 << 20;
+const ENVELOPE_INTERVAL: Duration = Duration::from_micros(250);
+const BUSY_ENVELOPE_INTERVAL: Duration = Duration::from_micros(750);
+/// How far ahead of that rate a node may be.
+const BURST: Duration = Duration::from_millis(4);
+const WAIT_MAX: Duration = Duration::from_millis(2);
+/// With a shorter round trip a lone client could exceed the rate, and would wait for nobody.
+const WAITING_ROUND_TRIP_MIN: Duration = Duration::from_micros(500);
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    unsent: BTreeMap<NodeId, Unsent>,
+    /// When the envelopes so far would all have left, one every [`ENVELOPE_INTERVAL`].
+    paced_until: Moment,
+    /// How far the interval has grown toward [`BUSY_ENVELOPE_INTERVAL`].
+    pub batching_percent: u32,
+}
+
+struct Unsent {
+    messages: Vec<Message>,
+    bytes: usize,
+    /// It leaves by then at any rate.
+    due: Moment,
+}
+
+impl Outbox {
+    /// Returns whether the envelope is full.
+    pub fn push(&mut self, to: NodeId, message: Message, size_bytes: usize, due: Moment) -> bool {
+        let empty = || Unsent { messages: Vec::new(), bytes: 0, due };
+        let unsent = self.unsent.entry(to).or_insert_with(empty);
+        unsent.messages.push(message);
+        unsent.bytes += size_bytes;
+        unsent.bytes >= ENVELOPE_BYTES
+    }
+
+    /// Whether one more message for this peer would cost no packet.
+    pub fn has_envelope_for(&self, node: NodeId) -> bool {
+        self.unsent.contains_key(&node)
+    }
+
+    pub fn take(&mut self, to: NodeId) -> Vec<Message> {
+        self.unsent.remove(&to).map_or(Vec::new(), |unsent| unsent.messages)
+    }
+
+    /// A peer whose envelope is to be taken now.
+    pub fn next_to_leave(&mut self, now: Moment) -> Option<NodeId> {
+        let (&to, first) = self.unsent.iter().min_by_key(|(_, unsent)| unsent.due)?;
+        if self.paced_until <= now + BURST {
+            let added = (BUSY_ENVELOPE_INTERVAL - ENVELOPE_INTERVAL) / 100 * self.batching_percent;
+            self.paced_until = self.paced_until.max(now) + ENVELOPE_INTERVAL + added;
+        } else if now < first.due {
+            return None;
+        }
+        Some(to)
+    }
+
+    /// When the next envelope can leave.
+    pub fn deadline(&self) -> Option<Moment> {
+        let due = self.unsent.values().map(|unsent| unsent.due).min()?;
+        Some(due.min(Moment(self.paced_until.0.saturating_sub(BURST))))
+    }
+}
+
+/// How long an envelope may wait for a peer that is this far away.
+pub(crate) fn wait_max(round_trip: Duration) -> Duration {
+    if round_trip < WAITING_ROUND_TRIP_MIN { Duration::ZERO } else { round_trip.min(WAIT_MAX) }
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_layout::PartitionId;
+
+    use super::*;
+
+    /// Sends for a second to eight peers in turn. Returns the envelopes, and the longest wait.
+    fn send(messages_per_second: u32, round_trip: Duration) -> (u32, Duration) {
+        let (mut outbox, mut envelopes, mut longest) = (Outbox::default(), 0, Duration::ZERO);
+        for number in 0..messages_per_second {
+            let now = Moment(Duration::from_secs(1) * number / messages_per_second);
+            let partition = PartitionId(now.0.as_micros() as u64);
+            let message = Message::Dropped { partition, members: Default::default() };
+            outbox.push(NodeId(u64::from(number % 8)), message, 0, now + wait_max(round_trip));
+            while let Some(to) = outbox.next_to_leave(now) {
+                let Message::Dropped { partition, .. } = outbox.take(to)[0] else { unreachable!() };
+                longest = longest.max(now.0 - Duration::from_micros(partition.0));
+                envelopes += 1;
+            }
+            assert!(outbox.deadline().is_none_or(|deadline| now < deadline));
+        }
+        (envelopes, longest)
+    }
+
+    #[test]
+    fn a_node_that_is_short_of_processor_time_sends_a_third_as_many_envelopes() {
+        let envelopes = |batching_percent| {
+            let mut outbox = Outbox { batching_percent, ..Outbox::default() };
+            let leaves = |&number: &u64| {
+                let (now, partition) = (Moment(Duration::from_micros(50 * number)), PartitionId(1));
+                let message = Message::Dropped { partition, members: Default::default() };
+                outbox.push(NodeId(number % 2), message, 0, now + WAIT_MAX);
+                outbox.next_to_leave(now).map(|to| outbox.take(to)).is_some()
+            };
+            (0..20_000).filter(leaves).count()
+        };
+        assert_eq!([0, 50, 100].map(|percent| envelopes(percent) / 100), [40, 20, 13]);
+    }
+
+    #[test]
+    fn envelopes_wait_for_company_only_on_a_busy_node_that_is_far_from_its_peers() {
+        let (near, far) = (Duration::from_micros(100), Duration::from_millis(20));
+        assert_eq!(send(2_000, far), (2_000, Duration::ZERO));
+        assert_eq!(send(50_000, near), (50_000, Duration::ZERO));
+        let (envelopes, longest) = send(50_000, far);
+        assert!(envelopes < 4_100 && longest <= WAIT_MAX, "{envelopes}, {longest:?}");
+    }
+}

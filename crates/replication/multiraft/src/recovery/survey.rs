@@ -1,0 +1,227 @@
+//! What a node finds on its disk when it starts.
+//!
+//! The log and the store are flushed apart, and a disk may be a copy that caught them at different
+//! moments. The survey brings each replica's record into line with its rows, so that afterwards
+//! the log always continues where the store ends.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+
+use rookery_kv::IndexId;
+use rookery_layout::PartitionId;
+use rookery_storage::{self as storage, Log, Order, Reach, Snapshot, Store, StoreBatch};
+
+use crate::job::erase_if_used;
+use crate::record::{Record, Standing};
+use crate::recovery::quarantines::Quarantines;
+use crate::recovery::rejoin::ForgottenByOperator;
+use crate::recovery::runs::{KnownRuns, Stamp};
+use crate::rows::state::{Prefix, decode};
+use crate::{Change, Command, State};
+
+/// No partition has these ids. Their records in the log are about the node as a whole.
+pub(crate) const BARS: PartitionId = PartitionId(u64::MAX);
+pub(crate) const STAMP: PartitionId = PartitionId(u64::MAX - 1);
+pub(crate) const SIGHTINGS: PartitionId = PartitionId(u64::MAX - 2);
+pub(crate) const TOLD: PartitionId = PartitionId(u64::MAX - 3);
+
+/// Whether a group of the log is a replica's.
+pub fn is_partition(group: storage::GroupId) -> bool {
+    group.0 < TOLD.0
+}
+
+#[derive(Default)]
+pub struct StartupScan {
+    pub(crate) records: Vec<(PartitionId, Record)>,
+    pub(crate) quarantines: Quarantines,
+    pub(crate) stamp: Stamp,
+    pub(crate) sightings: KnownRuns,
+    pub(crate) told: ForgottenByOperator,
+}
+
+impl StartupScan {
+    pub fn take(log: &dyn Log, store: &dyn Store) -> storage::Result<StartupScan> {
+        let snapshot = store.snapshot();
+        let (mut records, mut repairs, mut leftovers) = (vec![], vec![], StoreBatch::default());
+        let mut survey = StartupScan::default();
+        for group in log.groups() {
+            let partition = PartitionId(group.0);
+            let bytes = log.record(group).unwrap_or_default();
+            if !is_partition(group) {
+                survey.read_own(partition, &bytes)?;
+                continue;
+            }
+            let mut record: Record = decode(&bytes, "the record", partition)?;
+            let state = State::read(partition, &*snapshot)?;
+            let is_empty = |it: &Record| it.standing != Standing::Member || it.is_blank();
+            if !is_empty(&record)
+                && let Some(repaired) = reconcile(&mut record, state)
+            {
+                tracing::warn!(%partition, "the log and the store disagree; catching up from peers");
+                repairs.extend(repaired.rewrite(partition));
+                record = repaired;
+            }
+            if is_empty(&record) {
+                // Half a snapshot, or rows that the log no longer continues from.
+                erase_if_used(&Prefix::partition(partition), store, &mut leftovers)?;
+            }
+            records.push((partition, record));
+        }
+        let recorded: BTreeSet<_> = records.iter().map(|(partition, _)| *partition).collect();
+        let mut from = PartitionId(0);
+        while let Some(stored) = next_stored(&*snapshot, from)? {
+            // The log is older than the store. Nothing else would ever erase these rows.
+            if !recorded.contains(&stored) {
+                Prefix::partition(stored).erase(&mut leftovers);
+            }
+            from = PartitionId(stored.0 + 1);
+        }
+        if !repairs.is_empty() {
+            log.write(repairs)?;
+        }
+        if !leftovers.is_empty() {
+            store.write(leftovers)?;
+        }
+        Ok(StartupScan { records, ..survey })
+    }
+
+    fn read_own(&mut self, id: PartitionId, bytes: &[u8]) -> storage::Result<()> {
+        match id {
+            BARS => self.quarantines = decode(bytes, "the bars", id)?,
+            STAMP => self.stamp = decode(bytes, "the stamp", id)?,
+            SIGHTINGS => self.sightings = decode(bytes, "the runs of peers", id)?,
+            _ => self.told = decode(bytes, "the forgotten nodes", id)?,
+        }
+        Ok(())
+    }
+}
+
+/// A replica's [`State`], read from the disk without waking it. `None` unless it has applied
+/// its whole log, since the rest may hold a commit.
+pub fn state_at_rest(
+    partition: PartitionId,
+    log: &dyn Log,
+    store: &dyn Store,
+) -> storage::Result<Option<State>> {
+    let Some(bytes) = log.record(storage::GroupId(partition.0)) else { return Ok(None) };
+    let record: Record = decode(&bytes, "the record", partition)?;
+    let state = State::read(partition, &*store.snapshot())?;
+    let is_whole =
+        |state: &State| record.standing == Standing::Member && state.applied == record.last();
+    Ok(state.filter(is_whole))
+}
+
+/// The rows of one of a replica's own small indexes, as they will be once its whole log is applied.
+pub fn index_at_rest(
+    partition: PartitionId,
+    index: IndexId,
+    log: &dyn Log,
+    store: &dyn Store,
+) -> storage::Result<Vec<Vec<u8>>> {
+    let (group, snapshot) = (storage::GroupId(partition.0), store.snapshot());
+    let Some(bytes) = log.record(group) else { return Ok(Vec::new()) };
+    let record: Record = decode(&bytes, "the record", partition)?;
+    let state = State::read(partition, &*snapshot)?.unwrap_or_else(|| State::initial(&record));
+    let (prefix, mut rows) = (state.prefix(partition, index), BTreeMap::new());
+    snapshot.scan(
+        prefix.bytes()..&prefix.end(),
+        Order::Ascending,
+        Reach::Disk,
+        &mut |key, row| {
+            rows.insert(key[prefix.bytes().len()..].to_vec(), row.to_vec());
+            ControlFlow::Continue(())
+        },
+    )?;
+    for at in state.applied.index + 1..=record.last_index {
+        let entry = log.entries(group, at..at + 1, 0)?.and_then(|mut entries| entries.pop());
+        let Some(entry) = entry else { break };
+        if entry.get_entry_type() != raft::eraftpb::EntryType::EntryNormal || entry.data.is_empty()
+        {
+            continue;
+        }
+        let command: Command = decode(&entry.data, "an entry", partition)?;
+        for write in command.writes().iter().filter(|write| write.index == index) {
+            match write.change {
+                Change::Put(row) => rows.insert(write.key.to_vec(), row.to_vec()),
+                Change::Delete => rows.remove(write.key),
+                Change::Patch(_) => None,
+            };
+        }
+    }
+    Ok(rows.into_values().collect())
+}
+
+/// The first partition from `from` on that has rows. Keys from `0xff` on are the control plane's.
+fn next_stored(store: &dyn Snapshot, from: PartitionId) -> storage::Result<Option<PartitionId>> {
+    let (start, mut found) = (Prefix::partition(from), None);
+    store.scan(start.bytes()..&[0xff][..], Order::Ascending, Reach::Disk, &mut |key, _| {
+        found = key.first_chunk().map(|id| PartitionId(u64::from_be_bytes(*id)));
+        ControlFlow::Break(())
+    })?;
+    Ok(found)
+}
+
+/// Returns a record to replace the whole log, if the log does not continue from the store.
+fn reconcile(record: &mut Record, state: Option<State>) -> Option<Record> {
+    let State { applied, members, .. } = state.unwrap_or_else(|| State::initial(record));
+    if members.made_at() > record.members.made_at() {
+        record.members = members;
+    }
+    if applied.index < record.truncated.index {
+        return Some(record.blanked());
+    }
+    if record.position(applied.index) != Some(applied) {
+        return Some(record.restarted_at(applied, record.members.clone()));
+    }
+    record.digested = record.digested.max(applied.index);
+    record.commit = record.commit.max(applied.index);
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_storage::{MemoryLog, MemoryStore, StoreWrite};
+
+    use super::*;
+
+    #[test]
+    fn rows_of_which_an_older_log_knows_nothing_are_erased() {
+        let (log, store) = (MemoryLog::default(), MemoryStore::new(rookery_kv::cells::merge));
+        let (orphan, mut rows) =
+            (Prefix::partition(PartitionId(7)).then(b"\0row"), StoreBatch::default());
+        let keys = [orphan.bytes(), b"\xffthe mirror's"];
+        keys.iter().for_each(|key| rows.push(StoreWrite::Put { key, value: b"" }));
+        store.write(rows).unwrap();
+        StartupScan::take(&log, &store).unwrap();
+        let is_kept = |key| store.snapshot().get(key, Reach::Disk).unwrap().is_some();
+        assert_eq!(keys.map(is_kept), [false, true]);
+    }
+
+    #[test]
+    fn half_a_snapshot_of_a_dropped_partition_does_not_outlive_a_restart() {
+        let (log, store) = (MemoryLog::default(), MemoryStore::new(rookery_kv::cells::merge));
+        let (partition, mut chunk) = (PartitionId(7), StoreBatch::default());
+        let key = Prefix::partition(partition).then(b"\0row");
+        chunk.push(StoreWrite::Put { key: key.bytes(), value: b"" });
+        store.write(chunk).unwrap();
+        let mut tombstone = Record::default();
+        tombstone.standing = Standing::Dropped;
+        log.write(tombstone.rewrite(partition).into()).unwrap();
+        StartupScan::take(&log, &store).unwrap();
+        assert_eq!(store.snapshot().get(key.bytes(), Reach::Disk).unwrap(), None);
+    }
+
+    /// The replica may have moved away since, and then no snapshot would ever replace them.
+    #[test]
+    fn rows_that_are_older_than_the_log_reaches_are_erased() {
+        let (log, store) = (MemoryLog::default(), MemoryStore::new(rookery_kv::cells::merge));
+        let (partition, mut rows) = (PartitionId(7), StoreBatch::default());
+        let key = Prefix::partition(partition).then(b"\0row");
+        rows.push(StoreWrite::Put { key: key.bytes(), value: b"" });
+        store.write(rows).unwrap();
+        let truncated = Record::at(crate::Position { term: 2, index: 9 }, Default::default());
+        log.write(truncated.rewrite(partition).into()).unwrap();
+        assert!(StartupScan::take(&log, &store).unwrap().records[0].1.is_blank());
+        assert_eq!(store.snapshot().get(key.bytes(), Reach::Disk).unwrap(), None);
+    }
+}

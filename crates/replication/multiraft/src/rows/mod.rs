@@ -1,0 +1,8 @@
+//! The replicated state: a partition's rows, the commands that change them, and views of them.
+
+pub mod apply;
+pub mod command;
+pub mod overlay;
+pub mod state;
+pub mod timestamp;
+pub mod view;

@@ -1,0 +1,5 @@
+//! Letting a client in, and ending its session when its login is revoked.
+
+pub mod login;
+pub mod scram;
+pub mod startup;

@@ -1,0 +1,380 @@
+//! From a connection's first byte to an authenticated client.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, BytesMut};
+use futures::FutureExt;
+use futures::future::poll_fn;
+use pgwire::messages::startup::{
+    Authentication, NegotiateProtocolVersion, SASLInitialResponse, Startup,
+};
+use rookery_admission::{RequestKind, SessionShare};
+use rookery_auth::{Certificate, Origin, PreAuthSlot, Purpose};
+use rookery_backend::logins::{self, RoleLogin};
+use rookery_backend::settings::{self, Settings};
+use rookery_budget::prefetch::Recording;
+use rookery_control::Tenant;
+use rookery_value::{Error, Result, SqlState};
+use tokio_rustls::TlsAcceptor;
+
+use crate::Gateway;
+use crate::authentication::scram::{self, Refusal, Verifier};
+use crate::registry::Registration;
+use crate::retirement::Membership;
+use crate::wire::client::{Client, violation};
+use crate::wire::message::{self, Output};
+
+const CANCEL_REQUEST: u32 = 80_877_102;
+const SSL_REQUEST: u32 = 80_877_103;
+const GSSENC_REQUEST: u32 = 80_877_104;
+const PROTOCOL_3_0: i32 = 3 << 16;
+
+pub struct Admission {
+    pub tenant: Tenant,
+    pub settings: Settings,
+    pub seat: Registration,
+    pub share: SessionShare,
+    /// That of the password which it knew.
+    pub verifier: String,
+    pub pool: Option<Membership>,
+}
+
+/// `None` if the connection is over, because it was refused or was only a cancel request.
+pub async fn host(
+    gateway: &Gateway,
+    mut client: Client,
+    origin: Origin,
+) -> Option<(Client, Admission)> {
+    let visit = gateway.preauth.enter(origin.address);
+    let stranger = Unauthenticated { gateway, origin, visit: &visit, tls: None, server_name: None };
+    let Some(admission) = visit.host_at_once(stranger.admit(&mut client)).await else {
+        let error = Error::new(SqlState::TOO_MANY_CONNECTIONS, "too many clients are logging in");
+        client.part(&*gateway.env, Some(error.with_hint("Try again, or use a pool."))).await;
+        return None;
+    };
+    Some((client, admission?))
+}
+
+/// Puts the client under TLS, and returns the host that it named.
+async fn shake_hands(client: &mut Client, certificate: &Certificate) -> Option<Option<String>> {
+    let (tls, mut made) = (TlsAcceptor::from(certificate.sql_server.clone()), Recording::default());
+    let mut handshake = tls.accept(client.take_stream()?);
+    let stream = poll_fn(|context| made.during(|| handshake.poll_unpin(context))).await.ok()?;
+    let server_name = stream.get_ref().1.server_name().map(String::from);
+    *client = Client::secured(Box::new(stream), &made);
+    Some(server_name)
+}
+
+struct Unauthenticated<'a> {
+    gateway: &'a Gateway,
+    origin: Origin,
+    visit: &'a PreAuthSlot,
+    /// What it was shown, if it has asked for TLS.
+    tls: Option<Arc<Certificate>>,
+    /// The host that it named in its TLS handshake.
+    server_name: Option<String>,
+}
+
+impl Unauthenticated<'_> {
+    async fn admit(mut self, client: &mut Client) -> Option<Admission> {
+        let (gateway, mut asked_tls, mut asked_gss) = (self.gateway, false, false);
+        let refusal = loop {
+            let mut packet = match client.opening().await {
+                Ok(packet) => packet,
+                Err(error) => {
+                    self.visit.await_turn().await;
+                    break Some(error);
+                }
+            };
+            self.visit.declare(self.purpose(&packet));
+            self.visit.take_turn().await;
+            gateway.env.defer().await;
+            match (&packet[..]).get_u32() {
+                SSL_REQUEST if !std::mem::replace(&mut asked_tls, true) => {
+                    self.tls = gateway.tls.as_ref().map(|latest| latest.borrow().clone());
+                    client.output.put_u8(if self.tls.is_some() { b'S' } else { b'N' });
+                    client.flush().await.ok()?;
+                    if let Some(certificate) = &self.tls {
+                        self.server_name = shake_hands(client, certificate).await?;
+                    }
+                }
+                GSSENC_REQUEST if !std::mem::replace(&mut asked_gss, true) => {
+                    client.output.put_u8(b'N');
+                    client.flush().await.ok()?;
+                }
+                // Needs no TLS, since libpq before version 17 never uses it for these.
+                CANCEL_REQUEST => {
+                    packet.advance(4);
+                    let (pid, secret) = (packet.try_get_i32().ok()?, packet.try_get_i32().ok()?);
+                    if gateway.registry.cancel(&gateway.tenants, pid, secret).await {
+                        self.visit.welcome();
+                    }
+                    break None;
+                }
+                _ => match self.start(client, packet).await {
+                    Ok(admission) => return Some(admission),
+                    Err(error) => break Some(self.explain(error).await),
+                },
+            }
+        };
+        client.part(&*gateway.env, refusal).await;
+        None
+    }
+
+    fn purpose(&self, packet: &BytesMut) -> Purpose {
+        if matches!((&packet[..]).get_u32(), SSL_REQUEST | GSSENC_REQUEST) {
+            return Purpose::Handshake;
+        }
+        let words = Vec::from_iter(packet[4..].split(|&byte| byte == 0));
+        let named = |key: &str| words.chunks_exact(2).rfind(|pair| pair[0] == key.as_bytes());
+        let name = named("database").or(named("user")).and_then(|it| str::from_utf8(it[1]).ok());
+        let tenant = name.and_then(|name| self.gateway.tenants.get(name));
+        tenant.map_or(Purpose::Other, |tenant| Purpose::Database(tenant.account.tenant.0))
+    }
+
+    async fn start(&self, client: &mut Client, packet: BytesMut) -> Result<Admission> {
+        let gateway = self.gateway;
+        let mut parameters = negotiate(client, packet)?;
+        if self.origin.needs_tls && self.tls.is_none() {
+            let message = "this server takes no connections without TLS from your address";
+            return Err(Error::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message)
+                .with_hint("Connect with sslmode=require, or see the node's --plain-sql."));
+        }
+        let user = parameters.remove("user").filter(|user| !user.is_empty()).ok_or_else(|| {
+            let message = "no PostgreSQL user name specified in startup packet";
+            Error::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message)
+        })?;
+        let database = parameters.remove("database").filter(|name| !name.is_empty());
+        let database = database.unwrap_or_else(|| user.clone());
+        let tenant = find(gateway, &database, &user).await?;
+        // An election takes about as long as the password's exchange. A stranger can cause one a minute at most.
+        if user == tenant.user && !tenant.is_suspended {
+            gateway.cluster.wake(tenant.home);
+        }
+        let binding = self.tls.as_ref().and_then(|certificate| certificate.binding.as_deref());
+        let role = Box::pin(find_role(gateway, &tenant, &user)).await?;
+        let known = match &role {
+            Some(role) => std::slice::from_ref(&role.verifier),
+            None if user == tenant.user => &tenant.verifiers[..],
+            None => &[decoy(&tenant, &user)],
+        };
+        let verifier = authenticate(gateway, client, known, &user, binding).await?;
+        role.as_ref().and_then(|it| it.refusal.clone()).map_or(Ok(()), Err)?;
+        if tenant.is_suspended {
+            let message = format!("database \"{database}\" has been suspended");
+            return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                .with_hint("Its rows are safe. Ask the operator to resume it."));
+        }
+        // From here on the tenant pays, and not its address, which others may share. Not before: a
+        // stranger must not be able to spend a tenant's share.
+        self.visit.welcome();
+        gateway.env.hurry();
+        let permit = gateway.shares.permit(tenant.account, None, gateway.cluster.network().me());
+        let too_fast = |error| Error::new(SqlState::TOO_MANY_CONNECTIONS, format!("{error}"));
+        let note = |error: &Error| gateway.note_error(&tenant.name, error);
+        permit.admit(RequestKind::Login).await.map_err(too_fast).inspect_err(note)?;
+        let settings = initial_settings(
+            settings_of(&user, role)?,
+            parameters,
+            &tenant.user,
+            gateway.cluster.format(),
+        )?;
+        let share = SessionShare::open(&gateway.shares, tenant.account);
+        let (secret, budget) = (gateway.env.random_u64() as i32, share.budget().clone());
+        let (address, now) = (self.origin.address, gateway.env.wall_clock());
+        let seat = gateway.registry.seat(tenant.account.tenant, secret, budget, address, now);
+        let seat = seat.inspect_err(note)?;
+        client.charge_to(share.budget().clone());
+        let pools = gateway.pools.as_ref().filter(|_| !self.origin.is_balanced);
+        let pool = pools.and_then(|pools| {
+            pools.join(&tenant, address, self.server_name.as_deref(), seat.pid, seat.signal.clone())
+        });
+        if pool.is_some() && gateway.tenants.is_cut_off_from(&tenant, tenant.home) {
+            let message = "this node is cut off from the database's replicas";
+            return Err(Error::new(SqlState::CANNOT_CONNECT_NOW, message)
+                .with_hint("Connect again. Its name leads elsewhere within seconds."));
+        }
+        let hints = tenant.replicas.get(&tenant.home).map_or(&[][..], Vec::as_slice);
+        rookery_backend::wake(&gateway.cluster, tenant.account, tenant.home, hints);
+        Ok(Admission { tenant, settings, seat, share, verifier, pool })
+    }
+
+    async fn explain(&self, refusal: Error) -> Error {
+        let guesses = [SqlState::INVALID_PASSWORD, SqlState::INVALID_CATALOG_NAME];
+        if guesses.contains(&refusal.state) && self.visit.rebuke().await {
+            return refusal.with_detail(
+                "Too many logins from your address have failed, so they are being slowed down.",
+            );
+        }
+        refusal
+    }
+}
+
+/// Reads the startup message, and tells a client that asked for more that it gets protocol 3.0.
+fn negotiate(client: &mut Client, packet: BytesMut) -> Result<BTreeMap<String, String>> {
+    let mut version = &packet[..];
+    let (major, minor) = (version.get_u16(), version.get_u16());
+    if major != 3 {
+        return Err(Error::unsupported(format_args!("frontend protocol {major}.{minor}")));
+    }
+    let Startup { mut parameters, .. } = message::decode(packet)?;
+    let extensions = parameters.extract_if(.., |name, _| name.starts_with("_pq_."));
+    let extensions: Vec<_> = extensions.map(|(name, _)| name).collect();
+    if minor > 0 || !extensions.is_empty() {
+        client.output.send(NegotiateProtocolVersion::new(PROTOCOL_3_0, extensions));
+    }
+    Ok(parameters)
+}
+
+async fn find(gateway: &Gateway, database: &str, user: &str) -> Result<Tenant> {
+    let unavailable = |error| {
+        let message = format!("cannot look up database \"{database}\" just now: {error}");
+        Error::new(SqlState::CANNOT_CONNECT_NOW, message)
+    };
+    if let Some(tenant) = gateway.tenants.lookup(database, user).await.map_err(unavailable)? {
+        return Ok(tenant);
+    }
+    // If the database exists, it is someone else's: that is a failed login, not a missing name.
+    gateway.tenants.get(database).ok_or_else(|| {
+        Error::new(
+            SqlState::INVALID_CATALOG_NAME,
+            format!("database \"{database}\" does not exist"),
+        )
+    })
+}
+
+async fn find_role(gateway: &Gateway, tenant: &Tenant, user: &str) -> Result<Option<RoleLogin>> {
+    if user == tenant.user
+        || logins::is_owners_name(user)
+        || tenant.is_suspended
+        || gateway.cluster.format() < rookery_runtime::format::Format::SEVEN
+    {
+        return Ok(None);
+    }
+    let hints = tenant.replicas.get(&tenant.home).map_or(&[][..], Vec::as_slice);
+    let found =
+        logins::find(&gateway.cluster, tenant.account, (tenant.home, hints), user, &tenant.user)
+            .await;
+    found.ok_or_else(|| {
+        Error::new(
+            SqlState::CANNOT_CONNECT_NOW,
+            "the database has no leader just now, and only that knows its roles",
+        )
+    })
+}
+
+/// A verifier that no password fits. Its salt is as steady as a real one, so a stranger cannot tell which roles exist.
+fn decoy(tenant: &Tenant, user: &str) -> String {
+    let salt = rookery_auth::sign(tenant.verifiers.concat().as_bytes(), user.as_bytes());
+    rookery_auth::scram::verifier(&salt[..16], Default::default())
+}
+
+/// Returns the verifier of the password that the client knows.
+async fn authenticate(
+    gateway: &Gateway,
+    client: &mut Client,
+    known: &[String],
+    user: &str,
+    binding: Option<&[u8]>,
+) -> Result<String> {
+    let refuse = |refusal| match refusal {
+        Refusal::Malformed => violation("malformed SCRAM message"),
+        Refusal::Intercepted => {
+            let message = "SCRAM channel binding check failed";
+            Error::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message)
+                .with_hint("Something between you and the server may be decrypting the connection.")
+        }
+        Refusal::WrongPassword => {
+            let message = format!("password authentication failed for user \"{user}\"");
+            Error::new(SqlState::INVALID_PASSWORD, message)
+        }
+    };
+    let verifiers: Option<Vec<_>> = known.iter().map(|it| Verifier::parse(it)).collect();
+    let verifiers = verifiers.ok_or_else(|| Error::internal("the stored password is damaged"))?;
+    let mechanisms = scram::mechanisms(binding);
+    client.output.send(Authentication::SASL(mechanisms.clone()));
+    client.flush().await?;
+
+    let first: SASLInitialResponse = message::decode(client.password().await?)?;
+    if !mechanisms.contains(&first.auth_method) {
+        return Err(violation("client selected an invalid SASL authentication mechanism"));
+    }
+    let mut entropy = [0; 18];
+    gateway.env.fill_random(&mut entropy);
+    let challenge = verifiers[0]
+        .challenge(&first.data.unwrap_or_default(), binding, &entropy)
+        .map_err(refuse)?;
+    client.output.send(Authentication::SASLContinue(challenge.server_first.clone().into()));
+    client.flush().await?;
+
+    let proof = client.password().await?;
+    let verdicts = verifiers.iter().map(|verifier| challenge.verify(verifier, &proof));
+    let mut verdicts = verdicts.zip(known);
+    let verdict = verdicts.find(|(verdict, _)| *verdict != Err(Refusal::WrongPassword));
+    let (server_final, verifier) = verdict.ok_or_else(|| refuse(Refusal::WrongPassword))?;
+    let server_final = server_final.map_err(refuse)?;
+
+    client.output.send(Authentication::SASLFinal(server_final.into()));
+    client.output.send(Authentication::Ok);
+    Ok(verifier.clone())
+}
+
+fn settings_of(user: &str, role: Option<RoleLogin>) -> Result<Settings> {
+    let own = Settings::<&str>::default().with("session_authorization", Some(user))?;
+    let Some(role) = role else { return Ok(own) };
+    let own = own.with(settings::LOGIN, Some(&role.role.0.to_string()))?;
+    role.settings.iter().try_fold(own, |all, (name, value)| all.with(name, Some(value)))
+}
+
+/// What the startup message asks for, which is also what RESET returns to.
+fn initial_settings(
+    mut initial: Settings,
+    mut parameters: BTreeMap<String, String>,
+    user: &str,
+    format: rookery_runtime::format::Format,
+) -> Result<Settings> {
+    let replication = parameters.remove("replication");
+    if replication.is_some_and(|mode| !["false", "off", "no", "0"].contains(&mode.as_str())) {
+        return Err(Error::unsupported("replication"));
+    }
+    // Our URLs have these, and drivers that do not know them pass them on.
+    for name in ["connect_timeout", "keepalives_idle", "keepalives_interval"] {
+        parameters.remove(name);
+    }
+    let options = parse_options(&parameters.remove("options").unwrap_or_default())?;
+
+    for (name, value) in options.into_iter().chain(parameters) {
+        let name = name.to_ascii_lowercase();
+        if name == settings::IDEMPOTENCY_KEY {
+            settings::check_idempotency_key(Some(&value), false)?;
+        }
+        initial =
+            initial.with(&name, initial.admit(&name, Some(&value), user, format)?.as_deref())?;
+    }
+    Ok(initial)
+}
+
+/// Reads `-c name=value` and `--name=value`. A backslash makes the next character plain.
+fn parse_options(options: &str) -> Result<Vec<(String, String)>> {
+    let mut words = Vec::new();
+    let mut word = String::new();
+    let mut characters = options.chars().chain([' ']);
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' => word.extend(characters.next()),
+            _ if !character.is_ascii_whitespace() => word.push(character),
+            _ if word.is_empty() || word == "-c" => {}
+            _ => words.push(std::mem::take(&mut word)),
+        }
+    }
+    let parse = |word: &String| {
+        let assignment = word.strip_prefix("-c").or_else(|| word.strip_prefix("--"));
+        let (name, value) = assignment.and_then(|text| text.split_once('=')).ok_or_else(|| {
+            let message = format!("invalid command-line argument for server process: {word}");
+            Error::new(SqlState::SYNTAX_ERROR, message)
+        })?;
+        Ok((name.replace('-', "_"), value.to_owned()))
+    };
+    words.iter().map(parse).collect()
+}

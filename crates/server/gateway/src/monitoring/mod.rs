@@ -1,0 +1,5 @@
+//! What `pg_stat_activity` and `pg_stat_statements` show.
+
+pub mod statistics;
+pub mod status;
+pub mod survey;

@@ -1,0 +1,5 @@
+//! A client's bytes, as messages.
+
+pub mod client;
+pub mod message;
+pub mod transcoding;

@@ -1,0 +1,8 @@
+//! The ports that clients and operators connect to.
+
+pub mod api;
+pub mod direct;
+pub mod dns;
+pub mod listeners;
+pub mod port;
+pub mod shared_ports;

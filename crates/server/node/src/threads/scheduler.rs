@@ -1,0 +1,624 @@
+//! Runs tasks on as few threads as keep up with them.
+//!
+//! A statement is a handful of tasks of a few microseconds each. Waking a thread costs more than any
+//! of them, and two threads that share light work send half as much with each system call. So a
+//! worker goes in *rounds*: it looks at the sockets and timers, and then runs all that this made
+//! ready, and all that those tasks wake, by itself. Others are woken only for two reasons:
+//!
+//! - A round has gone on for [`ROUND_MAX`] with tasks still waiting. Its worker calls for help.
+//! - A worker is held up within one task. The *watch* notices, and calls for it.
+//!
+//! On a busy node, `batching` lets a worker go on for several rounds before it looks or calls. The
+//! watch still times each round, so a heavy task is noticed as soon.
+//!
+//! If a tenant's task holds a worker up for longer still, the `watchdog` gives it a new thread.
+//!
+//! A task that is likely to be heavy *defers* itself, and runs again when no other is ready. So a
+//! small transaction never queues behind them, and some workers are kept from them altogether. When
+//! ordinary tasks never let up, the deferred ones get a round after each [`PRECEDENCE_MAX`].
+//!
+//! A worker that finds nothing to do waits on the sockets if nobody else is about to look at them,
+//! and otherwise sleeps. Sockets and timers are tokio's, in a runtime that has no thread of its own.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::task::Poll;
+use std::thread;
+use std::time::{Duration, Instant};
+use std::{io, mem};
+
+use async_task::{Runnable, ScheduleInfo, WithInfo};
+use crossbeam_deque::{Injector, Steal, Stealer, Worker};
+use crossbeam_utils::CachePadded;
+use futures::future::poll_fn;
+use futures::task::AtomicWaker;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::coop::has_budget_remaining;
+
+use crate::memory::heap;
+use crate::threads::batching::{Batching, LoadMeter};
+use crate::threads::priority;
+use crate::threads::spares::Spares;
+use crate::threads::thread_clock;
+use crate::threads::watchdog::{Thread, Watchdog};
+
+/// Several times what it costs to wake a thread.
+const ROUND_MAX: Duration = Duration::from_micros(300);
+/// So deferred tasks get at least a quarter of each thread.
+const PRECEDENCE_MAX: Duration = Duration::from_micros(600);
+/// One in so many workers, and at least one of several, is kept from deferred tasks.
+const WORKERS_PER_KEPT: usize = 4;
+const WATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// Each look takes a core from a worker. So the watch looks less often while it finds nothing to do,
+/// unless a round has lately outlasted even that interval.
+const CALM_WATCH_INTERVAL: Duration = Duration::from_millis(3);
+const WARY_PERIOD: Duration = Duration::from_millis(100);
+/// How often a worker sees to it that no other is on its core.
+const PLACEMENT_INTERVAL: Duration = Duration::from_millis(2);
+/// The SQL engine's limits on nesting are set for this.
+pub const STACK_BYTES: usize = 8 << 20;
+/// Threads for jobs that block are started as needed, and end after a few idle seconds.
+const BLOCKING_THREADS_MAX: usize = 512;
+
+thread_local! {
+    static SEAT: Cell<Option<WorkerLocal>> = const { Cell::new(None) };
+    static DEFERS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Takes effect if the task yields at the end of this poll.
+pub fn defer_present_task() {
+    DEFERS.set(true);
+}
+
+pub struct Scheduler {
+    reactor: Runtime,
+    /// Held by whoever is looking at the sockets.
+    looking: Mutex<()>,
+    /// Ends a wait on the sockets.
+    bell: Arc<AtomicWaker>,
+    /// Tasks that were woken by other threads than the workers.
+    arrivals: Injector<Runnable>,
+    deferred: Injector<Runnable>,
+    desks: Box<[CachePadded<WorkerShared>]>,
+    crew: Mutex<WorkerPool>,
+    watch: Condvar,
+    batching: Batching,
+    started: Instant,
+}
+
+/// What the others see of a worker.
+struct WorkerShared {
+    tasks: Stealer<Runnable>,
+    /// The other end of `tasks`. It is here so that a new thread can take it over.
+    queue: Mutex<Worker<Runnable>>,
+    thread: Mutex<Option<Arc<Thread>>>,
+    /// Odd while it runs tasks. Whoever makes it even again, its thread or the watch, has the seat.
+    round: AtomicU64,
+    /// When its round began, or [`RESTING`].
+    round_began_nanos: AtomicU64,
+    /// The time of all its ordinary rounds.
+    busy_nanos: AtomicU64,
+    is_in_deferred_round: AtomicBool,
+    /// Where its round began.
+    core: AtomicUsize,
+    call: Condvar,
+}
+
+const RESTING: u64 = u64::MAX;
+
+/// What a thread needs to be a worker.
+#[derive(Clone, Copy)]
+struct WorkerLocal {
+    scheduler: &'static Scheduler,
+    number: usize,
+    /// The desk's, unless another thread has taken over.
+    round: u64,
+}
+
+#[derive(Default)]
+struct WorkerPool {
+    /// The workers that neither sleep nor wait on the sockets.
+    awake: usize,
+    /// The last to lie down is the first to be called, since its cache is the warmest.
+    asleep: Vec<usize>,
+    is_one_waiting: bool,
+    /// Whether a worker has got up since the watch last looked.
+    has_stirred: bool,
+    is_watch_asleep: bool,
+}
+
+impl Scheduler {
+    /// It lasts as long as the process.
+    pub fn start(workers: usize) -> io::Result<&'static Scheduler> {
+        let bell = Arc::new(AtomicWaker::new());
+        let ringer = bell.clone();
+        let reactor = Builder::new_current_thread()
+            .max_blocking_threads(BLOCKING_THREADS_MAX)
+            .thread_stack_size(STACK_BYTES)
+            .thread_name("rookery-disk")
+            .on_thread_unpark(move || ringer.wake())
+            .enable_all()
+            .build()?;
+        let desk = |_| {
+            let (queue, round_began_nanos) = (Worker::new_fifo(), RESTING.into());
+            let (tasks, (thread, round, busy_nanos, is_in_deferred_round, call)) =
+                (queue.stealer(), Default::default());
+            let queue = Mutex::new(queue);
+            CachePadded::new(WorkerShared {
+                tasks,
+                queue,
+                thread,
+                round,
+                round_began_nanos,
+                busy_nanos,
+                is_in_deferred_round,
+                core: AtomicUsize::new(0),
+                call,
+            })
+        };
+        let scheduler: &Scheduler = Box::leak(Box::new(Scheduler {
+            reactor,
+            looking: Mutex::default(),
+            bell,
+            arrivals: Injector::new(),
+            deferred: Injector::new(),
+            desks: (0..workers).map(desk).collect(),
+            crew: Mutex::new(WorkerPool { awake: workers, ..WorkerPool::default() }),
+            watch: Condvar::new(),
+            batching: Batching::default(),
+            started: Instant::now(),
+        }));
+        let spares = Spares::start(STACK_BYTES, WorkerLocal::work)?;
+        (0..workers).for_each(|number| spares.give(WorkerLocal { scheduler, number, round: 0 }));
+        thread::Builder::new()
+            .name("rookery-watch".into())
+            .spawn(move || scheduler.keep_watch(&spares))?;
+        Ok(scheduler)
+    }
+
+    pub fn reactor(&self) -> &Handle {
+        self.reactor.handle()
+    }
+
+    /// The node's steady clock.
+    pub fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    /// When the steady clock will next show one, that is not too soon.
+    pub fn next_multiple_of(&self, period: Duration) -> Instant {
+        let nanos = (self.now() + period / 2).as_nanos().next_multiple_of(period.as_nanos());
+        self.started + Duration::from_nanos(nanos as u64)
+    }
+
+    pub fn hurry(&self) {
+        self.batching.hurry(self.now());
+    }
+
+    pub fn batching_percent(&self) -> u32 {
+        self.batching.percent()
+    }
+
+    pub fn spawn(&'static self, task: impl Future<Output = ()> + Send + 'static) {
+        let queue = |ready, info: ScheduleInfo| self.queue(ready, info.woken_while_running);
+        let (runnable, task) = async_task::spawn(task, WithInfo(queue));
+        task.detach();
+        runnable.schedule();
+    }
+
+    fn queue(&self, task: Runnable, has_yielded: bool) {
+        match SEAT.get().filter(|seat| std::ptr::eq(seat.scheduler, self) && seat.is_held()) {
+            Some(_) if has_yielded && DEFERS.take() => self.deferred.push(task),
+            Some(seat) => seat.desk().queue.lock().push(task),
+            None => {
+                self.arrivals.push(task);
+                let mut crew = self.crew.lock();
+                if crew.is_one_waiting || crew.awake == 0 {
+                    self.call(&mut crew);
+                }
+            }
+        }
+    }
+
+    /// Gets one more worker up, if one is resting.
+    fn call(&self, crew: &mut WorkerPool) -> bool {
+        if crew.is_one_waiting {
+            self.bell.wake();
+        } else if let Some(number) = crew.asleep.pop() {
+            self.stir(crew);
+            self.desks[number].call.notify_one();
+        } else {
+            return false;
+        }
+        true
+    }
+
+    fn stir(&self, crew: &mut WorkerPool) {
+        (crew.awake, crew.has_stirred) = (crew.awake + 1, true);
+        if mem::take(&mut crew.is_watch_asleep) {
+            self.watch.notify_one();
+        }
+    }
+
+    fn keep_watch(&'static self, spares: &Spares<WorkerLocal>) {
+        priority::wake_promptly();
+        let mut watchdog = Watchdog::new(self.desks.len());
+        let mut load = LoadMeter::default();
+        let (mut is_calm, mut wary_until) = (true, Duration::ZERO);
+        loop {
+            thread::sleep(if is_calm { CALM_WATCH_INTERVAL } else { WATCH_INTERVAL });
+            let longest_round = self.longest_round();
+            if longest_round >= CALM_WATCH_INTERVAL || !watchdog.is_idle() {
+                wary_until = self.now() + WARY_PERIOD;
+            }
+            is_calm = longest_round < WATCH_INTERVAL
+                && self.deferred.is_empty()
+                && self.now() >= wary_until;
+            load.update(&self.batching, self.now(), self.mean_busy_time());
+            self.replace_overrunning(&mut watchdog, spares);
+            let mut crew = self.crew.lock();
+            let is_unattended = !crew.is_one_waiting && !self.is_anyone_within(WATCH_INTERVAL);
+            let holds_up = |desk: &CachePadded<WorkerShared>| {
+                !desk.tasks.is_empty() && !self.is_within(desk, WATCH_INTERVAL)
+            };
+            if is_unattended || self.desks.iter().any(holds_up) || self.may_run_deferred() {
+                self.call(&mut crew);
+            }
+            if !mem::take(&mut crew.has_stirred) && crew.awake == 0 && watchdog.is_idle() {
+                crew.is_watch_asleep = true;
+                self.watch.wait(&mut crew);
+                crew.has_stirred = false;
+            }
+        }
+    }
+
+    fn replace_overrunning(&'static self, watchdog: &mut Watchdog, spares: &Spares<WorkerLocal>) {
+        for (number, desk) in self.desks.iter().enumerate() {
+            let seat = WorkerLocal { scheduler: self, number, round: desk.round.load(Acquire) };
+            if seat.round % 2 == 1 && !self.is_within(desk, WATCH_INTERVAL) {
+                let thread = desk.thread.lock().clone().expect("it has begun a round");
+                let replace = || seat.end_round().map(|seat| spares.give(seat)).is_some();
+                watchdog.inspect((number, seat.round), thread, self.now(), replace);
+            }
+        }
+        watchdog.attend(self.now());
+    }
+
+    fn may_run_deferred(&self) -> bool {
+        !self.deferred.is_empty() && {
+            let busy = self.desks.iter().filter(|it| it.is_in_deferred_round.load(SeqCst)).count();
+            busy == 0 || busy < self.desks.len() - self.desks.len().div_ceil(WORKERS_PER_KEPT)
+        }
+    }
+
+    fn mean_busy_time(&self) -> Duration {
+        let times = self.desks.iter().map(|it| Duration::from_nanos(it.busy_nanos.load(Relaxed)));
+        times.sum::<Duration>() / self.desks.len() as u32
+    }
+
+    fn now_nanos(&self) -> u64 {
+        self.now().as_nanos() as u64
+    }
+
+    /// Whether this worker began a round less than `age` ago.
+    fn is_within(&self, desk: &WorkerShared, age: Duration) -> bool {
+        let began = desk.round_began_nanos.load(Relaxed);
+        began != RESTING && self.now_nanos() < began + age.as_nanos() as u64
+    }
+
+    /// Of those under way.
+    fn longest_round(&self) -> Duration {
+        let began = self.desks.iter().map(|desk| desk.round_began_nanos.load(Relaxed)).min();
+        Duration::from_nanos(self.now_nanos().saturating_sub(began.unwrap_or(RESTING)))
+    }
+
+    fn is_anyone_within(&self, age: Duration) -> bool {
+        self.desks.iter().any(|desk| self.is_within(desk, age))
+    }
+
+    /// Wakes the tasks whose sockets and timers are ready, which puts them in this thread's queue.
+    /// `waits` is asked, once the bell is in place, whether to wait until there are some.
+    fn look(&self, _turn: MutexGuard<'_, ()>, waits: impl FnOnce() -> bool) {
+        let mut waits = Some(waits);
+        self.reactor.block_on(poll_fn(|context| {
+            let Some(waits) = waits.take() else { return Poll::Ready(()) };
+            self.bell.register(context.waker());
+            if !waits() {
+                context.waker().wake_by_ref();
+            }
+            Poll::Pending
+        }));
+    }
+}
+
+impl WorkerLocal {
+    /// Returns only if another thread has taken over.
+    fn work(mut self) {
+        let (scheduler, desk, thread) = (self.scheduler, self.desk(), Thread::current());
+        heap::cache_more_blocks();
+        *desk.thread.lock() = Some(thread.clone());
+        desk.is_in_deferred_round.store(false, SeqCst);
+        let (mut deferred_due, mut batch_began) = (Duration::ZERO, Duration::ZERO);
+        let mut placement_due = Duration::ZERO;
+        loop {
+            SEAT.set(Some(self));
+            if !self.continues_batch(batch_began) {
+                self.find_tasks();
+                batch_began = scheduler.now();
+            }
+            self.round += 1;
+            SEAT.set(Some(self));
+            desk.round.store(self.round, Release);
+            let began = scheduler.now();
+            thread_clock::note(began);
+            desk.core.store(rustix::thread::sched_getcpu(), Relaxed);
+            if began >= placement_due {
+                placement_due = began + PLACEMENT_INTERVAL;
+                self.avoid_other_workers();
+            }
+            let is_deferred_round =
+                scheduler.may_run_deferred() && (began >= deferred_due || desk.tasks.is_empty());
+            if is_deferred_round {
+                desk.is_in_deferred_round.store(true, SeqCst);
+            }
+            let next = || match is_deferred_round {
+                true => scheduler.deferred.steal().success(),
+                false => desk.queue.lock().pop(),
+            };
+            // Within this, tokio makes a task yield whose socket or channel is always ready.
+            scheduler.reactor().block_on(async {
+                while let Some(task) = next() {
+                    task.run();
+                    if scheduler.now() >= began + ROUND_MAX || !has_budget_remaining() {
+                        break;
+                    }
+                }
+            });
+            let Some(seat) = self.end_round() else { break };
+            if is_deferred_round {
+                // Linux lets a thread finish its slice, though one that has just woken waits for it.
+                if desk.tasks.len() <= 1 {
+                    thread::yield_now();
+                }
+                desk.is_in_deferred_round.store(false, SeqCst);
+                deferred_due = scheduler.now() + PRECEDENCE_MAX;
+                batch_began = Duration::ZERO;
+            } else {
+                // One heavy task is no load that batches could lighten.
+                let busy = (scheduler.now() - began).min(2 * ROUND_MAX);
+                desk.busy_nanos.fetch_add(busy.as_nanos() as u64, Relaxed);
+            }
+            self = seat;
+        }
+        thread.end();
+        // It may have queued a task just as it lost the seat.
+        scheduler.call(&mut scheduler.crew.lock());
+    }
+
+    fn avoid_other_workers(&self) {
+        let desks = self.scheduler.desks.iter().filter(|&desk| !std::ptr::eq(&**desk, self.desk()));
+        let awake = desks.filter(|desk| desk.round_began_nanos.load(Relaxed) != RESTING);
+        let taken = awake.map(|desk| desk.core.load(Relaxed));
+        if taken.clone().any(|core| core == self.desk().core.load(Relaxed)) {
+            priority::move_off(taken);
+            self.desk().core.store(rustix::thread::sched_getcpu(), Relaxed);
+        }
+    }
+
+    /// `None` if someone else has ended it.
+    fn end_round(self) -> Option<WorkerLocal> {
+        let round = self.round + 1;
+        self.desk().round.compare_exchange(self.round, round, AcqRel, Relaxed).ok()?;
+        Some(WorkerLocal { round, ..self })
+    }
+
+    fn is_held(&self) -> bool {
+        self.desk().round.load(Relaxed) == self.round
+    }
+
+    /// Whether its next round is to be of the tasks that it has, with no look at the sockets.
+    fn continues_batch(&self, began: Duration) -> bool {
+        let (scheduler, waiting) = (self.scheduler, self.desk().tasks.len());
+        let now = scheduler.now();
+        // A lone task gains nothing from another thread.
+        if waiting > 1
+            && now >= began + scheduler.batching.help_delay(now)
+            && scheduler.call(&mut scheduler.crew.lock())
+        {
+            return true;
+        }
+        let continues = waiting > 0 && now < began + scheduler.batching.look_delay();
+        if continues {
+            self.begin_round();
+        }
+        continues
+    }
+
+    fn find_tasks(&self) {
+        self.begin_round();
+        if let Some(turn) = self.scheduler.looking.try_lock() {
+            self.scheduler.look(turn, || false);
+        }
+        if self.desk().tasks.is_empty() && !self.steal() && !self.scheduler.may_run_deferred() {
+            self.rest();
+        }
+    }
+
+    fn begin_round(&self) {
+        self.note_round();
+        while !self.scheduler.arrivals.steal_batch(&self.desk().queue.lock()).is_empty() {}
+    }
+
+    fn note_round(&self) {
+        self.desk().round_began_nanos.store(self.scheduler.now_nanos(), Relaxed);
+    }
+
+    fn steal(&self) -> bool {
+        let others = self.scheduler.desks.iter().filter(|desk| !desk.tasks.is_empty());
+        others
+            .map(|desk| desk.tasks.steal_batch(&self.desk().queue.lock()))
+            .any(|it| it != Steal::Empty)
+    }
+
+    fn rest(&self) {
+        let scheduler = self.scheduler;
+        let mut crew = scheduler.crew.lock();
+        if !scheduler.arrivals.is_empty() {
+            return;
+        }
+        self.desk().round_began_nanos.store(RESTING, Relaxed);
+        crew.awake -= 1;
+        if crew.is_one_waiting || scheduler.is_anyone_within(ROUND_MAX) {
+            crew.asleep.push(self.number);
+            return self.desk().call.wait(&mut crew);
+        }
+        crew.is_one_waiting = true;
+        MutexGuard::unlocked(&mut crew, || {
+            scheduler.look(scheduler.looking.lock(), || scheduler.arrivals.is_empty());
+        });
+        crew.is_one_waiting = false;
+        self.note_round();
+        scheduler.stir(&mut crew);
+    }
+
+    fn desk(&self) -> &'static WorkerShared {
+        &self.scheduler.desks[self.number]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use futures::FutureExt;
+    use rookery_budget::{Budget, NodeMemory, checkpoint, interruptible};
+    use tokio::sync::{Semaphore, oneshot};
+
+    use super::*;
+
+    /// Only so that a failure is not a hang.
+    const PATIENCE: Duration = Duration::from_secs(60);
+
+    /// Runs `hog`, which ends when it is told to, just ahead of a task that needs a timer to tell it.
+    fn beside<F>(workers: usize, hog: impl FnOnce(mpsc::Receiver<()>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let scheduler = Scheduler::start(workers).unwrap();
+        let ((stop, stopping), (end, ended)) = (mpsc::channel(), mpsc::channel());
+        let hog = hog(stopping);
+        scheduler.spawn(async move {
+            scheduler.spawn(hog.map(move |()| end.send(()).unwrap()));
+            scheduler.spawn(async move {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+                stop.send(()).unwrap();
+            });
+        });
+        ended.recv_timeout(PATIENCE).unwrap();
+    }
+
+    #[test]
+    fn a_task_that_blocks_its_worker_is_left_to_it() {
+        beside(2, |stopping| async move { stopping.recv().unwrap() });
+    }
+
+    #[test]
+    fn the_only_worker_is_taken_from_a_tenant_that_never_pauses() {
+        let budget = Budget::open(&NodeMemory::new(1 << 30).tenant(1));
+        let spin = |stopping: mpsc::Receiver<()>| while stopping.try_recv().is_err() {};
+        beside(1, |stopping| async move { budget.charge(|| spin(stopping)) });
+    }
+
+    #[test]
+    fn threads_that_overrun_take_turns() {
+        const HOGS: usize = 16;
+        static BEGUN: AtomicU64 = AtomicU64::new(0);
+        static HAVE_SLEPT: AtomicU64 = AtomicU64::new(0);
+        let (scheduler, (end, ended)) = (Scheduler::start(1).unwrap(), mpsc::channel());
+        let sleeps = || {
+            let status = std::fs::read_to_string("/proc/thread-self/status").unwrap();
+            let count = status.split("\nvoluntary_ctxt_switches:").nth(1).unwrap();
+            count.split_whitespace().next().unwrap().parse::<u64>().unwrap()
+        };
+        let hog = move || {
+            BEGUN.fetch_add(1, SeqCst);
+            while BEGUN.load(SeqCst) < HOGS as u64 {
+                checkpoint();
+            }
+            // Nothing here blocks, so it sleeps again and again only if it is paused and resumed.
+            let enough = sleeps() + 10;
+            while sleeps() < enough {
+                (0..100_000).for_each(|_| checkpoint());
+            }
+            HAVE_SLEPT.fetch_add(1, SeqCst);
+            while HAVE_SLEPT.load(SeqCst) < HOGS as u64 {
+                checkpoint();
+            }
+        };
+        for end in vec![end; HOGS] {
+            let budget = Budget::open(&NodeMemory::new(1 << 30).tenant(1));
+            scheduler.spawn(async move { end.send(budget.charge(|| interruptible(hog))).unwrap() });
+        }
+        (0..HOGS).for_each(|_| ended.recv_timeout(PATIENCE).unwrap().unwrap());
+    }
+
+    #[test]
+    fn a_task_that_never_has_to_wait_still_takes_turns() {
+        beside(1, |stopping| async move {
+            let open = Semaphore::new(1);
+            while stopping.try_recv().is_err() {
+                drop(open.acquire().await);
+            }
+        });
+    }
+
+    #[test]
+    fn deferred_tasks_run_after_those_that_come_later_and_are_not_starved() {
+        let (scheduler, (order, ran)) = (Scheduler::start(1).unwrap(), mpsc::channel());
+        let yield_now = || {
+            let mut has_yielded = false;
+            poll_fn(move |context| match mem::replace(&mut has_yielded, true) {
+                true => Poll::Ready(()),
+                false => {
+                    context.waker().wake_by_ref();
+                    Poll::Pending
+                }
+            })
+        };
+        scheduler.spawn(async move {
+            for order in vec![order.clone(); 100] {
+                scheduler.spawn(async move {
+                    defer_present_task();
+                    yield_now().await;
+                    thread::sleep(ROUND_MAX);
+                    order.send("deferred").unwrap();
+                });
+            }
+            yield_now().await;
+            yield_now().await;
+            order.send("ordinary").unwrap();
+            while order.send("busy").is_ok() {
+                yield_now().await;
+            }
+        });
+        let order = ran.iter().filter(|it| *it != "busy").take(101);
+        assert_eq!(Vec::from_iter(order).last(), Some(&"deferred"));
+    }
+
+    #[test]
+    fn no_waking_from_another_thread_is_lost() {
+        for workers in [1, 3] {
+            let scheduler = Scheduler::start(workers).unwrap();
+            let (done, finished) = mpsc::channel();
+            for _ in 0..5000 {
+                let ((wake, woken), done) = (oneshot::channel(), done.clone());
+                scheduler.spawn(woken.map(move |_| done.send(()).unwrap()));
+                wake.send(()).unwrap();
+                finished.recv_timeout(PATIENCE).unwrap();
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! What this node's archiver is told by the control plane: whether to archive, where, and whose each log is.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use async_trait::async_trait;
+use rookery_backup::{Address, ArchivePolicy, Placed};
+use rookery_layout::PartitionId;
+
+use crate::directory::{self, Archive, ArchiveRequest, Request};
+use crate::node::agent::Agent;
+use crate::node::node_sync::PATIENCE;
+
+pub struct Archiving {
+    agent: Arc<Agent>,
+    /// The directory has made sure, since this node started, that the cluster is no copy on its original's branch.
+    knows_branch: AtomicBool,
+}
+
+impl Archiving {
+    pub fn new(agent: Arc<Agent>) -> Archiving {
+        Archiving { agent, knows_branch: AtomicBool::new(false) }
+    }
+
+    async fn ask(&self, request: ArchiveRequest) -> crate::Result<()> {
+        directory::ask(&self.agent.cluster, &Request::Archive(request), PATIENCE).await
+    }
+}
+
+#[async_trait]
+impl ArchivePolicy for Archiving {
+    fn is_on(&self) -> bool {
+        self.agent.mirror.read().fleet_settings.archives_logs()
+    }
+
+    async fn refresh(&self) {
+        _ = self.agent.mirror.catch_up(PATIENCE).await;
+    }
+
+    async fn folder(&self) -> Option<Address> {
+        if !self.knows_branch.load(Relaxed) {
+            self.ask(ArchiveRequest::CheckSites).await.ok()?;
+            self.agent.mirror.catch_up(PATIENCE).await.ok()?;
+            self.knows_branch.store(true, Relaxed);
+        }
+        Archive::of(&self.agent.mirror.read()).map(|it| it.folder())
+    }
+
+    fn home_of(&self, partition: PartitionId) -> Option<(Placed, bool)> {
+        let record = self.agent.mirror.read().own.get(&partition)?.clone();
+        Some((record.home().placed(), record.partitions.len() > 1))
+    }
+
+    async fn order_backup(&self, partition: PartitionId) -> bool {
+        let Some(record) = self.agent.mirror.read().own.get(&partition).cloned() else {
+            return true;
+        };
+        let (name, id) = (record.name.to_string(), record.id);
+        self.ask(ArchiveRequest::MendGap { name, id }).await.is_ok()
+    }
+
+    async fn stop_tenant(&self, partition: PartitionId) {
+        let record = self.agent.mirror.read().own.get(&partition).cloned();
+        if let Some(record) = record.filter(|it| !it.lacks_archived_commits() && !it.is_restoring())
+        {
+            tracing::error!(%partition, "a replica lacks commits that the archive has, so its database is stopped");
+            _ = self
+                .ask(ArchiveRequest::Stop { name: record.name.to_string(), id: record.id })
+                .await;
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! What follows when disks are damaged, lost or out of date.
+
+pub mod damage;
+pub mod disposal;
+pub mod lost_disks;
+pub mod rebuilding;
+pub mod salvage;
+pub mod strays;

@@ -1,0 +1,251 @@
+//! Committing at several partitions, or at none.
+//!
+//! The transaction has committed once every partition that it wrote has prepared. The anchor
+//! always counts as one of them, because it keeps the gateway's ticket. The order matters:
+//!
+//! 1. Queued writes are sent, so that all locks are held, and readers that overtook it have ended.
+//! 2. It passes the anchor's gate, and takes its timestamp (TIME-1).
+//! 3. Partitions that it only read advance their clocks, prove that its locks still stand, and free them. This
+//!    comes before any prepare, since whoever finds all the prepares will commit (hazard H3).
+//! 4. The writers prepare, and the client is told.
+//! 5. They apply the writes and free their locks. It leaves the gate, and they forget it.
+//!
+//! If anything in steps 4 and 5 is lost, any writer can [`Coordinator::settle`] the rest.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rookery_budget::Budget;
+use rookery_cluster::RouteError;
+use rookery_kv as kv;
+use rookery_layout::PartitionId;
+use rookery_runtime::NodeId;
+use rookery_transaction::{
+    AnchorGuard, CommitRecord, GlobalTxnId, Leader, LocalTransaction, Standing, Tally, Timestamp,
+};
+use tokio::sync::oneshot;
+
+use crate::two_phase::branches::{Branches, Mode};
+use crate::two_phase::member::{Branch, Place};
+use crate::two_phase::op::Op;
+use crate::two_phase::participant::{Notice, Request, charge};
+use crate::{Coordinator, SEARCH_MAX};
+
+const SETTLE_RETRY: Duration = Duration::from_millis(50);
+
+/// A commit from its first prepare on. It runs on a task of its own, which nothing cancels.
+struct ParallelCommit {
+    coordinator: Arc<Coordinator>,
+    here: LocalTransaction,
+    others: Vec<(PartitionId, NodeId)>,
+    anchor_guard: Option<AnchorGuard>,
+    timestamp: Option<Timestamp>,
+    tally: Tally,
+    receipt: Option<CommitRecord>,
+    budget: Option<Budget>,
+}
+
+impl Branches {
+    /// Steps 1 and 2, for a caller that may give up until they are done.
+    pub async fn pass_gate(&mut self) -> kv::Result<()> {
+        if self.mode != Mode::Writing || self.members.values().all(|member| !member.wrote) {
+            return Ok(());
+        }
+        self.flush().await?;
+        self.anchor_guard.as_ref().expect("it is not doomed").pass_gate().await
+    }
+
+    /// Any error but [`kv::Error::OutcomeUnknown`] means that nothing was applied.
+    pub async fn commit(&mut self, receipt: Option<CommitRecord>) -> kv::Result<()> {
+        let (anchor, tally) = (self.anchor(), self.final_tally());
+        self.terms.site.leader.meter().count_crossings(tally.cross_partition);
+        if self.members.values().all(|member| !member.wrote) {
+            self.confirm().await?;
+            self.terms.site.leader.count(tally);
+            return Ok(());
+        }
+        self.flush().await?;
+        // With every write undone the anchor logs nothing, and then its commit proves nothing.
+        if self.members_that(|it, member| it != anchor && member.wrote).is_empty()
+            && !self.here()?.has_writes()
+        {
+            self.confirm().await?;
+        }
+        // Otherwise all that it writes is its own id, on which nothing that it read depends.
+        let timestamp;
+        if self.mode == Mode::Writing {
+            self.anchor_guard.as_ref().expect("it is not doomed").pass_gate().await?;
+            timestamp = self.take_timestamp();
+            let read =
+                self.members_that(|it, member| it != anchor && member.touched && !member.wrote);
+            for (_, member) in self.members.iter_mut().filter(|(it, _)| read.contains(it)) {
+                member.queue.extend(timestamp.map(Op::AdvanceClock));
+            }
+            self.broadcast(&read, Op::Reconfirm).await?;
+        } else {
+            self.confirm().await?;
+            timestamp = self.take_timestamp();
+        }
+        self.members_that(|it, member| it != anchor && !member.wrote)
+            .into_iter()
+            .for_each(|it| self.dismiss(it));
+        let anchor_guard = self.anchor_guard.take().filter(|_| self.mode == Mode::Writing);
+        self.doom = Some(kv::Error::LeaderLost);
+        let (mut here, mut others) = (None, Vec::new());
+        for (partition, Branch { place, .. }) in std::mem::take(&mut self.members) {
+            match place {
+                Place::Here(transaction) => here = Some(*transaction),
+                Place::At(node) => others.push((partition, node)),
+                Place::Unjoined => unreachable!("its writes were sent"),
+            }
+        }
+        let mut here = here.expect("the anchor is a member");
+        // A leader takes up a new layout only from a prepared commit, even with nobody else to ask.
+        if others.is_empty() && self.terms.version.is_some() {
+            anchor_guard.into_iter().for_each(|anchor_guard| here.pin_anchor(anchor_guard));
+            return here.commit_counting(receipt, tally, timestamp).await;
+        }
+        let (coordinator, (told, outcome)) = (self.terms.coordinator.clone(), oneshot::channel());
+        let budget = Budget::current();
+        let round = ParallelCommit {
+            coordinator,
+            here,
+            others,
+            anchor_guard,
+            timestamp,
+            tally,
+            receipt,
+            budget,
+        };
+        self.terms.coordinator.env.spawn(round.run(told));
+        outcome.await.unwrap_or(Err(kv::Error::OutcomeUnknown))
+    }
+
+    fn take_timestamp(&self) -> Option<Timestamp> {
+        let heard = self.members.values().map(|member| member.clock).max()?;
+        self.terms.is_timed.then(|| self.terms.site.leader.next_timestamp(heard))
+    }
+
+    fn final_tally(&self) -> Tally {
+        let touched = self.members.values().filter(|member| member.touched);
+        let node = |member: &Branch| match member.place {
+            Place::At(node) => Some(node),
+            Place::Here(_) => Some(self.terms.coordinator.me()),
+            Place::Unjoined => None,
+        };
+        let (mut tally, counted) = (self.tally, self.terms.account.is_some());
+        tally.cross_partition += u64::from(counted && touched.clone().count() > 1);
+        tally.cross_node +=
+            u64::from(counted && touched.map(node).collect::<BTreeSet<_>>().len() > 1);
+        tally
+    }
+}
+
+impl ParallelCommit {
+    async fn run(self, told: oneshot::Sender<kv::Result<()>>) {
+        let ParallelCommit {
+            coordinator,
+            here,
+            others,
+            anchor_guard,
+            timestamp,
+            tally,
+            receipt,
+            budget,
+        } = self;
+        let (leader, owner) = (here.leader().clone(), here.owner());
+        let writers: Vec<_> = others.iter().map(|it| it.0).chain([owner.anchor]).collect();
+        let request = match timestamp {
+            Some(timestamp) => Request::PrepareAt(owner, writers.clone(), timestamp),
+            None => Request::Prepare(owner, writers.clone()),
+        };
+        let remote = join_all(others.iter().map(async |&(partition, node)| {
+            match coordinator.ask_at(node, partition, &request).await {
+                Ok(prepared) => prepared,
+                Err(RouteError::Lost) => Err(kv::Error::OutcomeUnknown),
+                Err(RouteError::Unavailable | RouteError::Gone) => Err(kv::Error::LeaderLost),
+            }
+        }));
+        let local = pin!(here.prepare(writers.clone(), timestamp, tally, receipt));
+        let local = pin!(charge(budget, local));
+        let (remote, local) = futures::join!(remote, coordinator.env.contain(local));
+        let local = local.unwrap_or(Err(kv::Error::OutcomeUnknown));
+        let failures: Vec<_> = remote.into_iter().chain([local]).filter_map(Result::err).collect();
+        // One refusal is a prepare that will never be. Short of that, a failure may yet commit.
+        let refusal = failures.iter().find(|&error| *error != kv::Error::OutcomeUnknown);
+        let _ = told.send(refusal.or(failures.first()).cloned().map_or(Ok(()), Err));
+        if !failures.is_empty()
+            || coordinator.conclude(&leader, owner, &writers, true).await.is_err()
+        {
+            while coordinator.settle(&leader, owner, &writers).await.is_err()
+                && !leader.is_deposed()
+            {
+                coordinator.env.sleep(SETTLE_RETRY).await;
+            }
+        }
+        drop(anchor_guard);
+    }
+}
+
+impl Coordinator {
+    /// Finds out what became of a transaction, and has all its writers act on that. Any number of
+    /// them may do this at once: they all see the same prepares, and so decide alike.
+    pub(crate) async fn settle(
+        &self,
+        leader: &Leader,
+        owner: GlobalTxnId,
+        writers: &[PartitionId],
+    ) -> kv::Result<()> {
+        let request = Request::Inquire(owner);
+        let standings = join_all(writers.iter().map(async |&partition| {
+            match self.locate(partition, &[], &request, SEARCH_MAX).await {
+                Ok((_, standing)) => standing.map(Some),
+                Err(RouteError::Gone) => Ok(None),
+                Err(_) => Err(kv::Error::LeaderLost),
+            }
+        }));
+        let standings = standings.await;
+        // A partition that committed may have forgotten, but only after all had committed, and
+        // then no decision finds anything left to do.
+        let any = |standing| standings.contains(&Ok(standing));
+        let commits = any(Some(Standing::Committed))
+            || !any(Some(Standing::Absent)) && {
+                // One that was destroyed may have committed first, which only the rest can tell.
+                standings.iter().cloned().try_for_each(|it| it.map(drop))?;
+                !any(None)
+            };
+        self.conclude(leader, owner, writers, commits).await
+    }
+
+    async fn conclude(
+        &self,
+        leader: &Leader,
+        owner: GlobalTxnId,
+        writers: &[PartitionId],
+        commits: bool,
+    ) -> kv::Result<()> {
+        let request = Request::Decide(owner, commits);
+        let decided = join_all(writers.iter().map(async |&partition| {
+            if partition == leader.partition() {
+                match leader.decide(owner, commits).await {
+                    Err(kv::Error::LeaderMoved) => {}
+                    decided => return decided.map(|()| None),
+                }
+            }
+            match self.locate(partition, &[], &request, SEARCH_MAX).await {
+                Ok((node, decided)) => decided.map(|()| Some((partition, node))),
+                Err(RouteError::Gone) => Ok(None),
+                Err(_) => Err(kv::Error::LeaderLost),
+            }
+        }));
+        let others = decided.await.into_iter().collect::<kv::Result<Vec<_>>>()?;
+        leader.forget(owner);
+        for (partition, node) in others.into_iter().flatten() {
+            self.notify(node, &Notice::Forget(partition, owner));
+        }
+        Ok(())
+    }
+}

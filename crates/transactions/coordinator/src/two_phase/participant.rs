@@ -1,0 +1,511 @@
+//! What a partition's leader does for the tenant's other partitions.
+
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use rookery_budget::Budget;
+use rookery_cluster::LeaderService;
+use rookery_kv::{self as kv, IndexId, SequenceId, SequenceRule, SequenceState, TransactionId};
+use rookery_layout::{Account, LayoutVersion, PartitionId, Scheme, Transition};
+use rookery_runtime::panic::Panicked;
+use rookery_runtime::{Caller, NodeId, Service, format};
+use rookery_transaction::{
+    CopyBatch, CopyStream, Counters, Drawn, Forwarded, GlobalTxnId, IndexKey, Leader, MovePriority,
+    Returned, Shadowing, Tally, Timestamp, YieldRequest,
+};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::repartition::comparison;
+use crate::route::fresh::Survey;
+use crate::route::glance;
+use crate::route::key_map::{KeyPlace, MapAsk};
+use crate::route::router::lookup;
+use crate::sequence::Draw;
+use crate::two_phase::op::{Answer, Op};
+use crate::two_phase::site::CoordinatorState;
+use crate::{Coordinator, contention};
+
+/// Each is answered with a `kv::Result`.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    Work(Work),
+    Interrupt(GlobalTxnId),
+    /// To a transaction's anchor.
+    IsOpen(GlobalTxnId),
+    IsWriter(GlobalTxnId),
+    Prepare(GlobalTxnId, Vec<PartitionId>),
+    Inquire(GlobalTxnId),
+    Decide(GlobalTxnId, bool),
+    Waits,
+    IsSpared,
+    Sizes,
+    Report,
+    Survey(Survey),
+    /// Whether this key is here at the moment.
+    Probe(IndexId, ByteBuf),
+    /// The first bytes of those of these rows that are.
+    Glance(Vec<(IndexId, ByteBuf)>),
+    // These go to the tenant's home.
+    ReserveIds(u32),
+    /// With the spare values wanted, and the term that the sender's replica of the home can swear to.
+    SequenceDraw(SequenceId, SequenceRule, u32, Option<u64>),
+    SequenceGiveBack(SequenceId, Drawn),
+    SequenceState(SequenceId),
+    SequenceSet(SequenceId, SequenceState),
+    StatusOf(TransactionId),
+    Relayout(Scheme, u64, MovePriority),
+    RaiseCounters(Counters),
+    /// `Revocations`: all that the partition has, with these.
+    Withdraw(rookery_transaction::Revocations),
+    /// `()`. Only builds of format 4 send it, and it changes nothing.
+    Resized(u64),
+    Contention(contention::Ask),
+    Abandon(u64),
+    /// To a source of a move: from the home, and from a target.
+    CopyEnd(CopyStream),
+    CopyPieces(Shadowing, Vec<IndexKey>),
+    /// To a source, with its answer to `CopyEnd`. The next three go from there to its targets.
+    Copy(CopyStream, Arc<Transition>, ByteBuf),
+    CopyCursor(CopyStream),
+    ShadowsHave(Shadowing, Vec<IndexKey>),
+    AcceptCopy(CopyBatch),
+    /// To any partition: its next keys from this one on.
+    Neighbours(IndexId, ByteBuf),
+    /// From a mover, with the delay for the writers that are anchored here.
+    Throttle(Duration),
+    /// From format 5: from the home to the sources and targets of a move.
+    Compare(comparison::Ask),
+    /// To any partition, from format 5 on: at most so many runs of its rows.
+    Sample(IndexId, u32),
+    /// From format 6, these two replace `Work` and `Prepare`. The first is answered with [`TimedWorked`].
+    TimedWork(Work),
+    PrepareAt(GlobalTxnId, Vec<PartitionId>, Timestamp),
+    /// From format 6: from the home to the partitions of a move.
+    IsFolding,
+    /// From format 6, as are the next two.
+    KeyMap(MapAsk),
+    /// Several `SequenceDraw`s, with one witness. Each has a result of its own.
+    SequenceDraws(Vec<Draw>, Option<u64>),
+    ForgetCachedValues(SequenceId),
+    /// From format 6: from a former leader, for a transaction that it has carried.
+    Forward(Forwarded),
+    /// From format 7: several `IsOpen`s.
+    AreOpen(Vec<GlobalTxnId>),
+    /// From format 7: from a former leader, with its [`crate::AdvisoryWaitEdge`]s.
+    SessionWaits(Vec<(GlobalTxnId, GlobalTxnId)>),
+}
+
+impl Request {
+    /// Whether a reader needs it outside its view. No drain waits for that, and it changes nothing,
+    /// so it is asked again of the heir.
+    pub fn is_of_a_reader(&self) -> bool {
+        matches!(self, Request::SequenceState(_) | Request::StatusOf(_))
+    }
+}
+
+/// Ops for a transaction's part here.
+///
+/// Where the two nodes hold replicas of each other's partition, each is the other's *witness*: it
+/// sends the latest term that its replica has seen. Two of three replicas are a majority, so that
+/// shows what a round of confirmation would (hazard H2), at no cost.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Work {
+    pub owner: GlobalTxnId,
+    pub join: Option<Join>,
+    pub queued: Vec<Op>,
+    pub op: Op,
+    pub witness: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Worked {
+    pub answer: Answer,
+    /// The transaction's locks here stood when the request was sent.
+    pub witnessed: bool,
+    /// Of the anchor, after the work was done.
+    pub witness: Option<u64>,
+    pub has_waited: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TimedWorked {
+    pub worked: kv::Result<Worked>,
+    /// After the work, even if that failed (TIME-1).
+    pub clock: Timestamp,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Join {
+    pub account: Option<Account>,
+    pub version: Option<LayoutVersion>,
+    /// How long ago the transaction began.
+    pub age: Duration,
+}
+
+/// A notice may be lost. Each is either repeated or made up for by a site's watcher.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Notice {
+    GiveWay(GlobalTxnId),
+    /// From a partition that has heard nothing of a transaction for a while.
+    StillThere(PartitionId, GlobalTxnId),
+    End(PartitionId, GlobalTxnId),
+    Forget(PartitionId, GlobalTxnId),
+    /// From its anchor, while its client is silent.
+    Idle(PartitionId, GlobalTxnId),
+    /// From format 7: to the registrar of these keys. One that is lost costs a search.
+    KeyPlaces(PartitionId, Vec<KeyPlace>),
+}
+
+pub(crate) fn reply(result: kv::Result<impl Serialize>) -> Bytes {
+    format::encode(&result).into()
+}
+
+pub(crate) struct Services(pub Arc<Coordinator>);
+
+#[async_trait]
+impl LeaderService for Services {
+    async fn answer(&self, leader: Arc<Leader>, caller: Caller, encoded: Bytes) -> Bytes {
+        let Ok(request) = format::decode(&encoded) else {
+            self.0.cluster.network().sever(caller.node);
+            return Bytes::new();
+        };
+        // It may hold a very large row.
+        drop(encoded);
+        self.0.requests.count(&request);
+        let site = match &request {
+            Request::PrepareAt(owner, ..)
+            | Request::Prepare(owner, _)
+            | Request::Work(Work { owner, join: None, .. })
+            | Request::TimedWork(Work { owner, join: None, .. }) => {
+                self.0.host_of(*owner, self.0.site(&leader))
+            }
+            _ => self.0.site(&leader),
+        };
+        let (guest, error) = match &request {
+            Request::Work(work) | Request::TimedWork(work) => {
+                (Some(work.owner), kv::Error::Panicked)
+            }
+            // Its entry may be in the log already.
+            Request::Prepare(..) | Request::PrepareAt(..) | Request::Forward(_) => {
+                (None, kv::Error::OutcomeUnknown)
+            }
+            // These change what the partition's transactions share, in several steps.
+            Request::Inquire(_)
+            | Request::Decide(..)
+            | Request::Relayout(..)
+            | Request::Abandon(_)
+            | Request::AcceptCopy(_) => return Box::pin(self.serve(&site, caller, request)).await,
+            _ => (None, kv::Error::Panicked),
+        };
+        let answer = self.0.env.contain(pin!(self.serve(&site, caller, request))).await;
+        answer.unwrap_or_else(|Panicked| {
+            drop(guest.and_then(|owner| site.take_guest(owner)));
+            reply(Err::<(), _>(error))
+        })
+    }
+
+    fn serves_while_draining(&self) -> bool {
+        true
+    }
+}
+
+impl Services {
+    #[allow(clippy::too_many_lines, reason = "one arm for each request")]
+    async fn serve(&self, site: &Arc<CoordinatorState>, caller: Caller, request: Request) -> Bytes {
+        let (coordinator, site, leader) = (&self.0, site.clone(), site.leader.clone());
+        let is_open = |it| coordinator.anchored.lock().contains_key(&it) || leader.has_stand_in(it);
+        match request {
+            Request::Work(work) => reply(coordinator.work(&site, caller, work).await),
+            Request::Prepare(owner, writers) => reply(prepare(&site, owner, writers, None).await),
+            Request::TimedWork(work) => {
+                let worked = coordinator.work(&site, caller, work).await;
+                reply(Ok(TimedWorked { worked, clock: leader.clock() }))
+            }
+            Request::PrepareAt(owner, writers, timestamp) => {
+                reply(prepare(&site, owner, writers, Some(timestamp)).await)
+            }
+            Request::Forward(request) => {
+                reply(Box::pin(coordinator.answer_forwarded(&site, &request, &caller)).await)
+            }
+            Request::Interrupt(owner) => reply(leader.interrupt(owner)),
+            Request::IsOpen(owner) => reply(Ok(is_open(owner))),
+            Request::AreOpen(owners) => reply(Ok(Vec::from_iter(owners.into_iter().map(is_open)))),
+            Request::IsWriter(owner) => reply(Ok(leader.is_writer(owner))),
+            Request::Inquire(owner) => reply(leader.inquire(owner).await),
+            Request::Decide(owner, commits) => reply(leader.decide(owner, commits).await),
+            Request::Waits => reply(Ok(site.waits(Duration::ZERO))),
+            Request::SessionWaits(edges) => {
+                site.note_carried_edges(edges, coordinator.env.now());
+                reply(Ok(()))
+            }
+            Request::IsSpared => reply(Ok(leader.is_spared_by(MovePriority::Sparing))),
+            Request::Sizes => {
+                reply(leader.await_rows().await.map(|()| leader.state().index_sizes()))
+            }
+            Request::Report => reply(crate::report::own(&coordinator.cluster, &site).await),
+            Request::Survey(survey) => reply(site.answer_survey(survey).await),
+            Request::Probe(index, key) => reply(glance::probe(&leader, index, &key).await),
+            Request::Neighbours(index, start) => {
+                reply(glance::neighbours(&site, index, start.into_vec()).await)
+            }
+            Request::Sample(index, runs) => reply(leader.sample(index, runs as usize).await),
+            Request::Glance(keys) => reply(glance::rows(&leader, keys).await),
+            Request::ReserveIds(count) => reply(leader.reserve_ids(count)),
+            Request::KeyMap(ask) => ask.answer(coordinator, &site).await,
+            Request::SequenceDraw(..)
+            | Request::SequenceDraws(..)
+            | Request::SequenceGiveBack(..)
+            | Request::SequenceState(_)
+            | Request::SequenceSet(..)
+            | Request::ForgetCachedValues(_) => serve_sequence(&site, caller, request).await,
+            Request::StatusOf(id) => reply(leader.status_of(id).await),
+            Request::Relayout(target, order, insistence) => {
+                reply(coordinator.pursue(&site, target, order, insistence).await)
+            }
+            Request::Withdraw(more) => reply(leader.withdraw(&more).await),
+            Request::RaiseCounters(known) => reply(leader.raise_counters(known).await),
+            Request::Resized(_) => reply(Ok(())),
+            Request::Contention(ask) => ask.answer(&leader).await,
+            Request::Throttle(delay) => {
+                leader.throttle(delay);
+                reply(Ok(()))
+            }
+            Request::IsFolding => {
+                reply(leader.await_rows().await.map(|()| leader.state().is_folding()))
+            }
+            Request::Abandon(order) => reply(coordinator.abandon(&site, order).await),
+            Request::CopyEnd(_)
+            | Request::CopyPieces(..)
+            | Request::Copy(..)
+            | Request::CopyCursor(_)
+            | Request::ShadowsHave(..)
+            | Request::AcceptCopy(_)
+            | Request::Compare(_) => Box::pin(self.serve_copy(&site, caller, request)).await,
+        }
+    }
+
+    async fn serve_copy(
+        &self,
+        site: &Arc<CoordinatorState>,
+        caller: Caller,
+        request: Request,
+    ) -> Bytes {
+        let (coordinator, leader) = (&self.0, &site.leader);
+        match request {
+            // A leader that is handing over needs a lull.
+            Request::AcceptCopy(_) | Request::ShadowsHave(..) | Request::Compare(_)
+                if leader.is_draining() =>
+            {
+                reply(Err::<(), _>(kv::Error::LeaderLost))
+            }
+            Request::CopyEnd(stream) => reply(leader.copy_end(stream).await.map(ByteBuf::from)),
+            Request::CopyPieces(at, keys) => reply(leader.read_pieces_for_copy(at, keys).await),
+            Request::Copy(stream, transition, end) => {
+                reply(Box::pin(coordinator.copy(site, stream, transition, end.into_vec())).await)
+            }
+            Request::Compare(ask) => Box::pin(ask.answer(coordinator, leader)).await,
+            Request::CopyCursor(stream) => reply(leader.copy_cursor(stream).await),
+            Request::ShadowsHave(at, keys) => reply(leader.shadows_have(at, &keys).await),
+            Request::AcceptCopy(batch) => {
+                reply(Box::pin(coordinator.accept_copy(site, batch, caller.node)).await)
+            }
+            _ => unreachable!("it is about a copy"),
+        }
+    }
+}
+
+async fn serve_sequence(site: &CoordinatorState, caller: Caller, request: Request) -> Bytes {
+    let leader = &site.leader;
+    match request {
+        Request::SequenceDraw(id, rule, spare, witness) => {
+            let drawn = leader.sequence_draw(id, rule, spare).await;
+            reply(confirm(leader, caller.node, witness).await.and(drawn))
+        }
+        Request::SequenceDraws(draws, witness) => {
+            let mut all = Vec::new();
+            for Draw { id, rule, spare } in draws {
+                all.push(leader.sequence_draw(id, rule, spare).await);
+            }
+            reply(confirm(leader, caller.node, witness).await.map(|()| all))
+        }
+        Request::ForgetCachedValues(id) => {
+            site.draws.forget(id);
+            reply(Ok(()))
+        }
+        Request::SequenceGiveBack(id, drawn) => {
+            leader.sequence_give_back(id, drawn).await;
+            reply(Ok(()))
+        }
+        Request::SequenceState(id) => {
+            let state = leader.sequence_state(id).await;
+            reply(leader.confirm().await.and(state))
+        }
+        Request::SequenceSet(id, state) => reply(leader.sequence_set(id, state).await),
+        _ => unreachable!("it is about a sequence"),
+    }
+}
+
+async fn prepare(
+    site: &CoordinatorState,
+    owner: GlobalTxnId,
+    writers: Vec<PartitionId>,
+    timestamp: Option<Timestamp>,
+) -> kv::Result<()> {
+    let budget = site.budget_of(owner);
+    let transaction = site.take_guest(owner).ok_or(kv::Error::LeaderLost)?;
+    charge(budget, pin!(transaction.prepare(writers, timestamp, Tally::default(), None))).await
+}
+
+pub(crate) async fn charge<F: Future>(budget: Option<Budget>, work: Pin<&mut F>) -> F::Output {
+    match budget {
+        Some(budget) => budget.charge_polls(work).await,
+        None => work.await,
+    }
+}
+
+/// R1, for an answer that is no part of the asker's transaction here, which would confirm it.
+async fn confirm(leader: &Arc<Leader>, asker: NodeId, witness: Option<u64>) -> kv::Result<()> {
+    let mut reader = leader.begin(None)?;
+    witness.inspect(|&term| reader.hear_witness(asker, term));
+    reader.confirm().await
+}
+
+impl Service for Services {
+    fn receive(&self, from: NodeId, notice: Bytes) {
+        match format::decode(&notice) {
+            Ok(Notice::GiveWay(owner)) => self.0.nudged(owner),
+            Ok(Notice::StillThere(partition, owner)) => {
+                if !self.0.anchored.lock().contains_key(&owner) {
+                    self.0.notify(from, &Notice::End(partition, owner));
+                }
+            }
+            Ok(Notice::End(partition, owner)) => {
+                self.0.sites_of(partition).iter().for_each(|it| it.end_guest(owner))
+            }
+            Ok(Notice::Forget(partition, owner)) => {
+                self.0.sites_of(partition).iter().for_each(|it| it.leader.forget(owner))
+            }
+            Ok(Notice::Idle(partition, owner)) => {
+                self.0.sites_of(partition).iter().for_each(|it| it.leader.note_idle(owner))
+            }
+            Ok(Notice::KeyPlaces(partition, places)) => self
+                .0
+                .sites_of(partition)
+                .iter()
+                .for_each(|it| it.ceilings.maps.note_places(&places)),
+            Err(error) => tracing::warn!(%from, %error, "dropped a notice from a peer"),
+        }
+    }
+}
+
+impl Coordinator {
+    async fn answer_forwarded(
+        &self,
+        site: &CoordinatorState,
+        request: &Forwarded,
+        caller: &Caller,
+    ) -> kv::Result<Returned> {
+        let leader = match request.address.leader {
+            Some((_, term)) if term != site.leader.term() => self
+                .cluster
+                .former_leader(site.leader.partition(), term)
+                .ok_or(kv::Error::LeaderLost)?,
+            _ => site.leader.clone(),
+        };
+        let returned = leader.answer_forwarded(request, &caller.link).await;
+        // FRESH-1, KEYS-2. The ceilings that its own op raises are those of a leader that has gone.
+        if let Some((index, key, access)) = request.locked_key() {
+            site.ceilings.note(&lookup(index, key, access, kv::Sees::Everything), false);
+        }
+        Ok(returned)
+    }
+
+    /// A guest hears that its transaction writes only with its next request, which may never come.
+    /// A drain waits for readers however long they take, so it asks the anchor which this is.
+    fn nudge_guest(
+        self: &Arc<Self>,
+        host: &Arc<Leader>,
+        node: NodeId,
+        owner: GlobalTxnId,
+    ) -> YieldRequest {
+        let (coordinator, host, nudge) =
+            (self.clone(), Arc::downgrade(host), self.nudge(node, owner));
+        Arc::new(move || {
+            nudge();
+            let Some(host) = host.upgrade().filter(|host| host.is_draining()) else { return };
+            let asker = coordinator.clone();
+            coordinator.env.spawn(async move {
+                if asker.ask(owner.anchor, &Request::IsWriter(owner)).await == Ok(true) {
+                    host.note_writer_elsewhere(owner);
+                }
+            });
+        })
+    }
+
+    async fn work(
+        self: &Arc<Self>,
+        site: &CoordinatorState,
+        caller: Caller,
+        Work { owner, join, queued, op, witness }: Work,
+    ) -> kv::Result<Worked> {
+        let node = caller.node;
+        if let Some(Join { account, version, age }) = join {
+            site.leader.await_wave(age).await;
+            let joined = site.leader.join(owner, account, version).await.and_then(|mut part| {
+                part.enlist(self.nudge_guest(&site.leader, node, owner)).map(|()| part)
+            });
+            if site.leader.is_deposed() {
+                return Ok(Worked {
+                    answer: Answer::Departed,
+                    witnessed: false,
+                    witness: None,
+                    has_waited: false,
+                });
+            }
+            let transaction = joined?;
+            // A call from this node runs inside its anchor's step, which is paced already. Paced twice,
+            // the step could wait for a turn that had been given to this call, which only it can run.
+            let payer = self.shares.get().zip(account).filter(|_| node != self.me());
+            let budget = payer.map(|(shares, account)| shares.budget(account.tenant));
+            site.admit_guest(caller, transaction, budget);
+        }
+        let budget = site.budget_of(owner);
+        if budget.as_ref().is_some_and(Budget::is_evicted) {
+            drop(site.take_guest(owner));
+            return Err(kv::Error::Evicted);
+        }
+        let mut transaction = site.borrow_guest(owner).ok_or(kv::Error::LeaderLost)?;
+        let witnessed = witness.is_some_and(|term| transaction.is_witnessed(node, term));
+        // Such a look leaves no lock for the anchor to ask about later (R1).
+        if op.glances()
+            && !witnessed
+            && let Err(error) = transaction.confirm().await
+        {
+            site.return_guest(transaction, self.env.now());
+            return Err(error);
+        }
+        let op = if witnessed && matches!(op, Op::Reconfirm) { Op::Flush } else { op };
+        let payer = self.shares.get().zip(transaction.account()).zip(budget);
+        let answer = {
+            let work = pin!(Op::apply_all(queued, op, &mut transaction, self, &site.ceilings));
+            match payer {
+                Some(((shares, account), budget)) => {
+                    shares.permit(account, Some(&site.leader), node).serve(&budget, work).await
+                }
+                None => work.await,
+            }
+        };
+        let has_waited = transaction.has_waited();
+        site.return_guest(transaction, self.env.now());
+        Ok(Worked {
+            answer: answer?,
+            witnessed,
+            witness: self.cluster.witness(owner.anchor),
+            has_waited,
+        })
+    }
+}

@@ -1,0 +1,397 @@
+//! Where a transaction starts, and the two things that can hold it up there.
+//!
+//! Every transaction of a tenant is *anchored* at one of its partitions, from its beginning until
+//! its commit is applied everywhere. That gives each partition two levers:
+//!
+//! - The **fence** stops new transactions from anchoring. With every fence up and nothing anchored,
+//!   the layout can change under nobody. So a transaction sees one layout from start to end.
+//! - The **gate** knows the commits. A commit passes it once it holds all its locks, before it takes its
+//!   timestamp, and is inside until it is applied everywhere. A snapshot waits for those inside (`capture`).
+//!   One that cannot go by timestamps closes the gates: when all are empty, the views are one state.
+//!
+//! Both are in memory, so a new leader starts with every unfinished commit in its rows inside the
+//! gate, and with the fence up if one of them changes the layout (hazard H4).
+//!
+//! FENCE-1. A transaction that has given way cannot write once the layout has changed. So a fence waits for a
+//!          *young* one that may yet write, even if that has given way, and neither aborts it nor has it give way.
+//!          Under a long delay some would always be waiting (THROTTLE-2), so none is young then.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_kv::{self as kv, IndexId};
+use rookery_layout::{Account, Layout};
+use rookery_runtime::Moment;
+
+use crate::commit::prepared::STUCK_AFTER;
+use crate::leader::{Shared, unless_moved};
+use crate::transfer::forwarded::ForwardedCall;
+use crate::transfer::forwarding::{Forwarder, remote_view};
+use crate::transfer::succession::OpenPart;
+use crate::{GlobalTxnId, Leader, LocalTransaction, WaitKind, YieldRequest};
+
+pub(crate) const LAYOUT: IndexId = IndexId(6);
+
+/// Later snapshots share a pause until it is this old, and must then let the writers through.
+const SHARED_PAUSE_MAX: Duration = Duration::from_millis(30);
+/// How long a fence waits for transactions that have only read, before they must give way.
+const FENCE_READERS_AFTER: Duration = Duration::from_millis(40);
+/// FENCE-1. A fence that aborts writers may therefore hold a tenant up for this long.
+const YOUTH: Duration = Duration::from_secs(1);
+/// Across partitions giving way takes several round trips, after the call that is under way. A fence that
+/// aborts writers waits this long for it, and then fails. It never aborts a reader.
+const GIVING_WAY_MAX: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct Barriers {
+    /// Whether each anchored transaction is inside the gate.
+    anchored: BTreeMap<GlobalTxnId, bool>,
+    inside: usize,
+    /// Who has closed the gate, and until when.
+    closures: Vec<(GlobalTxnId, Moment)>,
+    closed_at: Moment,
+    pub fence: Option<GlobalTxnId>,
+}
+
+impl Barriers {
+    pub fn anchor(&mut self, owner: GlobalTxnId, inside: bool) {
+        let was_inside = self.anchored.insert(owner, inside) == Some(true);
+        self.inside = self.inside + usize::from(inside) - usize::from(was_inside);
+    }
+
+    pub fn leave(&mut self, owner: GlobalTxnId) {
+        self.inside -= usize::from(self.anchored.remove(&owner) == Some(true));
+    }
+
+    /// Takes back whatever `owner` has closed, and returns whether there was anything.
+    pub fn lift(&mut self, owner: GlobalTxnId) -> bool {
+        let closures = self.closures.len();
+        self.closures.retain(|&(closer, _)| closer != owner);
+        self.fence.take_if(|fence| *fence == owner).is_some() || self.closures.len() < closures
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.anchored.is_empty() && !self.is_watched()
+    }
+
+    /// Whether it is inside the gate, if it is anchored.
+    pub fn place_of(&self, owner: GlobalTxnId) -> Option<bool> {
+        self.anchored.get(&owner).copied()
+    }
+
+    pub fn is_inside(&self, owner: GlobalTxnId) -> bool {
+        self.anchored.get(&owner) == Some(&true)
+    }
+
+    /// Whether `owner` has the fence up, and nothing else is anchored here.
+    pub fn is_drained_by(&self, owner: GlobalTxnId) -> bool {
+        self.fence == Some(owner) && self.anchored.keys().all(|&it| it == owner)
+    }
+
+    pub fn is_watched(&self) -> bool {
+        self.fence.is_some() || !self.closures.is_empty()
+    }
+
+    /// Those inside the gate.
+    pub fn committing(&self) -> Vec<GlobalTxnId> {
+        self.anchored.iter().filter(|(_, inside)| **inside).map(|(&it, _)| it).collect()
+    }
+
+    fn is_closed(&mut self, now: Moment) -> bool {
+        self.closures.retain(|&(_, until)| now < until);
+        !self.closures.is_empty()
+    }
+
+    fn is_closed_by(&self, owner: GlobalTxnId) -> bool {
+        self.closures.iter().any(|&(closer, _)| closer == owner)
+    }
+
+    /// The anchored transactions but `owner` that are not committing.
+    fn running(&self, owner: GlobalTxnId) -> Vec<GlobalTxnId> {
+        let running = self.anchored.iter().filter(|&(&it, &inside)| it != owner && !inside);
+        running.map(|(&it, _)| it).collect()
+    }
+}
+
+impl Shared {
+    fn is_young(&self, owner: GlobalTxnId) -> bool {
+        self.transactions.open.get(&owner).is_some_and(|it| it.young_since.is_some())
+    }
+
+    pub fn end_youth(&mut self, owner: GlobalTxnId) {
+        self.transactions.open.entry(owner).and_modify(|it| it.young_since = None);
+    }
+
+    /// Ends the youth of those that have had it, and says whether any is still young.
+    fn age_transactions(&mut self, now: Moment, youth: Duration) -> bool {
+        let open = &mut self.transactions.open;
+        open.values_mut().for_each(|it| _ = it.young_since.take_if(|since| now - *since >= youth));
+        open.values().any(|it| it.young_since.is_some())
+    }
+}
+
+/// A transaction's place at its anchor, which it keeps until this is dropped.
+pub struct AnchorGuard {
+    leader: Arc<Leader>,
+    owner: GlobalTxnId,
+    layout: Arc<Layout>,
+    has_left: bool,
+}
+
+impl Leader {
+    /// Begins a transaction that is anchored here, under the layout that the anchorage holds.
+    pub async fn anchor(
+        self: &Arc<Self>,
+        account: Option<Account>,
+    ) -> kv::Result<(LocalTransaction, AnchorGuard)> {
+        let mut fenced_at = None;
+        let (transaction, layout) = self
+            .until(|shared| {
+                // It was let in before the drain began.
+                if shared.drain.is_closed {
+                    return None;
+                }
+                if shared.barriers.fence.is_some() {
+                    let now = self.env.now();
+                    return (now - *fenced_at.get_or_insert(now) >= STUCK_AFTER)
+                        .then_some(Err(kv::Error::StaleLayout));
+                }
+                if shared.layout.half_moved_from.is_some() {
+                    return Some(Err(kv::Error::Disk(Layout::HALF_MOVED.into())));
+                }
+                Some(self.open_transaction(shared, None, account).map(|transaction| {
+                    shared.barriers.anchor(transaction.owner(), false);
+                    let part = shared.transactions.open.entry(transaction.owner());
+                    part.and_modify(|it| it.young_since = account.map(|_| self.env.now()));
+                    (transaction, shared.layout.clone())
+                }))
+            })
+            .await??;
+        fenced_at.inspect(|&it| self.count_wait(WaitKind::Move, self.env.now() - it));
+        let anchor_guard = AnchorGuard::new(self, transaction.owner(), layout);
+        Ok((transaction, anchor_guard))
+    }
+
+    /// FENCE-1. For a transaction that will write no row.
+    pub fn end_youth(&self, owner: GlobalTxnId) {
+        self.shared().end_youth(owner);
+    }
+
+    /// Like [`Leader::anchor`], for a session that is still at this leader, which has handed over. Its first call must be
+    /// [`AnchorGuard::rejoin`], and its second `intend_to_write`.
+    pub fn anchor_after_move(
+        self: &Arc<Self>,
+        account: Account,
+    ) -> kv::Result<(LocalTransaction, AnchorGuard)> {
+        let owner = GlobalTxnId { id: self.unique_id()?, anchor: self.partition() };
+        let mut shared = self.shared();
+        let (layout, view) = (shared.layout.clone(), remote_view(&shared.state, self.partition()));
+        let nudge = (!layout.is_whole()).then(|| Arc::new(|| {}) as YieldRequest);
+        let part =
+            OpenPart { nudge, tenant: Some((account, layout.version)), ..OpenPart::default() };
+        let succession = shared.succession.as_mut().ok_or(kv::Error::LeaderLost)?;
+        succession.forwarders.insert(owner, Forwarder::start(self, owner, part, false, &view));
+        let transaction = LocalTransaction::new(self.clone(), owner, &shared, Some(account));
+        Ok((transaction, AnchorGuard::new(self, owner, layout)))
+    }
+}
+
+impl AnchorGuard {
+    pub(crate) fn new(
+        leader: &Arc<Leader>,
+        owner: GlobalTxnId,
+        layout: Arc<Layout>,
+    ) -> AnchorGuard {
+        AnchorGuard { leader: leader.clone(), owner, layout, has_left: false }
+    }
+
+    pub fn layout(&self) -> &Arc<Layout> {
+        &self.layout
+    }
+
+    /// For a transaction that reads a snapshot from now on, and so minds no change of layout.
+    pub fn leave(&self) {
+        self.leave_locked(&mut self.leader.shared());
+    }
+
+    /// For one that will never rejoin.
+    pub fn outlast_layout(&self) {
+        self.leader.end_youth(self.owner);
+        self.leave();
+    }
+
+    /// For a commit that another node coordinates. It stays inside the gate for as long as it is prepared here.
+    pub(crate) fn leave_once_settled(mut self) {
+        if let Some(prepared) = self.leader.shared().prepared.get_mut(&self.owner) {
+            (prepared.holds_gate, self.has_left) = (true, true);
+        }
+    }
+
+    async fn or_forward(
+        &self,
+        result: kv::Result<kv::Result<()>>,
+        call: ForwardedCall,
+    ) -> kv::Result<()> {
+        match unless_moved(result)? {
+            Some(result) => result,
+            None => self.leader.forward(self.owner, call).await.map(drop),
+        }
+    }
+
+    /// For one who has the leader's mutex anyway, and spares the drop taking it again.
+    pub(crate) fn leave_for_good(&mut self, shared: &mut Shared) {
+        self.leave_locked(shared);
+        self.has_left = true;
+    }
+
+    fn leave_locked(&self, shared: &mut Shared) {
+        shared.post(self.owner, ForwardedCall::Leave);
+        shared.barriers.leave(self.owner);
+        if shared.barriers.is_watched() {
+            self.leader.changed();
+        }
+    }
+
+    /// For one that has left, and wants to write after all.
+    pub async fn rejoin(&self) -> kv::Result<()> {
+        let rejoin = |shared: &mut Shared| {
+            if shared.layout.version != self.layout.version {
+                return Some(Err(kv::Error::StaleLayout));
+            }
+            // FENCE-1. No fence has found the partition drained while this one is young.
+            (shared.barriers.fence.is_none() || shared.is_young(self.owner))
+                .then(|| shared.barriers.anchor(self.owner, false))
+                .map(Ok)
+        };
+        self.or_forward(self.leader.until(rejoin).await, ForwardedCall::Rejoin).await
+    }
+
+    pub async fn pass_gate(&self) -> kv::Result<()> {
+        let pass = |shared: &mut Shared| {
+            match shared.barriers.anchored.get(&self.owner) {
+                None => return Some(Err(kv::Error::StaleLayout)),
+                Some(true) => return Some(Ok(())),
+                Some(false) => {}
+            }
+            let closed =
+                shared.barriers.is_watched() && shared.barriers.is_closed(self.leader.env.now());
+            (!closed).then(|| shared.barriers.anchor(self.owner, true)).map(Ok)
+        };
+        if let Some(passed) = self.leader.lock().map(|mut it| pass(&mut it)).transpose() {
+            return match passed {
+                Ok(passed) => passed,
+                moved => Box::pin(self.or_forward(moved, ForwardedCall::PassGate)).await,
+            };
+        }
+        let (began, passed) = (self.leader.env.now(), Box::pin(self.leader.until(pass)).await);
+        self.leader.count_wait(WaitKind::Snapshot, self.leader.env.now() - began);
+        Box::pin(self.or_forward(passed, ForwardedCall::PassGate)).await
+    }
+}
+
+impl Drop for AnchorGuard {
+    fn drop(&mut self) {
+        if !self.has_left {
+            self.leave();
+        }
+    }
+}
+
+/// What a transaction does at each partition to take a snapshot, or to change the layout.
+impl LocalTransaction {
+    /// Closes the gate and waits until it is empty. Returns false if that is not to be had now.
+    /// It reopens by itself after `limit`, which voids the snapshot that closed it.
+    pub async fn close_gate(&mut self, limit: Duration) -> kv::Result<bool> {
+        let (leader, owner, now) = (&self.leader, self.owner(), self.leader.env.now());
+        {
+            let barriers = &mut leader.lock()?.barriers;
+            if !barriers.is_closed(now) {
+                barriers.closed_at = now;
+            } else if now - barriers.closed_at > SHARED_PAUSE_MAX {
+                return Ok(false);
+            }
+            barriers.closures.push((owner, now + limit));
+        }
+        let emptied = |shared: &mut Shared| {
+            let held = shared.barriers.is_closed(leader.env.now())
+                && shared.barriers.is_closed_by(owner)
+                && shared.check_unwounded(owner).is_ok();
+            (!held || shared.barriers.inside == 0).then_some(held)
+        };
+        leader.until(emptied).await
+    }
+
+    /// Returns whether the gate has been closed all along, at the one true leader (H4).
+    pub async fn reopen_gate(&mut self) -> kv::Result<bool> {
+        let held = {
+            let barriers = &mut self.leader.lock()?.barriers;
+            // A closure that has run out still held, if no commit has come by to notice.
+            let held = barriers.is_closed_by(self.owner());
+            barriers.closures.retain(|&(closer, _)| closer != self.owner());
+            held
+        };
+        self.leader.changed();
+        self.reconfirm().await.map(|()| held)
+    }
+
+    /// Raises the fence, and waits for at most `patience` until nothing else is anchored here.
+    /// With `force`, writers that still run by then are aborted once they are no longer young, and
+    /// readers get time to give way.
+    /// The fence stays up until it is lowered or this transaction is over.
+    pub async fn raise_fence(&mut self, patience: Duration, force: bool) -> kv::Result<bool> {
+        let (leader, owner, began) = (&self.leader, self.owner(), self.leader.env.now());
+        let drained = |shared: &mut Shared| {
+            let waited = leader.env.now() - began;
+            if *shared.barriers.fence.get_or_insert(owner) != owner {
+                return (waited >= patience).then_some(false);
+            }
+            let youth =
+                if leader.delay(shared) < FENCE_READERS_AFTER { YOUTH } else { Duration::ZERO };
+            let has_young = shared.age_transactions(leader.env.now(), youth);
+            for running in shared.barriers.running(owner) {
+                if shared.is_young(running) {
+                    continue;
+                }
+                if waited
+                    >= FENCE_READERS_AFTER.max(shared.locks.patience(running).min(patience / 2))
+                {
+                    leader.ask_to_give_way(shared, running);
+                }
+                let is_doomed = force && waited >= patience && shared.locks.is_writer(running);
+                if is_doomed && shared.barriers.anchored.contains_key(&running) {
+                    shared.barriers.leave(running);
+                    leader.wound_locked(shared, running, kv::Error::StaleLayout);
+                }
+            }
+            let drained = shared.barriers.anchored.keys().all(|&it| it == owner) && !has_young;
+            let awaits_readers = force
+                && waited < GIVING_WAY_MAX
+                && (has_young || !shared.barriers.running(owner).is_empty());
+            (drained || !awaits_readers && waited >= patience * (1 + u32::from(force)))
+                .then_some(drained)
+        };
+        leader.fencing.notify_waiters();
+        leader.until(drained).await
+    }
+
+    pub fn lower_fence(&mut self) -> kv::Result<()> {
+        self.leader.lock()?.barriers.lift(self.owner());
+        self.leader.changed();
+        Ok(())
+    }
+
+    /// The fence must be up here and at every other partition, and the commit must be prepared.
+    pub fn set_layout(&mut self, layout: &Layout) {
+        self.put_record(LAYOUT, &[], layout);
+        // Those who have only advisory locks are not anchored. They lose any that another partition is about to give out.
+        let (leader, index) = (&self.leader, IndexId::ADVISORY_LOCKS);
+        let leaves =
+            |key: &Vec<u8>| !layout.owners_of_key(index, key).contains(&leader.partition());
+        let mut shared = leader.shared();
+        let lost = shared.locks.held_by_key(index).filter(|it| it.key.as_ref().is_some_and(leaves));
+        for lock in Vec::from_iter(lost) {
+            leader.wound_locked(&mut shared, lock.owner, kv::Error::StaleLayout);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Commit timestamps, from a hybrid logical clock (Kulkarni and others, "Logical Physical Clocks", 2014).
+//!
+//! Locks decide the serial order, and timestamps only record it. If one commit read or overwrote what
+//! another wrote, or overwrote what that one read, its timestamp is the greater. So the commits up to any
+//! timestamp are a prefix of a serial order. The wall clock keeps timestamps near the time of day, and
+//! none of these rules depends on it (R1).
+//!
+//! TIME-1. A commit takes its timestamp at its anchor, while it holds all its locks. It exceeds the clock
+//!         of every partition, as read after the last lock was granted there.
+//! TIME-2. A partition's clock has reached a commit's timestamp before it frees or lends that commit's locks.
+//! TIME-3. That outlasts its leader. A new one starts at the greatest timestamp in the log, and in a split
+//!         tenant [`UNLOGGED_MAX`] above it. A partition that was only read logs a timestamp beyond that.
+//! TIME-4. All the prepares and decisions of a commit carry its one timestamp.
+//!
+//! For example, T reads x at A and writes y at B, with timestamp 50. A frees x before B has logged anything,
+//! and U overwrites it. A's clock is at 50 by then, so U has 51, and no cut holds U without T.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use rookery_kv as kv;
+use rookery_multiraft::{Command, Commit, Timestamp};
+use rookery_runtime::format::{self, Format};
+use rookery_runtime::panic::MutexGuard;
+
+use crate::leader::{OnApply, Shared, unless_moved};
+use crate::transfer::forwarded::ForwardedCall;
+use crate::{CommitToken, Leader, LocalTransaction};
+
+/// TIME-3. It is also how far ahead of the time of day a new leader's timestamps may be.
+const UNLOGGED_MAX: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(crate) struct Clock(AtomicU64);
+
+impl Clock {
+    pub fn read(&self) -> Timestamp {
+        Timestamp(self.0.load(SeqCst))
+    }
+
+    pub fn advance(&self, to: Timestamp) {
+        self.0.fetch_max(to.0, SeqCst);
+    }
+
+    /// TIME-3. Call it once the layout is known.
+    pub fn inherit(&self, shared: &Shared) {
+        let unlogged = if shared.layout.is_whole() { Duration::ZERO } else { UNLOGGED_MAX };
+        self.advance(shared.state.timestamp + unlogged);
+    }
+}
+
+impl Leader {
+    /// No commit that has freed a lock here has a greater timestamp.
+    pub fn clock(&self) -> Timestamp {
+        self.clock.read()
+    }
+
+    pub fn has_timestamps(&self) -> bool {
+        self.format() >= Format::SIX
+    }
+
+    /// TIME-1. `heard` is the greatest of the other partitions' clocks.
+    pub fn next_timestamp(&self, heard: Timestamp) -> Timestamp {
+        let next = self.clock().max(heard).next().max(self.env.wall_clock().into());
+        self.clock.advance(next);
+        next
+    }
+
+    /// Returns once every commit that is anchored here, and has at most this timestamp, has been applied
+    /// everywhere. No later one will have such a timestamp, under any leader.
+    pub async fn close(self: &std::sync::Arc<Self>, timestamp: Timestamp) -> kv::Result<()> {
+        self.begin(None)?.advance_clock(timestamp).await?;
+        let mut inside = self.lock()?.barriers.committing();
+        let give_up = self.env.now() + crate::commit::prepared::STUCK_AFTER;
+        let have_left = |shared: &mut Shared| {
+            inside.retain(|&it| shared.barriers.is_inside(it));
+            match inside.is_empty() {
+                true => Some(Ok(())),
+                false => (self.env.now() >= give_up).then_some(Err(kv::Error::LeaderLost)),
+            }
+        };
+        self.until(have_left).await?
+    }
+
+    /// The command for a commit that needs no other partition. It gets its timestamp as it is proposed.
+    pub(crate) fn local_commit<'a>(&self, commit: Commit<'a>) -> Command<'a> {
+        Command::new_commit(self.has_timestamps().then_some(Timestamp::ZERO), commit)
+    }
+
+    /// For an entry that is being proposed.
+    pub(crate) fn stamp(&self, shared: &mut Shared, entry: &mut [u8]) {
+        match Command::timestamp(entry) {
+            Some(Timestamp::ZERO) => {
+                Command::set_timestamp(entry, self.next_timestamp(Timestamp::ZERO));
+            }
+            Some(given) => self.clock.advance(given),
+            None => shared.captures.note_untimed(self.clock()),
+        }
+    }
+}
+
+/// Call it after proposing a commit or a prepare. The simulator checks these against what clients saw.
+pub(crate) fn trace_timestamp(shared: &Shared, token: Option<CommitToken>) {
+    let timestamp = || Command::timestamp(&shared.log.last_proposed()).map(|it| it.0);
+    tracing::trace!(target: "timestamps", ?token, timestamp = timestamp(), "a commit is proposed");
+}
+
+impl LocalTransaction {
+    /// TIME-2 and TIME-3, at a partition that a commit has only read.
+    pub async fn advance_clock(&mut self, to: Timestamp) -> kv::Result<()> {
+        let leader = &self.leader;
+        leader.clock.advance(to);
+        let log = |mut shared: MutexGuard<'_, Shared>| {
+            let entry = || format::encode(&Command::CommitAt(to, Commit::default()));
+            let is_due = to > shared.state.timestamp + UNLOGGED_MAX;
+            is_due.then(|| leader.propose_locked(&mut shared, entry(), OnApply::Nothing))
+        };
+        match unless_moved(leader.lock_for(self.owner()).map(log))? {
+            Some(None) => Ok(()),
+            Some(Some(applied)) => applied.await.map_err(|_| kv::Error::LeaderLost),
+            None => self.forward(ForwardedCall::AdvanceClock(to)).await.map(drop),
+        }
+    }
+}

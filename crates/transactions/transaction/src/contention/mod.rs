@@ -1,0 +1,7 @@
+//! Waits that locks alone would not cause or end, and that spare transactions an abort.
+
+pub mod claimants;
+pub mod conditional;
+pub mod idle;
+pub mod searched;
+pub mod soft_locks;

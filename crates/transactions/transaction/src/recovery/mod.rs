@@ -1,0 +1,6 @@
+//! Checking a partition's rows, and getting them back from backups and former replicas.
+
+pub mod checksum;
+pub mod replay;
+pub mod restore;
+pub mod set_aside;

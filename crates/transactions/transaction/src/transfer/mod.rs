@@ -1,0 +1,7 @@
+//! Transferring leadership without ending transactions.
+
+pub mod forwarded;
+pub mod forwarding;
+pub mod handover;
+pub mod service_state;
+pub mod succession;

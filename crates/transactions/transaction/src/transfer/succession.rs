@@ -1,0 +1,294 @@
+//! Carrying open transactions through a planned change of leader.
+//!
+//! Only their locks move, in the term's last log entry. Their statements, cursors and buffered writes stay
+//! where they are, and from then on ask the successor for each lock and row (`forwarding`). There each has
+//! a `stand_in`, which is an ordinary transaction. Nothing is run twice, so it does not matter what a
+//! transaction has drawn, shown to its client or been sent by it.
+//!
+//! CARRY-1. The leader lists the locks, logs the list and stops serving, all under its mutex. So the list
+//!          is complete, and follows every commit of the term.
+//! CARRY-2. A leader takes the list up before it serves, and only if no other can have served since it was
+//!          logged. Otherwise its transactions are lost, as in a failover.
+//! CARRY-3. The list pins their staged runs, which a new term would drop. Whoever does not take it up drops them.
+//! CARRY-4. A reader of one view keeps that, and is not listed unless it has drawn an id. It gets a stand-in if
+//!          it writes, and then checks its reads as ever.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_kv::{self as kv, TransactionId, cells};
+use rookery_layout::{Account, LayoutVersion};
+use rookery_multiraft::{Change, Commit, Position, RunId, Write};
+use rookery_runtime::Moment;
+use rookery_runtime::format::{self, Format};
+use serde::{Deserialize, Serialize};
+
+use crate::commit::outcome::decode;
+use crate::contention::soft_locks::CarriedSoftLocks;
+use crate::leader::{OnApply, Shared};
+use crate::locks::CarriedLocks;
+use crate::reading::read::Reader;
+use crate::tenancy::TENANT;
+use crate::transfer::forwarding::Forwarder;
+use crate::transfer::service_state::ServiceStates;
+use crate::{GlobalTxnId, Leader, PresentLeaders, YieldRequest};
+
+const KEY: &[u8] = b"carried";
+/// Of all transactions together. Beyond the first, those with the most have theirs merged into ranges.
+/// Beyond the second even then, they are left out.
+const UNMERGED_LOCKS_MAX: usize = 1 << 17;
+const LOCKS_MAX: usize = 1 << 19;
+/// One with so many locks that is not expected to write is a report, which does better to keep a view.
+const REPORT_LOCKS_MIN: usize = 256;
+/// Followers that are silent for this long have failed.
+const LOGGING_MAX: Duration = Duration::from_secs(3);
+
+/// What a leader knows of an open transaction besides its locks.
+#[derive(Clone, Default)]
+pub(crate) struct OpenPart {
+    /// It has one if it spans partitions.
+    pub nudge: Option<YieldRequest>,
+    /// With the layout that it began under. `None` for Rookery's own work, which is not carried.
+    pub tenant: Option<(Account, LayoutVersion)>,
+    /// Its commit or its prepare is in the log.
+    pub is_logged: bool,
+    /// It has drawn its id at another partition, and will log its commit here even if it writes nothing.
+    pub has_id_elsewhere: bool,
+    /// STAND-IN-1, if it is a stand-in.
+    pub authority: Option<u64>,
+    /// FENCE-1. When it was anchored here, for as long as it may be young.
+    pub young_since: Option<Moment>,
+}
+
+/// What is left of a leader that has handed over.
+pub(crate) struct Succession {
+    /// Once this one is confirmed, the list is in the log for good.
+    round: u64,
+    /// No more rounds will be.
+    pub is_over: bool,
+    pub forwarders: BTreeMap<GlobalTxnId, Forwarder>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct StandInTerms {
+    pub account: Account,
+    pub version: LayoutVersion,
+    pub is_enlisted: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CarriedList {
+    /// Of its entry. The index may be too low.
+    position: Position,
+    transactions: Vec<CarriedTransaction>,
+    update_locks: Vec<CarriedSoftLocks>,
+    serial_locks: Vec<CarriedSoftLocks>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CarriedTransaction {
+    pub owner: GlobalTxnId,
+    pub terms: StandInTerms,
+    pub authority: u64,
+    pub id: Option<TransactionId>,
+    /// `None` unless it is anchored here.
+    pub is_inside_gate: Option<bool>,
+    pub locks: CarriedLocks,
+    pub runs: Vec<RunId>,
+}
+
+impl OpenPart {
+    pub fn terms(&self) -> Option<StandInTerms> {
+        let is_enlisted = self.nudge.is_some();
+        self.tenant.map(|(account, version)| StandInTerms { account, version, is_enlisted })
+    }
+}
+
+impl CarriedList {
+    /// CARRY-2. One that has served has had a term, and has logged an entry in it.
+    pub fn is_for(&self, leader: &Leader) -> bool {
+        leader.term() == self.position.term + 1 || leader.first_index == self.position.index + 1
+    }
+
+    fn runs(&self) -> impl Iterator<Item = RunId> {
+        self.transactions.iter().flat_map(|it| it.runs.iter().copied())
+    }
+}
+
+impl Shared {
+    fn carried(
+        &mut self,
+        owner: GlobalTxnId,
+        part: &OpenPart,
+        term: u64,
+        merges: bool,
+    ) -> Option<CarriedTransaction> {
+        let id = self.transactions.running.iter().find(|it| *it.1 == owner).map(|it| *it.0);
+        let is_viewer = self.readers.viewers.contains(&owner);
+        // A stand-in does not know whether its transaction has an id elsewhere.
+        let may_commit = id.is_some()
+            || part.has_id_elsewhere
+            || part.authority.is_some() && part.nudge.is_some();
+        Some(CarriedTransaction {
+            owner,
+            terms: part.terms().filter(|_| !is_viewer || may_commit)?,
+            authority: if is_viewer { term } else { part.authority.unwrap_or(term) },
+            id,
+            is_inside_gate: self.barriers.place_of(owner),
+            locks: if merges { self.locks.export_merged(owner) } else { self.locks.export(owner) },
+            runs: self
+                .transactions
+                .runs
+                .iter()
+                .filter(|it| *it.1 == owner)
+                .map(|it| *it.0)
+                .collect(),
+        })
+    }
+}
+
+impl Leader {
+    pub fn can_carry(&self) -> bool {
+        self.format() >= Format::SIX && self.present_leaders.get().is_some()
+    }
+
+    /// Whether it has stopped serving in order to hand over.
+    pub fn has_moved(&self) -> bool {
+        self.is_deposed() && self.shared().succession.is_some()
+    }
+
+    /// Whom to ask instead, if `result` is a failure of a leader that has handed over.
+    pub(crate) fn successors_after<T>(
+        &self,
+        result: &kv::Result<T>,
+    ) -> Option<&Arc<dyn PresentLeaders>> {
+        let is_gone = matches!(result, Err(kv::Error::LeaderLost | kv::Error::LeaderMoved));
+        self.present_leaders.get().filter(|_| is_gone && self.has_moved())
+    }
+
+    /// CARRY-1. The leadership must be handed over or given up afterwards.
+    pub async fn carry_transactions(self: &Arc<Self>) {
+        if !self.can_carry() || self.open().await.is_err() {
+            return;
+        }
+        // SNAPSHOT-2. The successor would hold nothing back.
+        let stop = |shared: &mut Shared| {
+            shared.captures.are_sealed(self.env.now()).then(|| self.stop_serving(shared))
+        };
+        if self.until(stop).await.is_ok() {
+            self.announce_end();
+            self.env.timeout(LOGGING_MAX, self.handed_over()).await.ok();
+        }
+    }
+
+    fn stop_serving(self: &Arc<Self>, shared: &mut Shared) {
+        let mut parts = Vec::from_iter(shared.transactions.open.clone());
+        parts.retain(|(owner, part)| {
+            part.tenant.is_some() && !part.is_logged && shared.check_unwounded(*owner).is_ok()
+        });
+        for (owner, _) in parts.iter().filter(|(_, part)| part.nudge.is_none()) {
+            if shared.locks.patience(*owner).is_zero()
+                && shared.locks.count(*owner) >= REPORT_LOCKS_MIN
+            {
+                self.ask_to_give_way(shared, *owner);
+            }
+        }
+        parts.sort_by_key(|(owner, _)| shared.locks.count(*owner));
+        let (mut transactions, mut forwarders, mut locks) = (Vec::new(), BTreeMap::new(), 0);
+        let view = crate::transfer::forwarding::remote_view(&shared.state, self.partition());
+        for (owner, part) in parts {
+            let merges = locks + shared.locks.count(owner) > UNMERGED_LOCKS_MAX;
+            let carried = shared.carried(owner, &part, self.term(), merges);
+            locks += carried.as_ref().map_or(0, |it| it.locks.count());
+            if locks <= LOCKS_MAX {
+                forwarders
+                    .insert(owner, Forwarder::start(self, owner, part, carried.is_some(), &view));
+                transactions.extend(carried);
+            }
+        }
+        self.flush_forgotten(shared);
+        let services = match self.format() >= Format::SEVEN {
+            true => std::mem::take(&mut shared.services).into_cells(),
+            false => Vec::new(),
+        };
+        let is_unused = shared.transactions.open.is_empty() && shared.prepared.is_empty();
+        let mut round = 0;
+        if !(is_unused && shared.serial_lock.is_empty() && services.is_empty()) {
+            let now = self.env.now();
+            let list = CarriedList {
+                position: Position { term: self.term(), index: shared.next_index_min() },
+                update_locks: shared
+                    .update_locks
+                    .export(|it| transactions.iter().any(|one| one.owner == it), now),
+                serial_locks: shared.serial_lock.export(|_| true, now),
+                transactions,
+            };
+            let row = [cells::single(&format::encode(&list)), services].concat();
+            let (pins, tally) = (list.runs().collect(), std::mem::take(&mut shared.uncounted));
+            self.log_list(shared, Change::Put(&row), Commit { pins, tally, ..Commit::default() });
+            round = shared.log.last_round();
+        }
+        shared.succession = Some(Box::new(Succession { round, is_over: false, forwarders }));
+        self.refuse_work(shared);
+    }
+
+    fn log_list(&self, shared: &mut Shared, change: Change<'_>, commit: Commit<'_>) {
+        let writes = vec![Write { index: TENANT, key: KEY, change }];
+        let entry = format::encode(&self.local_commit(Commit { writes, ..commit }));
+        drop(self.propose_locked(shared, entry, OnApply::Nothing));
+    }
+
+    /// Resolves once all that this leader has proposed is committed, which also shows that it led to the end (R1).
+    pub(crate) async fn handed_over(&self) -> kv::Result<()> {
+        loop {
+            let changing = self.changing.notified();
+            {
+                let shared = self.shared();
+                match shared.succession.as_deref() {
+                    Some(it) if shared.log.confirmed_round >= it.round => return Ok(()),
+                    Some(Succession { is_over: false, .. }) => {}
+                    _ => return Err(kv::Error::LeaderLost),
+                }
+            }
+            changing.await;
+        }
+    }
+
+    pub(crate) async fn read_carried(
+        reader: &Reader<'_>,
+    ) -> kv::Result<Option<(CarriedList, ServiceStates)>> {
+        reader
+            .get(TENANT, KEY)
+            .await?
+            .map(|row| Ok((decode(&row)?, ServiceStates::from_row(&row))))
+            .transpose()
+    }
+
+    /// CARRY-2 and CARRY-3. Call it once the prepared transactions are known, with their runs.
+    pub(crate) fn take_up(
+        &self,
+        shared: &mut Shared,
+        (list, services): (CarriedList, ServiceStates),
+        prepared_runs: &[RunId],
+    ) {
+        let Some(leader) = self.this.upgrade() else { return };
+        let mut drops = Vec::new();
+        if list.is_for(self) {
+            shared.services = services;
+            list.transactions.into_iter().for_each(|it| leader.admit_carried(shared, it));
+            shared.update_locks.import(list.update_locks, self.env.now());
+            shared.serial_lock.import(list.serial_locks, self.env.now());
+        } else {
+            drops.extend(
+                list.runs().filter(|it| shared.state.has_run(*it) && !prepared_runs.contains(it)),
+            );
+        }
+        self.log_list(shared, Change::Delete, Commit { drops, ..Commit::default() });
+    }
+
+    /// For a node that is about to stop. Their stand-ins then free their locks at once.
+    pub fn abandon_carried(&self) {
+        self.shared().succession.iter_mut().for_each(|it| it.forwarders.clear());
+    }
+}

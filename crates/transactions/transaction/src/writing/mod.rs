@@ -1,0 +1,6 @@
+//! A transaction's writes, until they are in the log.
+
+pub mod buffer;
+pub mod disks;
+pub mod overflow;
+pub mod staging;

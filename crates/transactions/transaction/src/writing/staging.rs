@@ -1,0 +1,344 @@
+//! Writes that are too many for memory, on their way through the log into the store.
+//!
+//! STAGE-1. Staged entries are not waited for, so a statement makes its next rows while the last are
+//!          logged and applied. Its commit or its rollback comes after them in the same log.
+//! STAGE-2. A read of an index waits until the view has all that was staged for that index.
+//! STAGE-3. Once a statement has begun to stage, rows that lie beyond all that it staged go to the log
+//!          without being buffered. No layer has a write for any of their keys, so they overtake none.
+//! STAGE-4. While the store is behind with its compactions, staging waits, so that commits need not.
+//! STAGE-5. Staged writes stay on every replica's disk until their transaction ends, even those that it
+//!          has overwritten since. So a partition's open transactions may stage only so much between
+//!          them.
+
+use std::borrow::Borrow;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, PackedRows, Transaction};
+use rookery_layout::Account;
+use rookery_memory::{Holding, STEP_BYTES};
+use rookery_multiraft::{Change, Command, Commit, RunId, Space, Write};
+use rookery_runtime::format;
+use tokio::sync::oneshot;
+
+use crate::leader::{OnApply, unless_moved};
+use crate::locks::LockRequest;
+use crate::reading::read::Reader;
+use crate::transfer::forwarded::{ForwardedCall, owned_keys};
+use crate::writing::buffer::Pending;
+use crate::writing::overflow::INLINE_ROW_BYTES_MAX;
+use crate::{GlobalTxnId, Leader, LocalTransaction};
+
+/// Writes beyond this are staged in the store, and no more than this is on its way there.
+const MEMORY_BYTES_MAX: usize = 8 << 20;
+/// Less among other tenants, whose commits would wait behind so large a write to the log.
+const CROWDED_MEMORY_BYTES_MAX: usize = 512 << 10;
+const STAGE_ENTRY_BYTES: usize = 256 << 10;
+/// STAGE-5. So many times the tenant's size, which lets a migration rewrite all of it several times.
+const STAGED_SIZES_MAX: u64 = 4;
+const STAGED_BYTES_MAX_MIN: u64 = 64 << 20;
+const STORE_PAUSE: Duration = Duration::from_millis(5);
+/// For each entry, so that a store that is always behind starves no transaction.
+const STORE_PAUSES_MAX: usize = 20;
+
+#[derive(Default)]
+pub(crate) struct Staging {
+    /// Entries that may not be in view yet, oldest first, with their sizes.
+    in_flight: VecDeque<(oneshot::Receiver<()>, usize)>,
+    pub in_flight_bytes: usize,
+    /// Those entries write no index but these.
+    indexes: Vec<IndexId>,
+    /// Covers the buffer and those entries, once they are large enough to matter.
+    holding: Option<Holding>,
+    charges: BTreeMap<RunId, Charge>,
+}
+
+/// One run's part of [`Leader::staged_bytes`], which it gives back when it is dropped.
+struct Charge {
+    total: Arc<AtomicU64>,
+    bytes: u64,
+    put_bytes: u64,
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        let total = self.total.fetch_sub(self.bytes, Relaxed);
+        assert!(total >= self.bytes, "STAGE-5: more is given back than was staged");
+    }
+}
+
+/// The size of all, and of those that are no deletes.
+pub(crate) fn measure<'a>(writes: impl Iterator<Item = impl Borrow<Write<'a>>>) -> (u64, u64) {
+    writes.fold((0, 0), |(bytes, put_bytes), write| {
+        let size = write.borrow().size_bytes() as u64;
+        (bytes + size, put_bytes + if write.borrow().change == Change::Delete { 0 } else { size })
+    })
+}
+
+impl Staging {
+    pub fn put_bytes(&self) -> u64 {
+        self.charges.values().map(|charge| charge.put_bytes).sum()
+    }
+
+    pub fn delete_bytes(&self) -> u64 {
+        self.charges.values().map(|charge| charge.bytes - charge.put_bytes).sum()
+    }
+
+    /// Comes before any of the writes that were measured is sent.
+    fn admit(leader: &Leader, account: Option<Account>, measured: (u64, u64)) -> kv::Result<()> {
+        let (Some(Account { quota, .. }), (bytes, put_bytes)) = (account, measured) else {
+            return Ok(());
+        };
+        // One that was resized below what it holds must still be able to delete that.
+        let size_bytes = quota.size_bytes.max(leader.state().used_bytes());
+        let limit = STAGED_BYTES_MAX_MIN.max(size_bytes.saturating_mul(STAGED_SIZES_MAX));
+        if leader.staged_bytes.load(Relaxed) + bytes > limit {
+            return Err(kv::Error::NoRoom(format!(
+                "the database's open transactions have written over {limit} bytes; commit more often, \
+                 or resize it"
+            )));
+        }
+        leader.admit_deletes(bytes - put_bytes, 0)?;
+        if put_bytes == 0 { Ok(()) } else { leader.admit_growth(put_bytes) }
+    }
+
+    fn send(
+        &mut self,
+        leader: &Leader,
+        (owner, account): (GlobalTxnId, Option<Account>),
+        run: RunId,
+        writes: Vec<Write<'_>>,
+    ) -> kv::Result<()> {
+        let (bytes, put_bytes) = measure(writes.iter());
+        let new = || Charge { total: leader.staged_bytes.clone(), bytes: 0, put_bytes: 0 };
+        let charge = self.charges.entry(run).or_insert_with(new);
+        (charge.bytes, charge.put_bytes) = (charge.bytes + bytes, charge.put_bytes + put_bytes);
+        charge.total.fetch_add(bytes, Relaxed);
+        let bytes = bytes as usize;
+        for write in &writes {
+            if !self.indexes.contains(&write.index) {
+                self.indexes.push(write.index);
+            }
+        }
+        leader.meter().bill(account, bytes);
+        leader.meter().count_rows(writes.len());
+        let applied = leader.stage(owner, run, format::encode(&Command::Stage { run, writes }))?;
+        self.in_flight.push_back((applied, bytes));
+        self.in_flight_bytes += bytes;
+        Ok(())
+    }
+
+    /// Returns false if none was in flight.
+    async fn await_oldest(&mut self) -> kv::Result<bool> {
+        let Some((applied, bytes)) = self.in_flight.front_mut() else { return Ok(false) };
+        if applied.is_terminated() || applied.await.is_err() {
+            return Err(kv::Error::LeaderLost);
+        }
+        self.in_flight_bytes -= *bytes;
+        self.in_flight.pop_front();
+        Ok(true)
+    }
+
+    /// STAGE-2.
+    pub async fn await_index(&mut self, index: IndexId) -> kv::Result<()> {
+        if self.indexes.iter().any(|staged| staged.overflow() == index.overflow()) {
+            while self.await_oldest().await? {}
+            assert_eq!(self.in_flight_bytes, 0, "STAGE-2: staged writes are not yet in view");
+            self.indexes.clear();
+        }
+        Ok(())
+    }
+}
+
+impl Leader {
+    /// Resolves once the entry is applied.
+    pub(crate) fn stage(
+        &self,
+        owner: GlobalTxnId,
+        run: RunId,
+        entry: Vec<u8>,
+    ) -> kv::Result<oneshot::Receiver<()>> {
+        if let Some(mut shared) = self.lock_unless_moved()? {
+            shared.transactions.runs.insert(run, owner);
+            return Ok(self.propose_locked(&mut shared, entry, OnApply::Nothing));
+        }
+        let (staged, (sender, applied)) =
+            (self.forward(owner, ForwardedCall::Stage(run, entry.into())), oneshot::channel());
+        self.env.spawn(async move { _ = staged.await.map(|_| sender.send(())) });
+        Ok(applied)
+    }
+
+    /// STAGE-4.
+    pub(crate) async fn await_store(&self) {
+        for _ in (0..STORE_PAUSES_MAX).take_while(|_| self.store.is_behind()) {
+            self.env.sleep(STORE_PAUSE).await;
+        }
+    }
+}
+
+impl LocalTransaction {
+    pub(crate) async fn insert_packed(
+        &mut self,
+        index: IndexId,
+        rows: &PackedRows,
+    ) -> kv::Result<bool> {
+        let fits = |&(key, row): &(&[u8], &[u8])| {
+            key.len() <= kv::KEY_BYTES_MAX && row.len() <= INLINE_ROW_BYTES_MAX
+        };
+        let Some(sorted) = rows.sorted().filter(|rows| rows.iter().all(fits)) else {
+            return Ok(false);
+        };
+        let keys: Vec<_> = sorted.iter().map(|&(key, _)| key).collect();
+        let Some((first, last)) = keys.first().zip(keys.last()) else { return Ok(true) };
+        let range = KeyRange { start: first.to_vec(), end: Some(KeyRange::successor(last)) };
+        let runs = self.buffer.layers.iter().flat_map(|layer| &layer.runs);
+        let near = runs.filter(|run| run.bounds.get(&index).is_some_and(|it| it.overlaps(&range)));
+        let near: Vec<_> = near.map(|run| run.id).collect();
+        if !self.claim_absent(index, &keys, &range, &near).await? {
+            return Ok(false);
+        }
+        self.let_searches_end(index, (first, last)).await?;
+        if near.is_empty() && !self.buffer.statement().runs.is_empty() {
+            let bytes = rows.size().bytes as u64;
+            Staging::admit(&self.leader, self.account, (bytes, bytes))?;
+        }
+        self.charge(rows.size().bytes)?;
+        let (owner, layer) = (self.owner(), self.buffer.statement());
+        layer.grow(index, rows.size());
+        if let Some(run) = layer.runs.last_mut().filter(|_| near.is_empty()) {
+            run.cover(index, range); // STAGE-3
+            let put = |(key, row)| Write { index, key, change: Change::Put(row) };
+            let writes = sorted.into_iter().map(put).collect();
+            self.staging.send(&self.leader, (owner, self.account), run.id, writes)?;
+        } else {
+            for (key, row) in sorted {
+                layer.write(index, key.to_vec(), Pending::Put(row.to_vec()));
+            }
+        }
+        self.keep_within_memory().await.map(|()| true)
+    }
+
+    /// Whether `keys` could be locked at once, and have neither a row nor a write of this transaction.
+    /// They ascend through `range`, which no runs reach but those that are `near`.
+    async fn claim_absent(
+        &mut self,
+        index: IndexId,
+        keys: &[&[u8]],
+        range: &KeyRange,
+        near: &[RunId],
+    ) -> kv::Result<bool> {
+        self.intend_to_write().await?;
+        self.repay_before(&LockRequest::range(index, range.clone(), Access::EXCLUSIVE)).await?;
+        let owner = self.owner();
+        if self.buffer.layers.iter().any(|layer| layer.buffers_any(index, keys, range))
+            || !self.lock_ascending(index, keys, range).await?
+        {
+            return Ok(false);
+        }
+        if self.lists_writes
+            && let Some(mut shared) = self.leader.lock_unless_moved()?
+        {
+            let locks = &mut shared.locks;
+            self.lists_writes =
+                keys.iter().all(|key| locks.list_write(owner, LockRequest::insert(index, key)));
+        }
+        if !near.is_empty() {
+            self.staging.await_index(index).await?;
+        }
+        let view = self.peek()?;
+        let reader = Reader::committed(&self.leader, &view);
+        let has_rows = !reader.scan(index, range, Direction::Forward, 1).await?.rows.is_empty();
+        let staged = near.iter().map(|&run| Space::Staged(run, index));
+        let spaces = staged.chain(has_rows.then_some(Space::Committed(index))).collect();
+        Ok(!reader.finds_any(spaces, keys).await?)
+    }
+
+    pub(crate) async fn lock_ascending(
+        &mut self,
+        index: IndexId,
+        keys: &[&[u8]],
+        range: &KeyRange,
+    ) -> kv::Result<bool> {
+        let owner = self.owner();
+        if let Some(mut shared) = unless_moved(self.leader.lock_for(owner))? {
+            return Ok(shared.locks.try_acquire_ascending(owner, index, keys, range));
+        }
+        let call = ForwardedCall::LockAscending(index, owned_keys(keys), range.clone());
+        Ok(self.forward(call).await?.is_true())
+    }
+
+    /// Follows every write.
+    pub(crate) async fn keep_within_memory(&mut self) -> kv::Result<()> {
+        let buffered_bytes = self.buffer.memory_bytes();
+        if buffered_bytes + self.staging.in_flight_bytes < STEP_BYTES {
+            return Ok(());
+        }
+        let allowance = self.leader.allowance.get().cloned();
+        let is_crowded = allowance.as_ref().is_some_and(|it| it.is_crowded());
+        let bytes_max = if is_crowded { CROWDED_MEMORY_BYTES_MAX } else { MEMORY_BYTES_MAX };
+        loop {
+            let buffered_bytes = self.buffer.memory_bytes();
+            let Staging { holding, in_flight_bytes, .. } = &mut self.staging;
+            let is_allowed = allowance.as_ref().is_none_or(|allowance| {
+                let holding = holding.get_or_insert_with(|| allowance.holding());
+                holding.resize(buffered_bytes + *in_flight_bytes).is_ok()
+            });
+            if is_allowed && buffered_bytes.max(*in_flight_bytes) <= bytes_max {
+                return Ok(());
+            }
+            self.leader.await_store().await;
+            if !self.staging.await_oldest().await? {
+                self.stage()?;
+            }
+        }
+    }
+
+    /// Sends layers from memory to the store, from the bottom up, until little is left.
+    fn stage(&mut self) -> kv::Result<()> {
+        let mut left_bytes = self.buffer.memory_bytes();
+        let (owner, little_bytes) = (self.owner(), left_bytes / 4);
+        for level in 0..self.buffer.layers.len() {
+            if left_bytes < little_bytes {
+                break;
+            }
+            let layer = &mut self.buffer.layers[level];
+            if layer.memory.is_empty() {
+                continue;
+            }
+            Staging::admit(&self.leader, self.account, measure(layer.writes()))?;
+            let run = layer.staging_run(RunId(self.leader.unique_id()?));
+            let mut rest = layer.writes().peekable();
+            while rest.peek().is_some() {
+                let mut bytes = 0;
+                let mut fits = |write: &Write<'_>| {
+                    let room = bytes < STAGE_ENTRY_BYTES;
+                    bytes += write.size_bytes();
+                    room
+                };
+                let writes = std::iter::from_fn(|| rest.next_if(&mut fits)).collect();
+                self.staging.send(&self.leader, (owner, self.account), run, writes)?;
+            }
+            drop(rest);
+            left_bytes -= layer.memory_bytes;
+            layer.staged();
+        }
+        Ok(())
+    }
+
+    pub(crate) fn unstage(&mut self, runs: Vec<RunId>) {
+        runs.iter().for_each(|run| drop(self.staging.charges.remove(run)));
+        if runs.is_empty() {
+            return;
+        }
+        let mut shared = self.leader.shared();
+        // After a failover, the next term drops them.
+        if shared.deposed {
+            return shared.post(self.owner(), ForwardedCall::Unstage(runs));
+        }
+        shared.transactions.runs.retain(|run, _| !runs.contains(run));
+        let command = self.leader.local_commit(Commit { drops: runs, ..Commit::default() });
+        drop(self.leader.propose_locked(&mut shared, format::encode(&command), OnApply::Nothing));
+    }
+}

@@ -28,6 +28,21 @@ Most goals had been measured only with `quick` builds beside compilers. These ru
 - **No pool of the measure could be retired** in this build, by a mistake in its client that 7bbe7c63 mends. With such pools, at 18,000 tps on three nodes, a rolling restart made 16% of the transactions late and failed none that had begun.
   After a kill and a zone's loss, over 1% were late for 2 s. After the node's return that lasted until second 12, and after the zone's until second 4.
 
+## 7bbe7c63: void, on a crowded host
+The machine's cores waited for the host's for 30 to 38% as long as they ran; in the runs above that was 1 to 12%. The simulated round trip had a p99 of 5 to 24 ms. These runs neither show nor rule out a regression. No answer was wrong.
+
+| | found |
+| --- | --- |
+| the main job at 15,210 tps | four void failures, at 314 to 416 µs. PostgreSQL's turn ran out of time |
+| failures at 18,000 tps, with half the pools retirable | void: 41% were late with no failure at all. The restart and the returns failed no transaction that had begun |
+| a sixfold surge to 18,000, from three of four nodes | void: all 13 windows were over, those before the surge too |
+| the autopilot from twelve at 20,000 tps | stopped by the time limit after eight minutes of load, **still on twelve** |
+| the TPC-C neighbour's p99, ms | 1,255 with no offender, 324 and 980 beside `scanning`, 3,081 and 309 beside `flooding` |
+| 1,000 clients' share of the best rate, whole and split (the goal is 80%) | `orders` 100 and 100, `stock` 94 and 100, `transfers` 74 and 100, `baskets` 48 and 31, `skew` 87 whole |
+| the races, and those of 0e127a47 | no figures. Trials were shortened to 2 s, a mistake: 512 clients take longer to log in, and pgbench then prints no rate |
+
+Not run: a split of 15 GB, and the highest rate on 6, 12 and 24 nodes.
+
 # Runs between 686a2d9a and 1de146b7
 These sections stood in docs/benchmarks.md. Their builds differ, many were `quick` ones on a busy machine, and some figures are older than 686a2d9a. Fixes since then added [6 to 20% to a commit's CPU](what-the-fixes-cost.md).
 

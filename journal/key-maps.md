@@ -8,7 +8,7 @@ Figures are of `quick` builds on a busy machine, so trust the counts. Options wi
 1. *A durable hashed index.* It scales best. But every insert becomes a commit at two partitions, a serial one too, and moves, backups and sizes must all know of it.
 2. *Ids that name their partition.* Blocks lose the order. Skipping values keeps it, and uses up an `int` eight times as fast. Neither helps older rows, or a UUID.
 3. *Lock at the anchor, and probe the others without joining them.* It is sound, as Dekker's algorithm is. It still asks all, and two rivals lock in opposite orders.
-4. **A table of fingerprints in the leaders' memory** (`coordinator/src/key_map`). Nothing is logged. It is rebuilt by a scan, once going without has cost as much.
+4. **A table of fingerprints in the leaders' memory** (`coordinator/src/route/key_map`). Nothing is logged. It is rebuilt by a scan, once going without has cost as much.
 
 The first draft had the registrar confirm that it leads, which is a second round trip. That went when each anchor came to mark the slow claims that pass it.
 Locking at the anchor before registering was dropped too: it would turn a wait between two inserts of one key into a deadlock.

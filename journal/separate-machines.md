@@ -7,3 +7,69 @@
 2. **How fast does a split tenant load, how much disk does it take, and does catching up gain on 5,000 transfers a second?** A few GB on six machines and one for clients, and then 20 GB on twelve, to see what grows with the partitions. The answers size the next run.
 3. **Does a tenant of 400 GB at 5,000 tps get more partitions within an hour, while a node dies, with no write lost or doubled?** If that cannot be loaded in 40 minutes, the most that can, and at least 100 GB.
    It needs as many machines as hold three copies, at 32 GiB of disk each.
+
+## The machines
+They are virtual, with four AMD EPYC cores, 16 GiB and 25 GB of free disk, on shared hosts. Their traffic goes through tunnels that run on their own cores. A round trip under load is 1.5 to 5 ms, and a flush is made to take 2 ms.
+Up to 12% of a server's time was stolen over a run, and up to 41% of a client's. Three clients' machines were replaced for that after the first runs, and no server. **Every row is one run.**
+
+## The fleet on six machines
+Tenants are those of `make larkspur`, with 3 GiB of products. A third of the rate comes from one more tenant, with 600 connections, no products, and payments for half of its transactions.
+PostgreSQL has six primaries with two standbys each, and that tenant has one primary to itself. Times are in ms, and a miss counts as 10,000.
+
+| side | tps due | seconds | done | over, of 521 | median tenant's p50, p99 | the busy tenant: tps, p99 | cores | most stolen: server, client |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1de146b7 as shipped; the busy tenant had 256 connections | 30,000 | 40 | 30,018 | 377 | 13.4, 62 | 10,013, 5,831 | 13.1 | 7%, 33% |
+| 1de146b7 as shipped | 60,000 | 40 | 55,272 | 508 | 19.2, 80 | 17,226, 10,000 | 16.0 | 12%, 2% |
+| | 30,000 | 60 | 30,005 | 253 | 10.6, 50 | 10,008, 62 | 13.0 | 7%, 18% |
+| PostgreSQL, wrongly with a full share of others beside the busy tenant | 30,000 | 60 | 27,465 | 188 | 6.5, 45 | 7,855, 10,000 | 15.4 | 6%, 31% |
+| 1de146b7 as shipped | 60,000 | **900** | 53,000 | 521 | 20.0, 94 | 13,445, 10,000 | 17.1 | 3%, 9% |
+| the same, and a node loses power for 26 s | 60,000 | 120 | 55,234 | 502 | 17.6, 89 | 15,683, 10,000 | | 10%, 14% |
+| PostgreSQL, with the busy tenant alone | 20,000 | 300 | 12,207 | | | 12,207, 10,000 | | |
+| PostgreSQL | 60,000 | 180 | 48,473 | 472 | 11.4, 95 | 8,422, 10,000 | 18.7 | 7%, 13% |
+| | 30,000 | 90 | 30,023 | 198 | 5.8, 44 | 10,006, 7,708 | 14.7 | 9%, 41% |
+| | 18,000 | 90 | 18,018 | 3 | 3.7, 26 | 6,003, 77 | 12.1 | 4%, 27% |
+| a quick build with the autopilot of 4195d2ba; a machine was lost for good in second 111 | 60,000 | 900 | 34,727 | 521 | 49.7, 725 | 9,048, 10,000 | | 6%, 14% |
+MOREROWS
+
+Every answer was right in all of them, and so was every tenant's data. The loss of a machine was not planned. Its logs went with it, so the cause is unknown; the other nodes had used 2.6 GB of memory at most.
+In the rows before that one no pool could be retired, by a mistake in the client that 7bbe7c63 mends. So a leader that the autopilot moved was forwarded to for good.
+
+**What binds.**
+- *The processors, and half of their work is the network's.* A machine's round trip grows from about 2.7 cores of its four, and none of the shipped build's averaged more than 3.2. Of that the node has 1.5 to 1.8, and the tunnel and the kernel's threads 1.2 to 1.3.
+  The clients' machines used 1.6 cores at most.
+- *Then the pools.* They hold 30 ms of traffic. Once a transaction takes that long a large tenant queues in its client, which is where the p99s of seconds come from.
+- *The busy tenant was never split.* The rule is 90% of a node, and here a node is full when its own process has 45%. That is not mended.
+- *Overload was taken for slowness.* In the 15 minutes, three nodes were emptied of leaders for their round trips, and one for stolen time, while the others had no room. 4195d2ba counts the kernel's work as the node's own.
+  These runs do not show what that gains, since its only builds were quick ones, which took 2.2 to 2.5 cores of a full machine.
+
+One wrong guess: `top` showed a thread at 100%, so we suspected the scheduler. It was the whole process's total, under the first thread's id.
+
+## Loading a split tenant
+| how | size, partitions | MB/s | bringing families together |
+| --- | --- | --- | --- |
+| by hash | 4 GB, 4 | 50 | 174 s |
+| by id, with each row's parent chosen among those in its own partition | 20 GB, 12 | 85 | 14 s |
+| and each `COPY` at a random partition | 13 GB, 12 | 115 | |
+| and slices of 16 MiB, on 81 machines | 202 GB, 80 | 290 | 43 s |
+
+A row whose parent is elsewhere has every partition asked for that parent. So going from a hashed layout to families should gain little from more nodes. **That remains so for users;** the benchmark now avoids it.
+The price is that its partitions are evenly busy, though its families are not. In the second row the home's node was full, since a `COPY` by itself runs there. Since then the slowest machine binds, as every `COPY` commits at all.
+The 4 GB took 9.4 GB of disk, with its three copies.
+
+## More partitions at 5,000 transfers a second
+Clients connect to any node, and the autopilot is off. A transfer is five statements, on rows that are found by their ids alone, so it waits for about a dozen round trips. **On these machines it is over the limit at rest.**
+
+| build | GB | machines | partitions | p99 at rest | seconds | what clients met |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1de146b7 as shipped | 3.9 | 6 | 4 to 5 | 79 | 106 | writers were slowed to 1,000 tps, and fell 18 s behind |
+| | 20 | 12 | 12 to 15 | about 90 | stopped after 420, in the comparison | a p99 of about 100 in the copy's 240 s; then slowed to 1,370 tps, though catching up was gaining |
+| quick, with [wider catch-up](gaining-on-the-writers.md); the home's leader dies | 2.0 | 12 | 12 to 15 | 128 | 68 | p99 1,390; every row was right |
+| the same, and nothing dies | 202 | 81 | 80 to 100 | 220 to 400, falling | stopped after 480, with 16% read | a p99 of 80 to 160 |
+LASTROW
+
+**The copy did not grow with the machines.** At 202 GB they were idle, and it moved about 30 MB/s in all. We had put the 20 GB run's 16 MB/s down to the pace, and so expected 100.
+But a target commits the shares of all its sources one at a time, since keys may repeat, and a batch of 128 KiB that is dealt to twenty targets is 6 KB for a commit.
+A batch now grows with its targets, up to 2 MiB. In the same stage of the move, 750,000 rows were then read in a second, against 280,000. That is one run of each, and the second build also had the latest changes to catching up.
+It is about the least pace, 4 MiB/s for each target, and the pace stays there because transactions have no room under the limit.
+
+**400 GB was not run.** The machines would have held it, and its first 28 GB loaded at 390 MB/s. We gave it up because the move and the audit would not have ended in the time that we had.

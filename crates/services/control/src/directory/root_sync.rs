@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use super::root::Standing;
 use super::rows::{Rows, Single};
 use super::{DirectoryLeader, Request, RootRequest};
-use crate::agent::Agent;
 use crate::cells::CellRequest;
-use crate::node_sync::PATIENCE;
+use crate::node::agent::Agent;
+use crate::node::node_sync::PATIENCE;
 use crate::placement::{Health, Node, REPLICAS};
 use crate::record::{CellRecord, Change, Subject, Succession, Version};
 use crate::{Error, Result};
@@ -232,7 +232,7 @@ impl DirectoryLeader {
     /// Whether there are nodes enough that could each lead a partition with this demand.
     pub(super) fn has_room_for(&self, demand: &Demand) -> bool {
         let mut fleet = self.mirrored_fleet();
-        self.weigh(&mut fleet, demand);
+        self.autopilot().weigh(&mut fleet, demand);
         fleet.nodes().filter(|node| node.is_open() && !node.is_full).count() >= REPLICAS
     }
 }

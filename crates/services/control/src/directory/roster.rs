@@ -8,7 +8,7 @@ use rookery_runtime::{CellId, NodeId, NodeInfo};
 use super::room::Room;
 use super::rows::{EXCLUSIVE, Rows};
 use super::{DirectoryLeader, RootRequest};
-use crate::node_sync::PATIENCE;
+use crate::node::node_sync::PATIENCE;
 use crate::record::{Change, Member, Subject};
 use crate::{Error, Result};
 
@@ -17,7 +17,7 @@ impl DirectoryLeader {
         let info = NodeInfo { cell: Some(self.cell()), ..info };
         let mut rows = Rows::locking(&self.leader).await?;
         if self.cell() == CellId::FIRST {
-            self.note_place(&mut rows, &info).await?;
+            self.as_root().note_place(&mut rows, &info).await?;
         }
         let members = rows.members(EXCLUSIVE).await?;
         if members.iter().any(|member| member.info == info) {

@@ -23,7 +23,7 @@ use rookery_transaction::MovePriority;
 use super::DirectoryLeader;
 use super::reservation::Reservation;
 use super::rows::{Rows, SHARED, Single};
-use crate::node_sync::PATIENCE;
+use crate::node::node_sync::PATIENCE;
 use crate::placement::Fleet;
 use crate::record::{Author, Change, PartitionRecord, Provenance, TenantRecord};
 use crate::revocations::Withdrawer;
@@ -33,6 +33,7 @@ const POLL_PAUSE: Duration = Duration::from_millis(100);
 const NEEDS_UPGRADE: &str = "a database can be split or merged only after `rookery fleet upgrade`";
 /// More than a tenant ever has (S4).
 const ORDERS_PER_SALVAGE: u64 = 1 << 32;
+const TRANSFER_PATIENCE: Duration = Duration::from_secs(4);
 
 impl DirectoryLeader {
     /// Of `scheme.partitions` only the number counts. The tenant's own are used first, in order, so
@@ -48,7 +49,10 @@ impl DirectoryLeader {
             return Err(Error::Refused(NEEDS_UPGRADE.into()));
         }
         let room = self.room_for_tenant(name).await;
-        let (mut rows, mut record) = self.lock_tenant(name, |it| it.id == id).await?;
+        let (mut rows, mut record) = match provenance.author {
+            Author::Operator => self.lock_between_transfers(name, id).await?,
+            Author::Autopilot { .. } => self.lock_tenant(name, |it| it.id == id).await?,
+        };
         if record.is_restoring() {
             return rows.conclude(Err(Error::restoring(name))).await;
         }
@@ -69,7 +73,7 @@ impl DirectoryLeader {
         }
         let members = rows.members(SHARED).await?;
         let (first_born, mut reservations) = (record.partitions.len(), Vec::new());
-        let mut division = self.divide(&record, count);
+        let mut division = self.autopilot().divide(&record, count);
         if !record.is_split()
             && let Some(leader) = self.directory.census.lock().leader(record.home().id)
         {
@@ -77,7 +81,7 @@ impl DirectoryLeader {
         }
         while scheme.partitions.len() < count {
             let mut fleet = self.fleet(members.clone());
-            self.weigh_for(&division, &mut fleet);
+            self.autopilot().weigh_for(&division, &mut fleet);
             let (born, reservation) =
                 self.conceive_beside(&mut rows, &fleet, &record.partitions).await?;
             division.newborn.push(born.clone());
@@ -102,10 +106,33 @@ impl DirectoryLeader {
         rows.set_target(id, record.schemes_ordered, &scheme).await?;
         rows.set_provenance(id, provenance).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
-        self.begin_division(&record, division);
+        self.autopilot().begin_division(&record, division);
         reservations.into_iter().for_each(|reservation| reservation.hand_to_mirror());
         self.nudge_steward();
         Ok(record)
+    }
+
+    /// The autopilot transfers leaders all day, each in a moment, and no order should be refused for that.
+    async fn lock_between_transfers(
+        &self,
+        name: &str,
+        id: TenantId,
+    ) -> Result<(Rows, TenantRecord)> {
+        let is_transferring = |it: &PartitionRecord| {
+            it.moving
+                .as_ref()
+                .is_some_and(|to| to.voters.iter().all(|node| it.replicas.contains(node)))
+        };
+        let env = self.cluster().env();
+        let deadline = env.now() + TRANSFER_PATIENCE;
+        loop {
+            let (rows, record) = self.lock_tenant(name, |it| it.id == id).await?;
+            if !record.partitions.iter().any(is_transferring) || env.now() >= deadline {
+                return Ok((rows, record));
+            }
+            drop(rows);
+            env.sleep(super::RETRY_PAUSE).await;
+        }
     }
 
     /// Another partition for a tenant. The point of that is to be led from another node.
@@ -124,7 +151,7 @@ impl DirectoryLeader {
         // The tenant's own nodes look busy with the very load that is being divided.
         let is_relieved = |node| {
             siblings.iter().any(|it| it.replicas.contains(&node))
-                && self.has_room_but_for_processor(node)
+                && self.autopilot().has_room_but_for_processor(node)
         };
         let mut birth =
             self.conceive(rows, &fleet.starting_with_fewest(leads, is_relieved)).await?;
@@ -262,7 +289,7 @@ impl DirectoryLeader {
         for partition in record.partitions.iter_mut().filter(|it| !kept.contains(&it.id)) {
             partition.retired_at.get_or_insert(now);
         }
-        self.end_division(&record, kept);
+        self.autopilot().end_division(&record, kept);
         record.splitting = false;
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
     }

@@ -9,8 +9,8 @@ use super::handovers::Handovers;
 use super::latency::{RecentLatency, Served};
 use super::tails::Tails;
 use crate::api::NodeLoad;
-use crate::directory::DirectoryLeader;
-use crate::machine::Readings;
+use crate::directory::roles::Autopilot;
+use crate::node::machine::Readings;
 
 /// Fewer writes of the log than this say nothing of a disk.
 const LOG_WRITES_MIN: u64 = 5;
@@ -45,7 +45,7 @@ impl Monitor {
     }
 }
 
-impl DirectoryLeader {
+impl Autopilot {
     pub(in crate::directory) fn monitor(&self) -> parking_lot::MutexGuard<'_, Monitor> {
         self.directory.monitor.lock()
     }

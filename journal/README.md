@@ -169,6 +169,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Records of runs
 - [Benchmark runs, and the goals that they met or missed](benchmark-runs.md)
+- [The whole fleet, and a large split, on separate machines](separate-machines.md)
 - [First figures beside PostgreSQL](first-figures.md)
 - [The baseline](baseline.md)
 - [What the fixes since 371472b cost](what-the-fixes-cost.md)

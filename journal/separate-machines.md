@@ -29,12 +29,19 @@ PostgreSQL has six primaries with two standbys each, and that tenant has one pri
 | | 30,000 | 90 | 30,023 | 198 | 5.8, 44 | 10,006, 7,708 | 14.7 | 9%, 41% |
 | | 18,000 | 90 | 18,018 | 3 | 3.7, 26 | 6,003, 77 | 12.1 | 4%, 27% |
 | a quick build with the autopilot of 4195d2ba; a machine was lost for good in second 111 | 60,000 | 900 | 34,727 | 521 | 49.7, 725 | 9,048, 10,000 | | 6%, 14% |
-MOREROWS
+| a later quick build, on a new cluster, with that machine replaced | 18,000 | 90 | 18,019 | 328 | 12.3, 53 | 6,004, 59 | 13.4 | 33%, 6% |
+| | 30,000 | 90 | 28,840 | 517 | 19.8, 81 | 9,436, 10,000 | 15.7 | 8%, 41% |
+| 1de146b7 as shipped, on a new cluster | 18,000 | 90 | 18,023 | 422 | 12.4, 67 | 6,013, 51 | 11.7 | 12%, 15% |
+| | 12,000 | 90 | 12,015 | 188 | 10.2, 44 | 3,999, 54 | 10.0 | 28%, 7% |
+| | 30,000 | 90 | 30,024 | 354 | 15.1, 66 | 10,007, 130 | 13.3 | 17%, 17% |
 
 Every answer was right in all of them, and so was every tenant's data. The loss of a machine was not planned. Its logs went with it, so the cause is unknown; the other nodes had used 2.6 GB of memory at most.
 In the rows before that one no pool could be retired, by a mistake in the client that 7bbe7c63 mends. So a leader that the autopilot moved was forwarded to for good.
 
-**What binds.**
+**No rate was found at which Rookery keeps the limit here.** Its rows at low rates were taken just after a load, and with far more stolen time than PostgreSQL's. That may explain some of the gap, which was not traced.
+Its median transaction took about twice PostgreSQL's in the quieter runs too.
+
+**What binds at 60,000.**
 - *The processors, and half of their work is the network's.* A machine's round trip grows from about 2.7 cores of its four, and none of the shipped build's averaged more than 3.2. Of that the node has 1.5 to 1.8, and the tunnel and the kernel's threads 1.2 to 1.3.
   The clients' machines used 1.6 cores at most.
 - *Then the pools.* They hold 30 ms of traffic. Once a transaction takes that long a large tenant queues in its client, which is where the p99s of seconds come from.
@@ -65,7 +72,7 @@ Clients connect to any node, and the autopilot is off. A transfer is five statem
 | | 20 | 12 | 12 to 15 | about 90 | stopped after 420, in the comparison | a p99 of about 100 in the copy's 240 s; then slowed to 1,370 tps, though catching up was gaining |
 | quick, with [wider catch-up](gaining-on-the-writers.md); the home's leader dies | 2.0 | 12 | 12 to 15 | 128 | 68 | p99 1,390; every row was right |
 | the same, and nothing dies | 202 | 81 | 80 to 100 | 220 to 400, falling | stopped after 480, with 16% read | a p99 of 80 to 160 |
-LASTROW
+| and with batches that grow; the home's leader dies | 152 | 81 | 80 to 100 | 110 to 320, falling | **not finished:** the copy took 740, and it was stopped in catching up | see below |
 
 **The copy did not grow with the machines.** At 202 GB they were idle, and it moved about 30 MB/s in all. We had put the 20 GB run's 16 MB/s down to the pace, and so expected 100.
 But a target commits the shares of all its sources one at a time, since keys may repeat, and a batch of 128 KiB that is dealt to twenty targets is 6 KB for a commit.

@@ -9,8 +9,8 @@
    It needs as many machines as hold three copies, at 32 GiB of disk each.
 
 ## The machines
-They are virtual, with four AMD EPYC cores, 16 GiB and 25 GB of free disk, on shared hosts. Their traffic goes through tunnels that run on their own cores. A round trip under load is 1.5 to 5 ms, and a flush is made to take 2 ms.
-Up to 12% of a server's time was stolen over a run, and up to 41% of a client's. Three clients' machines were replaced for that after the first runs, and no server. **Every row is one run.**
+They are virtual, with four AMD EPYC cores, 16 GiB and 25 GB of free disk, on shared hosts. Their traffic goes through tunnels that run on their own cores. A round trip under load is mostly 1 to 5 ms, and a flush is made to take 2 ms.
+Up to 33% of a server's time was stolen over a run, and up to 41% of a client's. Three clients' machines were replaced for that after the first runs, and no server. **Every row is one run.**
 
 ## The fleet on six machines
 Tenants are those of `make larkspur`, with 3 GiB of products. A third of the rate comes from one more tenant, with 600 connections, no products, and payments for half of its transactions.
@@ -72,11 +72,30 @@ Clients connect to any node, and the autopilot is off. A transfer is five statem
 | | 20 | 12 | 12 to 15 | about 90 | stopped after 420, in the comparison | a p99 of about 100 in the copy's 240 s; then slowed to 1,370 tps, though catching up was gaining |
 | quick, with [wider catch-up](gaining-on-the-writers.md); the home's leader dies | 2.0 | 12 | 12 to 15 | 128 | 68 | p99 1,390; every row was right |
 | the same, and nothing dies | 202 | 81 | 80 to 100 | 220 to 400, falling | stopped after 480, with 16% read | a p99 of 80 to 160 |
-| and with batches that grow; the home's leader dies | 152 | 81 | 80 to 100 | 110 to 320, falling | **not finished:** the copy took 740, and it was stopped in catching up | see below |
+| and with batches that grow; the home's leader dies | 152 | 81 | 80 to 100 | 110 to 320, falling | **stopped after 1,920, before the handover** | see below |
 
 **The copy did not grow with the machines.** At 202 GB they were idle, and it moved about 30 MB/s in all. We had put the 20 GB run's 16 MB/s down to the pace, and so expected 100.
 But a target commits the shares of all its sources one at a time, since keys may repeat, and a batch of 128 KiB that is dealt to twenty targets is 6 KB for a commit.
 A batch now grows with its targets, up to 2 MiB. In the same stage of the move, 750,000 rows were then read in a second, against 280,000. That is one run of each, and the second build also had the latest changes to catching up.
 It is about the least pace, 4 MiB/s for each target, and the pace stays there because transactions have no room under the limit.
+
+The last run, by its stages. Its tenant was loaded in 501 s, and all nodes were then restarted on the new build.
+
+| stage | seconds | tps | each second's p99: median, worst |
+| --- | --- | --- | --- |
+| the last of the rest | 11 | 4,960 | 110, 167 |
+| copying | 117 | 5,010 | 111, 231 |
+| the machine of the home's leader is destroyed | 5 | 4,930 | 790, 1,688 |
+| copying, which went on 19 s after that | 617 | 5,000 | 120, 446 |
+| catching up, with writers delayed by up to 80 ms | 555 | 5,000 | 166, 365 |
+| the same, by 160 ms | 431 | 4,410 | 27,000, 51,000 |
+| the same, by 320 ms | 26 | | up to 65,000 |
+| comparing | about 170 | | |
+
+Ninety transfers met an error, all in the failover. **Catching up binds it:** it made 40,000 to 45,000 keys a second, all through the home, against the writers' 25,000. Its rounds took 440, 272, 148, 73, 45 and 23 s.
+So it was gaining, but the delay still doubled five times. At 160 ms, 1,000 connections could no longer send 5,000 tps, and the long times are of their queue.
+
+Our time on the machines ended there, so **there was no handover, and no audit of each row.** Under load, in the old layout, the three tables had as many rows as were loaded, and the balances had the right sum.
+That would not show a transfer that was lost or doubled whole.
 
 **400 GB was not run.** The machines would have held it, and its first 28 GB loaded at 390 MB/s. We gave it up because the move and the audit would not have ended in the time that we had.

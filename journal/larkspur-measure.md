@@ -153,6 +153,21 @@ So it has 1.48, 1.80 and 1.63 times PostgreSQL's rate, at 0.58 to 0.63 of its pr
 After each, four nodes were tried at 40,000 tps for 135 s, which left time for one or two trials. All four failed and were void, at 150 to 162 µs, with the busiest node at 86 to 90% and the idlest at 63 to 76.
 We did not keep the reason for the voids, so moving the password's hashing has not been shown to help.
 
+## 03a1509a
+That build adds huge pages and even nodes. Half of its pools can be retired again: [from 8b2e4dc8 on none could](evening-out-a-full-fleet.md), so the runs since then had none.
+Three searches each found 23,600 tps, at 157, 167 and 156 µs. PostgreSQL beside it had 14,490, 14,490 and 15,210, at 302, 300 and 268.
+
+At 40,000 tps, four nodes failed five trials at 141 to 161 µs, with a worst p99 of 66 to 145 ms. Four of those were void, since the clients' lag had a p99 of 5.2 to 5.8 ms.
+Five nodes passed at once in one run. In another there was time for one trial, which failed at 56 ms and was void.
+
+pgbench at scale 10 with 128 clients, for 8 s each, on loopback and tmpfs, with three nodes on eight cores. The builds ran in turn, and only the later is guided by a profile.
+
+| tps | 0e127a4 | 03a1509a |
+| --- | --- | --- |
+| select-only | 66,219, 63,212, 58,139 | 66,513, 63,689, 66,680 |
+| simple-update | 14,005, 15,268, 13,235 | 17,625, 14,827, 17,356 |
+| tpcb-like | 5,521, 5,345, 5,383 | 6,115, 4,789, 6,008 |
+
 ## Left out
 PgBouncer (1.18 has no prepared statements in transaction mode, and a pool for each role would not stay warm), a database for each of PostgreSQL's tenants (7 MB each, 200 GB in all),
 several primaries a node (a failover would spread better, but there would be more logs under the one cap), slow reads, and a limit on memory.

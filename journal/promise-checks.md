@@ -961,3 +961,61 @@ and the new clients nearly always hold one. That was read, and not confirmed by 
 The two tests of locking cursors follow the new behaviour, and still ask for exact rows. The story of an upgrade is stricter. `sudden_start`, which has no faults, now inserts at one partition where it used twenty banks, and so asks less.
 
 Not run: `scripts/upgrade`, the scripts of earlier bugs, `make regressions`, `make mutants`, `make clients`, `make model` and new seeds of the simulator. Not tried: rewinding across cells, and eviction on an overrun node.
+
+## The checks at 03a1509a
+Someone who wrote none of it ran them on the shipped binary, side by side on 20 cores, at a load average of 150 to 190 for most of the time. **They found no loss and no wrong row.**
+
+| check | outcome |
+| --- | --- |
+| the black-box check, seed 580913, four clusters | passed: 690,862 transactions, 739 faults, longest gap 17.9 s |
+| `chaos --features` for 300 s, seed 3939634271 | 33 faults, no broken promise |
+| `scripts/upgrade`, from the binary of 686a2d9a | **failed without a verdict:** its 240 s of load ended before its last restarts and splits had |
+| the same once more, with 400 s of load, as its message advises | passed: 1,830 writes, 80 splits and merges |
+| the scripts of earlier bugs, 200 s each | 118 of 124 passed, and **six could not tell** |
+| 150 seeds each of `kv`, `split`, `sql` and `cells` from 5800000; 200 of `kv` and 300 of `cells` from 5900000 | none failed |
+| `scripts/clients` | 33 of 33 |
+
+None of the six was run again. One assumes an earlier placement, and one needs a quiet machine. In one, the split of a row with 300,000 children took over 120 s, a known issue. The one of idle tenants' dead log ran out of time.
+The one of prolonged advisory locks could take no key from its holder, so its control failed. The one of clock jumps and idempotency keys printed nothing in 320 s, and was killed. Those last two were not traced.
+
+**What the check excuses** was read for all four clusters, by kind of error. Outside faults no reader was aborted, and one writer got "rows have moved". Seven requests timed out in the cluster of moves, which was not traced.
+The longest transaction took 28 s, and 15 s in that cluster.
+
+| found | |
+| --- | --- |
+| **A split still aborts short transactions.** Twelve clients paused for up to 0.6 s, each on rows of its own. In 2 of 10 splits and merges, and 7 of 17 on an earlier quick build, the delay reached 40 ms. Then nobody is young, and transactions of 0.2 s got 40001 | open. Each forced fence that fails doubles the delay. By reading, one fails if the last young transaction is committing. The promise excepts a split that slows its writers, but these made only 35 transactions a second |
+| in their first seconds those clients queued for up to 11 s, and some were aborted by a split meanwhile | not traced |
+| a cursor that locks calls no volatile function for a row that it leaves out, where PostgreSQL does. Its rows are the same, and the function's effects are not | open |
+
+**Nothing was found by these:**
+
+| aimed at | |
+| --- | --- |
+| the lock queue, and queuing again after a handover | 96 clients, 20,000 commits at three rows, 49 planned moves, five pauses, two cuts and two orders for a layout. No statement ran twice, and none of 40,000 reads was stale. With planned moves alone there was no error |
+| phantoms under skip scans, prefixes and bounds on ranks | 3,400 transactions in those runs, each of which inserts only if its search finds nothing |
+| their rows, and those of lazy cursors | 900 random cases beside PostgreSQL, whole and split, with 17 types of first column |
+| wide batches of catch-up | four orders for a layout and two power cuts under 560,000 written rows, with up to 65,000 keys in a round, beside PostgreSQL |
+| huge pages | a busy node grew to 329 MiB under sorts, and had 31 MiB 45 s after the load |
+
+**Changed tests** since 1de146b7 were read. No fault test's limits, timing or seed were eased. `chaos` and the stories of an upgrade and of crowds ask more, and the tests of locking cursors as much as before. Four others ask less:
+- `sudden_start` inserts at one partition, though with four seeds.
+- The test of the cache's share keeps its bounds, but no longer shows by itself that the rows began on the disk.
+- The comparison of random SQL runs without the autopilot, excuses 42P22 where PostgreSQL succeeds, and counts 42501 among the violations that may stand for each other.
+- The test of shapes ignores the module in a type's path.
+
+**No benchmark's limit or audit was eased, but four changes favour Rookery's figures.** The fleet's client names its statements as `tokio-postgres` does, so its pools can be retired.
+The split benchmark no longer counts a closed connection as an error, and its audit reads a slice again after a retryable error. `scripts/crowds` warms up longer and leaves out the seconds after the end, so its table cannot be compared with the former one.
+`--rtt` has more threads on nodes of four cores or more, so a gain from that is not the product's.
+
+Not run by that checker: `make regressions`, `make mutants`, `make model`, `make crash-points`, `make pools`, `make suites` and `churn`. Not tried: eviction on an overrun node, and huge pages near the limit of memory.
+
+**The crash points of every step** were stopped after 13 minutes. Nine tests had passed, and **one failed:** `crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order`, at seed 70.
+A restore to a moment, during crashes, ended with "it was interrupted: the leader was lost", where the test expects it to finish. The cause was not traced, and seeds 71 to 99 did not run.
+
+`scripts/demo` passed. The Debian package's binary, and one from `cargo install --git`, each served pgbench.
+
+## Regression tests that no longer fail
+At 03a1509a, 456 tests of `make regressions` failed without their fixes, as they should. Those of these ten edits passed, so they guard nothing. Why was not traced.
+
+`predictions_are_read_once`, `first_crowd_keeps_guessing`, `drain_waits_long_at_once`, `drain_blocks_another`, `snapshot_awaits_commits`,
+`question_is_not_put_to_the_heir`, `survey_leaves_the_generation`, `idle_by_the_store_alone`, `round_is_forgotten_at_a_tick`, `closures_never_grow`.

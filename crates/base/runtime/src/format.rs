@@ -29,8 +29,9 @@ impl Format {
     pub const FIVE: Format = Format(5);
     pub const SIX: Format = Format(6);
     pub const SEVEN: Format = Format(7);
+    pub const EIGHT: Format = Format(8);
     /// The newest that this build reads.
-    pub const NEWEST: Format = Format::SEVEN;
+    pub const NEWEST: Format = Format::EIGHT;
 
     /// The one that encoded bytes are in, for a type that has had several shapes.
     #[inline]

@@ -120,8 +120,6 @@ pub struct LocalTransaction {
     sequence_round: Option<u64>,
     /// The successor's, for the present statement.
     forwarded_ids: std::ops::Range<u64>,
-    /// Some ranges that its stand-in holds, the latest first.
-    forwarded_ranges: Vec<LockRequest>,
     /// The catalog's version in its stand-in's `candidate`.
     pub(crate) forwarded_candidate: Option<SchemaVersion>,
     calls: usize,
@@ -198,7 +196,6 @@ impl LocalTransaction {
             was_held_up: false,
             confirmed: false,
             sequence_round: None,
-            forwarded_ranges: Vec::new(),
             forwarded_candidate: None,
             forwarded_ids: 0..0,
             calls: 0,
@@ -578,7 +575,6 @@ impl LocalTransaction {
         self.savepoints = savepoint.0;
         self.last_claim = None;
         self.conditional.keep();
-        self.forwarded_ranges.clear();
         let mut left = Some(usize::MAX);
         while let Some(count) = left {
             let mut shared = self.leader.shared();
@@ -1072,10 +1068,9 @@ struct Relocking<'a> {
 impl Drop for Relocking<'_> {
     fn drop(&mut self) {
         let Some(kept) = self.kept.take() else { return };
-        let LocalTransaction { leader, owner, mode, last_claim, forwarded_ranges, .. } =
+        let LocalTransaction { leader, owner, mode, last_claim, .. } =
             self.transaction;
         (*mode, *last_claim) = (Mode::GaveWay(kept), None);
-        forwarded_ranges.clear();
         let mut shared = leader.shared();
         shared.readers.viewers.insert(*owner);
         leader.release_locks(&mut shared, *owner);

@@ -154,6 +154,15 @@ impl Ceilings {
         }
     }
 
+    /// For a range that has been locked here, and whose keys may be inserted without another word. The next
+    /// survey or key map meets its lock.
+    pub fn note_range(&self, index: IndexId, access: Access) {
+        if access.covers(Access::EXCLUSIVE) {
+            self.end(index);
+            self.maps.end_generation(index);
+        }
+    }
+
     pub fn end(&self, index: IndexId) {
         self.all.lock().remove(&index);
     }

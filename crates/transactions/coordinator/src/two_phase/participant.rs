@@ -421,6 +421,9 @@ impl Coordinator {
         if let Some((index, key, access)) = request.locked_key() {
             site.ceilings.note(&lookup(index, key, access, kv::Sees::Everything), false);
         }
+        if let Some((index, access)) = request.locked_range() {
+            site.ceilings.note_range(index, access);
+        }
         Ok(returned)
     }
 

@@ -70,15 +70,9 @@ impl CarriedLock {
         let CarriedKeys::One(key) = &self.keys else { return None };
         Some((self.index, key, self.access))
     }
-}
 
-impl LockRequest {
-    /// Whether it is a range whose holder has `other` too.
-    pub fn spans(&self, other: &LockRequest) -> bool {
-        let Span::Range(range) = &self.span else { return false };
-        self.index == other.index
-            && self.access.covers(other.access)
-            && range.covers(&other.to_range())
+    pub fn range(&self) -> Option<(IndexId, Access)> {
+        matches!(self.keys, CarriedKeys::Range(_)).then_some((self.index, self.access))
     }
 }
 

@@ -110,8 +110,13 @@ impl LockTable {
     /// UNDO-2.
     pub(super) fn note_use(&mut self, owner: GlobalTxnId, claim: &LockRequest) {
         if !self.unused_table_locks.is_empty() && !claim.is_table_lock() {
-            self.unused_table_locks.retain(|it| (it.0, it.1) != (owner, claim.index));
+            self.use_table_locks(owner, claim.index);
         }
+    }
+
+    /// UNDO-2. Something may be read under those that `owner` holds on `index`.
+    pub fn use_table_locks(&mut self, owner: GlobalTxnId, index: IndexId) {
+        self.unused_table_locks.retain(|it| (it.0, it.1) != (owner, index));
     }
 
     /// Undoes some of `owner`'s locks that came after `savepoint`, from among its first `count`. Until it

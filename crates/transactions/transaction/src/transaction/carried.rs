@@ -10,15 +10,12 @@ use rookery_runtime::format;
 
 use super::Mode;
 use crate::commit::outcome::{LANES, TRANSACTIONS};
-use crate::locks::{LockRequest, Span};
+use crate::locks::LockRequest;
 use crate::transfer::forwarded::{
     ForwardedAnswer as Answer, ForwardedCall as Call, ForwardedCommit, LockManner,
 };
 use crate::transfer::forwarding::is_remote;
 use crate::{CommitRecord, GlobalTxnId, LocalTransaction};
-
-/// A statement that writes what it has scanned asks for no lock within the last few ranges.
-const KNOWN_RANGES_MAX: usize = 8;
 
 /// Unique ids are fetched this many at a time, and again when half are used.
 const IDS_FETCHED: u32 = 1 << 17;
@@ -100,14 +97,12 @@ impl LocalTransaction {
         }
     }
 
+    /// STAND-IN-3.
     pub(super) async fn forward_lock(
         &mut self,
         lock: LockRequest,
         manner: LockManner,
     ) -> kv::Result<bool> {
-        if self.forwarded_ranges.iter().any(|range| range.spans(&lock)) {
-            return Ok(true);
-        }
         // The stand-in keeps all that it is granted, and may have waited.
         self.conditional.keep();
         self.has_waited = true;
@@ -115,13 +110,8 @@ impl LocalTransaction {
         let call =
             Call::Lock { lock: crate::locks::CarriedLock::new(&lock), manner, advice, timeout };
         let is_granted = self.forward(call).await?.is_true();
-        if is_granted && matches!(self.mode, Mode::Writing) {
-            if let Span::Range(_) = lock.span {
-                self.forwarded_ranges.truncate(KNOWN_RANGES_MAX - 1);
-                self.forwarded_ranges.insert(0, lock);
-            } else if !lock.access.writes().is_empty() {
-                self.last_claim = Some(lock);
-            }
+        if is_granted && !lock.access.writes().is_empty() {
+            self.last_claim = Some(lock);
         }
         Ok(is_granted)
     }

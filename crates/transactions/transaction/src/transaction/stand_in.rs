@@ -8,6 +8,9 @@
 //!             obeys none that is lower than one it has obeyed, or than that of a leader with its view.
 //!             So nobody can go around a stand-in that knows something which the next does not.
 //! STAND-IN-2. It is rolled back once it has not been called for a while. No answer depends on when.
+//! STAND-IN-3. It is asked for every lock, even one that it holds. Asking also tells key maps and ceilings of a key,
+//!             shows that a table's lock was used (UNDO-2), and chooses a view. Before format 8, a caller may
+//!             leave out those within a range that it has asked for.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,8 +19,9 @@ use std::time::Duration;
 
 use rookery_kv::{self as kv, Transaction};
 use rookery_multiraft::{Commit, RunId, View};
+use rookery_runtime::format::{self, Format};
 use rookery_runtime::panic::Mutex;
-use rookery_runtime::{Link, Moment, format};
+use rookery_runtime::{Link, Moment};
 use serde_bytes::ByteBuf;
 use tokio::sync::oneshot;
 
@@ -278,11 +282,18 @@ impl StandIn {
                 if at.advice != **advice {
                     at.advise(**advice);
                 }
-                Ok(Answer::Flag(match manner {
-                    LockManner::Wait => at.take(lock.to_request()).await.map(|_| true)?,
-                    LockManner::IfFree => at.lock_if_free(lock.to_request()).await?,
-                    LockManner::UnlessTaken => at.lock_unless_taken(lock.to_request()).await?,
-                }))
+                let request = lock.to_request();
+                let index = request.index;
+                let is_granted = match manner {
+                    LockManner::Wait => at.take(request).await.map(|_| true)?,
+                    LockManner::IfFree => at.lock_if_free(request).await?,
+                    LockManner::UnlessTaken => at.lock_unless_taken(request).await?,
+                };
+                // STAND-IN-3.
+                if at.leader.format() < Format::EIGHT {
+                    at.leader.shared().locks.use_table_locks(at.owner, index);
+                }
+                Ok(Answer::Flag(is_granted))
             }
             Call::LockAscending(index, keys, range) => {
                 at.lock_ascending(*index, &borrowed(keys), range).await.map(Answer::Flag)
@@ -341,7 +352,6 @@ impl StandIn {
             }
             Call::ReleaseLocks => {
                 at.leader.release_locks(&mut at.leader.shared(), at.owner);
-                at.forwarded_ranges.clear();
                 if let Mode::Writing = at.mode {
                     at.mode = Mode::Reading;
                 }

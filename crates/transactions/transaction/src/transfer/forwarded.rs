@@ -143,6 +143,11 @@ impl Forwarded {
     pub fn locked_key(&self) -> Option<(IndexId, &[u8], Access)> {
         if let ForwardedCall::Lock { lock, .. } = &*self.call { lock.key() } else { None }
     }
+
+    /// The index in which it asks to lock a range, if it does.
+    pub fn locked_range(&self) -> Option<(IndexId, Access)> {
+        if let ForwardedCall::Lock { lock, .. } = &*self.call { lock.range() } else { None }
+    }
 }
 
 impl ForwardedCall {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
 use crate::sample::Sample;
@@ -34,6 +35,20 @@ pub trait Transaction: Send {
         access: Access,
         sees: Sees,
     ) -> Result<Option<Vec<u8>>>;
+
+    /// [`Transaction::get`] of a unique key that is probably free, seeing every write. A split tenant may then
+    /// prove it absent without asking each partition.
+    ///
+    /// That proof knows only the keys that were locked with [`Access::EXCLUSIVE`] before they were inserted, by a
+    /// read or by [`Transaction::lock_range`]. So this is never for a key that is unique by holding a row's key or id.
+    fn claim_new<'a>(
+        &'a mut self,
+        index: IndexId,
+        key: &'a [u8],
+        access: Access,
+    ) -> BoxFuture<'a, Result<Option<Vec<u8>>>> {
+        self.get(index, key, access, Sees::Everything)
+    }
 
     /// [`Transaction::get`] of the first of `keys`, for a query that only reads. It gives at least one, and stops short if they are large.
     async fn get_many(
@@ -322,7 +337,7 @@ pub trait RangeReader: Send + Sync {
         self: Arc<Self>,
         part: KeyRange,
         size_max: IndexSize,
-    ) -> futures::future::BoxFuture<'static, Result<RangeStart>>;
+    ) -> BoxFuture<'static, Result<RangeStart>>;
 
     /// Among neighbours a statement keeps to its own turns.
     fn is_among_neighbours(&self) -> bool;

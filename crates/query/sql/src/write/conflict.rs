@@ -214,7 +214,7 @@ impl OnConflict {
             _ => ENTRY_PROBE,
         };
         let found =
-            context.kv.get(index.index.entries, &key, access, Sees::Everything).await.sql()?;
+            context.kv.claim_new(index.index.entries, &key, access).await.sql()?;
         Ok(found.map(|entry| if is_row { key } else { row::pointer(&entry).to_vec() }))
     }
 }

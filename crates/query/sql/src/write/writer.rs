@@ -488,7 +488,7 @@ impl TableWriter {
         key: &[u8],
         values: &[Value],
     ) -> Result<()> {
-        let holder = context.kv.get(index.index.entries, key, Access::EXCLUSIVE, Sees::Everything);
+        let holder = context.kv.claim_new(index.index.entries, key, Access::EXCLUSIVE);
         match holder.await.sql()? {
             None => Ok(()),
             Some(_) => Err(violation::duplicate(context, &self.table, index, values)?),

@@ -5,6 +5,7 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_coordinator::TenantTransaction;
 use rookery_kv::{
     Access, IndexId, IndexSize, KeyRange, PackedRows, Pair, Result, Savepoint, Scan, SchemaVersion,
@@ -202,6 +203,17 @@ impl Spread for Traced {
     }
 }
 
+impl Traced {
+    fn note_lookup(&mut self, index: IndexId, key: &[u8], access: Access, found: &Result<Option<Vec<u8>>>) {
+        self.note_key_lock(index, key, access, *found == Ok(None));
+        match found {
+            Ok(Some(row)) => self.note_read(index, key, row, access),
+            Ok(None) => self.note(Act::Miss, index, key, &[]),
+            Err(_) => {}
+        }
+    }
+}
+
 #[async_trait]
 impl Transaction for Traced {
     async fn get(
@@ -216,13 +228,24 @@ impl Transaction for Traced {
             return self.inner.kv().get(index, key, access, sees).await;
         }
         let found = self.inner.kv().get(index, key, access, sees).await;
-        self.note_key_lock(index, key, access, found == Ok(None));
-        let found = found?;
-        match &found {
-            Some(row) => self.note_read(index, key, row, access),
-            None => self.note(Act::Miss, index, key, &[]),
+        self.note_lookup(index, key, access, &found);
+        found
+    }
+
+    fn claim_new<'a>(
+        &'a mut self,
+        index: IndexId,
+        key: &'a [u8],
+        access: Access,
+    ) -> BoxFuture<'a, Result<Option<Vec<u8>>>> {
+        if self.reconnaissance.is_some() {
+            return self.get(index, key, access, Sees::Everything);
         }
-        Ok(found)
+        Box::pin(async move {
+            let found = self.inner.kv().claim_new(index, key, access).await;
+            self.note_lookup(index, key, access, &found);
+            found
+        })
     }
 
     async fn scan(&mut self, scan: &mut Scan) -> Result<Vec<Pair>> {

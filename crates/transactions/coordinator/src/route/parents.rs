@@ -101,7 +101,7 @@ impl Router {
             return Ok(Some(known));
         }
         let exists = lookup(index, key, Access::EXISTS, Sees::Everything);
-        let found = Box::pin(self.get_plainly(branches, exists)).await?.map(|it| it.0);
+        let found = Box::pin(self.get(branches, exists)).await?.map(|it| it.0);
         Ok(found.inspect(|&partition| self.parents.note(parent, partition)))
     }
 
@@ -115,7 +115,7 @@ impl Router {
         if found.is_none() {
             self.vouchers.spend(key);
             let claim = lookup(index, key, Access::EXCLUSIVE, Sees::Everything);
-            found = Box::pin(self.get_plainly(branches, claim)).await?.map(|it| it.0);
+            found = Box::pin(self.get(branches, claim)).await?.map(|it| it.0);
         }
         Ok(only(found.unwrap_or(self.anchor)))
     }

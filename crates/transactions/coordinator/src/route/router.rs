@@ -176,19 +176,20 @@ impl Router {
             && !self.layout.is_copied(index)
     }
 
-    pub async fn get(&mut self, branches: &mut Branches, lookup: Lookup) -> kv::Result<Found> {
-        if self.may_be_fresh(&lookup) || self.may_be_new(&lookup) {
-            return Box::pin(self.claim(branches, lookup)).await;
-        }
-        self.get_plainly(branches, lookup).await
-    }
-
-    /// Whether it is the check that a key is free, in an index that a key map could be kept for.
+    /// Whether a key map could answer this check that a key is free.
     fn may_be_new(&self, Lookup { index, key, access, sees }: &Lookup) -> bool {
         *sees == Sees::Everything
             && !access.writes().is_empty()
             && self.layout.scheme.placement(*index).can_be_parent()
             && self.whereabouts(*index, key).is_none()
+    }
+
+    /// See [`kv::Transaction::claim_new`]. No other lookup accepts a proof that its key is absent.
+    pub async fn claim_new(&mut self, branches: &mut Branches, lookup: Lookup) -> kv::Result<Found> {
+        if self.may_be_fresh(&lookup) || self.may_be_new(&lookup) {
+            return Box::pin(self.claim(branches, lookup)).await;
+        }
+        self.get(branches, lookup).await
     }
 
     /// Looks up a key that is probably new, at as few partitions as will prove that.
@@ -208,7 +209,7 @@ impl Router {
             self.fresh = Some((index, lookup.key.into_vec()));
             return Ok(None);
         }
-        let found = self.get_plainly(branches, lookup).await?;
+        let found = self.get(branches, lookup).await?;
         match streak {
             _ if found.is_some() || !inserts => {}
             Some(streak) => site.draws.forget_streak(streak),
@@ -253,7 +254,7 @@ impl Router {
         Ok(())
     }
 
-    pub async fn get_plainly(
+    pub async fn get(
         &mut self,
         branches: &mut Branches,
         lookup: Lookup,
@@ -382,7 +383,7 @@ impl Router {
             return Ok([known][..].into());
         }
         let exists = lookup(index, key, Access::EXISTS, Sees::Everything);
-        let found = Box::pin(self.get_plainly(branches, exists)).await?;
+        let found = Box::pin(self.get(branches, exists)).await?;
         Ok(found.map(|(partition, _)| partition).into_iter().collect())
     }
 
@@ -471,7 +472,7 @@ impl Router {
         patch: &[u8],
     ) -> kv::Result<bool> {
         let claim = lookup(index, key, Access::EXCLUSIVE, Sees::Everything);
-        let Some((holder, old)) = self.get_plainly(branches, claim.clone()).await? else {
+        let Some((holder, old)) = self.get(branches, claim.clone()).await? else {
             return Ok(false);
         };
         let row = cells::merge(&old, patch);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use rookery_kv::{
     self as kv, Access, IndexId, IndexSize, KeyRange, Pair, Read, Savepoint, Scan, SchemaVersion,
     Sees, SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId,
@@ -68,6 +68,17 @@ struct Borrowed {
     index: IndexId,
     key: Vec<u8>,
     rivals: Vec<Vec<u8>>,
+}
+
+impl Borrowed {
+    fn of(
+        mut branches: MutexGuard<'_, Branches>,
+        index: IndexId,
+        key: &[u8],
+    ) -> kv::Result<Option<Borrowed>> {
+        let rivals = branches.here()?.rivals(index, key).to_vec();
+        Ok((!rivals.is_empty()).then(|| Borrowed { index, key: key.to_vec(), rivals }))
+    }
 }
 
 enum Unsent {
@@ -545,12 +556,24 @@ impl Transaction for SplitTransaction {
             router.note_seen(index, (key, row), *holder);
         }
         if !access.writes().is_empty() {
-            let rivals = branches.here()?.rivals(index, key).to_vec();
-            drop(branches);
-            self.borrowed =
-                (!rivals.is_empty()).then(|| Borrowed { index, key: key.to_vec(), rivals });
+            self.borrowed = Borrowed::of(branches, index, key)?;
         }
         Ok(found.map(|(_, row)| row))
+    }
+
+    fn claim_new<'a>(
+        &'a mut self,
+        index: IndexId,
+        key: &'a [u8],
+        access: Access,
+    ) -> BoxFuture<'a, kv::Result<Option<Vec<u8>>>> {
+        Box::pin(async move {
+            let (mut branches, router) = self.enter().await?;
+            let claim = lookup(index, key, access, Sees::Everything);
+            let found = router.claim_new(&mut branches, claim).await?;
+            self.borrowed = Borrowed::of(branches, index, key)?;
+            Ok(found.map(|(_, row)| row))
+        })
     }
 
     async fn scan(&mut self, scan: &mut Scan) -> kv::Result<Vec<Pair>> {

@@ -364,7 +364,9 @@ impl Op {
                 Box::pin(lock(at, &it, wait, coordinator)).await.map(Answer::Flag)
             }
             Op::LockRange(index, range, access) => {
-                at.lock_range(index, &range, access).await.map(done)
+                at.lock_range(index, &range, access).await?;
+                ceilings.note_range(index, access);
+                Ok(Answer::Done)
             }
             Op::TryLockRange(index, range, access) => {
                 Box::pin(try_lock_range(at, index, range, access, coordinator))

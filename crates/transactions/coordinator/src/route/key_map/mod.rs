@@ -5,16 +5,17 @@
 //! Nothing is logged, so an insert still commits at one partition. A map is lost with its leader, and is
 //! built once going without has cost as much as building would (`build`). See `journal/key-maps.md`.
 //!
-//! Where a key is, is a hint. That a key is new is a proof (hazard H8), within one *generation*:
+//! Where a key is, is a hint. That a unique key is new is a proof (hazard H8), within one *generation*:
 //!
 //! KEYS-1. A generation is opened once at one leader of each partition, for one layout.
-//! KEYS-2. From then on, whoever inserts a key has *registered* it, or has locked it at every partition,
+//! KEYS-2. From then on, whoever inserts a unique key has *registered* it, or has locked it at every partition,
 //!         each of which marks it as *claimed*. Fresh keys do neither, so opening ends their ceilings,
-//!         and the survey for a new ceiling ends the generation.
+//!         and the survey for a new ceiling ends the generation. So does a range that is locked to be filled.
 //! KEYS-3. It is *complete* once the writers from before have ended, and all keys have then been read.
 //!         An orphan counts for its parent's key (PARENT-3).
 //! KEYS-4. A key is new to the first who registers it with a complete registrar, if it then locks it at an
 //!         anchor that still has that generation, and finds it not claimed there.
+//! KEYS-5. Other keys are inserted unannounced, so only [`kv::Transaction::claim_new`] asks for a proof.
 //!
 //! A registrar need not confirm that it leads. One that was deposed is still the only one of its
 //! generation, and whatever has passed it by has also come by the anchor.

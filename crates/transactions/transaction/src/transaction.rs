@@ -1068,8 +1068,7 @@ struct Relocking<'a> {
 impl Drop for Relocking<'_> {
     fn drop(&mut self) {
         let Some(kept) = self.kept.take() else { return };
-        let LocalTransaction { leader, owner, mode, last_claim, .. } =
-            self.transaction;
+        let LocalTransaction { leader, owner, mode, last_claim, .. } = self.transaction;
         (*mode, *last_claim) = (Mode::GaveWay(kept), None);
         let mut shared = leader.shared();
         shared.readers.viewers.insert(*owner);

@@ -213,8 +213,7 @@ impl OnConflict {
             None if is_row => PROBE,
             _ => ENTRY_PROBE,
         };
-        let found =
-            context.kv.claim_new(index.index.entries, &key, access).await.sql()?;
+        let found = context.kv.claim_new(index.index.entries, &key, access).await.sql()?;
         Ok(found.map(|entry| if is_row { key } else { row::pointer(&entry).to_vec() }))
     }
 }

@@ -204,7 +204,13 @@ impl Spread for Traced {
 }
 
 impl Traced {
-    fn note_lookup(&mut self, index: IndexId, key: &[u8], access: Access, found: &Result<Option<Vec<u8>>>) {
+    fn note_lookup(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+        found: &Result<Option<Vec<u8>>>,
+    ) {
         self.note_key_lock(index, key, access, *found == Ok(None));
         match found {
             Ok(Some(row)) => self.note_read(index, key, row, access),

@@ -185,7 +185,11 @@ impl Router {
     }
 
     /// See [`kv::Transaction::claim_new`]. No other lookup accepts a proof that its key is absent.
-    pub async fn claim_new(&mut self, branches: &mut Branches, lookup: Lookup) -> kv::Result<Found> {
+    pub async fn claim_new(
+        &mut self,
+        branches: &mut Branches,
+        lookup: Lookup,
+    ) -> kv::Result<Found> {
         if self.may_be_fresh(&lookup) || self.may_be_new(&lookup) {
             return Box::pin(self.claim(branches, lookup)).await;
         }
@@ -254,11 +258,7 @@ impl Router {
         Ok(())
     }
 
-    pub async fn get(
-        &mut self,
-        branches: &mut Branches,
-        lookup: Lookup,
-    ) -> kv::Result<Found> {
+    pub async fn get(&mut self, branches: &mut Branches, lookup: Lookup) -> kv::Result<Found> {
         let Lookup { index, access, sees, .. } = lookup;
         if self.reads_copy(index, access) {
             return Ok(branches

@@ -8,7 +8,6 @@ use rookery_layout::PartitionId;
 use rookery_multiraft::{Tally, Timestamp, View};
 use rookery_runtime::format;
 
-use super::Mode;
 use crate::commit::outcome::{LANES, TRANSACTIONS};
 use crate::locks::LockRequest;
 use crate::transfer::forwarded::{

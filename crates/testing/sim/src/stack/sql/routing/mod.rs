@@ -1,6 +1,8 @@
 //! What a split tenant's statements ask of other partitions, and that asking less changes no answer.
 
+mod absences;
 mod beginnings;
+mod carried_locks;
 mod keys;
 mod made_rows;
 mod queues;
@@ -17,9 +19,10 @@ use rookery_control::api::{Cut, SplitDatabase};
 use rookery_layout::{Declaration, DeclaredPlacement};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
-use super::{SqlStack, name};
+use super::{SqlStack, name, voters_of};
 use crate::fleet::Fleet;
 use crate::run;
+use crate::stack::Stack;
 use crate::world::{Process, World};
 
 const MACHINES: usize = 5;
@@ -34,7 +37,7 @@ struct Story {
 /// The first column of each row, or the SQLSTATE.
 async fn ask(client: &Client, sql: &str) -> Result<Vec<String>, String> {
     let first = |message| match message {
-        SimpleQueryMessage::Row(row) => row.get(0).map(str::to_owned),
+        SimpleQueryMessage::Row(row) => row.try_get(0).ok().flatten().map(str::to_owned),
         _ => None,
     };
     let state =
@@ -85,6 +88,20 @@ impl Story {
         self.split(Cut::Layout(Declaration { tables: tables.collect(), ..Declaration::default() }))
             .await;
         client
+    }
+
+    /// Gives each partition's lead to its next replica.
+    async fn move_leaders(&self) {
+        let Story { fleet, stack } = self;
+        for partition in stack.partitions(0) {
+            let mut voters = fleet.insist("find the voters", || voters_of(fleet, partition)).await;
+            voters.sort();
+            let former = fleet.id(fleet.leader_of(partition).unwrap().0);
+            let next = voters.iter().copied().find(|&it| it > former).unwrap_or(voters[0]);
+            fleet
+                .insist("move", || stack.reshape(fleet, partition, voters.clone(), Some(next)))
+                .await;
+        }
     }
 
     async fn wait(&self, millis: u64) {

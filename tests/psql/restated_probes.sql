@@ -32,4 +32,4 @@ SELECT t::text FROM listed t;
 SELECT t::text FROM listed_twice t;
 SELECT t::text FROM a_names t;
 SELECT kind::text, is_weather FROM a_kinds;
-SELECT attoptions::text, attstattarget FROM pg_attribute WHERE attrelid = 'a_kinds'::regclass AND attnum = 2;
+SELECT (SELECT array_agg(o) FROM unnest(attoptions) o WHERE o NOT LIKE 'pg\_attver=%')::text, attstattarget FROM pg_attribute WHERE attrelid = 'a_kinds'::regclass AND attnum = 2;

@@ -446,7 +446,6 @@ impl Binder<'_> {
         Ok(expr.with_typmod(typmod))
     }
 
-    /// It is a step of a path, so whether it is a key or a position depends on the document.
     fn json_subscript(&mut self, document: Expr, indices: &ast::AIndices) -> Result<Expr> {
         let step = self.typed(tree::given(indices.uidx.as_deref())?)?;
         if ![Type::Int4, Type::Text]
@@ -456,6 +455,11 @@ impl Binder<'_> {
             let message = format!("subscript type {} is not supported", step.ty);
             return fault(SqlState::DATATYPE_MISMATCH, step.location, message);
         }
+        self.json_step(document, step)
+    }
+
+    /// Whether a step is a key or a position depends on the document, and not on its own type.
+    pub(super) fn json_step(&mut self, document: Expr, step: Expr) -> Result<Expr> {
         let step = self.coerce(step, Type::Text, CastContext::Explicit)?;
         self.function("jsonb_extract_path", vec![document, step], &[])
     }

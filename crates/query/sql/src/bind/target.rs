@@ -241,17 +241,20 @@ impl Binder<'_> {
         let is_position = column.ty != Type::Jsonb || key.ty.is_integer();
         let key =
             self.demand(key, if is_position { Type::Int4 } else { Type::Text }, "a subscript")?;
-        let item = match &path[1..] {
-            [] => self.assign(
-                item,
-                &Column { ty: column.ty.element().unwrap_or(column.ty), ..column.clone() },
-            )?,
-            rest => {
-                let inner = self.operator("->", vec![whole.clone(), key.clone()], -1)?;
-                self.nested(1, 1, |binder| binder.assign_item(inner, column, rest, item))?
-            }
-        };
-        self.function("_pg_assign", vec![whole, key, item], &[])
+        let rest = &path[1..];
+        if rest.is_empty() {
+            let part = Column { ty: column.ty.element().unwrap_or(column.ty), ..column.clone() };
+            let item = self.assign(item, &part)?;
+            return self.function("_pg_assign", vec![whole, key, item], &[]);
+        }
+        // Both are used twice, and must be computed once.
+        let slots = [self.new_slot(), self.new_slot()];
+        let (document, step) = (whole.in_slot(slots[0]), key.in_slot(slots[1]));
+        let inner = self.json_step(document.clone(), step.clone())?;
+        let item = self.nested(1, 1, |binder| binder.assign_item(inner, column, rest, item))?;
+        let new = self.function("_pg_assign", vec![document, step, item], &[])?;
+        let new = Expr::apply(Op::Let(slots[1]), vec![key, new], column.ty);
+        Ok(Expr::apply(Op::Let(slots[0]), vec![whole, new], column.ty))
     }
 }
 

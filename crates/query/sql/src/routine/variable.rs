@@ -213,8 +213,12 @@ impl Context<'_> {
                 let at = usize::try_from(subscript - i64::from(array.lower_bound)).ok();
                 at.and_then(|at| array.items.get(at)).cloned().into()
             }
-            (Value::Jsonb(_), _) => rookery_function::resolve_operator("->", &[ty, key_type])?
-                .evaluate(&[whole.value.clone(), key.clone()], self.functions())?,
+            (Value::Jsonb(_), _) if !key.is_null() => {
+                let path = Value::array(Type::Text, vec![self.text_of(&key, key_type).into()]);
+                let texts = crate::tree::given(Type::Text.array())?;
+                rookery_function::resolve_operator("#>", &[ty, texts])?
+                    .evaluate(&[whole.value.clone(), path], self.functions())?
+            }
             _ => Value::Null,
         };
         let item = self.replaced(

@@ -6,7 +6,7 @@ use rookery_kv::ColumnSet;
 
 use super::{Output, Plan, Stage, Step, Values};
 use crate::catalog::Table;
-use crate::expr::{Expr, Slot, SlotSet};
+use crate::expr::{Expr, Slot, SlotSet, Subquery, Yield};
 
 #[derive(Clone)]
 pub enum Relation {
@@ -43,6 +43,8 @@ pub struct IndexShape {
     pub position: usize,
     pub parts: Vec<Expr>,
     pub predicate: Vec<Expr>,
+    /// It may have entries of values that their rows no longer have.
+    pub is_in_doubt: bool,
 }
 
 /// Rows that are already planned, so that no condition can be pushed into them, unless they have `arms`.
@@ -210,6 +212,39 @@ impl Relation {
             is_sorted |= matches!(part, Relation::Stage(_, Stage::Sort(_)) | Relation::Source(_))
         });
         is_sorted || self.is_volatile()
+    }
+
+    /// Whether every plan of it gives the same values of `used`. Not so if it chooses among ties, or depends on an order that
+    /// nobody has asked for. Only then may one mention of it be planned twice.
+    pub(super) fn is_determinate<'a>(&'a self, mut used: Vec<&'a Expr>) -> bool {
+        let is_own_part_so = match self {
+            Relation::Source(source) if source.arms.is_empty() => {
+                matches!(source.plan.step, Step::Values(_))
+            }
+            Relation::Stage(input, stage) => stage.is_determinate(&used, input),
+            _ => true,
+        };
+        used.extend(self.own_exprs());
+        // One that is not correlated, and is not planned again, runs once.
+        let varies = |it: &Subquery| match (&it.relation, &it.yields) {
+            (None, _) => !it.free.is_empty(),
+            (Some(rows), Yield::Set { item, .. }) => !rows.is_determinate(vec![item]),
+            (Some(rows), _) => !rows.is_determinate(Vec::new()),
+        };
+        is_own_part_so
+            && match self {
+                Relation::Join { left, right, .. } => {
+                    left.is_determinate(used.clone()) && right.is_determinate(used)
+                }
+                Relation::Filter(input, _) | Relation::Stage(input, _) => {
+                    input.is_determinate(used)
+                }
+                _ if used.iter().any(|expr| expr.any_subquery(&varies)) => false,
+                Relation::Table(_) => true,
+                Relation::Source(source) => source.arms.iter().all(|(arm, outputs)| {
+                    arm.is_determinate(outputs.iter().map(|it| &it.expr).collect())
+                }),
+            }
     }
 
     /// Whether running it twice could give other rows.

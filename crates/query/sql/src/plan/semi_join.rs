@@ -116,6 +116,10 @@ fn sets_of(mut probe: &Relation, outer: &SlotSet, others: &[Expr]) -> Vec<Set> {
     }
     let (relation, is_exact) =
         (Relation::Filter(Box::new(probe.clone()), fixed), is_exact && pairs.len() == 1);
+    // The set and the probe have a plan each, and a row must pass both.
+    if !is_exact && !relation.is_determinate(correlated.iter().collect()) {
+        return Vec::new();
+    }
     let set = |(tested, item)| Set { tested, item, relation: relation.clone(), is_exact };
     pairs.into_iter().take(SETS_TRIED_MAX).map(set).collect()
 }
@@ -214,6 +218,9 @@ impl Planner<'_> {
         let may_be_null = !is_never_null(item, rows);
         let is_better = !may_be_null || subquery.plan.rows > SET_ROWS_MAX;
         if !(tested.reads_any(&outer.defines()) && item.is_pure() && self.dice.or(is_better)) {
+            return None;
+        }
+        if (may_be_null || !is_never_null(tested, outer)) && !rows.is_determinate(vec![item]) {
             return None;
         }
         let test = |op, expr: &Expr| Expr::apply(op, vec![expr.clone()], Type::Bool);

@@ -2,10 +2,11 @@
 
 use rookery_function::Call;
 use rookery_kv::Access;
-use rookery_value::key::Order;
+use rookery_value::Type;
+use rookery_value::key::{self, Order};
 
-use super::TableRow;
-use crate::expr::{Expr, Slot, SlotSet};
+use super::{Relation, TableRow};
+use crate::expr::{Expr, Op, Slot, SlotSet};
 
 #[derive(Clone)]
 pub enum Stage {
@@ -260,7 +261,29 @@ impl Stage {
             Stage::Window(window) => &window.partition,
         };
         let is_key = |slot: &Slot| keys.iter().any(|key| key.as_slot() == Some(*slot));
-        !keys.is_empty() && condition.slots().intersection(input).all(is_key)
+        !keys.is_empty()
+            && condition.slots().intersection(input).all(is_key)
+            && is_same_within(condition, keys, input)
+    }
+
+    /// Whether the values of `used` are the same in whichever order its input comes.
+    pub(super) fn is_determinate(&self, used: &[&Expr], input: &Relation) -> bool {
+        let is_exact = |call: &AggregateCall| {
+            (call.can_be_merged() || call.aggregate.name() == "count")
+                && !call.arguments.iter().any(|it| it.ty.is_float())
+        };
+        match self {
+            Stage::Compute(_) | Stage::Expand(_) | Stage::Sort(_) | Stage::Barrier { .. } => true,
+            Stage::Window(_) | Stage::Limit(_) | Stage::Lock(_) => false,
+            Stage::Group(Grouping { keys, calls }) => {
+                keys.iter().all(|it| is_identical_if_equal(it.ty))
+                    && calls.iter().all(|it| is_exact(&it.1))
+            }
+            Stage::Distinct(keys) => {
+                let input = input.defines();
+                used.iter().all(|expr| is_same_within(expr, keys, &input))
+            }
+        }
     }
 
     /// Whether rows that come in sorted by `order` go out so.
@@ -298,4 +321,30 @@ impl Stage {
             _ => {}
         }
     }
+}
+
+/// Whether `expr` has one value for all rows of `input` that are equal in `keys`. Equal values need not be identical, as 1.0 and 1.00 are not,
+/// and then only a comparison of their own type is sure not to tell them apart.
+fn is_same_within(expr: &Expr, keys: &[Expr], input: &SlotSet) -> bool {
+    let exact = || keys.iter().filter(|it| is_identical_if_equal(it.ty));
+    if !expr.reads_any(input) || exact().any(|key| key == expr) {
+        return true;
+    }
+    match expr.as_apply() {
+        None => false,
+        Some((Op::Subquery(subquery), _)) => (subquery.free.iter())
+            .all(|slot| !input.contains(slot) || exact().any(|key| key.as_slot() == Some(*slot))),
+        Some((op, operands)) => {
+            let compares = matches!(
+                op,
+                Op::Compare(_) | Op::In | Op::InSorted { .. } | Op::IsNull | Op::IsNotNull
+            );
+            let is_key = |it: &Expr| keys.iter().any(|key| key == it && key.ty == it.ty);
+            operands.iter().all(|it| compares && is_key(it) || is_same_within(it, keys, input))
+        }
+    }
+}
+
+fn is_identical_if_equal(ty: Type) -> bool {
+    key::is_lossless(ty) || matches!(ty, Type::Enum(_))
 }

@@ -4,7 +4,6 @@
 //! old one goes when the last transaction that uses it ends.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::RwLock;
 use rookery_kv::{IndexId, SchemaVersion, Transaction};
@@ -14,6 +13,7 @@ use rookery_value::Result;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use crate::DdlContinuation;
 use crate::Prepared;
 use crate::catalog::{Catalog, Oid, Routine};
 use crate::error::KvResult;
@@ -31,8 +31,8 @@ const PLAN_TEXT_BYTES_MAX: usize = 512 << 10;
 pub struct Cache {
     /// Each job of the tenant's parallel scans holds a copy while it runs.
     pub(crate) scan_jobs: Arc<()>,
-    /// An index that lacks its terms, of a table that a statement was lately planned for. Zero is none.
-    unfilled: AtomicU32,
+    /// The first step of work on a table that a statement has lately used.
+    chore: RwLock<Option<DdlContinuation>>,
     newest: RwLock<Option<Arc<Generation>>>,
     /// By where each table keeps its rows. They outlive changes of the schema.
     statistics: RwLock<FxHashMap<IndexId, Arc<Statistics>>>,
@@ -96,14 +96,17 @@ impl Cache {
     }
 
     pub(crate) fn note_unfilled(&self, index: Oid) {
-        self.unfilled.store(index.0, Relaxed);
+        self.note_chore(DdlContinuation::Invert(crate::ddl::Inversion::Begin(index)));
+    }
+
+    pub(crate) fn note_chore(&self, first: DdlContinuation) {
+        self.chore.write().get_or_insert(first);
     }
 
     /// The first step of work that should be done in the background.
-    pub fn take_chore(&self, session: &dyn crate::Session) -> Option<crate::DdlContinuation> {
-        let take = |index| (index != 0 && session.format() >= Format::SIX).then_some(0);
-        let index = self.unfilled.fetch_update(Relaxed, Relaxed, take).ok()?;
-        Some(crate::DdlContinuation::Invert(crate::ddl::Inversion::Begin(Oid(index))))
+    pub fn take_chore(&self, session: &dyn crate::Session) -> Option<DdlContinuation> {
+        let is_due = self.chore.read().is_some() && session.format() >= Format::SIX;
+        is_due.then(|| self.chore.write().take()).flatten()
     }
 
     pub(crate) fn get(&self, version: SchemaVersion) -> Option<Arc<Generation>> {

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use rookery_budget::prefetch::{Lines, PrefetchList, Recording};
 use rookery_kv::{ColumnId, IndexId, QueryId, Transaction};
+use rookery_runtime::format::Format;
 use rookery_syntax::Statement;
 use rookery_syntax::ast::NodeEnum;
 use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
@@ -23,7 +24,7 @@ use crate::plan::{Doubts, Evidence, Feedback, Output, Query, Step};
 use crate::system::{Field, Names, is_named};
 use crate::variants::Variants;
 use crate::write::{self, Write};
-use crate::{Context, Outcome, Portal, Tag, copy, ddl, routine, tree};
+use crate::{Context, DdlContinuation, Outcome, Portal, Tag, copy, ddl, routine, tree};
 
 /// A plan is remade once one of its tables has grown or shrunk by this factor,
 const DRIFT_FACTOR: i64 = 4;
@@ -48,8 +49,12 @@ pub struct Prepared {
     catalog: Arc<Catalog>,
     /// The rows that each table had when it was planned.
     sizes: Vec<(IndexId, i64)>,
-    /// The tables within its reach that have a stale index.
+    /// The tables within its reach that have an index that needs building.
     stale: Vec<Oid>,
+    /// An index of its tables that awaits verification.
+    unverified: Option<Box<ddl::Verification>>,
+    /// The one that was in force.
+    format: Format,
     uses: AtomicU32,
     bound: Bound,
     /// What its lookups read besides its relations: their schemas, and the names that were missed.
@@ -324,10 +329,10 @@ impl Context<'_> {
     }
 
     fn cached(&self, text: &str, suits: impl Fn(&Prepared) -> bool) -> Option<Arc<Prepared>> {
-        let (path, role) = (self.session.search_path(), self.role());
-        let cached = self
-            .generation()
-            .plan(text, |plan| suits(plan) && plan.role == role && plan.search_path == *path);
+        let (path, role, format) = (self.session.search_path(), self.role(), self.session.format());
+        let cached = self.generation().plan(text, |plan| {
+            suits(plan) && (plan.role, plan.format) == (role, format) && plan.search_path == *path
+        });
         cached.filter(|prepared| prepared.sizes.is_empty() || !prepared.has_drifted(self.kv))
     }
 
@@ -406,6 +411,9 @@ impl Context<'_> {
         let replanned = self.secure(prepared).await?;
         let prepared = replanned.as_ref().unwrap_or(prepared);
         prepared.bound.require_access(self)?;
+        if let Some(first) = prepared.unverified.as_deref() {
+            self.cache.note_chore(DdlContinuation::Verify(first.clone()));
+        }
         if !self.state.searches.is_empty() {
             let is_utility = matches!(prepared.action, Action::Utility);
             let uses = |table| is_utility || prepared.bound.relations.contains(&table);
@@ -676,6 +684,7 @@ impl Context<'_> {
             let width = columns.as_ref().map(|columns| columns.len());
             FxBuildHasher.hash_one((command, &bound.relations, bound.writes, width))
         });
+        let format = self.session.format();
         // PostgreSQL analyses these anew for each run.
         let keeps_literals = !bound.literals.is_empty()
             && !matches!(action, Action::Utility | Action::CopyIn(_) | Action::CopyOut(_));
@@ -690,7 +699,9 @@ impl Context<'_> {
             role: names.role,
             catalog: catalog.clone(),
             sizes: sizes.collect(),
-            stale: catalog.stale_tables(&bound.relations),
+            stale: catalog.stale_tables(&bound.relations, format),
+            unverified: first_verification(catalog, &bound, format),
+            format,
             uses: AtomicU32::new(0),
             bound,
             reads: Reads::default(),
@@ -708,6 +719,15 @@ fn tables<'a>(catalog: &'a Catalog, bound: &'a Bound) -> impl Iterator<Item = &'
         Entry::Table(table) => Some(&**table),
         _ => None,
     })
+}
+
+fn first_verification(
+    catalog: &Catalog,
+    bound: &Bound,
+    format: Format,
+) -> Option<Box<ddl::Verification>> {
+    let index = tables(catalog, bound).find_map(|table| table.next_to_verify(format))?;
+    Some(Box::new(ddl::Verification::of(index.oid, index.entries)))
 }
 
 /// The schemas that exist, those of them that are searched, and the definitions of the relations that it uses.

@@ -231,12 +231,8 @@ impl<'a> Binder<'a> {
 
     pub(super) fn table_relation(&mut self, row: &TableRow) -> Result<Relation> {
         self.note_read(row.table.oid);
-        let indexes = row
-            .table
-            .indexes
-            .iter()
-            .enumerate()
-            .filter(|it| it.1.is_complete() && !it.1.is_stale && it.1.has_entries());
+        let format = self.all_names().format;
+        let indexes = row.table.indexes.iter().enumerate().filter(|it| it.1.is_readable(format));
         let shapes = indexes.map(|(position, index)| self.index_shape(row, position, index));
         let indexes = shapes.collect::<Result<_>>()?;
         Ok(Relation::Table(Arc::new(TableSource { row: row.clone(), indexes })))
@@ -261,7 +257,9 @@ impl<'a> Binder<'a> {
             Some(formula) => self.formula(&formula.sql, row, Clause::Index)?.conjuncts(),
             None => Vec::new(),
         };
-        Ok(IndexShape { position, parts, predicate })
+        let is_in_doubt =
+            index.entries != row.table.rows && index.awaits_verification(self.all_names().format);
+        Ok(IndexShape { position, parts, predicate, is_in_doubt })
     }
 
     /// Binds a query that was written for these names, and that sees nothing of the statement.

@@ -351,7 +351,8 @@ impl Catalog {
             self.names.entry(relation.schema()).or_default().insert(relation.name().into(), oid);
         }
         if let Entry::Table(table) = &entry {
-            self.may_have_stale_index |= table.has_stale_index();
+            self.may_have_stale_index |=
+                table.needs_building(rookery_runtime::format::Format::NEWEST);
             self.may_have_triggers |= !table.triggers.is_empty();
             self.holders.extend(table.part_oids().map(|part| (part, oid)));
         }

@@ -34,6 +34,8 @@ enum Extension {
     },
     ColumnDomain(ColumnId, Oid),
     Exclusion(Oid, super::Exclusion),
+    // Since format 8.
+    VerifiedIndex(Oid),
 }
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
@@ -48,6 +50,7 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
         for extension in extensions {
             match extension {
                 Extension::StaleIndex(oid) => table.index_mut(oid).is_stale = true,
+                Extension::VerifiedIndex(oid) => table.index_mut(oid).is_verified = true,
                 Extension::AbandonedIndex(oid) => table.index_mut(oid).is_abandoned = true,
                 Extension::InvertedIndex { oid, is_filling } => {
                     let index = table.index_mut(oid);
@@ -101,6 +104,7 @@ impl Extension {
             ForcedRowSecurity | Policy(_) | SortKeys { .. } | ColumnDomain(..) | Exclusion(..) => {
                 Format::SEVEN
             }
+            VerifiedIndex(_) => Format::EIGHT,
         }
     }
 }
@@ -109,11 +113,13 @@ impl Extension {
 fn extensions_of(table: &Table) -> Vec<Extension> {
     let abandoned = table.indexes.iter().filter(|index| index.is_abandoned);
     let tuned = table.columns.iter().filter(|column| column.tuning != Tuning::default());
+    let verified = table.indexes.iter().filter(|index| index.is_verified);
     let inverted = table.indexes.iter().filter(|index| index.has_terms);
     (abandoned.map(|index| Extension::AbandonedIndex(index.oid)))
         .chain(
             inverted.map(|it| Extension::InvertedIndex { oid: it.oid, is_filling: it.is_filling }),
         )
+        .chain(verified.map(|index| Extension::VerifiedIndex(index.oid)))
         .chain(tuned.map(|column| Extension::ColumnTuning(column.id, column.tuning.clone())))
         .chain(table.indexes.iter().filter_map(|it| {
             Some(Extension::SortKeys { index: it.oid, version: it.sort_key_version? })

@@ -1,14 +1,19 @@
-//! Indexes that were filled before some expressions got PostgreSQL's meaning.
+//! Indexes that an earlier build may have left wrong.
 //!
-//! A table's row in the catalog is written in format 1 for as long as it has such an index, or else lists it
-//! (`super::record`), so a backup keeps that too. No query reads a stale index, and the first write builds it again (`crate::ddl::rebuild_stale`).
+//! No query reads a *stale* index, and the first write builds it again (`crate::ddl::rebuild_stale`). One is stale if it was filled before
+//! some expressions got PostgreSQL's meaning. A table's row in the catalog is written in format 1 for as long as it has such an index, or
+//! else lists it (`super::record`), so a backup keeps that too.
+//!
+//! Any index from before format 8 *awaits verification* once that format is in force, and becomes stale if it fails
+//! (`crate::ddl::Verification`). Until then a query holds each entry against its row. That would not show a missing entry, so an intricate
+//! index is not read, and is built again by the first write if it is to refuse rows.
 
 use std::collections::BTreeSet;
 
 use rookery_runtime::format::Format;
 use rookery_value::Type;
 
-use super::{Action, Catalog, Entry, ForeignKey, Formula, Oid, Table};
+use super::{Action, Catalog, Entry, ForeignKey, Formula, Index, Oid, Table, Timing};
 
 /// Since this one, every formula means what it does now. Format 1 had other regular expressions, IN,
 /// intervals and collations, and format 2 gave the type `name` no collation.
@@ -39,12 +44,8 @@ pub(super) fn format_of(table: &Table) -> Format {
 
 fn is_suspect(formula: &Formula, table: &Table, format: Format) -> bool {
     let sql = formula.sql.to_ascii_lowercase();
-    let is_call = |before: &str| {
-        let mut words = before.rsplit(|c: char| !c.is_alphanumeric() && !"_\"".contains(c));
-        words.next().is_some_and(|name| !name.is_empty() && !UNCHANGED_CALLS.contains(&name))
-    };
     let is_intricate = SUSPECT_SYNTAX.iter().any(|syntax| sql.contains(syntax))
-        || sql.rsplit('(').skip(1).any(is_call);
+        || calls(&sql).any(|name| !UNCHANGED_CALLS.contains(&name));
     let columns = || formula.columns.iter().map(|&id| table.column(id));
     let has = |ty| columns().any(|column| column.ty.element().unwrap_or(column.ty) == ty);
     // Format 1 let a column become `timestamptz` under an index that then depended on the session's zone.
@@ -55,15 +56,67 @@ fn is_suspect(formula: &Formula, table: &Table, format: Format) -> bool {
     may_need_zone || may_have_name || format == Format::FIRST && (is_intricate || is_collated)
 }
 
+/// The words that stand right before a parenthesis.
+fn calls(sql: &str) -> impl Iterator<Item = &str> {
+    let is_between_words = |c: char| !c.is_alphanumeric() && !"_\"".contains(c);
+    let words = sql.rsplit('(').skip(1).filter_map(move |it| it.rsplit(is_between_words).next());
+    words.filter(|name| !name.is_empty())
+}
+
+impl Index {
+    /// Whether it computes a part, or its predicate may call a function or convert a value.
+    pub fn is_intricate(&self) -> bool {
+        let converts = |sql: &str| ["::", "||", "."].iter().any(|syntax| sql.contains(syntax));
+        self.parts.iter().any(|part| part.column().is_none())
+            || self.predicate.iter().any(|it| converts(&it.sql) || calls(&it.sql).next().is_some())
+    }
+
+    fn is_in_doubt(&self, in_force: Format) -> bool {
+        in_force >= Format::EIGHT && !self.is_verified && self.is_complete() && self.has_entries()
+    }
+
+    /// Nothing but a build shows that no two of its rows conflict.
+    fn defers_exclusion(&self) -> bool {
+        self.exclusion.is_some() && self.timing() != Timing::NotDeferrable
+    }
+
+    pub(crate) fn awaits_verification(&self, in_force: Format) -> bool {
+        self.is_in_doubt(in_force) && !self.is_stale && !self.defers_exclusion()
+    }
+
+    pub(crate) fn is_readable(&self, in_force: Format) -> bool {
+        let may_lack_entries = self.is_stale || self.is_in_doubt(in_force) && self.is_intricate();
+        self.is_complete() && self.has_entries() && !may_lack_entries
+    }
+
+    /// Whether a write must first build it again.
+    pub(crate) fn needs_building(&self, in_force: Format) -> bool {
+        self.is_stale
+            || self.is_in_doubt(in_force)
+                && (self.defers_exclusion()
+                    || (self.unique || self.exclusion.is_some()) && self.is_intricate())
+    }
+}
+
 impl Table {
-    pub fn has_stale_index(&self) -> bool {
+    /// First those that no query can read meanwhile.
+    pub(crate) fn next_to_verify(&self, in_force: Format) -> Option<&Index> {
+        let waiting = self.indexes.iter().filter(|index| index.awaits_verification(in_force));
+        waiting.min_by_key(|index| index.is_readable(in_force))
+    }
+
+    pub(super) fn needs_building(&self, in_force: Format) -> bool {
+        self.indexes.iter().any(|index| index.needs_building(in_force))
+    }
+
+    fn has_stale_index(&self) -> bool {
         self.indexes.iter().any(|index| index.is_stale)
     }
 }
 
 impl Catalog {
-    /// The tables with a stale index, among `relations` and those that a write to them may cascade to.
-    pub(crate) fn stale_tables(&self, relations: &[Oid]) -> Vec<Oid> {
+    /// The tables with an index that needs building, among `relations` and those that a write to them may cascade to.
+    pub(crate) fn stale_tables(&self, relations: &[Oid], in_force: Format) -> Vec<Oid> {
         if !self.may_have_stale_index {
             return Vec::new();
         }
@@ -76,8 +129,7 @@ impl Catalog {
                 unseen.extend(children.map(|(child, _)| child.oid));
             }
         }
-        let is_stale =
-            |&oid: &Oid| matches!(self.entry(oid), Some(Entry::Table(it)) if it.has_stale_index());
+        let is_stale = |&oid: &Oid| matches!(self.entry(oid), Some(Entry::Table(it)) if it.needs_building(in_force));
         reached.into_iter().filter(is_stale).collect()
     }
 }

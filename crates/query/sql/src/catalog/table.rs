@@ -131,6 +131,9 @@ pub struct Index {
     /// Its entries may disagree with its formulas: see [`super::stale`]. The format of its table's row tells.
     #[serde(skip)]
     pub is_stale: bool,
+    /// It was built, or has been compared with its table, since format 8 came into force.
+    #[serde(skip)]
+    pub is_verified: bool,
     /// A concurrent build of it has failed. It is not valid, has no entries, and writers ignore it.
     /// PostgreSQL calls that "not ready".
     #[serde(skip)]
@@ -495,6 +498,7 @@ impl Index {
             method: Method::Btree,
             options: Vec::new(),
             is_stale: false,
+            is_verified: false,
             is_abandoned: false,
             has_terms: false,
             is_filling: false,
@@ -525,7 +529,7 @@ impl Index {
     /// For one that is getting new storage.
     pub(crate) fn adopt(&mut self, format: Format) {
         self.has_terms |= self.method == Method::Gin && format >= Format::SIX;
-        self.is_filling = false;
+        (self.is_filling, self.is_verified) = (false, format >= Format::EIGHT);
         self.sort_key_version = self.sort_key_version.map(|_| rookery_function::SORT_KEY_VERSION);
     }
 

@@ -26,6 +26,7 @@ use super::editor::Editor;
 use super::inversion::Inversion;
 use super::job::duplicated;
 use super::maintenance::refuse_in_block;
+use super::verification::Verification;
 use super::{Arguments, change_schema};
 use crate::Context;
 use crate::catalog::{Oid, Relation, row};
@@ -56,6 +57,8 @@ pub enum DdlContinuation {
     },
     /// Since format 6.
     Invert(Inversion),
+    /// Since format 8.
+    Verify(Verification),
 }
 
 pub fn begin(context: &mut Context<'_>, statement: &Statement) -> Result<()> {
@@ -91,6 +94,7 @@ impl DdlContinuation {
                 DdlContinuation::Define { text } => define(context, &text).await,
                 DdlContinuation::Fill { index, rest } => fill(context, index, rest, failures).await,
                 DdlContinuation::Invert(step) => step.run(context, failures).await,
+                DdlContinuation::Verify(step) => step.run(context, failures).await,
                 DdlContinuation::Validate { index } => validate(context, index).await,
                 DdlContinuation::Abandon { index } => abandon(context, index).await,
             }
@@ -128,6 +132,10 @@ pub(super) async fn secure(context: &mut Context<'_>, index: Oid) -> Result<()> 
     context.rely_on(&[table_of(context, index)?]).await.map(drop)
 }
 
+pub(super) fn batch_rows(failures: u32) -> usize {
+    BATCH_ROWS.unbounded_shr(failures).max(1)
+}
+
 /// Returns the rows that are left.
 pub(super) async fn fill_batch(
     context: &mut Context<'_>,
@@ -139,7 +147,7 @@ pub(super) async fn fill_batch(
     let (table, mut indexes) = (&*writer.table, writer.secondary.iter());
     let own = indexes.find(|it| it.index.oid == index).ok_or_else(dropped)?;
     let (access, sees) = (Access::read(own.inputs), Sees::Everything);
-    let limit = Some(BATCH_ROWS.unbounded_shr(failures).max(1));
+    let limit = Some(batch_rows(failures));
     let mut scan =
         Scan { index: table.rows, range: rest, direction: Direction::Forward, access, sees, limit };
     let (entries, mut wanted) = (own.index.entries, Vec::new());

@@ -317,10 +317,16 @@ impl Editor<'_, '_> {
     }
 
     async fn rebuild_stale(&mut self, tables: &[Oid]) -> Result<()> {
-        for table in self.catalog.stale_tables(tables) {
-            self.permitted.insert(table);
-            for index in self.table(table).indexes.iter().filter(|index| index.is_stale) {
-                self.rebuild(table, index.oid)?;
+        let format = self.context.session.format();
+        for oid in self.catalog.stale_tables(tables, format) {
+            self.permitted.insert(oid);
+            let table = self.table(oid);
+            if table.clustered().is_some_and(|key| key.is_stale) {
+                self.rewrite(oid, None)?;
+                continue;
+            }
+            for index in table.indexes.iter().filter(|index| index.needs_building(format)) {
+                self.rebuild(oid, index.oid)?;
             }
         }
         self.save().await
@@ -330,13 +336,13 @@ impl Editor<'_, '_> {
 /// Builds again, as a part of this transaction, whichever indexes of `tables` are still stale.
 pub async fn rebuild_stale(context: &mut Context<'_>, tables: &[Oid]) -> Result<()> {
     let mut editor = Editor::open(context, "REINDEX").await?;
-    // No constraint rests on an index that has a formula.
+    // A pending check names its constraint and its keys, and not their storage.
     editor.is_cosmetic = true;
     let mut attempt = 0;
     while let Err(error) = editor.rebuild_stale(tables).await {
         editor.start_over(error, attempt).await.map_err(|error| match error.state {
-            SqlState::UNIQUE_VIOLATION => error.with_hint(
-                "An earlier release computed this index otherwise. Drop it, mend the rows, and create it again.",
+            SqlState::UNIQUE_VIOLATION | SqlState::EXCLUSION_VIOLATION => error.with_hint(
+                "An earlier release let these rows in. Drop the index or its constraint, mend the rows, and create it again.",
             ),
             _ => error,
         })?;

@@ -48,7 +48,7 @@ impl Inversion {
     }
 }
 
-fn find<'c>(context: &'c Context<'_>, index: Oid) -> Option<&'c Index> {
+pub(super) fn find<'c>(context: &'c Context<'_>, index: Oid) -> Option<&'c Index> {
     let Relation::Index(_, index) = context.catalog().relation(index)? else { return None };
     Some(index)
 }

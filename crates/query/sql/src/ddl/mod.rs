@@ -40,6 +40,7 @@ mod storage_options;
 mod table;
 mod temporary;
 mod trigger;
+mod verification;
 mod view;
 
 use std::sync::Arc;
@@ -58,6 +59,7 @@ pub use editor::write_head;
 pub use index::rebuild_stale;
 pub use inversion::Inversion;
 pub use maintenance::lock_mode_name;
+pub use verification::Verification;
 
 /// The parameters of CREATE TABLE AS.
 #[derive(Clone)]

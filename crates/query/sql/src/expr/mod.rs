@@ -241,7 +241,18 @@ impl Expr {
             .collect()
     }
 
-    /// Whether it is pure but for those.
+    /// Whether it can give two answers for one row, though it passes for immutable.
+    pub fn is_fickle(&self) -> bool {
+        self.as_apply().is_some_and(|(op, operands)| {
+            let may_make_text = self.ty != Type::Bool && !self.ty.is_float();
+            matches!(op, Op::Routine(_) | Op::Domain(_))
+                || operands
+                    .iter()
+                    .any(|it| may_make_text && has_settable_text(it.ty) || it.is_fickle())
+        })
+    }
+
+    /// Whether it is pure but for the tenant's own functions.
     pub fn is_pure_but_for_routines(&self) -> bool {
         self.as_apply().is_none_or(|(op, operands)| {
             (op.is_pure() || matches!(op, Op::Routine(_)))

@@ -44,6 +44,24 @@ pub(super) struct OpenClaim {
     met: bool,
 }
 
+impl OpenClaim {
+    /// Has a scan read all that the claim needs, or leave that to the lock step.
+    fn fit(&self, scan: &mut Scan) {
+        if !self.met && self.lock.contention != Contention::Skip {
+            let is_shared = self.lock.access.writes().is_empty();
+            let mark = if is_shared { ColumnSet::NONE } else { ColumnSet::PROBE_MARK };
+            scan.cursor_access = Some(Access::new(scan.decoded, mark));
+            if !is_shared && !scan.impatient {
+                scan.at_idle_writer = AtIdleWriter::Looks;
+            }
+        }
+        if self.met {
+            scan.decoded |= self.lock.decoded;
+            scan.keeps_stored = self.lock.once;
+        }
+    }
+}
+
 /// How well a scan's path picks the rows that are to be claimed.
 enum Aim {
     Exact,
@@ -91,11 +109,21 @@ impl Planner<'_> {
                 || is_plain && shape.is_some_and(|it| it.predicate.contains(condition))
         };
         let unsettled = conditions.filter(|it| is_unlocked || !is_settled(it));
-        let filter = cheap_first(unsettled.map(|(_, condition)| condition).collect());
+        let mut filter = Vec::from_iter(unsettled.map(|(_, condition)| condition));
         let mut used = demand.needed;
+        // ENTRY-3, in `crate::write`.
+        let has_terms = !candidate.path.terms.is_empty();
+        if let Some(shape) = shape.filter(|it| it.is_in_doubt || has_terms) {
+            let lacking = shape.predicate.iter().filter(|it| !filter.contains(it));
+            filter.splice(0..0, Vec::from_iter(lacking.cloned()));
+            shape.parts.iter().for_each(|part| part.add_slots(&mut used));
+        }
+        let (filter, checks_entries) =
+            (cheap_first(filter), !has_terms && shape.is_some_and(|it| it.is_in_doubt));
         filter.iter().for_each(|condition| condition.add_slots(&mut used));
         let row = &source.row;
-        let covered = Covered::of(source, &candidate.path, &used).filter(|_| is_plain);
+        let covered = Covered::of(source, &candidate.path, &used)
+            .filter(|_| is_plain && !checks_entries && !has_terms);
         let decoded = if covered.is_some() { ColumnSet::NONE } else { row.column_set(&used) };
         let mut scan = Scan {
             row: row.clone(),
@@ -108,6 +136,7 @@ impl Planner<'_> {
             decoded,
             covered: covered.unwrap_or_default(),
             is_plain,
+            checks_entries,
             filter,
             keeps_key: used.contains(&row.key()),
             keeps_stored: false,
@@ -128,18 +157,7 @@ impl Planner<'_> {
                 (false, false) => Aim::Wide,
             };
             claim.met = apply_claim(&mut scan, &claim.lock, aim) && gives_at_once;
-            if !claim.met && claim.lock.contention != Contention::Skip {
-                let is_shared = claim.lock.access.writes().is_empty();
-                let mark = if is_shared { ColumnSet::NONE } else { ColumnSet::PROBE_MARK };
-                scan.cursor_access = Some(Access::new(decoded, mark));
-                if !is_shared && !scan.impatient {
-                    scan.at_idle_writer = AtIdleWriter::Looks;
-                }
-            }
-            if claim.met {
-                scan.decoded |= claim.lock.decoded;
-                scan.keeps_stored = claim.lock.once;
-            }
+            claim.fit(&mut scan);
         }
         let plan = Plan { step: Step::Scan(Arc::new(scan)), rows };
         Planned { plan, ordered: candidate.ordered }

@@ -113,6 +113,8 @@ pub struct Scan {
     pub covered: Covered,
     /// Its rows are only read, and not claimed.
     pub is_plain: bool,
+    /// It leaves out an entry that is not of its row's present values. The index's parts are columns.
+    pub checks_entries: bool,
     pub filter: Vec<Expr>,
     pub keeps_key: bool,
     pub keeps_stored: bool,

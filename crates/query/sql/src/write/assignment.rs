@@ -109,17 +109,21 @@ impl Assignments {
         new: &mut [Value],
         buffers: &mut super::Buffers,
     ) -> Result<bool> {
-        // A trigger may yet change the row. Otherwise a policy comes before the constraints, as in PostgreSQL.
-        if !self.checks.is_empty() && !writer.has_triggers() {
-            writer.generate(context, new, Some(&self.change))?;
+        // As in PostgreSQL, a policy comes after the BEFORE triggers, and before the constraints and the write.
+        let mut widened = None;
+        if writer.has_triggers() {
+            widened = writer.before_update(context, &self.change, frame.row(row), new).await?;
+            if widened.is_none() {
+                return Ok(false);
+            }
+        }
+        let changes = (&self.change, widened.as_ref().unwrap_or(&self.change));
+        if !self.checks.is_empty() {
+            writer.generate(context, new, Some(changes.1))?;
             self.checks.enforce_on(context, frame, row, new).await?;
         }
         let old = super::writer::Found { key, stored, values: frame.row(row) };
-        let is_written = writer.update(context, &self.change, old, new, buffers).await?;
-        if is_written && writer.has_triggers() {
-            self.checks.enforce_on(context, frame, row, new).await?;
-        }
-        Ok(is_written)
+        writer.finish_update(context, changes, old, new, buffers).await.map(|()| true)
     }
 
     /// Makes `new` the row that is in the frame, with the assignments done.

@@ -172,12 +172,13 @@ impl OnConflict {
         let mut new = frame.row(target).to_vec();
         frame.row_mut(&upsert.excluded).swap_with_slice(&mut new);
         row::decode(&writer.table, &stored, upsert.access.reads(), frame.row_mut(target))?;
+        // No expression of the statement's may see a row that the policies hide.
+        upsert.checks.enforce(context, frame).await?;
         if let Some(filter) = &upsert.filter
             && !filter.holds(context, frame).await?
         {
             return Ok(false);
         }
-        upsert.checks.enforce(context, frame).await?;
         upsert.set.apply(context, frame, target, &mut new).await?;
         if !upsert
             .set

@@ -18,6 +18,10 @@ pub struct IndexWriter {
     pub inputs: ColumnSet,
     pub(super) parts: Vec<Expr>,
     predicate: Option<Expr>,
+    pub(super) is_intricate: bool,
+    /// See `super::removal`.
+    pub(super) has_fickle_part: bool,
+    pub(super) has_fickle_predicate: bool,
 }
 
 /// What is known of the key that [`IndexWriter::entry`] built.
@@ -49,15 +53,23 @@ impl IndexWriter {
             }
             PartSource::Expression(formula) => binder.formula(&formula.sql, row, Clause::Index),
         });
-        let parts = parts.collect::<Result<_>>()?;
+        let parts: Vec<_> = parts.collect::<Result<_>>()?;
         let predicate = match &index.predicate {
             Some(formula) => Some(binder.formula(&formula.sql, row, Clause::Index)?),
             None => None,
         };
-        Ok(IndexWriter { index: index.clone(), inputs: index.inputs().collect(), parts, predicate })
+        Ok(IndexWriter {
+            index: index.clone(),
+            inputs: index.inputs().collect(),
+            is_intricate: index.is_intricate(),
+            has_fickle_part: parts.iter().any(Expr::is_fickle),
+            has_fickle_predicate: predicate.iter().any(Expr::is_fickle),
+            parts,
+            predicate,
+        })
     }
 
-    fn takes(&self, context: &mut Context<'_>, values: &[Value]) -> Result<bool> {
+    pub(super) fn takes(&self, context: &mut Context<'_>, values: &[Value]) -> Result<bool> {
         let Some(predicate) = &self.predicate else { return Ok(true) };
         Ok(predicate.eval_row(context, values)?.as_bool() == Some(true))
     }
@@ -99,10 +111,22 @@ impl IndexWriter {
             let error = Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
             return Err(error.with_hint("An earlier release filled it. REINDEX its table."));
         }
-        key.clear();
         if self.index.has_terms || !self.takes(context, values)? {
+            key.clear();
             return Ok(None);
         }
+        self.key_of(context, values, row_key, key).map(Some)
+    }
+
+    /// The same, whatever the predicate says.
+    pub(super) fn key_of(
+        &self,
+        context: &mut Context<'_>,
+        values: &[Value],
+        row_key: &[u8],
+        key: &mut Vec<u8>,
+    ) -> Result<Entry> {
+        key.clear();
         let mut has_null = false;
         for (expr, part) in self.parts.iter().zip(&self.index.parts) {
             let value = expr.eval_row(context, values)?;
@@ -121,6 +145,6 @@ impl IndexWriter {
                 None => Uniqueness::Eventual,
             }
         };
-        Ok(Some(Entry { parts_bytes, uniqueness }))
+        Ok(Entry { parts_bytes, uniqueness })
     }
 }

@@ -20,6 +20,7 @@ mod link;
 mod merge;
 mod modify;
 mod queue;
+mod removal;
 mod rival;
 mod row_check;
 mod trigger;

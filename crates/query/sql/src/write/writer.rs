@@ -16,13 +16,14 @@ use rookery_value::{Error, FieldNames, Result, SqlState, Value};
 use super::deferred_check::DeferredCheck;
 use super::entry::{Entry, IndexWriter, Uniqueness};
 use super::link::Link;
+use super::removal::Searched;
 use super::trigger::{DELETE, Event, INSERT};
 use super::{WRITE_STEPS, columns_at, violation};
 use crate::Context;
 use crate::bind::{Binder, Clause};
 use crate::catalog::{Catalog, Table, Timing, TriggerEvent, row};
 use crate::error::KvResult;
-use crate::expr::Expr;
+use crate::expr::{Expr, is_identical};
 use crate::system::Names;
 
 /// A table with its formulas and foreign keys bound.
@@ -79,6 +80,7 @@ pub struct Buffers {
     pub(super) row_key: Vec<u8>,
     pub(super) key: Vec<u8>,
     old_key: Vec<u8>,
+    searched: Searched,
 }
 
 impl TableWriter {
@@ -284,14 +286,27 @@ impl TableWriter {
                 return Ok(false);
             }
         }
+        let changes = (change, widened.as_ref().unwrap_or(change));
+        self.finish_update(context, changes, old, new, buffers).await.map(|()| true)
+    }
+
+    /// What is left of an update once its BEFORE triggers have `widened` it.
+    pub(super) async fn finish_update(
+        &self,
+        context: &mut Context<'_>,
+        (change, widened): (&Change, &Change),
+        old: Found<'_>,
+        new: &mut [Value],
+        buffers: &mut Buffers,
+    ) -> Result<()> {
         if context.has_nested_writes() {
             Box::pin(self.refuse_if_changed(context, old, change.access, "updated")).await?;
         }
-        self.rewrite(context, widened.as_ref().unwrap_or(change), old, new, buffers).await?;
+        self.rewrite(context, widened, old, new, buffers).await?;
         if self.has_triggers() {
             self.after_row(context, change.event(), [Some(old.values), Some(new)]).await?;
         }
-        Ok(true)
+        Ok(())
     }
 
     /// NEST-3, in `crate::routine`. Others may have changed the columns that `access` does not name.
@@ -335,7 +350,7 @@ impl TableWriter {
             return Err(Box::pin(self.explain(context, error, change, old.key, new)).await?);
         }
         context.before_change(self, old.key).await?;
-        let Buffers { encoder, row_key, key, old_key } = buffers;
+        let Buffers { encoder, row_key, key, old_key, searched } = buffers;
         let rows = self.table.rows;
         if change.may_move {
             self.place(context, new, row_key)?;
@@ -354,7 +369,11 @@ impl TableWriter {
             context.spill_images().await;
         }
         for index in &self.secondary {
-            if !moved && !index.inputs.overlaps(change.written) {
+            let is_kept = |&at: &usize| {
+                !index.inputs.overlaps(ColumnSet::of(self.table.columns[at].id))
+                    || is_identical(&old.values[at], &new[at])
+            };
+            if !moved && change.positions.iter().all(is_kept) {
                 continue;
             }
             if index.index.has_terms {
@@ -362,12 +381,12 @@ impl TableWriter {
                 Box::pin(index.change_terms(context, old, new)).await?;
                 continue;
             }
-            let before = index.entry(context, old.values, old.key, old_key)?;
+            let had_entry = index.locate(context, old, old_key, searched).await?;
             let after = index.entry(context, new, row_key, key)?;
-            if !moved && before == after && old_key == key {
+            if !moved && had_entry && after.is_some() && old_key == key {
                 continue;
             }
-            if before.is_some() {
+            if had_entry {
                 index.remove(context, old_key, old.key).await?;
             }
             if let Some(entry) = after {
@@ -404,7 +423,7 @@ impl TableWriter {
         for index in &self.secondary {
             if index.index.has_terms {
                 Box::pin(index.change_terms(context, Some((old.key, old.values)), None)).await?;
-            } else if index.entry(context, old.values, old.key, &mut buffers.key)?.is_some() {
+            } else if index.locate(context, old, &mut buffers.key, &mut buffers.searched).await? {
                 index.remove(context, &buffers.key, old.key).await?;
             }
         }
@@ -536,14 +555,14 @@ impl TableWriter {
 
 /// Writes of a row or an entry, which open cursors must not see.
 impl Context<'_> {
-    async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> Result<()> {
+    pub(super) async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> Result<()> {
         self.kv.insert(index, key, row).await.sql()?;
         self.state.snapshots.note_insert(index, key);
         self.spill_images().await;
         Ok(())
     }
 
-    async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> Result<()> {
+    pub(super) async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> Result<()> {
         self.kv.delete(index, key, old).await.sql()?;
         self.state.snapshots.note_delete(index, key, old);
         self.spill_images().await;
@@ -551,47 +570,7 @@ impl Context<'_> {
     }
 }
 
-/// A row's key and values, unless there is no row.
-type Version<'a> = Option<(&'a [u8], &'a [Value])>;
-
 impl IndexWriter {
-    /// Writes only the entries that differ.
-    async fn change_terms(
-        &self,
-        context: &mut Context<'_>,
-        old: Version<'_>,
-        new: Version<'_>,
-    ) -> Result<()> {
-        let mut entries = |row: Version| {
-            row.map(|(key, values)| self.term_entries(context, values, key)).transpose()
-        };
-        let (before, after) =
-            (entries(old)?.unwrap_or_default(), entries(new)?.unwrap_or_default());
-        for key in before.difference(&after) {
-            context.take_turns(WRITE_STEPS).await;
-            self.remove(context, key, old.unwrap_or_default().0).await?;
-        }
-        for key in after.difference(&before) {
-            context.take_turns(WRITE_STEPS).await;
-            context
-                .insert(self.index.entries, key, cells::single(new.unwrap_or_default().0))
-                .await?;
-        }
-        Ok(())
-    }
-
-    /// In an index that is being built, the row may have no entry yet, and its key be another's.
-    async fn remove(&self, context: &mut Context<'_>, key: &[u8], row_key: &[u8]) -> Result<()> {
-        let (entries, pointer) = (self.index.entries, cells::single(row_key));
-        if !self.index.is_complete() {
-            let entry = context.kv.get(entries, key, Access::EXCLUSIVE, Sees::Everything).await;
-            if entry.sql()?.as_ref() != Some(&pointer) {
-                return Ok(());
-            }
-        }
-        context.delete(entries, key, &pointer).await
-    }
-
     /// Locks the entries that have these parts as W1 does, and counts them until there are `enough`.
     pub async fn count(
         &self,

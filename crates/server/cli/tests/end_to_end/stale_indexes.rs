@@ -1,8 +1,8 @@
-//! Indexes that an earlier build filled by expressions whose meaning has since been corrected.
+//! Indexes that an earlier build left wrong, or filled by expressions whose meaning has since been corrected.
 //!
 //! `tests/backups/README.md` says what the backup holds.
 
-use crate::harness::{Cluster, pinned_backup, sql, try_sql};
+use crate::harness::{Cluster, eventually, pinned_backup, sql, try_sql};
 
 const TITLE: &str = "substring(name from '^(Mr|Mrs).*')";
 
@@ -85,4 +85,43 @@ fn a_cast_to_name_makes_an_index_stale_however_it_is_spelled() {
         assert_eq!(sql(&url, &query), "1", "{query}");
         assert!(!sql(&url, &format!("EXPLAIN {query}")).contains("lower_idx"), "{query}");
     }
+}
+
+#[test]
+fn what_format_7_left_wrong_is_never_shown() {
+    let cluster = Cluster::start();
+    let url = restore(&cluster, "spoiled", "spoiled");
+    let reads = |query: &str, index| sql(&url, &format!("EXPLAIN {query}")).contains(index);
+
+    // One row was deleted, and one updated, and both left their entries.
+    let former =
+        "SELECT id FROM gauge WHERE f::text IN ('0.14285714285714285', '0.2857142857142857')";
+    assert_eq!(sql(&url, former), "");
+    eventually("a write to build the index again", || {
+        sql(&url, "UPDATE gauge SET f = 8 WHERE id = 2");
+        reads(former, "gauge_text").then_some(())
+    });
+    assert_eq!(sql(&url, former), "");
+
+    let named =
+        |name| sql(&url, &format!("SELECT count(*) FROM account WHERE lower(name) = '{name}'"));
+    assert_eq!([named("ann lee"), named("bo lee")], ["2", "0"]);
+    assert_eq!(state(&url, "INSERT INTO account VALUES (4, 'Cy')"), "23505");
+
+    eventually("the doubled keys to be reported", || {
+        try_sql(&url, "DELETE FROM item WHERE false").err()
+    });
+    assert_eq!(state(&url, "INSERT INTO item VALUES (1, 1)"), "23505");
+    let count =
+        |id| sql(&url, &format!("SELECT count(*) FROM item WHERE id = {id}")).parse::<u32>();
+    assert_eq!((50001..=50020).map(|id| count(id).unwrap()).sum::<u32>(), 34);
+    sql(&url, "ALTER TABLE item DROP CONSTRAINT item_pkey");
+    assert_eq!(sql(&url, "SELECT count(*) FROM item"), "34");
+    sql(&url, "DELETE FROM item WHERE shop <> id; ALTER TABLE item ADD PRIMARY KEY (id)");
+
+    // A sound index comes into use with no write.
+    let by_name = "SELECT id FROM sound WHERE lower(name) = 'n600'";
+    assert_eq!(sql(&url, "SELECT sum(id) FROM sound WHERE n BETWEEN 3 AND 5"), "12");
+    eventually("the index to be verified", || reads(by_name, "sound_name").then_some(()));
+    assert_eq!(sql(&url, by_name), "600");
 }

@@ -99,12 +99,15 @@ impl Merge {
             let Some(source) = source else { break };
             rows.extend(source.rows.pop_front().map(|row| (source.partition, row)));
         }
+        // The scan moves past its last key, so whoever else has that gives it now.
+        for source in &mut self.sources {
+            let twin =
+                source.rows.pop_front_if(|it| rows.last().is_some_and(|last| last.1.0 == it.0));
+            rows.extend(twin.map(|row| (source.partition, row)));
+        }
         // Without locks, a row on its way between two partitions may be seen at both.
         if scan.access == kv::Access::UNLOCKED {
             rows.dedup_by(|next, last| next.1.0 == last.1.0);
-            for source in &mut self.sources {
-                source.rows.pop_front_if(|it| rows.last().is_some_and(|last| last.1.0 == it.0));
-            }
         }
         match rows
             .last()

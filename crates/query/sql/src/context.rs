@@ -228,17 +228,13 @@ impl Context<'_> {
         current.expect("every statement begins by refreshing the catalog")
     }
 
-    pub(crate) fn search_path(&self) -> &[String] {
-        self.session.search_path()
-    }
-
     /// A binder for the formulas of a table that is locked. They name other entries by their oids.
     pub(crate) fn formula_binder(&self) -> Binder<'_> {
         Binder::new(Names::of_stored_text(self.catalog(), self.search_path()), &[])
     }
 
     pub(crate) fn functions(&mut self) -> &mut dyn rookery_function::Context {
-        self.session
+        self
     }
 
     pub(crate) fn catalog(&self) -> &Arc<Catalog> {

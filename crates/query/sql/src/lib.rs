@@ -11,6 +11,7 @@
 
 pub mod activity;
 mod advisory;
+mod assumed_role;
 mod bind;
 mod cache;
 pub mod catalog;

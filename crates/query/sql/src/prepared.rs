@@ -329,7 +329,7 @@ impl Context<'_> {
     }
 
     fn cached(&self, text: &str, suits: impl Fn(&Prepared) -> bool) -> Option<Arc<Prepared>> {
-        let (path, role, format) = (self.session.search_path(), self.role(), self.session.format());
+        let (path, role, format) = (self.search_path(), self.role(), self.session.format());
         let cached = self.generation().plan(text, |plan| {
             suits(plan) && (plan.role, plan.format) == (role, format) && plan.search_path == *path
         });
@@ -570,7 +570,7 @@ impl Context<'_> {
             self.rely_on_both(&prepared.bound.relations, &prepared.reads).await?;
             if Arc::ptr_eq(self.catalog(), &prepared.catalog)
                 && self.try_role()? == prepared.role
-                && *self.session.search_path() == prepared.search_path
+                && *self.search_path() == prepared.search_path
             {
                 return Ok(replanned);
             }
@@ -641,7 +641,7 @@ impl Context<'_> {
         variables: Option<Arc<Variables>>,
         evidence: Evidence,
     ) -> Result<Prepared> {
-        let (catalog, search_path) = (self.catalog(), self.session.search_path());
+        let (catalog, search_path) = (self.catalog(), self.search_path());
         let parameter_count = declared.len().max(statement.parameter_count);
         let binder =
             Binder::new(names, declared).knowing(&*self.kv, self.cache).given(evidence, statement);

@@ -115,8 +115,8 @@ impl Context<'_> {
 
     #[inline]
     pub(crate) fn try_role(&self) -> Result<Oid> {
-        match (self.state.nesting.definer, self.session.identity()) {
-            (Some(definer), _) => Ok(definer),
+        match (self.assumed_role(), self.session.identity()) {
+            (Some(role), _) => Ok(role),
             (None, None) => Ok(Roles::OWNER),
             (None, Some(identity)) => self.assume(identity.role),
         }

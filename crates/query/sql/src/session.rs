@@ -20,6 +20,9 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
     /// Schema names, unquoted.
     fn search_path(&self) -> &Arc<[String]>;
 
+    /// The same for another role than the session's. `None` is the database's owner.
+    fn search_path_of(&self, role: Option<&str>) -> Arc<[String]>;
+
     /// `None` if the database's owner has logged in, and has set no role.
     fn identity(&self) -> Option<crate::Identity<'_>>;
 

@@ -166,11 +166,17 @@ fn search_path(
             .filter(|it| *it != "none")
             .or(settings.explicit("session_authorization"))
     };
-    let set = match has_role {
-        true => {
-            settings.get("search_path").map(|path| schemas(path, view, role().unwrap_or(view.user)))
-        }
-        false => settings.explicit("search_path").map(|path| schemas(path, view, view.user)),
+    search_path_of(view, settings, has_role.then(|| role().unwrap_or(view.user)))
+}
+
+fn search_path_of(
+    view: &SessionView<'_>,
+    settings: Settings<&str>,
+    role: Option<&str>,
+) -> Option<Arc<[String]>> {
+    let set = match role {
+        Some(role) => settings.get("search_path").map(|path| schemas(path, view, role)),
+        None => settings.explicit("search_path").map(|path| schemas(path, view, view.user)),
     };
     let Some(temporary) = view.temporary_schema else { return set };
     let mut path = set.as_ref().unwrap_or(&PUBLIC).to_vec();
@@ -214,6 +220,10 @@ impl Session<'_, '_> {
 impl rookery_sql::Session for Session<'_, '_> {
     fn search_path(&self) -> &Arc<[String]> {
         self.search_path.as_ref().unwrap_or(&PUBLIC)
+    }
+
+    fn search_path_of(&self, role: Option<&str>) -> Arc<[String]> {
+        search_path_of(self.view, self.settings(), role).unwrap_or_else(|| PUBLIC.clone())
     }
 
     fn lasting_change(&self, name: &str) -> Option<Option<String>> {

@@ -394,10 +394,11 @@ impl<'a> Binder<'a> {
         sources: Sources,
         on: &Expr,
         needed: SlotSet,
+        select: Privileges,
     ) -> Result<Plan> {
         let relation = tree::given(sources.0)?.join(
             JoinKind::Left,
-            self.permitted_rows(target, &[privilege::SELECT])?,
+            self.permitted_rows(target, &[select])?,
             on.conjuncts(),
         );
         Ok(self.planner.plan(relation, needed, false))

@@ -157,13 +157,9 @@ pub(super) async fn fill_batch(
         let (mut values, mut key) = (vec![Value::Null; table.columns.len()], Vec::new());
         row::decode(table, stored, own.inputs, &mut values)?;
         // As its owner, like any build of an index.
-        let owner = context.catalog().owner(table.oid);
-        let outer = context.state.nesting.definer.replace(owner);
-        let (terms, entry) = (
-            own.term_entries(context, &values, row_key),
-            own.entry(context, &values, row_key, &mut key),
-        );
-        context.state.nesting.definer = outer;
+        let owner = context.restricted_to(context.catalog().owner(table.oid));
+        let terms = own.term_entries(owner.context, &values, row_key);
+        let entry = own.entry(owner.context, &values, row_key, &mut key);
         wanted.extend(terms?.into_iter().map(|key| (key, row_key, Vec::new())));
         wanted.extend(entry?.map(|_| (key, row_key, values)));
     }

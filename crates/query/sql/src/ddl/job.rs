@@ -241,10 +241,7 @@ async fn rewrite(
 /// The index's functions are its owner's to choose, so they do not run with the privileges of whoever rebuilds it.
 async fn build(context: &mut Context<'_>, table: &Table, index: &IndexWriter) -> Result<()> {
     let owner = context.catalog().owner(table.oid);
-    let outer = context.state.nesting.definer.replace(owner);
-    let filled = fill_index(context, table, index).await;
-    context.state.nesting.definer = outer;
-    filled?;
+    fill_index(context.restricted_to(owner).context, table, index).await?;
     if index.index.exclusion.is_some() {
         index.verify_exclusion(context, table).await
     } else {

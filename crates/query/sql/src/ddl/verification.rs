@@ -66,13 +66,12 @@ impl Verification {
             true => Vec::new(),
             false => context.kv.scan(&mut scan).await.sql()?,
         };
-        let owner = context.catalog().owner(table.oid);
-        let outer = context.state.nesting.definer.replace(owner);
+        let owner = context.restricted_to(context.catalog().owner(table.oid));
         let agrees = match reads_rows {
-            true => have_entries(context, table, own, &batch).await,
-            false => have_rows(context, table, own, &batch).await,
+            true => have_entries(owner.context, table, own, &batch).await,
+            false => have_rows(owner.context, table, own, &batch).await,
         };
-        context.state.nesting.definer = outer;
+        drop(owner);
         let step = match (agrees?, batch.is_empty() || scan.range.is_empty()) {
             (true, false) if reads_rows => Rows(scan.range),
             (true, false) => Entries(scan.range),

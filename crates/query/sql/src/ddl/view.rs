@@ -140,9 +140,9 @@ impl Editor<'_, '_> {
         });
         let Some(view) = view else { return Ok(None) };
         // Its functions run as its owner, whoever refreshes it.
-        let outer = self.context.state.nesting.definer.replace(self.catalog.owner(oid));
+        let outer = self.context.restrict_to(self.catalog.owner(oid));
         let rows = self.fill_from(oid, &view).await;
-        self.context.state.nesting.definer = outer;
+        self.context.resume(outer);
         rows.map(Some)
     }
 

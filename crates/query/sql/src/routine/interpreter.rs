@@ -78,8 +78,7 @@ impl<'a, 'c> Interpreter<'a, 'c> {
     pub async fn run(mut self) -> Result<Value> {
         let (call, mut former) = (self.call, Vec::new());
         if call.routine.is_security_definer {
-            self.context.state.nesting.definer =
-                Some(self.context.catalog().owner(call.routine.oid));
+            self.context.assume_role(self.context.catalog().owner(call.routine.oid), false);
         }
         for (name, value) in &call.routine.settings {
             former.push((
@@ -87,14 +86,14 @@ impl<'a, 'c> Interpreter<'a, 'c> {
                 self.context.session.setting(name),
                 self.context.session.lasting_change(name),
             ));
-            self.context.session.set_setting(name, Some(value), true)?;
+            self.context.functions().set_setting(name, Some(value), true)?;
         }
         let flow = self.steps(&self.program.body).await;
         let result = flow.and_then(|flow| self.conclude(flow));
         for (name, value, lasting) in former {
             // A SET without LOCAL in the body outlasts the call.
             if result.is_err() || self.context.session.lasting_change(name) == lasting {
-                self.context.session.set_setting(name, value.as_deref(), true)?;
+                self.context.functions().set_setting(name, value.as_deref(), true)?;
             }
         }
         self.context.state.nesting.returned = Some(std::mem::take(&mut self.returned));

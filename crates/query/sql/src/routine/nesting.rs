@@ -29,8 +29,7 @@ const STEPS_PER_UNIT: usize = 512;
 pub struct Nesting {
     depth: u32,
     pub trigger_depth: u32,
-    /// The owner of the innermost function that is SECURITY DEFINER.
-    pub definer: Option<crate::catalog::Oid>,
+    pub assumed: Option<crate::assumed_role::AssumedRole>,
     /// NEST-2.
     pub is_read_only: bool,
     pub(crate) snapshot: Option<Arc<Snapshot>>,
@@ -81,6 +80,7 @@ impl Context<'_> {
 
     pub(super) fn leave(&mut self, Outer(nesting, due): Outer) {
         (self.state.nesting, self.state.duties.due) = (nesting, due);
+        self.follow_search_path();
     }
 
     /// Whether a nested statement has written since the running one began.

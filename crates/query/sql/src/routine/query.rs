@@ -192,6 +192,9 @@ impl Context<'_> {
             if let Class::Set { setting, local } = &plan.statement().class {
                 return self.set_nested(setting, *local).map(|()| Rows::default());
             }
+            if matches!(plan.statement().class, Class::CreateTemporary) {
+                self.refuse_if_restricted("create temporary table")?;
+            }
             self.state.nesting.returned = None;
             Ok(match self.execute(plan, values).await? {
                 Outcome::Done(tag) => Rows { count: tag.rows, ..Rows::default() },
@@ -214,7 +217,7 @@ impl Context<'_> {
             Setting::Default(name) | Setting::Reset(Some(name)) => (name, None),
             _ => return Ok(()),
         };
-        self.session.set_setting(name, value.as_deref(), local).map(drop)
+        self.functions().set_setting(name, value.as_deref(), local).map(drop)
     }
 
     /// The value of `SELECT expression`. One that needs no transaction is computed without a statement.

@@ -43,6 +43,7 @@ impl<'a> Interpreter<'a, '_> {
             self.context.release(savepoint);
         }
         self.context.session.restore_settings(settings);
+        self.context.follow_search_path();
         self.cursors.retain(|_, cursor| cursor.opened <= began);
         let error = self.placed(error);
         self.variables[block.state] = Datum::new(error.state.as_str(), Type::Text);

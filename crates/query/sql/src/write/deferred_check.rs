@@ -212,6 +212,7 @@ impl Context<'_> {
     }
 
     async fn defer(&mut self, written: Oid, deferred_check: &DeferredCheck) -> Result<()> {
+        self.refuse_if_restricted("fire deferred trigger")?;
         self.state.duties.waiting.insert(written);
         self.state.duties.deferred.push(self.kv, deferred_check).await
     }

@@ -284,11 +284,7 @@ impl Link {
         let action = self.action(new.is_some());
         if matches!(action, Action::Cascade | Action::SetNull | Action::SetDefault) {
             // As in PostgreSQL, the action and its BEFORE triggers run as the child's owner.
-            let owner = context.catalog().owner(self.child.oid);
-            let outer = context.state.nesting.definer.replace(owner);
-            let followed = self.follow(context, writer, old, new).await;
-            context.state.nesting.definer = outer;
-            followed?;
+            self.follow(context.as_owner_of(self.child.oid).context, writer, old, new).await?;
         }
         let at_risk = match action {
             Action::Cascade | Action::SetNull => false,

@@ -9,6 +9,7 @@ use rookery_value::{Error, Result, SqlState};
 
 use super::assignment::Assignments;
 use super::insert::Listed;
+use super::row_check::select_if_read;
 use super::trigger::{DELETE, Event, INSERT};
 use super::writer::Found;
 use super::{Buffers, TableWriter, Tally, default_of, need};
@@ -86,21 +87,26 @@ impl Merge {
                     binder.require_command(&written, &target, privilege::DELETE, &[]);
                     Ok(Change::Delete)
                 }
-                _ => {
-                    let mut set =
-                        Assignments::bind(binder, &writer, &written, &target, &when.target_list)?;
-                    set.checks = binder.row_checks(
-                        &target,
-                        &[(privilege::UPDATE, RowAge::New), (privilege::SELECT, RowAge::Old)],
-                    )?;
-                    Ok(Change::Update(set))
-                }
+                _ => Assignments::bind(binder, &writer, &written, &target, &when.target_list)
+                    .map(Change::Update),
             })?);
         }
         if each!(MergeWhenClause in merge.merge_when_clauses)
             .all(|it| it.command_type() == CmdType::CmdNothing)
         {
             binder.require_command(&written, &target, privilege::SELECT, &[]);
+        }
+        let sets = matched.iter().flat_map(|when| match &when.action {
+            Some(Change::Update(set)) => Some(set.exprs()),
+            _ => None,
+        });
+        let conditions = matched.iter().flat_map(|when| &when.condition);
+        let select = select_if_read(&target, sets.flatten().chain(conditions).chain([&on]));
+        for change in matched.iter_mut().flat_map(|when| &mut when.action) {
+            if let Change::Update(set) = change {
+                let commands = [(privilege::UPDATE, RowAge::New), (select, RowAge::Old)];
+                set.checks = binder.row_checks(&target, &commands)?;
+            }
         }
         let mut needed = needed(&writer, &target, &matched, &unmatched);
         let checks = [
@@ -109,7 +115,7 @@ impl Merge {
             binder.row_checks(&target, &[(privilege::DELETE, RowAge::Old)])?,
         ];
         checks.iter().for_each(|it| it.add_slots(&mut needed));
-        let plan = binder.plan_matches(&target, sources, &on, needed)?;
+        let plan = binder.plan_matches(&target, sources, &on, needed, select)?;
         Ok(Merge { writer, target, plan, matched, unmatched, checks })
     }
 

@@ -74,7 +74,10 @@ impl Modify {
         let written = binder.target(name)?;
         let writer = TableWriter::new(binder.catalog(), &written.table)?;
         let target = binder.add_target(&written);
-        binder.show_ctid(&target);
+        // It is the row's key, which a view may leave out.
+        if !written.is_view() {
+            binder.show_ctid(&target);
+        }
         let sources = binder.from(clauses.from)?;
         let filter =
             clauses.filter.map(|node| binder.condition(node, Clause::Where)).transpose()?;

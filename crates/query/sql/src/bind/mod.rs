@@ -58,9 +58,9 @@ pub use target::Target;
 pub use variable::{Variable, Variables};
 
 use crate::Cache;
-use crate::catalog::{Catalog, Lookups, Oid, Privileges, View, ViewSource, privilege};
+use crate::catalog::{Catalog, Lookups, Oid, Privileges, View, ViewSource};
 use crate::execute::{Footprint, Shape};
-use crate::expr::{Expr, Slot, SlotSet};
+use crate::expr::{Expr, Slot, SlotSet, Volatility};
 use crate::plan::{
     CacheId, Claim, Contention, JoinKind, Plan, Planner, Query, Relation, Stage, TableRow,
 };
@@ -320,6 +320,8 @@ impl<'a> Binder<'a> {
         for trigger in &self.catalog.table(table).triggers {
             self.nests.has_triggers = true;
             self.nests.may_write |= trigger.is_before || trigger.uses().count() > 1;
+            let mut routines = trigger.uses().filter_map(|oid| self.catalog.routine(oid));
+            self.nests.may_read |= routines.any(|it| it.volatility == Volatility::Stable);
         }
     }
 
@@ -333,6 +335,8 @@ impl<'a> Binder<'a> {
         // The AFTER triggers of a query's WITH, and of its cascades, fire before the query has ended.
         let may_write =
             *may_write || self.catalog.may_have_triggers && !self.shape.writes.is_empty();
+        // A STABLE function may call a VOLATILE one, which sees what the statement has written so far.
+        let may_write = may_write || *may_read && !self.shape.targets.is_empty();
         let read = tables_read.iter().filter(|_| may_write);
         (may_write || *has_triggers).then(|| Footprint {
             tables: tables_read.iter().chain(&self.shape.targets).copied().collect(),

@@ -60,6 +60,8 @@ pub struct Frame {
     /// Whether a subquery that begins now is a plain read, and the statement around it is not.
     pub(super) next_subquery_is_plain: bool,
     pub(crate) changed: ChangedRows,
+    /// The key of the target's last row, if a trigger has cancelled its write.
+    pub(crate) cancelled: Option<Box<Value>>,
     /// Whether it has WITH queries that write.
     pub(crate) has_writes: bool,
     /// Only a statement that goes on reading after a later one has written has one.
@@ -96,8 +98,9 @@ impl Shape {
     pub async fn begin(&self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
         if context.state.nesting.is_read_only {
             frame.snapshot.clone_from(&context.state.nesting.snapshot);
-        } else if let Some(footprint) = &self.footprint {
-            frame.snapshot = Some(context.state.snapshots.take(footprint));
+        } else {
+            frame.snapshot = self.footprint.as_ref().map(|it| context.state.snapshots.take(it));
+            context.state.nesting.running = frame.snapshot.as_ref().map(Arc::downgrade);
         }
         for (cache, write) in &self.writes {
             let mut returned = Vec::new();
@@ -122,6 +125,7 @@ impl Frame {
             counts: None,
             next_subquery_is_plain: shape.has_plain_subqueries,
             changed: ChangedRows::new(&shape.targets),
+            cancelled: None,
             has_writes: !shape.writes.is_empty(),
             snapshot: None,
             catalog: None,

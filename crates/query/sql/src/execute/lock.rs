@@ -111,6 +111,9 @@ impl Operator for Locking {
         for lock in rows {
             searches.extend(lock.search.map(|it| Search::of(it, &lock.row, order, context, frame)));
         }
+        if let Some(key) = frame.cancelled.take_if(|_| rows.iter().any(|lock| lock.once)) {
+            self.given.remove(&key);
+        }
         'rows: while self.next_candidate(context, frame).await? {
             searches.iter().for_each(|search| search.come_to(frame));
             for lock in rows {

@@ -91,6 +91,13 @@ enum Image {
 #[derive(Default)]
 pub(crate) struct Snapshots(Vec<Weak<Snapshot>>);
 
+impl Snapshot {
+    /// Whether any query can read through it, whatever is written meanwhile.
+    pub fn is_whole(&self) -> bool {
+        self.0.lock().has_all_indexes
+    }
+}
+
 impl Snapshots {
     pub fn any_is_open(&self) -> bool {
         self.0.iter().any(|it| it.strong_count() > 0)

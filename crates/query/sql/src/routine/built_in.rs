@@ -51,8 +51,8 @@ impl Firing<'_> {
         }
         let sources =
             sources.iter().map(|it| self.column(it, Type::Text)).collect::<Result<Vec<_>>>()?;
-        let read = sources.iter().map(|&at| self.table.columns[at].id).collect();
-        if self.event == TriggerEvent::Update && !self.set.overlaps(read) {
+        let is_set = |&at: &usize| self.set.contains(&self.table.columns[at].id);
+        if self.event == TriggerEvent::Update && !sources.iter().any(is_set) {
             return Ok(self.new.clone());
         }
         let prose =

@@ -231,8 +231,8 @@ impl<'a, 'c> Interpreter<'a, 'c> {
             }
             Action::Diagnose(items) => Box::pin(self.diagnose(items)).await?,
             Action::Open(opening) => Box::pin(self.open(opening)).await?,
-            Action::Fetch { cursor, is_absolute, count, into } => {
-                Box::pin(self.fetch(*cursor, *is_absolute, count, into)).await?;
+            Action::Fetch { cursor, motion, count, into } => {
+                Box::pin(self.fetch(*cursor, *motion, count, into)).await?;
             }
             Action::Close(cursor) => drop(self.close(*cursor)?),
         }

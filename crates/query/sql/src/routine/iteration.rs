@@ -1,7 +1,9 @@
 //! Loops and cursors. A query is read to its end before its first row is used, and spills if it is large.
 //! One that locks rows or calls a volatile function is read only as far as PostgreSQL would have read it.
 
-use rookery_syntax::plpgsql::{Depth, Iteration, Opening, Source, Sql, Step, Target, VariableId};
+use rookery_syntax::plpgsql::{
+    Depth, Iteration, Motion, Opening, Source, Sql, Step, Target, VariableId,
+};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use super::Datum;
@@ -63,8 +65,19 @@ impl Cursor {
 /// What a loop has yet to go through.
 enum Remaining<'a> {
     While(Option<&'a Sql>),
-    Range { counter: VariableId, next: i64, last: i64, by: i64 },
-    Rows { targets: &'a [Target], cursor: Box<Cursor>, prefetches: bool },
+    Range {
+        counter: VariableId,
+        next: i64,
+        last: i64,
+        by: i64,
+    },
+    Rows {
+        targets: &'a [Target],
+        cursor: Box<Cursor>,
+        prefetches: bool,
+    },
+    /// The loop's body may move it too.
+    Cursor(&'a [Target], VariableId),
     Items(&'a [Target], (Type, Option<Collation>), std::vec::IntoIter<Value>),
 }
 
@@ -90,6 +103,9 @@ impl<'a> Interpreter<'a, '_> {
                 flow => break flow,
             }
         };
+        if let Remaining::Cursor(_, id) = remaining {
+            self.cursors.remove(&id);
+        }
         if !matches!(remaining, Remaining::While(_)) {
             self.set_found(has_run);
         }
@@ -132,11 +148,7 @@ impl<'a> Interpreter<'a, '_> {
             }
             Iteration::Cursor(targets, opening) => {
                 self.open(opening).await?;
-                Remaining::Rows {
-                    targets,
-                    cursor: Box::new(self.close(opening.cursor)?),
-                    prefetches: false,
-                }
+                Remaining::Cursor(targets, opening.cursor)
             }
             Iteration::Items(targets, array) => match self.evaluate(array).await? {
                 Datum { value: Value::Array(array), fields, .. } => Remaining::Items(
@@ -175,8 +187,16 @@ impl<'a> Interpreter<'a, '_> {
                     cursor.read_to(wanted, self.context).await?;
                 }
                 cursor.position += 1;
-                let Some(row) = cursor.all.pop().await? else { return Ok(false) };
-                self.assign_row(targets, cursor.query.as_record(row)?).await?;
+                let row = cursor.all.pop().await?;
+                return self.take_row(targets, cursor, row).await;
+            }
+            Remaining::Cursor(targets, id) => {
+                let mut cursor = self.close(*id)?;
+                cursor.read_to(cursor.position + 1, self.context).await?;
+                let row = cursor.move_to(cursor.position + 1).await?;
+                let goes_on = self.take_row(targets, &mut cursor, row).await;
+                self.cursors.insert(*id, cursor);
+                return goes_on;
             }
             Remaining::Items(targets, (ty, collation), items) => {
                 match (items.next().map(|it| Datum::part(it, *ty, *collation)), &targets[..]) {
@@ -187,6 +207,20 @@ impl<'a> Interpreter<'a, '_> {
             }
         }
         Ok(true)
+    }
+
+    /// A loop over no rows at all sets its variables to NULL.
+    async fn take_row(
+        &mut self,
+        targets: &[Target],
+        cursor: &mut Cursor,
+        row: Option<Vec<Value>>,
+    ) -> Result<bool> {
+        let is_found = row.is_some();
+        if is_found || cursor.count == 0 {
+            self.assign_row(targets, cursor.query.as_record(row.unwrap_or_default())?).await?;
+        }
+        Ok(is_found)
     }
 
     async fn integer(&mut self, sql: &Sql, role: &str) -> Result<i64> {
@@ -241,14 +275,14 @@ impl<'a> Interpreter<'a, '_> {
     pub async fn fetch(
         &mut self,
         id: VariableId,
-        is_absolute: bool,
+        motion: Motion,
         count: &Sql,
         into: &[Target],
     ) -> Result<()> {
         let count = self.integer(count, "relative or absolute cursor position").await?;
         let mut cursor = self.close(id)?;
         let from = cursor.position;
-        let to = match is_absolute {
+        let to = match motion == Motion::Absolute {
             false => from + count,
             true if count < 0 => {
                 cursor.read_to(i64::MAX, self.context).await?;
@@ -260,7 +294,9 @@ impl<'a> Interpreter<'a, '_> {
         let row = cursor.move_to(to).await?;
         self.context.take_turns(if to > from { (to.min(cursor.count) - from).max(0) } else { from } as usize).await;
         self.row_count = match count {
-            _ if is_absolute || count == 0 || !into.is_empty() => row.is_some().into(),
+            _ if motion != Motion::Through || count == 0 || !into.is_empty() => {
+                row.is_some().into()
+            }
             1.. => (to.min(cursor.count) - from).max(0) as u64,
             _ => (from - to.max(1)).max(0) as u64,
         };

@@ -70,7 +70,7 @@ pub struct Firing<'a> {
     pub trigger: &'a Trigger,
     pub event: TriggerEvent,
     /// The columns that an update sets. Only a BEFORE trigger of a row is told.
-    pub set: rookery_kv::ColumnSet,
+    pub set: &'a [rookery_kv::ColumnId],
     pub old: Value,
     pub new: Value,
     /// Arrays of all the statement's old and new rows, if the trigger has asked for them.
@@ -139,6 +139,8 @@ impl Invocation {
             let outer = context.enter()?;
             if routine.volatility != Volatility::Volatile {
                 context.state.nesting.read_only_from(snapshot);
+            } else if context.state.nesting.admits_writes() {
+                context.state.nesting.is_read_only = false;
             }
             let result = Interpreter::new(context, self, &program, given).run().await;
             let returned = context.state.nesting.returned.take();
@@ -182,6 +184,9 @@ impl Firing<'_> {
             Invocation { routine, types: Vec::new(), result, fields: None, collation: None };
         let (given, outer) = (self.variables(context), context.enter()?);
         context.state.nesting.trigger_depth += 1;
+        if invocation.routine.volatility != Volatility::Volatile {
+            context.state.nesting.see_as_statement();
+        }
         let mut interpreter = Interpreter::new(context, &invocation, &program, given);
         for (name, rows) in trigger.transition_tables.iter().zip(self.transition_tables) {
             if let Some((name, ty)) = name.as_ref().zip(Type::Row(table.oid.0).array()) {

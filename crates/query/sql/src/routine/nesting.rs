@@ -4,13 +4,14 @@
 //!         statements to the transaction, so the outer one reads through before-images, as a cursor
 //!         does (`crate::execute::Snapshot`).
 //! NEST-2. A function that is not VOLATILE begins no statement, and reads through its caller's images.
-//!         So it sees what its caller sees. Nothing beneath it may write.
+//!         So it sees what its caller sees, or in a trigger, what the triggering statement does. It may not write.
+//!         Nor may a VOLATILE one beneath it, unless the statement keeps images of all that is written.
 //! NEST-3. A row that a nested statement has changed is not then written from its older image. That is
 //!         27000, as in PostgreSQL (`TableWriter::refuse_if_changed`).
 //! NEST-4. Each statement settles its own checks and AFTER triggers, and no other's.
 //! NEST-5. A table that a statement is using cannot be altered from within it.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use rookery_value::{Error, Result, SqlState};
 
@@ -33,6 +34,8 @@ pub struct Nesting {
     /// NEST-2.
     pub is_read_only: bool,
     pub(crate) snapshot: Option<Arc<Snapshot>>,
+    /// The images of the statement that is running, for its triggers.
+    pub(crate) running: Option<Weak<Snapshot>>,
     /// It takes no lock, reads no table and gives no other task a turn.
     pub never_waits: bool,
     /// Among the transaction's statements that write, the number of the one that is running.
@@ -51,6 +54,21 @@ impl Nesting {
 
     pub(super) fn read_only_from(&mut self, snapshot: Option<Arc<Snapshot>>) {
         (self.is_read_only, self.snapshot) = (true, snapshot);
+    }
+
+    /// Whether a VOLATILE function that is called now runs statements of its own.
+    pub(super) fn admits_writes(&self) -> bool {
+        !self.is_read_only
+            || !self.never_waits && self.snapshot.as_ref().is_some_and(|it| it.is_whole())
+    }
+
+    /// For a trigger's condition or function. It holds if the statement has foreseen that they might read.
+    pub(super) fn see_as_statement(&mut self) {
+        if let Some(images) =
+            self.running.as_ref().and_then(Weak::upgrade).filter(|it| it.is_whole())
+        {
+            self.read_only_from(Some(images));
+        }
     }
 
     pub(super) fn never_wait(&mut self) {

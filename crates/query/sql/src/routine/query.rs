@@ -31,6 +31,7 @@ pub(super) struct Rows {
     /// Those read so far, or those that it wrote if it gives none.
     count: Option<u64>,
     names: Option<FieldNames>,
+    typmods: Option<Arc<[Typmod]>>,
     collations: Collations,
     /// Its plan, if computing a row before it is wanted could be noticed.
     volatile: Option<Arc<Prepared>>,
@@ -98,7 +99,14 @@ impl Rows {
         };
         let values = row.into_iter().chain(std::iter::repeat(Value::Null));
         let record = Value::named_record(columns.iter().map(|it| it.ty).zip(values), Some(names))?;
-        Ok(Datum { fields: self.collations.clone(), checked, ..Datum::new(record, Type::Record) })
+        let typmods =
+            self.typmods.get_or_insert_with(|| columns.iter().map(|it| it.typmod).collect());
+        Ok(Datum {
+            fields: self.collations.clone(),
+            field_typmods: Some(typmods.clone()),
+            checked,
+            ..Datum::new(record, Type::Record)
+        })
     }
 }
 
@@ -265,7 +273,13 @@ impl Context<'_> {
             (Some(_), _) => Collations::unknown(&value),
             (None, _) => Collations::default(),
         };
-        Ok(Datum { typmod, fields, ..Datum::new(value, ty) })
+        let (field_typmods, is_literal) = match plan.first_output().map(|it| &it.kind) {
+            Some(&Kind::Parameter(at)) => {
+                (arguments.get(at).and_then(|it| it.1.field_typmods.clone()), false)
+            }
+            kind => (None, matches!(kind, Some(Kind::Constant(Value::Text(_))))),
+        };
+        Ok(Datum { typmod, fields, field_typmods, is_literal, ..Datum::new(value, ty) })
     }
 }
 
@@ -282,8 +296,11 @@ impl Firing<'_> {
             [&self.old, &self.new].map(|row| Datum::new(row.clone(), Type::Row(self.table.oid.0)));
         let (text, arguments) =
             (format!("SELECT {}", condition.sql), Arguments::from_iter(mentions.iter().zip(&rows)));
-        let truth = context.evaluate_nested(&text, &arguments, Precedence::Variable).await?;
-        Ok(truth.value == Value::Bool(true))
+        let outer = context.enter()?;
+        context.state.nesting.see_as_statement();
+        let truth = context.evaluate_nested(&text, &arguments, Precedence::Variable).await;
+        context.leave(outer);
+        Ok(truth?.value == Value::Bool(true))
     }
 }
 
@@ -380,12 +397,14 @@ impl Interpreter<'_, '_> {
             }
             (false, true) => {
                 let first = rows.next(self.context).await?;
+                let has_more = (is_strict || is_written && !is_query)
+                    && first.is_some()
+                    && rows.next(self.context).await?.is_some();
+                self.note_count(&rows, is_written);
                 if is_strict && first.is_none() {
                     return Err(Error::new(SqlState::NO_DATA_FOUND, "query returned no rows"));
                 }
-                if (is_strict || is_written && !is_query)
-                    && rows.next(self.context).await?.is_some()
-                {
+                if has_more {
                     return Err(Error::new(
                         SqlState::TOO_MANY_ROWS,
                         "query returned more than one row",
@@ -396,11 +415,15 @@ impl Interpreter<'_, '_> {
                 self.assign_row(into, rows.as_record(first.unwrap_or_default())?).await?;
             }
         }
+        self.note_count(&rows, is_written);
+        Ok(())
+    }
+
+    fn note_count(&mut self, rows: &Rows, sets_found: bool) {
         self.row_count = rows.count.unwrap_or(0);
-        if is_written && rows.count.is_some() {
+        if sets_found && rows.count.is_some() {
             self.set_found(self.row_count > 0);
         }
-        Ok(())
     }
 
     /// The outputs of the procedure go back into the variables that were given for them.

@@ -16,7 +16,7 @@ impl<'a> Interpreter<'a, '_> {
     /// Runs a block that has handlers, under a savepoint unless it can have nothing to undo.
     pub async fn attempt(&mut self, block: &'a Block) -> Result<Flow> {
         let settings = self.context.session.save_settings();
-        let count = usize::from(!self.context.state.nesting.is_read_only);
+        let count = usize::from(self.context.state.nesting.admits_writes());
         let savepoint = self.context.savepoints(count, None).pop();
         let began = self.context.state.routine_work;
         let masked = match self.steps(&block.body).await {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rookery_syntax::plpgsql::{Mention, Part, Target, VariableId};
 use rookery_value::cast::{self, CastContext};
-use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
+use rookery_value::{Error, Interval, Result, SqlState, Type, Typmod, Value};
 
 use super::interpreter::Interpreter;
 use crate::Context;
@@ -22,6 +22,10 @@ pub struct Datum {
     pub collation: Option<Collation>,
     /// Those of a `record`'s fields.
     pub fields: Collations,
+    /// And their precisions or lengths, if those are known.
+    pub field_typmods: Option<Arc<[Typmod]>>,
+    /// It is text that was written as a literal.
+    pub is_literal: bool,
     pub checked: Checked,
 }
 
@@ -81,6 +85,8 @@ impl Datum {
             typmod: Typmod::NONE,
             collation: None,
             fields: Collations::default(),
+            field_typmods: None,
+            is_literal: false,
             checked: Checked::None,
         }
     }
@@ -111,7 +117,9 @@ impl Context<'_> {
         if value.is_null() {
             return Ok(value);
         }
-        if from != to {
+        if let (true, Type::Interval, Some(text)) = (datum.is_literal, to, value.as_str()) {
+            value = Interval::parse(text, typmod, self.session.settings().interval_style)?.into();
+        } else if from != to {
             if to == Type::Record && !from.is_row() {
                 let message = "cannot assign non-composite value to a record variable";
                 return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
@@ -140,6 +148,13 @@ impl Context<'_> {
         match self.catalog().fields(row.ty) {
             Some(declared) => Collations::new(declared.iter().map(|it| it.collation)),
             None => row.fields.clone(),
+        }
+    }
+
+    fn typmods_of(&self, row: &Datum) -> Option<Arc<[Typmod]>> {
+        match self.catalog().fields(row.ty) {
+            Some(declared) => Some(declared.iter().map(|it| it.typmod).collect()),
+            None => row.field_typmods.clone(),
         }
     }
 
@@ -175,6 +190,7 @@ impl Context<'_> {
                 let at = found.ok_or_else(|| Variable::lacks_field(name, field))?;
                 let (typmod, domain) = declared
                     .and_then(|all| all.get(at).map(|it| (it.typmod, it.domain)))
+                    .or_else(|| Some((*whole.field_typmods?.get(at)?, None)))
                     .unwrap_or_default();
                 let ((ty, value), checked) = (fields[at].clone(), new.checked.clone());
                 let value =
@@ -293,7 +309,7 @@ impl Interpreter<'_, '_> {
     fn store(&mut self, id: VariableId, path: &[Key<'_>], datum: Datum) -> Result<()> {
         let (variable, whole) = (&self.program.variables[id], self.variables[id].clone());
         let fields = (path.is_empty() && whole.ty.element().unwrap_or(whole.ty) == Type::Record)
-            .then(|| self.context.collations_of(&datum));
+            .then(|| (self.context.collations_of(&datum), self.context.typmods_of(&datum)));
         let checked = datum.checked.clone();
         let value = self.context.replaced(&variable.name, whole, path, datum)?;
         if variable.not_null && value.is_null() {
@@ -305,7 +321,8 @@ impl Interpreter<'_, '_> {
         self.context.check_domain(&value, self.domains.get(&id).copied(), &checked)?;
         self.variables[id].value = value;
         if let Some(fields) = fields {
-            self.variables[id].fields = fields;
+            let variable = &mut self.variables[id];
+            (variable.fields, variable.field_typmods) = fields;
         }
         Ok(())
     }

@@ -120,7 +120,7 @@ impl OnConflict {
     }
 
     /// That of its DO UPDATE.
-    pub(super) fn event(&self) -> Option<super::trigger::Event> {
+    pub(super) fn event(&self) -> Option<super::trigger::Event<'_>> {
         self.update.as_ref().map(|upsert| upsert.set.change.event())
     }
 

@@ -29,6 +29,20 @@ pub enum DeferredCheck {
     Trigger { table: Oid, trigger: Oid, event: TriggerEvent, rows: [Value; 2] },
     /// This entry was added under a deferrable exclusion constraint.
     Exclusion { table: Oid, index: Oid, entry: Vec<u8> },
+    /// The AFTER triggers for a statement are to fire, unless a cascade has written more since.
+    EndOfOperation { table: Oid, event: TriggerEvent },
+}
+
+impl DeferredCheck {
+    fn table(&self) -> Oid {
+        let (DeferredCheck::Orphan { table, .. }
+        | DeferredCheck::ParentGone { table, .. }
+        | DeferredCheck::Trigger { table, .. }
+        | DeferredCheck::EndOfOperation { table, .. }
+        | DeferredCheck::Exclusion { table, .. }
+        | DeferredCheck::Unique { table, .. }) = *self;
+        table
+    }
 }
 
 #[derive(Clone, Default)]
@@ -79,6 +93,9 @@ impl Context<'_> {
 
     /// Ends a statement: does the duties that are due, and those that they lead to.
     pub(crate) async fn settle(&mut self) -> Result<()> {
+        if !self.state.duties.due.operations.is_empty() {
+            Box::pin(self.queue_other_ends()).await?;
+        }
         while !self.state.duties.due.is_empty() {
             Box::pin(self.discharge_next()).await?;
             match self.state.duties.due.announced.checked_sub(1).filter(|&left| left > 0) {
@@ -144,13 +161,10 @@ impl Context<'_> {
         let Some(deferred_check) =
             self.state.duties.due.checks.pop::<DeferredCheck>(self.kv).await?
         else {
-            return Box::pin(self.end_operation()).await;
+            self.state.duties.due.operations.clear();
+            return Ok(());
         };
-        let (DeferredCheck::Orphan { table, .. }
-        | DeferredCheck::ParentGone { table, .. }
-        | DeferredCheck::Trigger { table, .. }
-        | DeferredCheck::Exclusion { table, .. }
-        | DeferredCheck::Unique { table, .. }) = deferred_check;
+        let table = deferred_check.table();
         self.rely_on(&[table]).await?;
         if self.catalog().entry(table).is_none() {
             return Ok(());
@@ -172,6 +186,9 @@ impl Context<'_> {
                 Some(link) => link.settle_bereaved(self, &writer, old, new.as_deref()).await,
                 None => Ok(()),
             },
+            DeferredCheck::EndOfOperation { event, .. } => {
+                Box::pin(self.end_operation(table, *event)).await
+            }
             DeferredCheck::Trigger { trigger, event, rows, .. } => {
                 let found = writer.table.triggers.iter().find(|it| it.oid == *trigger);
                 let Some(trigger) = found else { return Ok(()) };

@@ -283,8 +283,12 @@ impl Link {
     ) -> Result<()> {
         let action = self.action(new.is_some());
         if matches!(action, Action::Cascade | Action::SetNull | Action::SetDefault) {
-            // As in PostgreSQL, the action and its BEFORE triggers run as the child's owner.
-            self.follow(context.as_owner_of(self.child.oid).context, writer, old, new).await?;
+            // As in PostgreSQL, the action counts as a trigger, and runs with its BEFORE triggers as the child's owner.
+            context.state.nesting.trigger_depth += 1;
+            let followed =
+                self.follow(context.as_owner_of(self.child.oid).context, writer, old, new).await;
+            context.state.nesting.trigger_depth -= 1;
+            followed?;
         }
         let at_risk = match action {
             Action::Cascade | Action::SetNull => false,
@@ -322,14 +326,21 @@ impl Link {
         let access = if deletes { Access::EXCLUSIVE } else { change.access };
         let mut values = vec![Value::Null; self.child.columns.len()];
         let mut buffers = Buffers::default();
-        writer
-            .begin(context, if deletes { super::trigger::DELETE } else { change.event() })
-            .await?;
+        let event = if deletes { super::trigger::DELETE } else { change.event() };
+        writer.begin(context, event).await?;
         let mut scan = self.scan_children(context, old).await;
         while let Some(keys) = self.next_children(context, &mut scan, old).await? {
             for key in &keys {
                 let stored = context.kv.get(self.child.rows, key, access, Sees::Everything).await;
                 let Some(stored) = &stored.sql()? else { continue };
+                // An earlier child's trigger may have given it to another parent.
+                if !self.refers(context, stored, old)? {
+                    return Err(violation::already_modified(if deletes {
+                        "deleted"
+                    } else {
+                        "updated"
+                    }));
+                }
                 row::decode(&self.child, stored, access.reads(), &mut values)?;
                 let found = Found { key, stored, values: &values };
                 if deletes {
@@ -343,7 +354,7 @@ impl Link {
                 writer.update(context, &change, found, &mut changed, &mut buffers).await?;
             }
         }
-        Ok(())
+        context.queue_ends(self.child.oid, Some(event.0)).await
     }
 
     /// What the action puts in one column of a child's key.
@@ -404,8 +415,14 @@ impl Link {
         buffer: &mut Vec<u8>,
     ) -> Result<bool> {
         self.to_parent.encode(key, buffer);
-        let found =
-            context.kv.get(self.to_parent.entries, buffer, Access::REFERENCE, Sees::Everything);
+        // A nested statement may have given the parent other storage.
+        let index =
+            context.has_nested_writes().then(|| context.catalog().relation(self.key.parent_index));
+        let entries = match index.flatten() {
+            Some(crate::catalog::Relation::Index(_, index)) => index.entries,
+            _ => self.to_parent.entries,
+        };
+        let found = context.kv.get(entries, buffer, Access::REFERENCE, Sees::Everything);
         Ok(found.await.sql()?.is_some())
     }
 

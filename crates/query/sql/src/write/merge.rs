@@ -159,7 +159,7 @@ impl Merge {
     }
 
     /// What it may do, in the order in which the triggers BEFORE the statement fire.
-    fn events(&self) -> Vec<Event> {
+    fn events(&self) -> Vec<Event<'_>> {
         let changes =
             self.matched.iter().flat_map(|when| &when.action).map(|change| match change {
                 Change::Update(set) => set.change.event(),

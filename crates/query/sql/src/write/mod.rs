@@ -121,6 +121,10 @@ impl Write {
             Kind::Modify(modify) => modify.run(context, frame, &mut tally).await?,
             Kind::Merge(merge) => Box::pin(merge.run(context, frame, &mut tally)).await?,
         }
+        let table = self.source().0;
+        if !table.triggers.is_empty() {
+            Box::pin(context.queue_ends(table.oid, None)).await?;
+        }
         for write in self.afterwards.iter().rev() {
             Box::pin(write.run(context, frame, &mut Vec::new())).await?;
         }

@@ -147,14 +147,13 @@ impl Modify {
             _ => cursor.next(context, frame).await?,
         } {
             rows += 1;
-            if is_shared {
-                if frame.changed.contains(table, frame.key(&self.target)) {
-                    continue;
-                }
-                frame.record_change(table, frame.key(&self.target).to_vec())?;
+            if is_shared && frame.changed.contains(table, frame.key(&self.target)) {
+                continue;
             }
             let Some(set) = &self.assignments else {
-                if self.writer.delete(context, self.found(frame), &mut buffers).await? {
+                let is_written =
+                    self.writer.delete(context, self.found(frame), &mut buffers).await?;
+                if self.note(frame, is_written, is_shared)? {
                     tally.record(context, frame).await?;
                 }
                 continue;
@@ -176,7 +175,7 @@ impl Modify {
                 ))
                 .await?
             };
-            if !is_written {
+            if !self.note(frame, is_written, is_shared)? {
                 continue;
             }
             // RETURNING sees the new row, and then a join that is still at work sees the old again.
@@ -191,6 +190,16 @@ impl Modify {
             }
         }
         Ok(())
+    }
+
+    /// A row whose write a trigger has cancelled may yet be written. Returns `is_written`.
+    fn note(&self, frame: &mut Frame, is_written: bool, is_shared: bool) -> Result<bool> {
+        if !is_written {
+            frame.cancelled = Some(Box::new(frame[self.target.key()].clone()));
+        } else if is_shared {
+            frame.record_change(self.writer.table.oid, frame.key(&self.target).to_vec())?;
+        }
+        Ok(is_written)
     }
 
     /// The next rows, having found in a round or two which partitions have their entries.

@@ -1,7 +1,8 @@
 //! When triggers fire. A table without any comes by none of this.
 //!
 //! BEFORE triggers run as their rows are written. AFTER triggers wait in the queue of the
-//! statement's checks, so a row's come behind the checks of its foreign keys, as in PostgreSQL.
+//! statement's checks. As in PostgreSQL, a row's stand before or behind the checks of its foreign keys as
+//! their names sort, and a statement's stand behind its own rows' and before those of its cascades.
 //!
 //! TRIGGER-1. A row trigger may read any column, so the rows that it is shown are locked in all of
 //!            them. One that fires BEFORE an update may also set any, so those locks are for writing.
@@ -11,7 +12,7 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use rookery_kv::ColumnSet;
+use rookery_kv::ColumnId;
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use super::TableWriter;
@@ -23,26 +24,33 @@ use crate::expr::is_identical;
 use crate::routine::Firing;
 
 /// What a statement does to a table, and for an update, the columns that it sets.
-pub type Event = (TriggerEvent, ColumnSet);
+pub type Event<'a> = (TriggerEvent, &'a [ColumnId]);
 
-pub const INSERT: Event = (TriggerEvent::Insert, ColumnSet::NONE);
-pub const DELETE: Event = (TriggerEvent::Delete, ColumnSet::NONE);
-pub const TRUNCATE: Event = (TriggerEvent::Truncate, ColumnSet::NONE);
+pub const INSERT: Event = (TriggerEvent::Insert, &[]);
+pub const DELETE: Event = (TriggerEvent::Delete, &[]);
+pub const TRUNCATE: Event = (TriggerEvent::Truncate, &[]);
+
+/// How the names of PostgreSQL's own triggers begin, by which it enforces foreign keys.
+const KEY_TRIGGERS: &str = "RI_ConstraintTrigger_";
 
 /// One kind of write to one table, by a statement and by the foreign keys that it sets off. The
 /// triggers FOR EACH STATEMENT fire once for it.
 #[derive(Clone)]
 pub struct Operation {
     table: Arc<Table>,
-    event: Event,
+    event: TriggerEvent,
+    set: Vec<ColumnId>,
+    /// How many of its ends are in the queue. Its AFTER triggers fire at the last.
+    queued_ends: usize,
+    has_ended: bool,
     /// The old and the new rows, if a trigger has transition tables.
     rows: [Value; 2],
 }
 
 /// Those that `event` sets off.
-fn triggers(table: &Table, (event, set): Event) -> impl Iterator<Item = &Trigger> {
+fn triggers<'a>(table: &'a Table, (event, set): Event<'a>) -> impl Iterator<Item = &'a Trigger> {
     table.triggers.iter().filter(move |it| {
-        let is_set = it.columns.is_empty() || set.overlaps(it.columns.iter().copied().collect());
+        let is_set = it.columns.is_empty() || it.columns.iter().any(|id| set.contains(id));
         matches!(it.enabled, 'O' | 'A')
             && it.events.contains(&event)
             && (event != TriggerEvent::Update || is_set)
@@ -56,14 +64,17 @@ impl TableWriter {
     }
 
     /// Those that are shown rows, one at a time or in a transition table.
-    pub(super) fn row_triggers(&self, event: Event) -> impl Iterator<Item = &Trigger> {
+    pub(super) fn row_triggers<'a>(
+        &'a self,
+        event: Event<'a>,
+    ) -> impl Iterator<Item = &'a Trigger> {
         triggers(&self.table, event)
             .filter(|it| it.is_for_rows || it.transition_tables != [None, None])
     }
 
     /// Call it before a statement's first row, even if it will have none.
     #[inline]
-    pub async fn begin(&self, context: &mut Context<'_>, event: Event) -> Result<()> {
+    pub async fn begin(&self, context: &mut Context<'_>, event: Event<'_>) -> Result<()> {
         if self.has_triggers() { context.begin_operation(&self.table, event).await } else { Ok(()) }
     }
 
@@ -78,7 +89,7 @@ impl TableWriter {
     pub fn before_row<'a>(
         &'a self,
         context: &'a mut Context<'_>,
-        event: Event,
+        event: Event<'a>,
         old: Option<&'a [Value]>,
         new: Option<&'a mut [Value]>,
     ) -> BoxFuture<'a, Result<bool>> {
@@ -137,12 +148,13 @@ impl TableWriter {
         Ok(Some(self.change(changed.chain(change.positions.iter().copied()).collect())))
     }
 
-    /// Queues the AFTER triggers of a row that has been written.
+    /// Queues the AFTER triggers of a row that has been written: those that come before its foreign keys, or the others.
     pub(super) fn after_row<'a>(
         &'a self,
         context: &'a mut Context<'_>,
-        event: Event,
+        event: Event<'a>,
         [old, new]: [Option<&'a [Value]>; 2],
+        before_keys: bool,
     ) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             let after = Vec::from_iter(triggers(&self.table, event).filter(|it| !it.is_before));
@@ -150,7 +162,7 @@ impl TableWriter {
                 return Ok(());
             }
             let (table, rows) = (self.table.oid, [self.as_row(old)?, self.as_row(new)?]);
-            for (which, row) in rows.iter().enumerate() {
+            for (which, row) in rows.iter().enumerate().filter(|_| before_keys) {
                 if after.iter().any(|it| it.transition_tables[which].is_some())
                     && let Some(Value::Array(all)) =
                         context.operation(table, event.0).map(|it| &mut it.rows[which])
@@ -160,6 +172,7 @@ impl TableWriter {
             }
             for trigger in after {
                 if trigger.is_for_rows
+                    && (*trigger.name < *KEY_TRIGGERS) == before_keys
                     && Firing::new(&self.table, trigger, event.0, rows.clone())
                         .is_due(context)
                         .await?
@@ -180,15 +193,7 @@ impl<'a> Firing<'a> {
         event: TriggerEvent,
         [old, new]: [Value; 2],
     ) -> Self {
-        Firing {
-            table,
-            trigger,
-            event,
-            set: ColumnSet::NONE,
-            old,
-            new,
-            transition_tables: Default::default(),
-        }
+        Firing { table, trigger, event, set: &[], old, new, transition_tables: Default::default() }
     }
 }
 
@@ -199,21 +204,30 @@ impl Context<'_> {
             .due
             .operations
             .iter_mut()
-            .find(|it| it.table.oid == table && it.event.0 == event)
+            .find(|it| it.table.oid == table && it.event == event)
     }
 
     pub(crate) fn begin_operation<'a>(
         &'a mut self,
         table: &'a Arc<Table>,
-        event: Event,
+        event: Event<'a>,
     ) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             if let Some(begun) = self.operation(table.oid, event.0) {
-                begun.event.1 |= event.1;
+                let more = Vec::from_iter(event.1.iter().filter(|id| !begun.set.contains(id)));
+                begun.set.extend(more);
+                begun.has_ended = false;
                 return Ok(());
             }
             let rows = [(); 2].map(|()| Value::array(Type::Row(table.oid.0), Vec::new()));
-            self.state.duties.due.operations.push(Operation { table: table.clone(), event, rows });
+            self.state.duties.due.operations.push(Operation {
+                table: table.clone(),
+                event: event.0,
+                set: event.1.to_vec(),
+                queued_ends: 0,
+                has_ended: false,
+                rows,
+            });
             for trigger in
                 Vec::from_iter(triggers(table, event).filter(|it| it.is_before && !it.is_for_rows))
             {
@@ -223,14 +237,47 @@ impl Context<'_> {
         })
     }
 
-    /// Ends the last of the operations on the table that was written first: an upsert's update before its insert.
-    pub(super) async fn end_operation(&mut self) -> Result<()> {
-        let operations = &mut self.state.duties.due.operations;
-        let Some(last) = operations.iter().rposition(|it| it.table.oid == operations[0].table.oid)
-        else {
+    /// Call it after the last row that a statement writes to a table, or a foreign key by one kind of write.
+    /// An upsert's update ends before its insert.
+    pub(super) async fn queue_ends(
+        &mut self,
+        table: Oid,
+        only: Option<TriggerEvent>,
+    ) -> Result<()> {
+        for at in (0..self.state.duties.due.operations.len()).rev() {
+            let operation = &mut self.state.duties.due.operations[at];
+            let event = operation.event;
+            if operation.table.oid == table && only.is_none_or(|it| it == event) {
+                operation.queued_ends += 1;
+                self.owe(DeferredCheck::EndOfOperation { table, event }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The same for those that have none, as a COPY's or a TRUNCATE's.
+    pub(super) async fn queue_other_ends(&mut self) -> Result<()> {
+        let is_open = |it: &&Operation| it.queued_ends == 0 && !it.has_ended;
+        while let Some(open) = self.state.duties.due.operations.iter().find(is_open) {
+            self.queue_ends(open.table.oid, None).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn end_operation(&mut self, table: Oid, event: TriggerEvent) -> Result<()> {
+        let Some(operation) = self.operation(table, event) else { return Ok(()) };
+        operation.queued_ends -= 1;
+        if operation.queued_ends > 0 {
             return Ok(());
-        };
-        let Operation { table, event, rows } = operations.remove(last);
+        }
+        operation.has_ended = true;
+        let Operation { table, set, rows, .. } = operation.clone();
+        let event = (event, &set[..]);
+        // A later cascade then begins another, with transition tables of its own.
+        if triggers(&table, event).any(|it| it.transition_tables != [None, None]) {
+            let operations = &mut self.state.duties.due.operations;
+            operations.retain(|it| (it.table.oid, it.event) != (table.oid, event.0));
+        }
         for trigger in
             Vec::from_iter(triggers(&table, event).filter(|it| !it.is_before && !it.is_for_rows))
         {

@@ -90,3 +90,12 @@ pub fn show(context: &Context<'_>, value: &Value, ty: Type) -> String {
         _ => text::to_string(value, ty, context.session.settings()),
     }
 }
+
+/// NEST-3, in `crate::routine`.
+pub fn already_modified(verb: &str) -> Error {
+    let message = format!(
+        "tuple to be {verb} was already modified by an operation triggered by the current command"
+    );
+    let hint = "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.";
+    Error::new(SqlState::TRIGGERED_DATA_CHANGE_VIOLATION, message).with_hint(hint)
+}

@@ -10,8 +10,8 @@
 
 use std::sync::Arc;
 
-use rookery_kv::{Access, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees, cells};
-use rookery_value::{Error, FieldNames, Result, SqlState, Value};
+use rookery_kv::{Access, ColumnId, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees, cells};
+use rookery_value::{FieldNames, Result, Value};
 
 use super::deferred_check::DeferredCheck;
 use super::entry::{Entry, IndexWriter, Uniqueness};
@@ -21,7 +21,7 @@ use super::trigger::{DELETE, Event, INSERT};
 use super::{WRITE_STEPS, columns_at, violation};
 use crate::Context;
 use crate::bind::{Binder, Clause};
-use crate::catalog::{Catalog, Table, Timing, TriggerEvent, row};
+use crate::catalog::{Catalog, Formula, Table, Timing, TriggerEvent, row};
 use crate::error::KvResult;
 use crate::expr::{Expr, is_identical};
 use crate::system::Names;
@@ -38,7 +38,7 @@ pub struct TableWriter {
     domains: Vec<(usize, Expr)>,
     /// The table's own foreign keys.
     pub parents: Vec<Link>,
-    /// The foreign keys that point at it.
+    /// The foreign keys that point at it, the oldest first.
     children: Vec<Link>,
     /// Those of its columns, if it has triggers.
     pub(super) names: Option<FieldNames>,
@@ -53,6 +53,8 @@ struct Derived {
 pub struct Change {
     /// The columns that are set, generated ones too, in order.
     pub(super) positions: Vec<usize>,
+    /// Their ids. Unlike `written`, it tells any two apart.
+    set: Vec<ColumnId>,
     pub(super) written: ColumnSet,
     /// What to lock. Every column that it reads must be given in the old and the new row.
     pub access: Access,
@@ -60,8 +62,8 @@ pub struct Change {
 }
 
 impl Change {
-    pub(super) fn event(&self) -> Event {
-        (TriggerEvent::Update, self.written)
+    pub(super) fn event(&self) -> Event<'_> {
+        (TriggerEvent::Update, &self.set)
     }
 }
 
@@ -111,6 +113,8 @@ impl TableWriter {
         }
         let mut bind_index = |index| IndexWriter::new(binder, row, index);
         let link = |(child, key)| Link::new(catalog, child, key);
+        let mut children = Vec::from_iter(catalog.references_to(table.oid).map(link));
+        children.sort_by_key(|link| link.key.oid);
         Ok(TableWriter {
             table: table.clone(),
             clustered: table.clustered().map(&mut bind_index).transpose()?,
@@ -119,7 +123,7 @@ impl TableWriter {
             generated,
             domains,
             parents: table.foreign_keys.iter().map(|key| (table, key)).map(link).collect(),
-            children: catalog.references_to(table.oid).map(link).collect(),
+            children,
             names: table
                 .triggers
                 .first()
@@ -133,21 +137,37 @@ impl TableWriter {
 
     /// W2, W3 and TRIGGER-1, for an update that sets the columns at `positions`.
     pub fn change(&self, mut positions: Vec<usize>) -> Change {
-        let set = columns_at(&self.table, positions.iter().copied());
-        let stale = self.generated.iter().filter(|(_, derived)| derived.inputs.overlaps(set));
-        positions.extend(stale.map(|(position, _)| position));
+        let ids = |positions: &[usize]| {
+            Vec::from_iter(positions.iter().map(|&at| self.table.columns[at].id))
+        };
+        let (set, columns) = (ids(&positions), &self.table.columns);
+        // As in PostgreSQL, whether or not that trigger will fire.
+        let may_set_any = (self.table.triggers.iter())
+            .any(|it| it.is_before && it.is_for_rows && it.events.contains(&TriggerEvent::Update));
+        let is_stale =
+            |formula: &Formula| may_set_any || formula.columns.iter().any(|id| set.contains(id));
+        positions.extend(
+            (0..columns.len()).filter(|&at| columns[at].generation().is_some_and(is_stale)),
+        );
         positions.sort_unstable();
         positions.dedup();
-        let written = columns_at(&self.table, positions.iter().copied());
+        let set = ids(&positions);
+        let written = set.iter().copied().collect();
         if self.clustered.as_ref().is_some_and(|key| key.inputs.overlaps(written)) {
             let all = columns_at(&self.table, 0..self.table.columns.len());
-            return Change { positions, written, access: Access::new(all, all), may_move: true };
+            return Change {
+                positions,
+                set,
+                written,
+                access: Access::new(all, all),
+                may_move: true,
+            };
         }
-        let triggers = self.row_triggers((TriggerEvent::Update, written));
-        if let Some(may_set_any) = triggers.map(|trigger| trigger.is_before).max() {
+        let fired = self.row_triggers((TriggerEvent::Update, &set)).map(|it| it.is_before).max();
+        if let Some(may_set_any) = fired {
             let all = columns_at(&self.table, 0..self.table.columns.len());
             let access = Access::new(all, if may_set_any { all } else { written });
-            return Change { positions, written, access, may_move: false };
+            return Change { positions, set, written, access, may_move: false };
         }
         let groups = (self.secondary.iter().map(|index| index.inputs))
             .chain(self.checks.iter().map(|check| check.inputs))
@@ -159,7 +179,7 @@ impl TableWriter {
             .chain(unproven.map(|(check, _)| check.inputs))
             .chain(computed.map(|(_, derived)| derived.inputs))
             .fold(ColumnSet::NONE, |all, group| all | group);
-        Change { positions, written, access: Access::new(read, written), may_move: false }
+        Change { positions, set, written, access: Access::new(read, written), may_move: false }
     }
 
     /// Whether no index, foreign key, trigger or generated column hangs on what `change` writes.
@@ -261,11 +281,14 @@ impl TableWriter {
                 self.insert_entry(context, index, (key, entry), row_key, values).await?;
             }
         }
+        if self.has_triggers() {
+            self.after_row(context, INSERT, [None, Some(values)], true).await?;
+        }
         for link in &self.parents {
             link.child_written(context, row_key, values, key).await?;
         }
         if self.has_triggers() {
-            self.after_row(context, INSERT, [None, Some(values)]).await?;
+            self.after_row(context, INSERT, [None, Some(values)], false).await?;
         }
         Ok(())
     }
@@ -302,9 +325,9 @@ impl TableWriter {
         if context.has_nested_writes() {
             Box::pin(self.refuse_if_changed(context, old, change.access, "updated")).await?;
         }
-        self.rewrite(context, widened, old, new, buffers).await?;
+        self.rewrite(context, (widened, change.event()), old, new, buffers).await?;
         if self.has_triggers() {
-            self.after_row(context, change.event(), [Some(old.values), Some(new)]).await?;
+            self.after_row(context, change.event(), [Some(old.values), Some(new)], false).await?;
         }
         Ok(())
     }
@@ -328,17 +351,13 @@ impl TableWriter {
         if present.is_some_and(is_same) {
             return Ok(());
         }
-        let message = format!(
-            "tuple to be {verb} was already modified by an operation triggered by the current command"
-        );
-        Err(Error::new(SqlState::TRIGGERED_DATA_CHANGE_VIOLATION, message)
-.with_hint("Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows."))
+        Err(violation::already_modified(verb))
     }
 
     async fn rewrite(
         &self,
         context: &mut Context<'_>,
-        change: &Change,
+        (change, event): (&Change, Event<'_>),
         old: Found<'_>,
         new: &mut [Value],
         buffers: &mut Buffers,
@@ -393,6 +412,9 @@ impl TableWriter {
                 self.insert_entry(context, index, (key, entry), row_key, new).await?;
             }
         }
+        if self.has_triggers() {
+            self.after_row(context, event, [Some(old.values), Some(new)], true).await?;
+        }
         for link in self.children.iter().filter(|l| l.parent_columns.overlaps(change.written)) {
             link.parent_written(context, old.values, Some(new)).await?;
         }
@@ -427,11 +449,14 @@ impl TableWriter {
                 index.remove(context, &buffers.key, old.key).await?;
             }
         }
+        if self.has_triggers() {
+            self.after_row(context, DELETE, [Some(old.values), None], true).await?;
+        }
         for link in &self.children {
             link.parent_written(context, old.values, None).await?;
         }
         if self.has_triggers() {
-            self.after_row(context, DELETE, [Some(old.values), None]).await?;
+            self.after_row(context, DELETE, [Some(old.values), None], false).await?;
         }
         Ok(true)
     }

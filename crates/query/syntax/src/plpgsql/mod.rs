@@ -122,11 +122,20 @@ pub enum Action {
     /// FETCH, or MOVE if it is into nothing.
     Fetch {
         cursor: VariableId,
-        is_absolute: bool,
+        motion: Motion,
         count: Sql,
         into: Vec<Target>,
     },
     Close(VariableId),
+}
+
+/// How a FETCH or a MOVE takes its count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Motion {
+    Absolute,
+    Relative,
+    /// Every row on the way counts as found.
+    Through,
 }
 
 /// How many blocks and loops enclose one, which is how EXIT names it.

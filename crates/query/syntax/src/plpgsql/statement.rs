@@ -372,8 +372,12 @@ impl Parser<'_> {
             true => Vec::new(),
             false => self.expect("into").and_then(|()| self.list(Self::target))?,
         };
-        let is_absolute = matches!(word, "first" | "last" | "absolute");
-        Ok(Action::Fetch { cursor, is_absolute, count, into })
+        let motion = match word {
+            "first" | "last" | "absolute" => super::Motion::Absolute,
+            "relative" => super::Motion::Relative,
+            _ => super::Motion::Through,
+        };
+        Ok(Action::Fetch { cursor, motion, count, into })
     }
 }
 

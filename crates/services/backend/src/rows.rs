@@ -108,7 +108,8 @@ impl Worker<'_, '_, '_> {
         while wire.len() < BATCH_BYTES {
             let row_start = wire.len();
             let frame = wire::open_frame(wire, b'd');
-            let (start, encoding) = (wire.len(), sql.session.settings().encoding);
+            let (start, encoding) =
+                (wire.len(), copy.encoding().unwrap_or(sql.session.settings().encoding));
             let more = copy
                 .next(&mut sql, wire)
                 .await

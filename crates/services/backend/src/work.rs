@@ -421,8 +421,10 @@ impl Worker<'_, '_, '_> {
         data: &[u8],
         last: bool,
     ) -> Result<Progress> {
-        let encoding =
-            Some(self.session.for_values.encoding).filter(|it| *it != value::Encoding::Utf8);
+        let encoding = copy
+            .encoding()
+            .or(Some(self.session.for_values.encoding))
+            .filter(|it| *it != value::Encoding::Utf8);
         let converted = encoding.map(|it| it.decode(data)).transpose()?;
         let mut data = converted.as_ref().map_or(data, |it| it.as_bytes());
         while self.open.portals.values().any(|it| it.may_need_finishing()) && !data.is_empty() {

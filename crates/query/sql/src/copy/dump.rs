@@ -117,6 +117,11 @@ fn select_from_table(binder: &mut Binder<'_>, copy: &ast::CopyStmt) -> Result<as
 }
 
 impl CopyOut {
+    /// That of its data, unless it is the session's.
+    pub fn encoding(&self) -> Option<rookery_value::Encoding> {
+        self.format.encoding
+    }
+
     pub fn is_binary(&self) -> bool {
         self.format.kind == Kind::Binary
     }

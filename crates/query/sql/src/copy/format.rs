@@ -1,7 +1,7 @@
 //! The options of COPY, and how a field is written under them.
 
 use rookery_syntax::ast::{self, NodeEnum};
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{Encoding, Error, Result, SqlState};
 
 use crate::tree;
 
@@ -28,6 +28,8 @@ pub struct Format {
     pub header: Header,
     pub quote: u8,
     pub escape: u8,
+    /// If not the session's.
+    pub encoding: Option<Encoding>,
     /// Each has a flag for every column that is copied.
     pub force_quote: Vec<bool>,
     pub force_not_null: Vec<bool>,
@@ -52,6 +54,7 @@ impl Format {
             header: Header::Absent,
             quote: b'"',
             escape: b'"',
+            encoding: None,
             force_quote: none.clone(),
             force_not_null: none.clone(),
             force_null: none,
@@ -119,6 +122,8 @@ impl Format {
                 if !matches!(&*encoding, "utf8" | "unicode") {
                     return Err(Error::unsupported("COPY in an encoding other than UTF8"));
                 }
+                // Binary fields are in the session's all the same.
+                self.encoding = Some(Encoding::Utf8).filter(|_| self.kind != Kind::Binary);
             }
             _ => {
                 let message = format!("option \"{name}\" not recognized");

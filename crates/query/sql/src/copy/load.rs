@@ -111,6 +111,11 @@ impl Load {
 }
 
 impl CopyIn {
+    /// That of its data, unless it is the session's.
+    pub fn encoding(&self) -> Option<rookery_value::Encoding> {
+        self.load.format.encoding
+    }
+
     pub fn is_binary(&self) -> bool {
         self.load.format.kind == Kind::Binary
     }

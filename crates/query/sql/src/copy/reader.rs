@@ -39,7 +39,8 @@ pub struct Reader {
     /// The last record's text, until the next chunk comes.
     line: Range<usize>,
     past_signature: bool,
-    /// The end marker was read, and what follows it is ignored.
+    past_trailer: bool,
+    /// The end marker of text was read, and what follows it is ignored.
     ended: bool,
     /// The fields of the last record, unescaped, as ranges of `bytes`. `None` is NULL.
     fields: Vec<Option<Range<usize>>>,
@@ -243,11 +244,17 @@ impl Reader {
             self.past_signature = true;
             self.start = self.buffer.len() - rest.len();
         }
+        if self.past_trailer && !rest.is_empty() {
+            return Err(malformed("received copy data after EOF marker"));
+        }
         let (record, incomplete) = (rest, !rest.is_empty() && is_last);
         let wait =
             || if incomplete { Err(malformed("unexpected EOF in COPY data")) } else { Ok(false) };
         let Some(count) = take(&mut rest).map(i16::from_be_bytes) else { return wait() };
-        self.ended = count == -1;
+        if count == -1 {
+            (self.past_trailer, self.start) = (true, self.buffer.len() - rest.len());
+            return self.advance_binary(is_last);
+        }
         for _ in 0..count {
             let Some(length) = take(&mut rest).map(i32::from_be_bytes) else { return wait() };
             let start = record.len() - rest.len();
@@ -260,7 +267,7 @@ impl Reader {
         }
         self.bytes.extend_from_slice(&record[..record.len() - rest.len()]);
         self.start += self.bytes.len();
-        Ok(!self.ended)
+        Ok(true)
     }
 }
 
@@ -381,5 +388,9 @@ mod tests {
         assert_eq!(read("FORMAT binary", &data).unwrap(), "hi|-;hi|-");
         assert!(read("FORMAT binary", &data[..data.len() - 4]).is_err());
         assert!(read("FORMAT binary", &data[1..]).is_err());
+        for more in [&data[..], b"\n"] {
+            let error = read("FORMAT binary", &[&data, more].concat()).unwrap_err();
+            assert_eq!(error.state, SqlState::BAD_COPY_FILE_FORMAT);
+        }
     }
 }

@@ -174,6 +174,7 @@ fn a_client_in_another_encoding_is_answered_as_by_postgres() {
             let mut psql = psql.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
             let script = b"CREATE TEMP TABLE t (caf\xe9 text); INSERT INTO t VALUES ('\x80\xfc');
                 COPY t FROM STDIN;\n\xe5\n\\.\nSELECT *, ascii(caf\xe9) FROM t ORDER BY 2;
+                COPY t FROM STDIN (ENCODING 'UTF8');\n\xc3\xb6\n\\.\nCOPY (TABLE t ORDER BY 1) TO STDOUT (ENCODING 'UTF8');
                 COPY (TABLE t ORDER BY 1) TO STDOUT;\nSELECT chr(1046);\n\\echo :SQLSTATE\nSELECT 1;\n";
             psql.stdin.take().unwrap().write_all(script).unwrap();
             psql.wait_with_output().unwrap().stdout.escape_ascii().to_string()

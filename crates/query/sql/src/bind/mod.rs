@@ -443,6 +443,10 @@ impl<'a> Binder<'a> {
     pub fn finish(mut self) -> Result<Bound> {
         self.rely_on_catalog_if(self.planner.reads_catalog);
         self.shape.footprint = self.footprint();
+        // PostgreSQL runs each when it is first read, and then the others, last first.
+        let first_mention = |cache| self.writes_read.iter().position(|it| *it == cache);
+        self.shape.writes.reverse();
+        self.shape.writes.sort_by_key(|it| first_mention(it.0).unwrap_or(usize::MAX));
         self.shape.skips_changed_rows &= self.nests.may_write && self.shape.targets.is_empty();
         self.shape.has_plain_subqueries =
             !(self.shape.targets.is_empty() || self.writes || self.effects);

@@ -8,6 +8,6 @@
 
 **Fix.** The policies come first.
 
-**Test.** `tests/sql/policies_before_writes.slt`.
+**Test.** `tests/sql/rookery/hidden_values.slt`.
 
 **Cost.** None.

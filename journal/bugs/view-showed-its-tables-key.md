@@ -8,6 +8,6 @@
 
 **Fix.** A view has none, as in PostgreSQL.
 
-**Test.** `tests/sql/assumed_roles.slt`.
+**Test.** `tests/sql/rookery/hidden_values.slt`.
 
 **Cost.** None.

@@ -292,7 +292,7 @@ impl Interpreter<'_, '_> {
             return self.context.check_domain(&Value::Null, domain, &Checked::None);
         };
         let datum = self.evaluate(default).await?;
-        self.store(id, &[], datum)
+        self.store(id, &[], Datum { is_literal: false, ..datum })
     }
 
     pub async fn assign(&mut self, target: &Target, datum: Datum) -> Result<()> {

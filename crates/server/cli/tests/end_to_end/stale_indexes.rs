@@ -30,8 +30,10 @@ fn a_stale_index_is_not_read_and_is_built_again_by_the_first_write() {
         let url = restore(&cluster, name, backup);
         assert_found(&url, "person", "1", false);
         assert_eq!(sql(&url, "SELECT id FROM word WHERE lower(bytewise) = 'Éa'"), "1");
-        let plan = sql(&url, "EXPLAIN SELECT id FROM word WHERE lower(plain) = 'éa'");
-        assert!(plan.contains("word_plain"), "{plan}");
+        eventually("the sound index to be verified", || {
+            let plan = sql(&url, "EXPLAIN SELECT id FROM word WHERE lower(plain) = 'éa'");
+            plan.contains("word_plain").then_some(())
+        });
 
         // Neither a write that fails, nor another change of the table, nor a backup makes it fresh.
         assert_eq!(state(&url, "INSERT INTO person VALUES (2, 'Mrs Jones')"), "23505");

@@ -60,8 +60,6 @@ pub struct Frame {
     /// Whether a subquery that begins now is a plain read, and the statement around it is not.
     pub(super) next_subquery_is_plain: bool,
     pub(crate) changed: ChangedRows,
-    /// The key of the target's last row, if a trigger has cancelled its write.
-    pub(crate) cancelled: Option<Box<Value>>,
     /// Whether it has WITH queries that write.
     pub(crate) has_writes: bool,
     /// Only a statement that goes on reading after a later one has written has one.
@@ -125,7 +123,6 @@ impl Frame {
             counts: None,
             next_subquery_is_plain: shape.has_plain_subqueries,
             changed: ChangedRows::new(&shape.targets),
-            cancelled: None,
             has_writes: !shape.writes.is_empty(),
             snapshot: None,
             catalog: None,

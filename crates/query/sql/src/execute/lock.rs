@@ -111,7 +111,9 @@ impl Operator for Locking {
         for lock in rows {
             searches.extend(lock.search.map(|it| Search::of(it, &lock.row, order, context, frame)));
         }
-        if let Some(key) = frame.cancelled.take_if(|_| rows.iter().any(|lock| lock.once)) {
+        if rows.iter().any(|lock| lock.once)
+            && let Some(key) = frame.changed.take_cancelled()
+        {
             self.given.remove(&key);
         }
         'rows: while self.next_candidate(context, frame).await? {

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rookery_value::Result;
+use rookery_value::{Result, Value};
 
 use crate::catalog::Oid;
 use crate::execute::Frame;
@@ -19,6 +19,8 @@ struct Record {
     /// The tables that more than one part of the statement writes.
     shared_tables: Vec<Oid>,
     keys: BTreeMap<Oid, BTreeSet<Vec<u8>>>,
+    /// The key of the target's last row, if a trigger has cancelled its write.
+    cancelled: Option<Value>,
 }
 
 impl ChangedRows {
@@ -28,7 +30,15 @@ impl ChangedRows {
         let repeats = targets.iter().enumerate().filter(is_repeat);
         let shared_tables = Vec::from_iter(repeats.map(|it| *it.1));
         let is_needed = !shared_tables.is_empty();
-        ChangedRows(is_needed.then(|| Box::new(Record { shared_tables, keys: BTreeMap::new() })))
+        ChangedRows(is_needed.then(|| Box::new(Record { shared_tables, ..Record::default() })))
+    }
+
+    pub(super) fn note_cancelled(&mut self, key: Value) {
+        self.0.get_or_insert_default().cancelled = Some(key);
+    }
+
+    pub fn take_cancelled(&mut self) -> Option<Value> {
+        self.0.as_mut()?.cancelled.take()
     }
 
     pub(super) fn is_shared(&self, table: Oid) -> bool {

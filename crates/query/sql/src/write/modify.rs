@@ -195,7 +195,8 @@ impl Modify {
     /// A row whose write a trigger has cancelled may yet be written. Returns `is_written`.
     fn note(&self, frame: &mut Frame, is_written: bool, is_shared: bool) -> Result<bool> {
         if !is_written {
-            frame.cancelled = Some(Box::new(frame[self.target.key()].clone()));
+            let key = frame[self.target.key()].clone();
+            frame.changed.note_cancelled(key);
         } else if is_shared {
             frame.record_change(self.writer.table.oid, frame.key(&self.target).to_vec())?;
         }

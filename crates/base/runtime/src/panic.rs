@@ -6,6 +6,8 @@
 //! of their guards is not contained: it ends the node, which is then replaced like any that dies.
 //! A server does not even unwind then, and first sends [`FATAL_PANIC`].
 //!
+//! Any other panic ends the node too, on whichever thread: with a part missing it would go on looking alive.
+//!
 //! Statistics, traces and hints need not use these locks, since no answer depends on them.
 
 use std::cell::Cell;
@@ -25,6 +27,7 @@ thread_local! {
     /// The guards that this thread holds, and those that a panic has taken from it. Those that
     /// destructors take while it unwinds are not counted.
     static GUARDS: Cell<usize> = const { Cell::new(0) };
+    static IS_CONTAINED: Cell<bool> = const { Cell::new(false) };
 }
 
 /// The work has been dropped, and shared state is whole.
@@ -35,21 +38,35 @@ pub struct Panicked;
 pub fn contain<F: Future>(
     mut work: Pin<&mut F>,
 ) -> impl Future<Output = Result<F::Output, Panicked>> + Unpin {
-    poll_fn(move |context| {
-        let guards_before = GUARDS.get();
-        match catch_unwind(AssertUnwindSafe(|| work.as_mut().poll(context))) {
-            Ok(progress) => {
-                // In case it has caught an unwinding itself, as it does when it is interrupted.
-                GUARDS.set(guards_before);
-                progress.map(Ok)
-            }
-            Err(_) if GUARDS.get() == guards_before => Poll::Ready(Err(Panicked)),
-            Err(panic) => resume_unwind(panic),
-        }
+    poll_fn(move |context| match contain_call(|| work.as_mut().poll(context)) {
+        Ok(progress) => progress.map(Ok),
+        Err(Panicked) => Poll::Ready(Err(Panicked)),
     })
 }
 
-/// Whether a panic on this thread would now end the node.
+/// [`contain`], for work that never waits.
+#[inline]
+pub fn contain_call<T>(work: impl FnOnce() -> T) -> Result<T, Panicked> {
+    let (guards_before, was_contained) = (GUARDS.get(), IS_CONTAINED.replace(true));
+    let outcome = catch_unwind(AssertUnwindSafe(work));
+    IS_CONTAINED.set(was_contained);
+    match outcome {
+        Ok(done) => {
+            // In case it has caught an unwinding itself, as it does when it is interrupted.
+            GUARDS.set(guards_before);
+            Ok(done)
+        }
+        Err(_) if GUARDS.get() == guards_before => Err(Panicked),
+        Err(panic) => resume_unwind(panic),
+    }
+}
+
+/// Whether this thread is within [`contain`].
+pub fn is_contained() -> bool {
+    IS_CONTAINED.get()
+}
+
+/// Whether a panic on this thread would now end the node, even within [`contain`].
 pub fn is_changing_shared_state() -> bool {
     GUARDS.get() > 0
 }

@@ -363,13 +363,13 @@ impl Context<'_> {
         work: F,
     ) -> impl Future<Output = T> + use<T, F> {
         let (sender, receiver) = futures::channel::oneshot::channel();
-        let work = std::panic::AssertUnwindSafe(|| rookery_budget::interruptible(work));
-        self.session.offload(Box::new(move || drop(sender.send(std::panic::catch_unwind(work)))));
+        let work = || rookery_runtime::panic::contain_call(|| rookery_budget::interruptible(work));
+        self.session.offload(Box::new(move || drop(sender.send(work()))));
         async {
             // It is dropped unrun only when the node stops.
             let Ok(outcome) = receiver.await else { return std::future::pending().await };
             outcome
-                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+                .unwrap_or_else(|panic| std::panic::resume_unwind(Box::new(panic)))
                 .unwrap_or_else(|stop| stop.unwind())
         }
     }

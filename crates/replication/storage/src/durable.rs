@@ -23,6 +23,7 @@ mod scrub;
 mod seal;
 mod shred;
 mod store;
+mod tail;
 mod temporary;
 
 use std::fs::{self, File};
@@ -101,7 +102,7 @@ impl Storage {
             create,
             disk.clone(),
             progress.clone(),
-            damage,
+            damage.clone(),
         )?;
         let (least, most) = LOG_BYTES.into_inner();
         let log_bytes = match Volume::of(directory).map_or(0, |it| it.total_bytes) {
@@ -115,13 +116,14 @@ impl Storage {
             file_bytes: log_bytes / LOG_FILES,
             total_bytes: log_bytes,
             store_stamp: store.stamp(),
+            alarm: damage,
         };
         let log = DurableLog::open(log_options, DefaultFileSystem, disk.clone(), progress)?;
         let gauge = DiskGauge { disk, directory: directory.to_owned() };
         let (log, store) = (Arc::new(log), Arc::new(store));
         let reserve =
             Reserve { directory: directory.to_owned(), log: log.clone(), store: store.clone() };
-        let scrubber = Scrubber::new(store.clone(), reports);
+        let scrubber = Scrubber::new(log.clone(), store.clone(), reports);
         Ok(Storage {
             log,
             store,

@@ -67,6 +67,11 @@ pub trait Store: Send + Sync + 'static {
     /// Has a range that was just deleted leave the files soon, and the log's dropped entries with it.
     fn shred(&self, _keys: Range<&[u8]>) {}
 
+    /// Whether that is known to have been done for this very range, in this run or an earlier one.
+    fn has_shredded(&self, _keys: Range<&[u8]>) -> bool {
+        true
+    }
+
     /// Whether a bulk write should wait. If it went on, every writer would soon have to.
     fn is_behind(&self) -> bool {
         false

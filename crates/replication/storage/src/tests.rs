@@ -6,6 +6,7 @@
 mod disk;
 mod log;
 mod pair;
+mod platter;
 mod power_loss;
 mod store;
 
@@ -42,7 +43,11 @@ fn truncate(group: u64, index: u64) -> LogWrite {
 fn entries(log: &dyn Log, group: u64) -> Vec<Entry> {
     let from = |first| log.entries(GroupId(group), first..u64::MAX, usize::MAX).unwrap();
     let read = || (0..1000).find_map(from).unwrap_or_default();
-    std::thread::scope(|scope| scope.spawn(read).join().unwrap())
+    apart(read)
+}
+
+fn apart<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| scope.spawn(work).join().unwrap())
 }
 
 fn copy_directory(from: &Path, to: &Path) {

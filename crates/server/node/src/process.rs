@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{env, fs, panic, thread};
 
 use anyhow::{Context, Result};
-use rookery_runtime::panic::is_changing_shared_state;
+use rookery_runtime::panic::{is_changing_shared_state, is_contained};
 use rustix::fs::Mode;
 
 /// How long a node that must end goes on, so that its links can send what they have queued.
@@ -62,7 +62,7 @@ pub fn exit_at_once(status: i32) -> ! {
 
 /// Has a panic under a lock on shared state end the process without unwinding, so that the lock is
 /// never freed and nobody sees what is broken. `warn` runs first, on a thread of its own, since it
-/// may need that very lock.
+/// may need that very lock. Any other panic that is not contained ends the process at once.
 pub fn exit_at_fatal_panic(warn: impl Fn() + Send + Sync + 'static) {
     let (report, warn) = (panic::take_hook(), Arc::new(warn));
     panic::set_hook(Box::new(move |panic| {
@@ -71,6 +71,8 @@ pub fn exit_at_fatal_panic(warn: impl Fn() + Send + Sync + 'static) {
             let warn = warn.clone();
             _ = thread::Builder::new().spawn(move || warn());
             thread::sleep(WARNING_TIME);
+            exit_at_once(101);
+        } else if !is_contained() {
             exit_at_once(101);
         }
     }));
@@ -84,7 +86,7 @@ pub static CHILDREN: parking_lot::RwLock<()> = parking_lot::RwLock::new(());
 
 #[cfg(test)]
 mod tests {
-    use rookery_runtime::panic::Mutex;
+    use rookery_runtime::panic::{Mutex, contain_call};
 
     use super::*;
 
@@ -94,9 +96,9 @@ mod tests {
         static SHARED: Mutex<()> = Mutex::new(());
         if env::var_os("PLANTED_PANIC").is_some() {
             exit_at_fatal_panic(|| drop(SHARED.lock()));
-            _ = panic::catch_unwind(|| panic!("under no lock"));
+            _ = contain_call(|| panic!("under no lock"));
             println!("outlived the first");
-            _ = panic::catch_unwind(|| {
+            _ = contain_call(|| {
                 let _guard = SHARED.lock();
                 panic!("in the middle of a change");
             });
@@ -109,5 +111,17 @@ mod tests {
         let said = String::from_utf8(output.stdout).unwrap();
         assert!(said.contains("outlived the first") && !said.contains("freed the lock"), "{said}");
         assert_eq!(output.status.code(), Some(101));
+    }
+
+    #[test]
+    fn a_panic_on_a_thread_that_nobody_watches_ends_the_process() {
+        if env::var_os("PLANTED_PANIC").is_some() {
+            exit_at_fatal_panic(|| ());
+            return drop(thread::spawn(|| panic!("in some upkeep")).join());
+        }
+        let _alone = CHILDREN.write();
+        let mut again = Command::new(env::current_exe().unwrap());
+        again.arg("a_panic_on_a_thread_that_nobody_watches").env("PLANTED_PANIC", "1");
+        assert_eq!(again.output().unwrap().status.code(), Some(101));
     }
 }

@@ -99,11 +99,9 @@ impl Server {
         let Storage { log, store, scrubber, reserve, gauge, cache_bytes } = storage;
         let scrubber = Arc::new(scrubber);
         let (log, origin) = crate::disk::proof::check(&directory, id, log, files)?;
-        std::thread::spawn(move || reserve.keep());
         let resources = Resources { cores, memory_bytes, cache_bytes, is_fair: config.fair_shares };
         let (keyring, certificates) =
             (credentials.keyring.clone(), credentials.certificates.clone());
-        std::thread::spawn(|| credentials.follow_files());
 
         let info = announce(&config, id, listening, &own);
 
@@ -111,6 +109,9 @@ impl Server {
         let latency = Latency::start(config.round_trip, cores).context("cannot start threads")?;
         let network =
             start_network(&config, &directory, &env, &info, &keyring, &latency, listening)?;
+        // From here on, a panic on any thread ends the process.
+        std::thread::spawn(move || reserve.keep());
+        std::thread::spawn(|| credentials.follow_files());
         let disk_bytes = config.disk.size_bytes;
         let machine =
             RealMachine::start(cores, cache_bytes, &directory, disk_bytes, gauge, &scrubber);

@@ -43,7 +43,7 @@ impl StartupScan {
     pub fn take(log: &dyn Log, store: &dyn Store) -> storage::Result<StartupScan> {
         let snapshot = store.snapshot();
         let (mut records, mut repairs, mut leftovers) = (vec![], vec![], StoreBatch::default());
-        let mut survey = StartupScan::default();
+        let (mut survey, mut to_shred) = (StartupScan::default(), Vec::new());
         for group in log.groups() {
             let partition = PartitionId(group.0);
             let bytes = log.record(group).unwrap_or_default();
@@ -61,9 +61,16 @@ impl StartupScan {
                 repairs.extend(repaired.rewrite(partition));
                 record = repaired;
             }
+            let (prefix, erasures_before) = (Prefix::partition(partition), leftovers.size_bytes());
             if is_empty(&record) {
                 // Half a snapshot, or rows that the log no longer continues from.
-                erase_if_used(&Prefix::partition(partition), store, &mut leftovers)?;
+                erase_if_used(&prefix, store, &mut leftovers)?;
+            }
+            if record.standing == Standing::Dropped
+                && (leftovers.size_bytes() > erasures_before
+                    || !store.has_shredded(prefix.bytes()..&prefix.end()))
+            {
+                to_shred.push(prefix); // SHRED-2
             }
             records.push((partition, record));
         }
@@ -82,6 +89,7 @@ impl StartupScan {
         if !leftovers.is_empty() {
             store.write(leftovers)?;
         }
+        to_shred.iter().for_each(|prefix| store.shred(prefix.bytes()..&prefix.end()));
         Ok(StartupScan { records, ..survey })
     }
 
@@ -180,7 +188,7 @@ fn reconcile(record: &mut Record, state: Option<State>) -> Option<Record> {
 
 #[cfg(test)]
 mod tests {
-    use rookery_storage::{MemoryLog, MemoryStore, StoreWrite};
+    use rookery_storage::{MemoryLog, MemoryStore, Storage, StorageOptions, StoreWrite};
 
     use super::*;
 
@@ -209,6 +217,45 @@ mod tests {
         log.write(tombstone.rewrite(partition).into()).unwrap();
         StartupScan::take(&log, &store).unwrap();
         assert_eq!(store.snapshot().get(key.bytes(), Reach::Disk).unwrap(), None);
+    }
+
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "it looks at the real disk (R7)")]
+    fn a_purge_is_finished_after_a_crash_at_any_of_its_steps() {
+        let (merge, disk, partition) = (rookery_kv::cells::merge, Default::default(), PartitionId(7));
+        let options = StorageOptions { merge, salt: [9; 16], disk, memory_bytes: 64 << 20, cores: 1 };
+        for steps in 0..3 {
+            let directory = tempfile::tempdir().unwrap();
+            let disk = Storage::create(directory.path(), options).unwrap();
+            let (key, mut rows) = (Prefix::partition(partition).then(b"\0row"), StoreBatch::default());
+            rows.push(StoreWrite::Put { key: key.bytes(), value: b"a secret" });
+            disk.store.write(rows).and_then(|()| disk.store.flush()).unwrap();
+            let mut tombstone = Record::default();
+            tombstone.standing = Standing::Dropped;
+            disk.log.write(tombstone.rewrite(partition).into()).unwrap();
+            if steps > 0 {
+                crate::Job(crate::job::Work::Erase(partition)).run(&*disk.log, &*disk.store).unwrap();
+            }
+            if steps > 1 {
+                disk.store.flush().unwrap();
+                std::fs::remove_file(directory.path().join("store/to-shred")).unwrap();
+            }
+            let crashed = tempfile::tempdir().unwrap();
+            let files = |of: &tempfile::TempDir, part| of.path().join(part).read_dir().unwrap().flatten();
+            for part in ["log", "store"] {
+                let copy = crashed.path().join(part);
+                std::fs::create_dir(&copy).unwrap();
+                files(&directory, part).for_each(|it| _ = std::fs::copy(it.path(), copy.join(it.file_name())));
+            }
+            let disk = Storage::open(crashed.path(), options).unwrap();
+            disk.reserve.shred().unwrap();
+            StartupScan::take(&*disk.log, &*disk.store).unwrap();
+            disk.reserve.shred().unwrap();
+            drop(disk);
+            for bytes in files(&crashed, "store").flat_map(|it| std::fs::read(it.path())) {
+                assert!(!String::from_utf8_lossy(&bytes).contains("secret"), "after {steps} steps");
+            }
+        }
     }
 
     /// The replica may have moved away since, and then no snapshot would ever replace them.

@@ -1,9 +1,9 @@
 //! The file system as `raft-engine` sees it: one that knows what is durable, refuses to cut that
-//! off, deletes nothing by itself, and is as slow as the simulated disk.
+//! off, deletes nothing by itself, changes nothing after a failure, and is as slow as the simulated disk.
 
 use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
@@ -13,15 +13,36 @@ use super::seal::{Extents, FileId};
 use super::sync_directory;
 use crate::disk::Disk;
 
+/// The first change to the files that failed. The engine would go on, in files that it cannot open again.
+#[derive(Default)]
+pub struct Poison(OnceLock<String>);
+
+impl Poison {
+    pub fn set(&self, reason: &dyn ToString) {
+        self.0.get_or_init(|| reason.to_string());
+    }
+
+    pub fn check(&self) -> io::Result<()> {
+        let refusal = |reason| io::Error::other(format!("a write to the log failed: {reason}"));
+        self.0.get().map(refusal).map_or(Ok(()), Err)
+    }
+
+    fn guard<T>(&self, change: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        self.check()?;
+        change().inspect_err(|error| self.set(&format!("{error} ({})", error.kind())))
+    }
+}
+
 pub struct Files<F> {
     pub real: F,
+    pub poison: Arc<Poison>,
     disk: Arc<Disk>,
     extents: Arc<Mutex<Extents>>,
 }
 
 impl<F: FileSystem> Files<F> {
     pub fn new(real: F, disk: Arc<Disk>, extents: Extents) -> Files<F> {
-        Files { real, disk, extents: Arc::new(Mutex::new(extents)) }
+        Files { real, poison: Arc::default(), disk, extents: Arc::new(Mutex::new(extents)) }
     }
 
     pub fn extents(&self) -> Extents {
@@ -32,6 +53,7 @@ impl<F: FileSystem> Files<F> {
         Ok(File {
             id: identify(path)?,
             real: Arc::new(real),
+            poison: self.poison.clone(),
             disk: self.disk.clone(),
             extents: self.extents.clone(),
             written_to: AtomicU64::new(0),
@@ -51,9 +73,9 @@ impl<F: FileSystem> FileSystem for Files<F> {
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<File<F>> {
         let path = path.as_ref();
-        let real = self.real.create(path)?;
+        let real = self.poison.guard(|| self.real.create(path))?;
         // A seal may name the file as soon as it is first synced.
-        self.disk.flush(0, || path.parent().map_or(Ok(()), sync_directory))?;
+        self.poison.guard(|| self.disk.flush(0, || path.parent().map_or(Ok(()), sync_directory)))?;
         self.wrap(path, real)
     }
 
@@ -78,13 +100,14 @@ impl<F: FileSystem> FileSystem for Files<F> {
     }
 
     fn new_writer(&self, file: Arc<File<F>>) -> io::Result<Writer<F>> {
-        Ok(Writer { real: self.real.new_writer(file.real.clone())?, file })
+        Ok(Writer { real: self.poison.guard(|| self.real.new_writer(file.real.clone()))?, file })
     }
 }
 
 pub struct File<F: FileSystem> {
     id: FileId,
     real: Arc<F::Handle>,
+    poison: Arc<Poison>,
     disk: Arc<Disk>,
     extents: Arc<Mutex<Extents>>,
     // The engine writes and syncs a file under one lock, so these need no ordering of their own.
@@ -104,14 +127,18 @@ impl<F: FileSystem> Handle for File<F> {
     }
 
     fn file_size(&self) -> io::Result<usize> {
-        self.real.file_size()
+        self.poison.guard(|| self.real.file_size())
     }
 
+    /// The engine would panic at an error, even while it is dropped. Its callers ask the [`Poison`].
     fn sync(&self) -> io::Result<()> {
         let bytes = self.unsynced_bytes.swap(0, Ordering::Relaxed);
-        match self.id.holds_new_writes() {
-            true => self.disk.flush_log(bytes, || self.real.sync())?,
-            false => self.disk.flush(bytes, || self.real.sync())?,
+        let flushed = self.poison.guard(|| match self.id.holds_new_writes() {
+            true => self.disk.flush_log(bytes, || self.real.sync()),
+            false => self.disk.flush(bytes, || self.real.sync()),
+        });
+        if flushed.is_err() {
+            return Ok(());
         }
         let synced = (self.id.number, self.written_to.load(Ordering::Relaxed));
         let extent = &mut self.extents.lock()[self.id.queue];
@@ -128,8 +155,9 @@ pub struct Writer<F: FileSystem> {
 
 impl<F: FileSystem> Write for Writer<F> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let written = self.real.write(bytes)?;
-        self.file.written_to.store(self.real.stream_position()?, Ordering::Relaxed);
+        let written = self.file.poison.guard(|| self.real.write(bytes))?;
+        let position = self.stream_position()?;
+        self.file.written_to.store(position, Ordering::Relaxed);
         self.file.unsynced_bytes.fetch_add(written as u64, Ordering::Relaxed);
         Ok(written)
     }
@@ -141,13 +169,13 @@ impl<F: FileSystem> Write for Writer<F> {
 
 impl<F: FileSystem> Seek for Writer<F> {
     fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
-        self.real.seek(position)
+        self.file.poison.guard(|| self.real.seek(position))
     }
 }
 
 impl<F: FileSystem> WriteExt for Writer<F> {
     fn truncate(&mut self, offset: usize) -> io::Result<()> {
-        self.real.truncate(offset)
+        self.file.poison.guard(|| self.real.truncate(offset))
     }
 
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {

@@ -4,7 +4,7 @@
 //!     is empty, since each ends with a [`Seal`].
 //! D2. Recovery may cut off only what the newest seal does not vouch for, which is the last write.
 //!     If anything else is unreadable or missing, the log is damaged, and is left as it was found.
-//! D3. What recovery read is synced before anyone sees it: it may have come from the page cache.
+//! D3. What recovery read is synced before anyone sees it: it may have come from the page cache (`tail.rs`).
 //! D4. A file is deleted only after what is needed of it, and then a seal without it, are synced.
 //! D5. Dropped entries stay dropped. The engine forgets a truncation when it deletes the file that
 //!     held it, and then revives the entries that it had moved to its rewrite queue. So a group
@@ -15,25 +15,31 @@
 //! D8. When it is made to, the engine gives files up without regard to a write that is under way. So none is.
 //! D9. The engine cleans its files of copies when most of their items are dead. Idle groups have many small
 //!     ones that never die, so `reclaim` also goes by bytes.
+//! D10. Once a change to the files has failed, whoever made it, no other is made, and the node must exit.
+//! D11. Damage that upkeep finds raises the alarm, and the node serves on until it can be rebuilt.
+//!     Nothing is copied from then on.
+//! D12. The engine cannot bear that an entry is replaced while it is copied. So such a write waits.
 //!
-//! If a sync fails, the engine panics, and the node must exit. The engine also caches the block
-//! that each thread read last, by its position alone: one thread must not read from two logs.
+//! The engine caches the block that each thread read last, by its position alone: one thread must
+//! not read from two logs.
 
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::mpsc::SyncSender;
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use raft_engine::env::FileSystem;
 use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
+use rookery_runtime::panic::{Panicked, contain_call};
 use rustc_hash::FxHashMap;
 
 use super::files::Files;
 use super::reserve::Volume;
 use super::seal::{FileId, Seal};
-use super::{Progress, damaged};
+use super::{Progress, damaged, tail};
 use crate::disk::Disk;
 use crate::{Entry, Error, GroupId, Log, LogWrite, Result};
 
@@ -48,6 +54,7 @@ const ABOVE_ALL: u64 = u64::MAX;
 const COMPRESS_FROM_BYTES: u64 = 128 << 10;
 /// The size of a group's entries is estimated from so many.
 const SAMPLED_ENTRIES: u64 = 8;
+const VERIFIED_BYTES_PER_READ: usize = 1 << 20;
 
 pub struct LogOptions {
     pub directory: PathBuf,
@@ -57,7 +64,12 @@ pub struct LogOptions {
     pub total_bytes: u64,
     /// The latest write to the log that the store's contents may depend on.
     pub store_stamp: u64,
+    /// Hears of the damage and the failures that upkeep meets.
+    pub alarm: SyncSender<Error>,
 }
+
+/// D12. While entries are copied: for each group written since, where its entries ended before.
+type CopiedEnds = Option<FxHashMap<GroupId, u64>>;
 
 pub struct DurableLog<F: FileSystem> {
     engine: Engine<Files<F>>,
@@ -65,7 +77,10 @@ pub struct DurableLog<F: FileSystem> {
     disk: Arc<Disk>,
     options: LogOptions,
     progress: Arc<Progress>,
-    writing: Mutex<()>,
+    writing: Mutex<CopiedEnds>,
+    copy_ended: Condvar,
+    /// D11.
+    is_damaged: AtomicBool,
     /// D9. By how much the copies exceeded the estimate, when they had last been cleaned.
     reclaiming: Mutex<u64>,
     /// D7. As they are on the disk.
@@ -93,6 +108,7 @@ impl<F: FileSystem> DurableLog<F> {
         if !options.create {
             newest = Seal::find(&options.directory, &options.salt)?;
             newest.adopt_files(&options.directory)?;
+            tail::settle(&options.directory, &newest.extents, &file_system)?; // D3
         }
         let Some(dir) = options.directory.to_str().map(str::to_owned) else {
             return Err(Error::Io("the path of the data directory is not UTF-8".into()));
@@ -109,7 +125,7 @@ impl<F: FileSystem> DurableLog<F> {
         };
         let files = Arc::new(Files::new(file_system, disk.clone(), newest.extents));
         let engine = Engine::open_with_file_system(config, files.clone())?;
-        let (writing, reclaiming, appended_bytes) = Default::default();
+        let (writing, copy_ended, is_damaged, reclaiming, appended_bytes) = Default::default();
         let log = DurableLog {
             engine,
             files,
@@ -117,6 +133,8 @@ impl<F: FileSystem> DurableLog<F> {
             options,
             progress,
             writing,
+            copy_ended,
+            is_damaged,
             reclaiming,
             appended_bytes,
         };
@@ -145,22 +163,87 @@ impl<F: FileSystem> DurableLog<F> {
                 batch.add_command(group, Command::Compact { index: floor }); // D5
             }
         }
-        self.commit(batch)?; // D3
+        self.commit(batch, self.writing.lock())?;
         self.delete_unneeded_files()
     }
 
     /// Returns how many bytes were written.
-    fn commit(&self, mut batch: LogBatch) -> Result<u64> {
-        let _writing = self.writing.lock();
+    fn commit(&self, mut batch: LogBatch, _writing: MutexGuard<CopiedEnds>) -> Result<u64> {
         let seal = Seal {
             log_writes: self.progress.log_writes.load(Ordering::Acquire) + 1,
             store_flushed: self.progress.store_flushed.load(Ordering::Acquire),
             extents: self.files.extents(),
         };
         batch.put(SEAL_GROUP, SEAL_KEY.to_vec(), seal.encode(&self.options.salt))?;
-        let bytes = self.engine.write(&mut batch, true)?; // D1
+        let bytes = self.change(|| Ok(self.engine.write(&mut batch, true)?))?; // D1
         self.progress.log_writes.store(seal.log_writes, Ordering::Release);
         Ok(bytes as u64)
+    }
+
+    /// D10. Every call that has the engine change its files goes through here. It tells of some failures by a panic.
+    fn change<T>(&self, call: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.files.poison.check()?;
+        let outcome = contain_call(call);
+        let outcome = outcome.unwrap_or_else(|Panicked| Err(Error::Io("its engine gave up".into())));
+        if let Err(Error::Io(reason)) = &outcome {
+            self.files.poison.set(reason);
+        }
+        self.files.poison.check().map_err(Error::from).and(outcome)
+    }
+
+    /// D12. The same for a call that copies entries.
+    fn copy(&self, call: impl FnOnce() -> Result<()>) -> Result<()> {
+        *self.writing.lock() = Some(FxHashMap::default());
+        let outcome = self.change(call);
+        *self.writing.lock() = None;
+        self.copy_ended.notify_all();
+        outcome
+    }
+
+    /// D12.
+    fn await_turn(&self, first_indexes: &[(GroupId, u64)]) -> MutexGuard<'_, CopiedEnds> {
+        let mut writing = self.writing.lock();
+        self.copy_ended.wait_while(&mut writing, |ends| {
+            let Some(ends) = ends else { return false };
+            let mut end = |group| *ends.entry(group).or_insert_with(|| self.held(group).end);
+            first_indexes.iter().any(|&(group, first)| first < end(group))
+        });
+        writing
+    }
+
+    /// Reads every entry. Recovery does not, and the engine panics if it is made to copy a bad one.
+    pub fn verify(&self) -> Result<()> {
+        let verified = self.read_all(|group, indexes| {
+            Ok(self.entries(group, indexes, VERIFIED_BYTES_PER_READ)?.unwrap_or_default())
+        });
+        self.reported(verified)
+    }
+
+    /// The same for one who holds `reclaiming`.
+    fn verify_before_copying(&self) -> Result<()> {
+        self.read_all(|group, indexes| Ok(self.fetch(group, &indexes, VERIFIED_BYTES_PER_READ)?))
+    }
+
+    fn read_all(&self, read: impl Fn(GroupId, Range<u64>) -> Result<Vec<Entry>>) -> Result<()> {
+        for group in self.engine.raft_groups().into_iter().map(GroupId) {
+            let mut unread = self.held(group);
+            while !unread.is_empty() {
+                let count = read(group, unread.clone())?.len().max(1) as u64;
+                unread.start = self.held(group).start.max(unread.start + count);
+            }
+        }
+        Ok(())
+    }
+
+    /// D10, D11.
+    fn reported(&self, upkeep: Result<()>) -> Result<()> {
+        upkeep.inspect_err(|error| {
+            let is_damage = matches!(error, Error::Damaged(_));
+            self.is_damaged.fetch_or(is_damage, Ordering::Relaxed);
+            if is_damage || self.files.poison.check().is_err() {
+                _ = self.options.alarm.try_send(error.clone());
+            }
+        })
     }
 
     /// In the files of new writes, and in those of the copies.
@@ -193,34 +276,65 @@ impl<F: FileSystem> DurableLog<F> {
     /// Copies what is needed to new files, and deletes the old ones with every entry that was dropped
     /// before the call. Writes wait only while files are opened and closed.
     pub fn rewrite(&self) -> Result<()> {
+        self.reported(self.copy_everything())
+    }
+
+    fn copy_everything(&self) -> Result<()> {
         /// The engine's number for the step that copies, after which it would give files up (D8).
         const COPYING: u64 = 2;
         let (_reclaiming, purger) = (self.reclaiming.lock(), self.engine.purge_manager());
         let begin_new_files = || {
             let _writing = self.writing.lock(); // D8
-            purger.must_purge_all_stale();
-            self.engine.file_span(LogQueue::Append).1 - 1
+            self.change(|| {
+                purger.must_purge_all_stale();
+                Ok(self.engine.file_span(LogQueue::Append).1 - 1)
+            })
         };
-        purger.must_rewrite_append_queue(Some(begin_new_files()), Some(COPYING));
-        begin_new_files();
-        purger.must_rewrite_rewrite_queue();
-        self.commit(LogBatch::default())?; // D4
+        self.verify_before_copying()?; // D11
+        let last_closed = begin_new_files()?;
+        self.copy(|| {
+            purger.must_rewrite_append_queue(Some(last_closed), Some(COPYING));
+            Ok(())
+        })?;
+        begin_new_files()?;
+        self.renew_copies()
+    }
+
+    /// Copies what is needed of the copies, and deletes their old files.
+    fn renew_copies(&self) -> Result<()> {
+        self.copy(|| {
+            self.engine.purge_manager().must_rewrite_rewrite_queue();
+            Ok(())
+        })?;
+        self.commit(LogBatch::default(), self.writing.lock())?; // D4
         self.delete_unneeded_files()
+    }
+
+    fn give_old_files_up(&self) -> Result<()> {
+        let mut reclaiming = self.reclaiming.lock();
+        let first_files = || self.files.extents().map(|extent| extent.first_file);
+        let before = first_files();
+        // The engine names groups that hold old files up. If they go on doing so it moves them.
+        self.copy(|| Ok(self.engine.purge_expired_files().map(drop)?))?;
+        if first_files() != before {
+            self.commit(LogBatch::default(), self.writing.lock())?; // D4
+            self.delete_unneeded_files()?;
+        }
+        self.clean_copies(&mut reclaiming)
     }
 
     /// D9.
     fn clean_copies(&self, unexplained_bytes: &mut u64) -> Result<()> {
         let copied_bytes = self.queue_bytes()[1];
         let is_mostly_dead = |live: u64| copied_bytes > self.options.file_bytes + 2 * live;
-        // The engine panics if this fills the disk.
+        // The node must exit if this fills the disk (D10).
         let has_room =
             || Volume::of(&self.options.directory).is_ok_and(|it| it.free_bytes > copied_bytes);
         if is_mostly_dead(*unexplained_bytes) && has_room() {
             let entry_bytes = self.estimate_entry_bytes()?;
             if is_mostly_dead(entry_bytes + *unexplained_bytes) {
-                self.engine.purge_manager().must_rewrite_rewrite_queue();
-                self.commit(LogBatch::default())?; // D4
-                self.delete_unneeded_files()?;
+                self.verify_before_copying()?;
+                self.renew_copies()?;
                 *unexplained_bytes = self.queue_bytes()[1].saturating_sub(entry_bytes);
             }
         }
@@ -262,7 +376,7 @@ impl<F: FileSystem> DurableLog<F> {
         indexes: &Range<u64>,
         bytes_max: usize,
     ) -> raft_engine::Result<Vec<Entry>> {
-        use raft_engine::Error::{EntryCompacted, EntryNotFound};
+        use raft_engine::Error::{Corruption, EntryCompacted, EntryNotFound};
         loop {
             let held = self.held(group);
             let mut entries = Vec::new();
@@ -270,13 +384,11 @@ impl<F: FileSystem> DurableLog<F> {
                 return Ok(entries);
             }
             let (start, end, limit) = (indexes.start, indexes.end.min(held.end), Some(bytes_max));
-            match self.engine.fetch_entries_to::<RaftEntries>(
-                group.0,
-                start,
-                end,
-                limit,
-                &mut entries,
-            ) {
+            let fetched = contain_call(|| {
+                self.engine.fetch_entries_to::<RaftEntries>(group.0, start, end, limit, &mut entries)
+            });
+            // No checksum covers the bit that says whether a batch is compressed.
+            match fetched.unwrap_or_else(|Panicked| Err(Corruption("a malformed batch".into()))) {
                 Err(EntryCompacted | EntryNotFound) => {} // A write came in between.
                 outcome => return outcome.map(|_| entries),
             }
@@ -326,6 +438,7 @@ impl<F: FileSystem + 'static> Log for DurableLog<F> {
         }
         let mut batch = LogBatch::with_capacity(writes.len() + 1);
         let (mut held, mut appends, mut drops) = (FxHashMap::default(), false, false);
+        let mut first_indexes = Vec::with_capacity(writes.len());
         for write in writes {
             appends |= matches!(write, LogWrite::Append { .. });
             drops |= matches!(write, LogWrite::Truncate { .. } | LogWrite::Erase { .. });
@@ -333,9 +446,14 @@ impl<F: FileSystem + 'static> Log for DurableLog<F> {
             | LogWrite::Record { group, .. }
             | LogWrite::Truncate { group, .. }
             | LogWrite::Erase { group }) = write;
+            let first = match &write {
+                LogWrite::Append { entries, .. } => entries.first(),
+                _ => None,
+            };
+            first_indexes.push((group, first.map_or(ABOVE_ALL, |entry| entry.index)));
             encode(write, held.entry(group).or_insert_with(|| self.held(group)), &mut batch)?;
         }
-        let bytes = self.commit(batch)?;
+        let bytes = self.commit(batch, self.await_turn(&first_indexes))?;
         if drops {
             self.appended_bytes.store(0, Ordering::Relaxed);
         } else if appends {
@@ -372,16 +490,13 @@ impl<F: FileSystem + 'static> Log for DurableLog<F> {
         if self.awaits_truncation() {
             return Ok(());
         }
-        let mut reclaiming = self.reclaiming.lock();
-        let first_files = || self.files.extents().map(|extent| extent.first_file);
-        let before = first_files();
-        // The engine names groups that hold old files up. If they go on doing so it moves them.
-        self.engine.purge_expired_files()?;
-        if first_files() != before {
-            self.commit(LogBatch::default())?; // D4
-            self.delete_unneeded_files()?;
+        if self.is_damaged.load(Ordering::Relaxed) {
+            return Ok(()); // D11
         }
-        self.clean_copies(&mut reclaiming)
+        match self.reported(self.give_old_files_up()) {
+            Err(Error::Damaged(_)) => Ok(()),
+            outcome => outcome,
+        }
     }
 }
 

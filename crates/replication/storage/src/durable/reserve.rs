@@ -148,14 +148,14 @@ impl Reserve {
     }
 
     /// Rewrites the files that hold purged ranges, if there is room to (`shred.rs`).
-    pub(crate) fn shred(&self) -> crate::Result<()> {
+    pub fn shred(&self) -> crate::Result<()> {
         let has_room = |bytes| self.store.room().is_none_or(|it| it.spare_bytes >= bytes as i64);
         let ranges = self.store.ready_to_shred();
         if ranges.is_empty() || !has_room(0) {
             return Ok(());
         }
         self.store.flush()?;
-        ranges.iter().for_each(|range| self.store.rewrite(range));
+        ranges.iter().try_for_each(|range| self.store.rewrite(range))?;
         // What is in the files of new writes is copied twice.
         if has_room(2 * self.log.file_bytes()) {
             self.log.rewrite()?;

@@ -1,8 +1,8 @@
-//! Finding damage to the store before it matters.
+//! Finding damage to the store and the log before it matters.
 //!
 //! A damaged node is rebuilt from its peers, who then read all that they share with it. If rot were
 //! left to be found by use, that is when a second node would find its own, with the first one gone.
-//! So the whole store is read slowly after every start, and again each day. And it is read at full
+//! So all of both is read slowly after every start, and again each day. And it is read at full
 //! speed when a damaged peer asks whether it may rely on this one.
 
 use std::ops::ControlFlow;
@@ -11,7 +11,9 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use raft_engine::env::DefaultFileSystem;
 
+use super::log::DurableLog;
 use super::store::DurableStore;
 use crate::{Error, Result};
 
@@ -23,8 +25,9 @@ const PASS_PAUSE: Duration = Duration::from_secs(24 * 3600);
 const REST_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Scrubber {
+    log: Arc<DurableLog<DefaultFileSystem>>,
     store: Arc<DurableStore>,
-    /// From any read that meets damage, the scrubber's own included, or a flush that fails.
+    /// From any read that meets damage, the scrubber's own included, or upkeep that fails to write.
     reports: Mutex<Receiver<Error>>,
     passes: Mutex<Passes>,
 }
@@ -38,8 +41,8 @@ struct Passes {
 }
 
 impl Scrubber {
-    pub(super) fn new(store: Arc<DurableStore>, reports: Receiver<Error>) -> Scrubber {
-        Scrubber { store, reports: reports.into(), passes: Mutex::default() }
+    pub(super) fn new(log: Arc<DurableLog<DefaultFileSystem>>, store: Arc<DurableStore>, reports: Receiver<Error>) -> Scrubber {
+        Scrubber { log, store, reports: reports.into(), passes: Mutex::default() }
     }
 
     /// Blocks until the store is known to be damaged, or to have failed. One thread may call it.
@@ -97,6 +100,7 @@ impl Scrubber {
                 next = key.to_vec();
                 ControlFlow::Break(())
             });
+            let read = read.and_then(|()| if next.is_empty() { self.log.verify() } else { Ok(()) });
             self.pause(if is_wanted { Duration::ZERO } else { SLICE_PAUSE })?;
             if let Err(error) = read {
                 tracing::warn!(%error, "could not verify the store");

@@ -4,8 +4,10 @@
 //! until those are given up, which on a quiet node is never.
 //!
 //! SHRED-1. A compaction keeps what a snapshot can see, so a range waits for the snapshots from before it was deleted.
-//! SHRED-2. The ranges that wait are listed in a file, so a restart forgets none.
+//! SHRED-2. The ranges that wait are listed in a file, and those that are done in another. Neither is synced:
+//!          at its start a node asks again for each purged replica that is not listed as done.
 
+use std::collections::HashSet;
 use std::fs;
 use std::io::{self, Write};
 use std::ops::Range;
@@ -13,34 +15,41 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 
-/// Beside RocksDB's own files. Each range is a line of two keys, in hexadecimal.
-const FILE: &str = "to-shred";
+/// Both lie beside RocksDB's own files. Each range is a line of two keys, in hexadecimal.
+const WAITING: &str = "to-shred";
+const DONE: &str = "shredded";
 
+type Keys = Range<Vec<u8>>;
+
+/// Neither list has more ranges than the node has had replicas.
 pub struct Backlog {
-    file: PathBuf,
-    /// Each with the store's sequence number once it was deleted. No more than the node has had replicas.
-    ranges: Mutex<Vec<(Range<Vec<u8>>, u64)>>,
+    directory: PathBuf,
+    /// Each with the store's sequence number once it was deleted.
+    ranges: Mutex<Vec<(Keys, u64)>>,
+    done: Mutex<HashSet<Keys>>,
 }
 
 impl Backlog {
     pub fn open(directory: &Path) -> Backlog {
-        let file = directory.join(FILE);
-        let text = fs::read_to_string(&file).unwrap_or_default();
-        let parse = |line: &str| {
-            let (start, end) = line.split_once(' ')?;
-            Some((unhex(start)?..unhex(end)?, 0))
-        };
-        Backlog { file, ranges: Mutex::new(text.lines().filter_map(parse).collect()) }
+        let waiting = read(&directory.join(WAITING)).into_iter().map(|range| (range, 0));
+        Backlog {
+            directory: directory.to_owned(),
+            ranges: Mutex::new(waiting.collect()),
+            done: Mutex::new(read(&directory.join(DONE))),
+        }
     }
 
     /// A disk that is too full for the file must still be able to purge.
-    pub fn add(&self, range: Range<Vec<u8>>, sequence: u64) {
+    pub fn add(&self, range: Keys, sequence: u64) {
         let mut ranges = self.ranges.lock();
-        let file = fs::File::options().create(true).append(true).open(&self.file);
-        if let Err(error) = file.and_then(|mut it| it.write_all(line(&range).as_bytes())) {
-            tracing::warn!(%error, "a restart may leave purged rows in the store's files");
+        if let Err(error) = self.append(WAITING, &line(&range)) {
+            tracing::warn!(%error, "cannot list the rows that are to be shredded");
         }
         ranges.push((range, sequence));
+    }
+
+    pub fn is_done(&self, range: &Keys) -> bool {
+        self.done.lock().contains(range)
     }
 
     /// SHRED-1. The first ranges, as far as no snapshot sees them.
@@ -52,9 +61,26 @@ impl Backlog {
 
     pub fn remove_first(&self, count: usize) -> io::Result<()> {
         let mut ranges = self.ranges.lock();
-        ranges.drain(..count);
-        fs::write(&self.file, String::from_iter(ranges.iter().map(|(range, _)| line(range))))
+        let done = Vec::from_iter(ranges.drain(..count).map(|(range, _)| range));
+        self.append(DONE, &String::from_iter(done.iter().map(line)))?;
+        self.done.lock().extend(done);
+        let draft = self.directory.join(WAITING).with_extension("new");
+        fs::write(&draft, String::from_iter(ranges.iter().map(|(range, _)| line(range))))?;
+        fs::rename(draft, self.directory.join(WAITING))
     }
+
+    fn append(&self, name: &str, lines: &str) -> io::Result<()> {
+        let file = fs::File::options().create(true).append(true).open(self.directory.join(name));
+        file?.write_all(lines.as_bytes())
+    }
+}
+
+fn read(file: &Path) -> HashSet<Keys> {
+    let parse = |line: &str| {
+        let (start, end) = line.split_once(' ')?;
+        Some(unhex(start)?..unhex(end)?).filter(|range| !range.is_empty())
+    };
+    String::from_utf8_lossy(&fs::read(file).unwrap_or_default()).lines().filter_map(parse).collect()
 }
 
 fn line(range: &Range<Vec<u8>>) -> String {

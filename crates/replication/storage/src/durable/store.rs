@@ -282,9 +282,16 @@ impl DurableStore {
     }
 
     /// Rewrites every file that has keys of this range. It blocks.
-    pub(super) fn rewrite(&self, keys: &Range<Vec<u8>>) {
+    pub(super) fn rewrite(&self, keys: &Range<Vec<u8>>) -> Result<()> {
+        // The bindings drop the outcome of a compaction.
+        let failures = || self.count(c"rocksdb.background-errors");
+        let failures_before = failures();
         let options = reclaim::manual_compaction(BottommostLevelCompaction::ForceOptimized);
         self.shared.db.compact_range_opt(Some(&keys.start), Some(&keys.end), &options);
+        if failures() > failures_before {
+            return Err(Error::Io("a compaction of the store failed".into()));
+        }
+        Ok(())
     }
 
     fn count(&self, property: &CStr) -> u64 {
@@ -534,6 +541,10 @@ impl Store for DurableStore {
     fn shred(&self, keys: Range<&[u8]>) {
         let sequence = self.shared.db.latest_sequence_number();
         self.to_shred.add(keys.start.to_vec()..keys.end.to_vec(), sequence);
+    }
+
+    fn has_shredded(&self, keys: Range<&[u8]>) -> bool {
+        self.to_shred.is_done(&(keys.start.to_vec()..keys.end.to_vec()))
     }
 
     fn room(&self) -> Option<Room> {

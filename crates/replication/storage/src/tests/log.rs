@@ -14,13 +14,18 @@ const GROUPS: u64 = 6;
 
 /// A log of tiny files, so that a few writes rotate and reclaim them.
 pub fn open<F: FileSystem>(directory: &Path, files: F, create: bool) -> Result<DurableLog<F>> {
+    open_with(directory, files, create, 2 << 10)
+}
+
+pub fn open_with<F: FileSystem>(directory: &Path, files: F, create: bool, file_bytes: u64) -> Result<DurableLog<F>> {
     let options = LogOptions {
         directory: directory.to_owned(),
         create,
         salt: super::options().salt,
-        file_bytes: 2 << 10,
-        total_bytes: 6 << 10,
+        file_bytes,
+        total_bytes: 3 * file_bytes,
         store_stamp: 0,
+        alarm: std::sync::mpsc::sync_channel(1).0,
     };
     DurableLog::open(options, files, Arc::new(Disk::new(DiskSpec::default())), Arc::default())
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use raft_engine::env::DefaultFileSystem;
 use tempfile::TempDir;
 
-use super::{append, copy_directory, log, options, record, truncate};
+use super::{apart, append, copy_directory, log, options, record, truncate};
 use crate::{Error, Log, Reach, Storage, StoreBatch, StoreWrite};
 
 fn commit(storage: &Storage, index: u64) {
@@ -162,5 +162,50 @@ fn damage_to_any_log_file_is_reported_and_left_as_found() {
         fs::write(&file, &bytes).unwrap();
         assert_damaged(log::open(copy.path(), DefaultFileSystem, false));
         assert_eq!(fs::read(&file).unwrap(), bytes);
+    }
+}
+
+#[test]
+fn rot_in_an_entry_that_nobody_reads_is_reported_by_a_purge_or_by_the_scrubber() {
+    let directory = tempfile::tempdir().unwrap();
+    let storage = Storage::create(directory.path(), options()).unwrap();
+    (1..4).for_each(|index| commit(&storage, index));
+    for purges in [true, false] {
+        let copy = assemble(directory.path(), directory.path());
+        let file = files(&copy.path().join("log"), ".raftlog").pop().unwrap();
+        let mut bytes = fs::read(&file).unwrap();
+        let entry = memchr::memmem::find(&bytes, b"entry").unwrap();
+        bytes[entry] ^= 1;
+        fs::write(file, bytes).unwrap();
+        let storage = Storage::open(copy.path(), options()).unwrap();
+        if purges {
+            storage.store.shred(b"x"..b"y");
+            assert_damaged(apart(|| storage.reserve.shred()));
+            assert!(!storage.store.has_shredded(b"x"..b"y"));
+        }
+        assert_damaged::<()>(Err(apart(|| storage.scrubber.await_damage())));
+        commit(&storage, 4);
+        storage.log.reclaim().unwrap();
+    }
+}
+
+#[test]
+fn no_flipped_bit_makes_a_rewrite_panic_or_copy_something_else() {
+    let watched = super::platter::Watched::default();
+    let whole = log::open(&watched.path(), watched.clone(), true).unwrap();
+    whole.write(vec![append(1, 1..3, &[7; 70_000])]).unwrap();
+    whole.write(vec![append(2, 1..2, b"plain")]).unwrap();
+    let (written, name) = (log::contents(&whole), std::ffi::OsStr::new("0000000000000001.raftlog"));
+    let end = watched.synced()[name].iter().rposition(|&byte| byte != 0).unwrap();
+    (0..2).for_each(|_| whole.write(vec![truncate(3, 1)]).unwrap());
+    for at in 0..end {
+        let mut image = watched.synced();
+        image.get_mut(name).unwrap()[at] ^= 1;
+        let copy = super::platter::Watched::holding(image);
+        let opened = log::open(&copy.path(), copy.clone(), false);
+        match opened.and_then(|log| apart(|| log.rewrite()).map(|()| log::contents(&log))) {
+            Ok(found) => assert!(found == written, "byte {at}"),
+            Err(error) => assert!(matches!(error, Error::Damaged(_)), "byte {at}: {error}"),
+        }
     }
 }

@@ -1,131 +1,138 @@
-//! The real log loses power before every sync and after every deletion that it makes.
+//! The real log loses power at every step that it makes, and each of its calls fails in turn.
 
-use std::collections::BTreeMap;
-use std::ffi::OsString;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::{fs, io};
+use std::fs;
+use std::sync::mpsc;
+use std::time::Duration;
 
-use parking_lot::Mutex;
-use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission};
-use rand::SeedableRng;
+use raft_engine::env::DefaultFileSystem;
 use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
-use super::log::{contents, open, random_writes};
-use crate::{Log, MemoryLog};
+use super::log::{Contents, contents, open, open_with, random_writes};
+use super::platter::{Image, Watched};
+use super::{apart, append, record, truncate};
+use crate::{GroupId, Log, LogWrite, MemoryLog};
 
-type Image = BTreeMap<OsString, Vec<u8>>;
-
-/// The real file system, with a record of what a loss of power would have left at each step.
-#[derive(Clone, Default)]
-struct Watched(Arc<Mutex<Platter>>);
-
-#[derive(Default)]
-struct Platter {
-    synced: Image,
-    losses: Vec<Image>,
+/// What the log holds when it is opened after a loss of power.
+fn recover(image: Image) -> Contents {
+    let watched = Watched::holding(image);
+    contents(&open(&watched.path(), watched.clone(), false).unwrap())
 }
 
-struct WatchedFile {
-    real: Arc<<DefaultFileSystem as FileSystem>::Handle>,
-    path: PathBuf,
-    watched: Watched,
-}
-
-impl FileSystem for Watched {
-    type Handle = WatchedFile;
-    type Reader = <DefaultFileSystem as FileSystem>::Reader;
-    type Writer = <DefaultFileSystem as FileSystem>::Writer;
-
-    fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<WatchedFile> {
-        DefaultFileSystem.create(&path)?;
-        self.0.lock().synced.insert(path.as_ref().file_name().unwrap().into(), Vec::new());
-        self.open(path, Permission::ReadWrite)
-    }
-
-    fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<WatchedFile> {
-        let real = Arc::new(DefaultFileSystem.open(&path, permission)?);
-        Ok(WatchedFile { real, path: path.as_ref().into(), watched: self.clone() })
-    }
-
-    fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
-        let Platter { synced, losses } = &mut *self.0.lock();
-        synced.remove(path.as_ref().file_name().unwrap());
-        losses.push(synced.clone());
-        fs::remove_file(path)
-    }
-
-    fn rename<P: AsRef<Path>>(&self, _: P, _: P) -> io::Result<()> {
-        unreachable!("files are not recycled")
-    }
-
-    fn new_reader(&self, file: Arc<WatchedFile>) -> io::Result<Self::Reader> {
-        DefaultFileSystem.new_reader(file.real.clone())
-    }
-
-    fn new_writer(&self, file: Arc<WatchedFile>) -> io::Result<Self::Writer> {
-        DefaultFileSystem.new_writer(file.real.clone())
-    }
-}
-
-impl Handle for WatchedFile {
-    fn truncate(&self, offset: usize) -> io::Result<()> {
-        self.real.truncate(offset)
-    }
-
-    fn file_size(&self) -> io::Result<usize> {
-        self.real.file_size()
-    }
-
-    /// Of the bytes not yet synced, a loss keeps none, the first half, or the second half.
-    fn sync(&self) -> io::Result<()> {
-        let Platter { synced, losses } = &mut *self.watched.0.lock();
-        let name = self.path.file_name().unwrap();
-        let new = fs::read(&self.path)?;
-        let start = synced[name].iter().zip(&new).take_while(|(old, new)| old == new).count();
-        let end = new.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1).max(start);
-        let middle = start.midpoint(end);
-        for lost in [start..end, middle..end, start..middle] {
-            let mut torn = new.clone();
-            torn[lost].fill(0);
-            let mut image = synced.clone();
-            image.insert(name.into(), torn);
-            losses.push(image);
-        }
-        synced.insert(name.into(), new);
-        Ok(())
-    }
+fn noise(bytes: usize) -> Vec<u8> {
+    StdRng::seed_from_u64(bytes as u64).random_iter().take(bytes).collect()
 }
 
 #[test]
 fn a_loss_of_power_at_any_step_keeps_every_finished_write() {
-    let mut random = StdRng::seed_from_u64(2);
-    let (directory, watched) = (tempfile::tempdir().unwrap(), Watched::default());
-    let log = open(directory.path(), watched.clone(), true).unwrap();
-    watched.0.lock().losses.clear();
-    let model = MemoryLog::default();
-    let recover = |image: Image| {
-        let directory = tempfile::tempdir().unwrap();
-        for (name, bytes) in image {
-            fs::write(directory.path().join(name), bytes).unwrap();
-        }
-        contents(&open(directory.path(), DefaultFileSystem, false).unwrap())
-    };
-    let take_losses = || std::mem::take(&mut watched.0.lock().losses);
-
+    let (mut random, model) = (StdRng::seed_from_u64(2), MemoryLog::default());
+    let watched = Watched::default();
+    let log = open(&watched.path(), watched.clone(), true).unwrap();
+    watched.take_losses();
     for step in 0..80 {
         let before = contents(&model);
         log.write(random_writes(&mut random, &model)).unwrap();
         let after = contents(&model);
-        for recovered in take_losses().into_iter().map(recover) {
+        for recovered in watched.take_losses().into_iter().map(recover) {
             assert!(recovered == before || recovered == after, "during write {step}");
         }
         log.reclaim().unwrap();
-        for image in take_losses().into_iter().chain([watched.0.lock().synced.clone()]) {
+        if step == 40 {
+            let oldest = watched.path().join("0000000000000001.raftlog");
+            assert!(!oldest.exists(), "nothing was reclaimed");
+        }
+        if step > 40 && step % 8 == 0 {
+            log.rewrite().unwrap();
+        }
+        for image in watched.take_losses().into_iter().chain([watched.synced()]) {
             assert_eq!(recover(image), after, "after write {step}");
         }
     }
-    assert!(!directory.path().join("0000000000000001.raftlog").exists(), "nothing was reclaimed");
+}
+
+#[test]
+fn no_torn_copy_replaces_its_original() {
+    let watched = Watched::default();
+    let log = open_with(&watched.path(), watched.clone(), true, 1 << 20).unwrap();
+    for group in 0..6 {
+        log.write(vec![append(group, 1..2, &noise(70_000 + group as usize))]).unwrap();
+    }
+    let written = contents(&log);
+    watched.take_losses();
+    log.rewrite().unwrap();
+    assert!(watched.take_losses().into_iter().all(|image| recover(image) == written));
+}
+
+/// The log is used on as if nothing had happened, opened again with no loss of power, and then loses it.
+#[test]
+fn whichever_call_fails_the_log_opens_again_with_every_finished_write() {
+    for failing_call in 0.. {
+        let (mut random, model) = (StdRng::seed_from_u64(3), MemoryLog::default());
+        let watched = Watched::default();
+        let log = open_with(&watched.path(), watched.clone(), true, 512).unwrap();
+        watched.fail_call(failing_call);
+        let mut allowed = vec![contents(&model)];
+        apart(|| {
+            for step in 0..12 {
+                let has_failed = watched.has_failed();
+                if log.write(random_writes(&mut random, &model)).is_err() {
+                    return allowed.push(contents(&model));
+                }
+                assert!(!has_failed, "the failure of call {failing_call} was outlived");
+                allowed = vec![contents(&model)];
+                _ = if step == 9 { log.rewrite() } else { log.reclaim() };
+            }
+        });
+        if !watched.has_failed() {
+            return assert!(failing_call > 100);
+        }
+        assert!(log.write(vec![record(1, "too late")]).is_err() && log.rewrite().is_err());
+        drop(log);
+        let log = open(&watched.path(), watched.clone(), false).unwrap();
+        let found = contents(&log);
+        assert!(allowed.contains(&found), "call {failing_call}");
+        assert_eq!(recover(watched.synced()), found, "call {failing_call}");
+    }
+}
+
+#[test]
+fn a_log_that_went_on_in_its_old_file_after_a_failed_rotation_opens() {
+    let watched = Watched::default();
+    let log = open(&watched.path(), watched.clone(), true).unwrap();
+    log.write(vec![record(1, "kept"), append(1, 1..3, b"kept")]).unwrap();
+    let header = fs::read(watched.path().join("0000000000000001.rewrite")).unwrap();
+    for begun in [Vec::new(), header] {
+        let mut image = watched.synced();
+        image.insert("0000000000000002.raftlog".into(), begun);
+        assert_eq!(recover(image), contents(&log));
+    }
+}
+
+#[test]
+fn entries_can_be_replaced_while_they_are_being_copied() {
+    let erase = LogWrite::Erase { group: GroupId(1) };
+    for first in [record(1, "a new term"), truncate(1, 99), erase] {
+        let (watched, model) = (Watched::default(), MemoryLog::default());
+        let log = open(&watched.path(), watched.clone(), true).unwrap();
+        let write = |write: LogWrite| {
+            model.write(vec![write.clone()]).and_then(|()| log.write(vec![write])).unwrap()
+        };
+        write(append(1, 1..9, &noise(100_000)));
+        let ((copying, is_copying), (replaced, is_replaced)) = (mpsc::channel(), mpsc::channel());
+        watched.before_large_write(move || {
+            copying.send(()).unwrap();
+            // It runs out if the write waits, as it should.
+            _ = is_replaced.recv_timeout(Duration::from_millis(300));
+        });
+        std::thread::scope(|scope| {
+            scope.spawn(|| log.rewrite().unwrap());
+            is_copying.recv().unwrap();
+            write(first);
+            write(append(1, 2..8, b"another leader's"));
+            _ = replaced.send(());
+        });
+        assert_eq!(recover(watched.synced()), contents(&model));
+    }
 }
 
 #[test]

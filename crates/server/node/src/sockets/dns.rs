@@ -8,10 +8,12 @@ mod zone;
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rookery_runtime::panic::contain;
 use rookery_control::Names;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
@@ -100,7 +102,7 @@ async fn serve_udp(socket: Arc<UdpSocket>, readers: Readers, zone: Arc<Zone>) {
         {
             let (query, socket, zone) = (buffer[..bytes].to_vec(), socket.clone(), zone.clone());
             tokio::spawn(async move {
-                if let Some(reply) = zone.answer(&query, Transport::Udp).await {
+                if let Ok(Some(reply)) = contain(pin!(zone.answer(&query, Transport::Udp))).await {
                     _ = socket.send_to(&reply, client).await;
                 }
                 drop(permit);
@@ -140,7 +142,7 @@ async fn exchange(stream: &mut TcpStream, zone: &Zone) -> Option<()> {
     let mut buffer = [0; QUERY_BYTES_MAX];
     let query = buffer.get_mut(..usize::from(stream.read_u16().await.ok()?))?;
     stream.read_exact(query).await.ok()?;
-    let reply = zone.answer(query, Transport::Tcp).await?;
+    let reply = contain(pin!(zone.answer(query, Transport::Tcp))).await.ok()??;
     let length = u16::try_from(reply.len()).ok()?.to_be_bytes();
     stream.write_all(&[&length[..], &reply].concat()).await.ok()
 }

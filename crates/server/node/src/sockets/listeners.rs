@@ -80,9 +80,12 @@ impl Acceptor {
     }
 
     async fn serve_api(self: Arc<Self>, mut stream: TcpStream) {
-        if let Some(origin) = self.origin(&mut stream, self.plaintext.api).await {
-            self.api.serve(stream, origin, &self.latency).await;
-        }
+        let served = pin!(async {
+            if let Some(origin) = self.origin(&mut stream, self.plaintext.api).await {
+                self.api.serve(stream, origin, &self.latency).await;
+            }
+        });
+        _ = contain(served).await;
     }
 
     async fn origin(&self, stream: &mut TcpStream, plaintext: AddressScope) -> Option<Origin> {

@@ -11,7 +11,12 @@ use std::{ptr, thread};
 use crate::slot::{STEP_BYTES, Slot};
 use crate::{Budget, Stop, observer};
 
-/// Of a thread's 8 MiB. The rest is for what has no checkpoint, such as dropping a tree.
+/// The stack of every thread that works for tenants. Only what is touched takes memory.
+///
+/// What recurses with no checkpoint, such as a parser or dropping a tree, has a bound of its own that
+/// keeps it within 8 MiB. It may begin at the deepest checkpoint, and still has thrice that.
+pub const STACK_BYTES: usize = 32 << 20;
+/// A checkpoint stops work that has taken more than this.
 const STACK_BYTES_MAX: usize = 7 << 20;
 /// An allocation of this size may have to wait: see `wait_for_room`.
 const LARGE_BYTES_MIN: i64 = 1 << 20;
@@ -25,6 +30,8 @@ struct Current {
     unsettled_bytes: Cell<i64>,
     /// The lowest address that the stack may reach, or zero if the work is not interruptible.
     stack_floor: Cell<usize>,
+    /// The highest address at which interruptible work has begun. Work within work gets no more stack.
+    stack_top: Cell<usize>,
     is_overdrawing: Cell<bool>,
     is_pausable: Cell<bool>,
 }
@@ -36,6 +43,7 @@ thread_local! {
             slot: Cell::new(None),
             unsettled_bytes: Cell::new(0),
             stack_floor: Cell::new(0),
+            stack_top: Cell::new(0),
             is_overdrawing: Cell::new(false),
             is_pausable: Cell::new(false),
         }
@@ -162,8 +170,10 @@ pub fn pausable<T>(work: impl FnOnce() -> T) -> T {
 pub fn interruptible<T>(work: impl FnOnce() -> T) -> Result<T, Stop> {
     let outer_floor = CURRENT.with(|current| current.stack_floor.get());
     if outer_floor == 0 {
-        let floor = stack_address().saturating_sub(STACK_BYTES_MAX).max(1);
-        CURRENT.with(|current| current.stack_floor.set(floor));
+        CURRENT.with(|current| {
+            current.stack_top.set(current.stack_top.get().max(stack_address()));
+            current.stack_floor.set(current.stack_top.get().saturating_sub(STACK_BYTES_MAX).max(1));
+        });
     }
     let outcome = catch_unwind(AssertUnwindSafe(work));
     CURRENT.with(|current| {
@@ -199,6 +209,17 @@ pub fn checkpoint() {
     let (slot, stack_floor) = CURRENT.with(|it| (it.slot.get(), it.stack_floor.get()));
     if slot.is_some_and(|slot| slot.alerts.load(Relaxed) != 0) || stack_address() < stack_floor {
         stop_if_due(stack_floor);
+    }
+}
+
+/// Comes before `bytes` are filled in one go. If they are many, it is a [`checkpoint`] that counts them already.
+#[inline]
+pub fn checkpoint_before(bytes: usize) {
+    if bytes >= STEP_BYTES as usize && CURRENT.with(|it| it.stack_floor.get()) != 0 {
+        match reserve(bytes) {
+            Err(stop) if !thread::panicking() => stop.unwind(),
+            _ => {}
+        }
     }
 }
 

@@ -32,7 +32,7 @@ mod slot;
 pub use allocator::Allocator;
 pub use budget::{Budget, Lease, Stop};
 pub use current::{
-    Reservation, check, checkpoint, interruptible, interruptible_polls, pausable, reserve,
+    Reservation, STACK_BYTES, check, checkpoint, checkpoint_before, interruptible, interruptible_polls, pausable, reserve,
     uncharged, uninterruptible,
 };
 pub use lazy::Lazy;

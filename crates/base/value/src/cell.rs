@@ -4,6 +4,8 @@
 //! Integers of any width drop the high bytes that only repeat their sign, so widening a column
 //! rewrites nothing. Types too rare to deserve a form of their own keep their binary wire format.
 
+use rookery_budget::checkpoint_before;
+
 use crate::binary::{self, take, take_framed, write_framed};
 use crate::types::{canonical_text, oid_alias};
 use crate::{Date, Error, Numeric, Result, SqlState, Time, Timestamp, Type, Value};
@@ -38,9 +40,9 @@ pub fn encode(value: &Value, out: &mut Vec<u8>) {
             }
         },
         Value::Text(text) | Value::Bpchar(text) | Value::Citext(text) => {
-            out.extend_from_slice(text.as_bytes())
+            push_bytes(text.as_bytes(), out)
         }
-        Value::Bytea(bytes) => out.extend_from_slice(bytes),
+        Value::Bytea(bytes) => push_bytes(bytes, out),
         Value::Enum(rank, label) => {
             out.extend(rank.to_be_bytes());
             out.extend_from_slice(label.as_bytes());
@@ -134,6 +136,12 @@ fn read(mut bytes: &[u8], ty: Type) -> Option<Value> {
             Value::Record(fields.into(), (!names.is_empty()).then(|| names.into()))
         }
     })
+}
+
+/// Many cells may share one value, which costs nothing until it is written.
+fn push_bytes(bytes: &[u8], out: &mut Vec<u8>) {
+    checkpoint_before(bytes.len());
+    out.extend_from_slice(bytes);
 }
 
 /// Little-endian two's complement in the fewest bytes, which for zero is none.

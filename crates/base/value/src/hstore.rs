@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rookery_budget::checkpoint;
+use rookery_budget::{checkpoint, checkpoint_before};
 
 use crate::binary::{self, invalid, take_framed, take_i32, write_framed};
 use crate::scan::{Scanner, is_space};
@@ -108,11 +108,27 @@ impl FromIterator<Pair> for Hstore {
 
 impl From<Hstore> for Value {
     fn from(store: Hstore) -> Value {
-        let quoted =
-            |text: Text| format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""));
-        let pair = |(key, value): Pair| {
-            format!("{}=>{}", quoted(key), value.map_or("NULL".into(), quoted))
-        };
-        Value::text(Vec::from_iter(store.pairs().inspect(|_| checkpoint()).map(pair)).join(", "))
+        let mut text = String::new();
+        for (key, value) in store.pairs() {
+            text += if text.is_empty() { "" } else { ", " };
+            push_quoted(&key, &mut text);
+            text += "=>";
+            match value {
+                Some(value) => push_quoted(&value, &mut text),
+                None => text += "NULL",
+            }
+        }
+        checkpoint_before(text.len());
+        Value::text(text)
     }
+}
+
+fn push_quoted(word: &str, out: &mut String) {
+    out.push('"');
+    for character in word.chars() {
+        checkpoint();
+        out.extend(matches!(character, '"' | '\\').then_some('\\'));
+        out.push(character);
+    }
+    out.push('"');
 }

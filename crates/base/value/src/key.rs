@@ -106,6 +106,7 @@ fn push_value(value: &Value, out: &mut Vec<u8>) {
             out.extend(bytes);
         }
         Value::Bytea(bytes) => {
+            rookery_budget::checkpoint_before(bytes.len());
             out.push(MORE);
             for &byte in bytes.iter() {
                 out.push(byte);
@@ -151,6 +152,7 @@ fn push_unsigned(unsigned: u64, out: &mut Vec<u8>) {
 }
 
 fn push_text(text: &str, out: &mut Vec<u8>) {
+    rookery_budget::checkpoint_before(text.len());
     out.extend(text.bytes().map(|byte| byte + LIFT));
     out.push(END);
 }

@@ -144,6 +144,7 @@ impl Value {
     }
 
     fn depth(&self) -> usize {
+        checkpoint();
         match self {
             Value::Array(array) => 1 + array.items.iter().map(Value::depth).max().unwrap_or(0),
             Value::Record(fields, _) => 1 + fields.iter().map(|f| f.1.depth()).max().unwrap_or(0),

@@ -3,7 +3,7 @@
 //! There are two checks. [`check_text`] runs before the C parser. Tokens cannot tell how deep the
 //! tree will be, so it only refuses what would be dangerous for that parser, whose frames are small.
 //! [`check_tree`] runs on the encoded tree, where depth is a fact, before any Rust code recurses
-//! over it: the decoder, the binder, or `drop`. All of them may assume a stack of 8 MiB.
+//! over it: the decoder, the binder, or `drop`. All of them may take 8 MiB of the stack, however deep the call.
 
 use rookery_value::{Error, Result, SqlState};
 

@@ -10,12 +10,12 @@ use async_task::Runnable;
 use futures::future::{BoxFuture, poll_fn};
 use rand::RngCore;
 use rookery_budget::prefetch::Lines;
-use rookery_budget::{Budget, uninterruptible};
+use rookery_budget::{Budget, STACK_BYTES, uninterruptible};
 use rookery_runtime::{Env, Lane, Moment, UnixMicros};
 use rustix::thread::gettid;
 
 use crate::threads::priority::{DEMOTED_NICENESS, demote, wake_promptly};
-use crate::threads::scheduler::{STACK_BYTES, Scheduler};
+use crate::threads::scheduler::Scheduler;
 
 type Job = Box<dyn FnOnce() + Send>;
 

@@ -135,6 +135,9 @@ impl Json {
     pub fn write_string(text: &str, out: &mut Vec<u8>) {
         out.push(b'"');
         for byte in text.bytes() {
+            if matches!(byte, ..b' ' | b'"' | b'\\') {
+                checkpoint();
+            }
             match byte {
                 b'"' | b'\\' => out.extend([b'\\', byte]),
                 b'\x08' => out.extend(b"\\b"),

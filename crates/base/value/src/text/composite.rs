@@ -189,6 +189,7 @@ fn quote_from(start: usize, escape: fn(u8) -> u8, out: &mut Vec<u8>) {
     let special = |byte: u8| matches!(byte, b'"' | b'\\');
     let end = out.len();
     let mut to = end + 1 + out[start..].iter().filter(|&&byte| special(byte)).count();
+    rookery_budget::checkpoint_before(to - end);
     out.resize(to + 1, b'"');
     for from in (start..end).rev() {
         let byte = out[from];

@@ -79,6 +79,7 @@ impl Nesting {
 impl Context<'_> {
     /// If the call is cancelled before [`Context::leave`], a rollback to a savepoint does as much.
     pub(super) fn enter(&mut self) -> Result<Outer> {
+        rookery_budget::checkpoint();
         let state = &mut *self.state;
         match state.nesting.depth {
             0 => state.routine_work = 0,

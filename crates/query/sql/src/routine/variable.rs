@@ -197,7 +197,7 @@ impl Context<'_> {
                     self.replaced(name, Datum { typmod, ..Datum::new(value, ty) }, rest, new)?;
                 self.check_domain(&value, domain, &checked)?;
                 Arc::make_mut(&mut fields)[at].1 = value;
-                Ok(Value::Record(fields, names))
+                Value::named_record(fields.iter().cloned(), names)
             }
             [Key::Item(key), rest @ ..] => self.with_item(name, whole, key.clone(), rest, new),
         }

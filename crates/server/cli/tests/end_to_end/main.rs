@@ -28,6 +28,7 @@ mod machines;
 mod monitoring;
 mod moves;
 mod names;
+mod nesting;
 mod notifications;
 mod operating;
 mod orders;

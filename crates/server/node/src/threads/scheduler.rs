@@ -34,6 +34,7 @@ use crossbeam_deque::{Injector, Steal, Stealer, Worker};
 use crossbeam_utils::CachePadded;
 use futures::future::poll_fn;
 use futures::task::AtomicWaker;
+use rookery_budget::STACK_BYTES;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::coop::has_budget_remaining;
@@ -58,8 +59,6 @@ const CALM_WATCH_INTERVAL: Duration = Duration::from_millis(3);
 const WARY_PERIOD: Duration = Duration::from_millis(100);
 /// How often a worker sees to it that no other is on its core.
 const PLACEMENT_INTERVAL: Duration = Duration::from_millis(2);
-/// The SQL engine's limits on nesting are set for this.
-pub const STACK_BYTES: usize = 8 << 20;
 /// Threads for jobs that block are started as needed, and end after a few idle seconds.
 const BLOCKING_THREADS_MAX: usize = 512;
 

@@ -15,6 +15,7 @@ mod absent;
 mod aside;
 pub(crate) mod files;
 pub(crate) mod log;
+mod manifest;
 mod pacing;
 mod reclaim;
 pub(crate) mod reserve;

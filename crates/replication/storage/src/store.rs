@@ -108,6 +108,11 @@ impl Room {
     pub fn is_ample(self) -> bool {
         self.spare_bytes > Room::AMPLE_BYTES
     }
+
+    /// Half of the reserve is used. With much more, the store could not compact.
+    pub fn is_short(self) -> bool {
+        self.is_exhausted || self.spare_bytes < -(self.reserve_bytes as i64) / 2
+    }
 }
 
 pub trait Snapshot: Send + Sync + 'static {

@@ -240,8 +240,10 @@ impl Service for Inbox {
         match format::decode::<Envelope>(&message) {
             Ok(mut envelope) => {
                 // Its leaders did not count with a node that was away, and now catch it up.
-                if self.0.room().is_some_and(|room| room.is_exhausted) {
-                    envelope.shed_bulk();
+                if let Some(room) = self.0.room().filter(|room| room.is_short()) {
+                    for partition in envelope.shed_bulk(room.is_exhausted) {
+                        self.0.tell(Event::NoRoomForSnapshot { partition });
+                    }
                 }
                 self.0.tell(Event::Received { from, envelope });
             }

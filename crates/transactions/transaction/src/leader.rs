@@ -76,6 +76,8 @@ pub struct Leader {
     pub(crate) env: SharedEnv,
     pub(crate) store: Arc<dyn Store>,
     pub(crate) disks: Arc<Disks>,
+    /// When a read first met damage.
+    pub(crate) damaged_at: OnceLock<rookery_runtime::Moment>,
     /// What the tenant's open transactions have staged here.
     pub(crate) staged_bytes: Arc<AtomicU64>,
     host: mpsc::UnboundedSender<Event>,
@@ -193,6 +195,7 @@ impl Leader {
             env,
             store,
             disks,
+            damaged_at: OnceLock::new(),
             staged_bytes: Arc::default(),
             host,
             shared,

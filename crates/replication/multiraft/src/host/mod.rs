@@ -104,6 +104,10 @@ pub enum Event {
         partition: PartitionId,
         transferees: Vec<NodeId>,
     },
+    /// A chunk of the partition's snapshot was lost, because the disk is short of room.
+    NoRoomForSnapshot {
+        partition: PartitionId,
+    },
     /// Ends this node's term as the partition's leader, and every transaction of that term.
     StepDown {
         partition: PartitionId,
@@ -402,6 +406,7 @@ impl Host {
             Event::HandOver { partition, transferees } => {
                 self.with(partition, |replica, out| replica.hand_over(&transferees, out));
             }
+            Event::NoRoomForSnapshot { partition } => self.make_room_for_snapshot(partition),
             Event::StepDown { partition } => self.with(partition, Replica::step_down),
             Event::Members { partition, members } => {
                 self.deliver(partition, Input::Members(*members))

@@ -285,6 +285,19 @@ impl Host {
         }
     }
 
+    /// Erases a replica whose rows are in the way of their successors. Its leader then invites it again,
+    /// and it recalls what it had promised (R6).
+    pub(super) fn make_room_for_snapshot(&mut self, partition: PartitionId) {
+        if let Some(Slot::Loaded(replica)) = self.slots.get(&partition)
+            && replica.is_in_the_way(&self.out)
+            && !self.is_being_set_aside(partition)
+            && !self.rejoin.is_open(partition)
+        {
+            tracing::warn!(%partition, "an outdated replica is erased, to make room for its snapshot");
+            self.close(partition, Standing::Removed, None);
+        }
+    }
+
     /// A recall leaves a tombstone too, or the stale list that began it would begin it again.
     pub(super) fn close(
         &mut self,

@@ -33,16 +33,29 @@ pub struct Envelope {
 const BULK_BYTES_MIN: usize = 64 << 10;
 
 impl Envelope {
-    /// Loses what a full disk could not take. It is sent again, as any lost message is.
-    pub fn shed_bulk(&mut self) {
+    /// Loses what a disk that is short of room should not take. It is sent again, as any lost message is.
+    /// Returns the partitions whose snapshots that holds up.
+    ///
+    /// Until the disk is exhausted, it takes the entries that a commit may wait for, and a snapshot's first
+    /// chunk, which erases what an earlier one has left.
+    pub fn shed_bulk(&mut self, is_exhausted: bool) -> Vec<PartitionId> {
+        let mut held_up = Vec::new();
         self.messages.retain(|message| match message {
             Message::Replica(partition, _) if partition.is_directory() => true,
-            Message::Replica(_, ReplicaMessage::Chunk(_)) => false,
-            Message::Replica(_, ReplicaMessage::Raft(RaftMessage { entries, .. })) => {
-                entries.iter().map(|(.., data)| data.len()).sum::<usize>() < BULK_BYTES_MIN
+            Message::Replica(partition, ReplicaMessage::Chunk(chunk)) => {
+                let fits = !is_exhausted || chunk.size_bytes() < BULK_BYTES_MIN;
+                let is_kept = chunk.start.is_empty() && fits;
+                held_up.extend((!is_kept).then_some(partition));
+                is_kept
+            }
+            Message::Replica(_, ReplicaMessage::Raft(RaftMessage { log, commit, entries, .. })) => {
+                let is_awaited = log.index + entries.len() as u64 > commit.index;
+                is_awaited && !is_exhausted
+                    || entries.iter().map(|(.., data)| data.len()).sum::<usize>() < BULK_BYTES_MIN
             }
             _ => true,
         });
+        held_up
     }
 }
 

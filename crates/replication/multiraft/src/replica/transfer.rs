@@ -4,6 +4,7 @@
 //! next only when it has written the last, so memory is bounded and a slow disk sets the pace. The
 //! chunks go to the generation not in use, and until the last one the follower is what it was.
 //! From then until the store has flushed, it is *switching*, and deaf to Raft.
+//! A follower that has no room for both generations gives up the old one, and begins again as a new replica.
 //! All but the start of a large snapshot is written to sorted files, which the store ingests.
 //!
 //! A node's snapshots take turns, so a follower may wait long between chunks. It says so meanwhile, and
@@ -28,6 +29,8 @@ use crate::{Position, State, View};
 const FETCH_RETRY: Duration = Duration::from_secs(1);
 /// Either side gives a transfer up after this long without progress, and it starts again.
 const STALL_MAX: Duration = Duration::from_secs(5);
+/// Erasing a smaller replica would make no room to speak of.
+const IN_THE_WAY_BYTES_MIN: u64 = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct Offer {
@@ -171,6 +174,19 @@ impl Replica {
                 intake: Intake::default(),
             }));
         }
+    }
+
+    /// Whether its rows may go before the snapshot that it takes is whole. A majority has committed that
+    /// without this replica, and so has every commit that this one has. All the others must be there too.
+    pub fn is_in_the_way(&self, out: &ReplicaContext) -> bool {
+        let Some(incoming) = &self.incoming else { return false };
+        let listed = incoming.offer.get_snapshot().get_metadata().get_conf_state();
+        let lists = [&listed.voters, &listed.voters_outgoing, &listed.learners];
+        let mut others = lists.into_iter().flatten().filter(|&&it| it != out.me.0);
+        matches!(incoming.step, Step::Fetching { .. })
+            && self.needs(&incoming.offer)
+            && self.stored_bytes() >= IN_THE_WAY_BYTES_MIN
+            && others.all(|&it| out.is_alive(NodeId(it)))
     }
 
     /// Asks for the next chunk, now that it is this replica's turn.

@@ -64,7 +64,7 @@ pub struct LogOptions {
     pub total_bytes: u64,
     /// The latest write to the log that the store's contents may depend on.
     pub store_stamp: u64,
-    /// Hears of the damage and the failures that upkeep meets.
+    /// Hears of all damage, and of the failures of upkeep.
     pub alarm: SyncSender<Error>,
 }
 
@@ -213,10 +213,9 @@ impl<F: FileSystem> DurableLog<F> {
 
     /// Reads every entry. Recovery does not, and the engine panics if it is made to copy a bad one.
     pub fn verify(&self) -> Result<()> {
-        let verified = self.read_all(|group, indexes| {
+        self.read_all(|group, indexes| {
             Ok(self.entries(group, indexes, VERIFIED_BYTES_PER_READ)?.unwrap_or_default())
-        });
-        self.reported(verified)
+        })
     }
 
     /// The same for one who holds `reclaiming`.
@@ -236,8 +235,8 @@ impl<F: FileSystem> DurableLog<F> {
     }
 
     /// D10, D11.
-    fn reported(&self, upkeep: Result<()>) -> Result<()> {
-        upkeep.inspect_err(|error| {
+    fn reported<T>(&self, outcome: Result<T>) -> Result<T> {
+        outcome.inspect_err(|error| {
             let is_damage = matches!(error, Error::Damaged(_));
             self.is_damaged.fetch_or(is_damage, Ordering::Relaxed);
             if is_damage || self.files.poison.check().is_err() {
@@ -482,7 +481,8 @@ impl<F: FileSystem + 'static> Log for DurableLog<F> {
         let entries = self.fetch(group, &indexes, bytes_max).or_else(|_| {
             let _reclaiming = self.reclaiming.lock(); // D6
             self.fetch(group, &indexes, bytes_max)
-        })?;
+        });
+        let entries = self.reported(entries.map_err(Error::from))?;
         Ok(Some(entries).filter(|entries| !entries.is_empty()))
     }
 

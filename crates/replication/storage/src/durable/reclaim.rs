@@ -2,13 +2,19 @@
 //!
 //! RocksDB drops such rows only when it compacts for some other reason. On a quiet node that is never,
 //! and the files of a dropped tenant or a replica that has moved would stay.
+//!
+//! Once a compaction has run out of room, RocksDB refuses all whose input is larger than the free space,
+//! however dead it is, until it is opened again. So a failure here stops the node.
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rocksdb::{BottommostLevelCompaction, CompactOptions, DB};
+
+use crate::{Error, Result};
 
 /// A compaction keeps what a snapshot can see, and those from before the deletion need time to end.
 pub const DELAY: Duration = Duration::from_secs(2);
@@ -16,12 +22,19 @@ pub const DELAY: Duration = Duration::from_secs(2);
 const RANGE_BYTES_MIN: u64 = 8 << 20;
 const RANGES_MAX: usize = 4096;
 
-/// One that runs beside the automatic ones.
-pub fn manual_compaction(last_level: BottommostLevelCompaction) -> CompactOptions {
+/// Runs beside the automatic compactions, and blocks. It fails if any of them does meanwhile.
+pub fn compact(db: &DB, keys: Option<&Range<Vec<u8>>>, last_level: BottommostLevelCompaction) -> Result<()> {
     let mut options = CompactOptions::default();
     options.set_exclusive_manual_compaction(false);
     options.set_bottommost_level_compaction(last_level);
-    options
+    // The bindings drop the outcome.
+    let failures = || db.property_int_value(c"rocksdb.background-errors");
+    let failures_before = failures()?;
+    db.compact_range_opt(keys.map(|it| &it.start), keys.map(|it| &it.end), &options);
+    if failures()? > failures_before {
+        return Err(Error::Io("a compaction of the store failed".into()));
+    }
+    Ok(())
 }
 
 /// Its first range is the one being worked on.
@@ -42,10 +55,12 @@ impl Reclaimer {
     }
 
     /// Compacts one range, and returns whether there are more.
-    pub fn work(&self, db: &DB) -> bool {
-        let Range { start, end } = self.0.lock()[0].clone();
-        let options = manual_compaction(BottommostLevelCompaction::Skip);
-        db.compact_range_opt(Some(start), Some(end), &options);
+    pub fn work(&self, db: &DB, alarm: &SyncSender<Error>) -> bool {
+        let keys = self.0.lock()[0].clone();
+        if let Err(error) = compact(db, Some(&keys), BottommostLevelCompaction::Skip) {
+            // If it met damage, that is what every flush now says.
+            _ = alarm.try_send(db.flush().map_or_else(Error::from, |()| error));
+        }
         let mut ranges = self.0.lock();
         ranges.pop_front();
         !ranges.is_empty()

@@ -163,6 +163,7 @@ impl DurableStore {
         if !create && !directory.join("CURRENT").try_exists()? {
             return damaged("the store is missing");
         }
+        super::manifest::check(directory)?;
         let block_bytes = (cache_bytes(options) - row_cache_bytes(options)) as usize;
         let blocks = Cache::new_hyper_clock_cache(block_bytes, 0);
         let mut tuning = tuning(options, &blocks)?;
@@ -268,8 +269,8 @@ impl DurableStore {
         if self.known_damage().is_some() {
             return; // S4
         }
-        let options = reclaim::manual_compaction(BottommostLevelCompaction::Skip);
-        self.shared.db.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
+        // RocksDB logs a failure, and more garbage brings another try.
+        _ = reclaim::compact(&self.shared.db, None, BottommostLevelCompaction::Skip);
     }
 
     /// Those that can be compacted away now.
@@ -283,15 +284,7 @@ impl DurableStore {
 
     /// Rewrites every file that has keys of this range. It blocks.
     pub(super) fn rewrite(&self, keys: &Range<Vec<u8>>) -> Result<()> {
-        // The bindings drop the outcome of a compaction.
-        let failures = || self.count(c"rocksdb.background-errors");
-        let failures_before = failures();
-        let options = reclaim::manual_compaction(BottommostLevelCompaction::ForceOptimized);
-        self.shared.db.compact_range_opt(Some(&keys.start), Some(&keys.end), &options);
-        if failures() > failures_before {
-            return Err(Error::Io("a compaction of the store failed".into()));
-        }
-        Ok(())
+        reclaim::compact(&self.shared.db, Some(keys), BottommostLevelCompaction::ForceOptimized)
     }
 
     fn count(&self, property: &CStr) -> u64 {
@@ -416,7 +409,7 @@ impl DurableStore {
             std::thread::spawn(move || {
                 std::thread::sleep(reclaim::DELAY);
                 let sound = || shared.upgrade().filter(|it| it.known_damage.get().is_none()); // S4
-                while sound().is_some_and(|it| it.reclaimer.work(&it.db)) {
+                while sound().is_some_and(|it| it.reclaimer.work(&it.db, &it.damage)) {
                     std::thread::sleep(reclaim::DELAY);
                 }
             });

@@ -209,3 +209,22 @@ fn no_flipped_bit_makes_a_rewrite_panic_or_copy_something_else() {
         }
     }
 }
+
+#[test]
+fn a_record_of_the_manifest_that_is_of_no_known_kind_is_damage() {
+    let [_, whole] = old_and_new();
+    for bit in 1..8 {
+        let copy = assemble(whole.path(), whole.path());
+        let name = fs::read_to_string(copy.path().join("store/CURRENT")).unwrap();
+        let file = copy.path().join("store").join(name.trim());
+        let mut bytes = fs::read(&file).unwrap();
+        let next = |&at: &usize| {
+            let length = usize::from(u16::from_le_bytes([bytes[at + 4], bytes[at + 5]]));
+            Some(at + 7 + length).filter(|&next| next < bytes.len())
+        };
+        let last = std::iter::successors(Some(0), next).last().unwrap();
+        bytes[last + 6] ^= 1 << bit;
+        fs::write(file, bytes).unwrap();
+        assert_damaged(Storage::open(copy.path(), options()));
+    }
+}

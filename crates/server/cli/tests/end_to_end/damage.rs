@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use crate::faults::{rows, shop};
-use crate::harness::{Cluster, eventually, sql, success, text};
+use crate::harness::{Cluster, eventually, sql, success, text, try_sql};
 
 /// Fails every read of a file at the offset that `FILE.eio` holds.
 const BAD_SECTOR: &str = r#"
@@ -63,7 +63,7 @@ fn await_rebuilt(cluster: &Cluster, node: usize, disk: &Path) {
 
 #[test]
 fn nodes_that_are_all_damaged_keep_their_files_and_serve_the_rest() {
-    let (cluster, [small, _], disks) = stopped("", 2);
+    let (cluster, [small, large], disks) = stopped("", 2);
     (0..3).for_each(|node| flip_a_bit(&disks[node], 20 + 25 * node));
     (0..3).for_each(|node| cluster.restart(node));
     for node in 0..3 {
@@ -75,6 +75,10 @@ fn nodes_that_are_all_damaged_keep_their_files_and_serve_the_rest() {
     }
     sql(&small, "INSERT INTO t VALUES (2)");
     assert_eq!(rows(&small), "1 2");
+    eventually("the damage to be named", || {
+        let error = try_sql(&large, "SELECT count(md5(v)) FROM t").unwrap_err();
+        (error.code()?.code() == "58030").then_some(())
+    });
 }
 
 #[test]

@@ -15,7 +15,7 @@ use rookery_storage::{self as storage, Reach};
 use tokio::sync::oneshot;
 
 use crate::locks::LockRequest;
-use crate::reading::read::{BATCH_ROWS_MAX, Batch, Reader, disk_error};
+use crate::reading::read::{BATCH_ROWS_MAX, Batch, Reader};
 use crate::{Leader, LocalTransaction};
 
 pub(crate) struct ReadAhead {
@@ -37,7 +37,7 @@ impl LocalTransaction {
         let batch = match ahead {
             Some(ahead) => {
                 let read = ahead.rows.await.map_err(|_| kv::Error::LeaderLost)?;
-                let (rows, complete) = read.map_err(disk_error)?;
+                let (rows, complete) = read.map_err(|it| self.leader.read_error(it))?;
                 rows.iter().for_each(|(key, row)| reader.touch(Space::Committed(index), key, row));
                 Batch::new(rows, complete)
             }
@@ -129,7 +129,7 @@ impl RangeReader for SharedRange {
                     rows.iter().last().map_or(range.start, |last| KeyRange::successor(last.0)),
                 );
             }
-            visited => visited.map_err(disk_error)?,
+            visited => visited.map_err(|it| self.leader.read_error(it))?,
         }
         rows.iter().for_each(|(key, row)| reader.touch(space, key, row));
         Ok((rows, next))

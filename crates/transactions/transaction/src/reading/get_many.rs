@@ -10,7 +10,6 @@ use rookery_storage::{self as storage, Reach};
 
 use crate::LocalTransaction;
 use crate::locks::{Key, LockRequest};
-use crate::reading::read::disk_error;
 
 /// Finding a key costs about as much as stepping over so many rows, and starting a pass as finding so many keys.
 const NEIGHBOUR_DISTANCE_MAX: u128 = 12;
@@ -51,9 +50,9 @@ impl LocalTransaction {
                     let mut rows = Vec::new();
                     read(&view, space, &rest, reach, &mut rows).map(|()| rows)
                 });
-                rows.extend(rest.await.map_err(disk_error)?);
+                rows.extend(rest.await.map_err(|it| self.leader.read_error(it))?);
             }
-            read => read.map_err(disk_error)?,
+            read => read.map_err(|it| self.leader.read_error(it))?,
         }
         for (key, row) in keys.iter().zip(&rows) {
             row.iter().for_each(|row| reader.touch(space, key, row));

@@ -120,7 +120,7 @@ impl<'a> Reader<'a> {
         };
         let parts = keys.chunks(if is_crowded { keys.len() } else { KEYS_PER_THREAD });
         for found in parts.map(look).collect::<Vec<_>>() {
-            if found.await.transpose().map_err(disk_error)?.is_some() {
+            if found.await.transpose().map_err(|it| self.leader.read_error(it))?.is_some() {
                 return Ok(true);
             }
         }
@@ -258,7 +258,7 @@ impl<'a> Reader<'a> {
             read => read,
         }
         .inspect(|row| row.iter().for_each(|row| self.touch(space, key, row)))
-        .map_err(disk_error)
+        .map_err(|it| self.leader.read_error(it))
     }
 
     pub async fn scan_stored(
@@ -293,7 +293,7 @@ impl<'a> Reader<'a> {
             read => read,
         }
         .inspect(|(rows, _)| rows.iter().for_each(|(key, row)| self.touch(space, key, row)))
-        .map_err(disk_error)
+        .map_err(|it| self.leader.read_error(it))
     }
 
     /// The store has a limit of its own on what long scans leave in the cache.
@@ -364,6 +364,21 @@ fn in_direction<T>(
     match direction {
         Direction::Forward => items.take(count).collect(),
         Direction::Backward => items.rev().take(count).collect(),
+    }
+}
+
+impl Leader {
+    /// A damaged node hands over what it leads, and the statement is then sent again. If it still leads
+    /// after a while, no other replica can take over, and a retry would be in vain.
+    pub(crate) fn read_error(&self, error: storage::Error) -> kv::Error {
+        const HANDOVER_MAX: std::time::Duration = std::time::Duration::from_secs(5);
+        let now = self.env.now();
+        match error {
+            storage::Error::Damaged(_) if now > *self.damaged_at.get_or_init(|| now) + HANDOVER_MAX => {
+                kv::Error::Disk("stored rows are damaged, and no other replica can serve them".into())
+            }
+            error => disk_error(error),
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -17,7 +18,7 @@ use rookery_control::api::{
 use rookery_control::{Control, Result, http};
 use rookery_layout::PartitionId;
 use rookery_runtime::{Caller, Env, Service, ServiceId};
-use rookery_storage::{Room, Store};
+use rookery_storage::{Order, Reach, Room, Store};
 use rookery_transaction::Leader;
 use tower::ServiceExt;
 
@@ -72,6 +73,16 @@ fn add(rows: usize) -> String {
 }
 
 impl Scene {
+    async fn write_without_the_second_node(&self, script: &str) {
+        self.fleet.outside.sleep(5 * REST).await;
+        let write = async || {
+            let mut session = SqlSession::new(&self.fleet, &self.stack.listing, 1);
+            crate::stack::Session::enter_by(&mut session, 0);
+            session.run_script(script).await.ok()
+        };
+        self.fleet.insist("write without it", write).await;
+    }
+
     async fn call<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         call: impl FnOnce(Arc<Control>) -> F + Send + 'static,
@@ -332,13 +343,7 @@ fn a_replica_whose_disk_is_exhausted_catches_up_only_once_it_has_room() {
         let follower = 1;
         let node = scene.fleet.node(follower).unwrap();
         node.process.set_paused(true);
-        scene.fleet.outside.sleep(5 * REST).await;
-        let write = async || {
-            let mut session = SqlSession::new(&scene.fleet, &scene.stack.listing, 1);
-            crate::stack::Session::enter_by(&mut session, 0);
-            session.run_script(&add(300)).await.ok()
-        };
-        scene.fleet.insist("write without it", write).await;
+        scene.write_without_the_second_node(&add(300)).await;
         scene.set_room(follower, -RESERVE_BYTES).await;
         let before = node.store.written_bytes();
         node.process.set_paused(false);
@@ -348,6 +353,55 @@ fn a_replica_whose_disk_is_exhausted_catches_up_only_once_it_has_room() {
         session.count("t").await;
         let has_caught_up = async || (node.store.written_bytes() - before > 2 * MB).then_some(());
         scene.fleet.insist("catch up", has_caught_up).await;
+    });
+}
+
+#[test]
+fn a_replica_stops_catching_up_while_its_neighbours_can_still_write() {
+    play(async |scene| {
+        scene.create(1, 1000 * MB, 1).await;
+        let mut neighbour = scene.create(2, 1000 * MB, 1).await;
+        let node = scene.fleet.node(1).unwrap();
+        node.process.set_paused(true);
+        scene.write_without_the_second_node(&add(300)).await;
+        scene.set_room(1, -RESERVE_BYTES * 5 / 8).await;
+        let before = node.store.written_bytes();
+        node.process.set_paused(false);
+        scene.fleet.outside.sleep(5 * REST).await;
+        assert!(node.store.written_bytes() - before < MB);
+        neighbour.run_script(&add(1)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_replica_with_no_room_for_two_copies_gives_up_the_old_one() {
+    play(async |scene| {
+        let mut session = scene.create(1, 1000 * MB, 1).await;
+        session.run_script(&add(300)).await.unwrap();
+        let node = scene.fleet.node(1).unwrap();
+        let holds_rows = async |wanted: bool| {
+            let mut bytes = 0;
+            let count = &mut |_: &[u8], row: &[u8]| {
+                bytes += row.len() as u64;
+                ControlFlow::Continue(())
+            };
+            node.store.snapshot().scan(&[][..]..&[0xff], Order::Ascending, Reach::Disk, count).unwrap();
+            ((bytes > 2 * MB) == wanted).then_some(())
+        };
+        scene.fleet.insist("hold the rows", async || holds_rows(true).await).await;
+        node.process.set_paused(true);
+        // More than the leader keeps of its log.
+        let churn = format!("DELETE FROM t WHERE id > 0; {}", add(300));
+        for _ in 0..3 {
+            scene.write_without_the_second_node(&churn).await;
+        }
+        scene.fleet.outside.sleep(20 * REST).await;
+        scene.set_room(1, -RESERVE_BYTES * 5 / 8).await;
+        node.process.set_paused(false);
+        session.count("t").await;
+        scene.fleet.insist("erase the old copy", async || holds_rows(false).await).await;
+        scene.set_room(1, RESERVE_BYTES).await;
+        scene.fleet.insist("take the new one", async || holds_rows(true).await).await;
     });
 }
 

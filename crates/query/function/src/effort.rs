@@ -42,7 +42,7 @@ impl Effort {
     #[inline]
     pub fn steps_over(value: &Value) -> usize {
         let steps = match value {
-            Value::Text(text) | Value::Bpchar(text) => text.len(),
+            Value::Text(text) | Value::Bpchar(text) | Value::Citext(text) => text.len(),
             Value::Bytea(bytes) => bytes.len(),
             // Multiplying and dividing take quadratic time.
             Value::Numeric(_) => value.memory_bytes().pow(2) / 64,

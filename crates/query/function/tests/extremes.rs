@@ -1,6 +1,7 @@
 //! No argument may cause a panic, a value that its own type would refuse, or a run of allocations
 //! that no checkpoint interrupts.
 
+mod repetitive;
 mod session;
 
 use std::alloc::System;
@@ -125,6 +126,39 @@ fn a_search_that_would_run_for_minutes_is_refused() {
     let arguments = ["a".repeat(1 << 20), format!("%{}b", "a".repeat(1 << 18))].map(Value::from);
     let error = like.evaluate(&arguments, &mut Session::default()).unwrap_err();
     assert_eq!(error.state, SqlState::PROGRAM_LIMIT_EXCEEDED);
+}
+
+#[test]
+fn what_would_keep_icu_for_minutes_is_refused() {
+    let state = |name, text: String, locale: &str| {
+        let call = resolve_function(name, &[Type::Text; 2]).unwrap();
+        call.evaluate(&[text.into(), locale.into()], &mut Session::default())
+            .err()
+            .map(|it| it.state)
+    };
+    for name in ["_pg_sort_key", "_pg_icu_upper", "_pg_icu_lower"] {
+        let marked = |marks, times| format!("α{}", "\u{301}".repeat(marks)).repeat(times);
+        assert_eq!(state(name, marked(100, 1000), "el"), None);
+        for text in [marked(20_000, 1), marked(5000, 20)] {
+            assert_eq!(state(name, text, "el"), Some(SqlState::PROGRAM_LIMIT_EXCEEDED));
+        }
+        let locale = format!("en{}", String::from_iter((1000..2000).map(|it| format!("-v{it}"))));
+        assert_eq!(state(name, "a".into(), &locale), Some(SqlState::INVALID_PARAMETER_VALUE));
+    }
+}
+
+#[test]
+fn a_json_path_pays_for_the_strings_that_it_compares() {
+    let matches = resolve_function("@@", &[Type::Jsonb, Type::Jsonpath]).unwrap();
+    let read = |text: String, ty| text::parse(&text, ty, &Settings::default()).unwrap();
+    let path = format!("$[1] == ${}", format!("[{}0]", "0,".repeat(99)).repeat(2));
+    let compare = |bytes| {
+        let document = read(format!(r#"["{0}", "{0}b"]"#, "a".repeat(bytes)), Type::Jsonb);
+        let arguments = [document, read(path.clone(), Type::Jsonpath)];
+        matches.evaluate(&arguments, &mut Session::default()).map_err(|error| error.state)
+    };
+    assert_eq!(compare(1000), Ok(Value::Bool(false)));
+    assert_eq!(compare(200_000), Err(SqlState::PROGRAM_LIMIT_EXCEEDED));
 }
 
 #[test]

@@ -9,6 +9,8 @@ use icu_casemap::CaseMapper;
 use icu_collator::options::{AlternateHandling, CaseLevel, CollatorOptions, Strength};
 use icu_collator::{Collator, CollatorBorrowed};
 use icu_locale_core::Locale;
+use icu_properties::CodePointMapData;
+use icu_properties::props::{GeneralCategory, GeneralCategoryGroup};
 use rookery_value::key::{self, Order};
 use rookery_value::{Error, Result, Type, Value};
 
@@ -21,6 +23,10 @@ use crate::registry::Registry;
 pub const SORT_KEY_VERSION: u32 = 1;
 /// The library cannot be interrupted.
 const TEXT_BYTES_MAX: usize = 4 << 20;
+/// Its time grows with the square of a run of combining marks. All runs together may cost as much as one of this length.
+const MARKS_IN_A_ROW_MAX: usize = 1 << 14;
+/// And with the square of a locale's length.
+const LOCALE_BYTES_MAX: usize = 1 << 10;
 
 pub fn register(r: &mut Registry) {
     r.function(
@@ -73,6 +79,9 @@ pub fn check_locale(locale: &str) -> Result<()> {
 }
 
 fn parse(locale: &str) -> Result<Locale> {
+    if locale.len() > LOCALE_BYTES_MAX {
+        return Err(invalid_parameter("the locale name is too long"));
+    }
     if locale.contains('@') {
         return Err(Error::unsupported("a locale in ICU's old syntax")
             .with_hint("Give a language tag, such as de-u-co-phonebk."));
@@ -110,12 +119,27 @@ fn collator(locale: &str) -> Result<CollatorBorrowed<'static>> {
 }
 
 fn bounded(text: &str) -> Result<&str> {
-    if text.len() > TEXT_BYTES_MAX {
-        let message =
-            format!("an ICU collation takes text of at most {} MiB", TEXT_BYTES_MAX >> 20);
-        return Err(Error::new(rookery_value::SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    let most = if text.len() > TEXT_BYTES_MAX {
+        format!("{} MiB", TEXT_BYTES_MAX >> 20)
+    } else if text.len() > MARKS_IN_A_ROW_MAX
+        && pairs_of_marks(text) > MARKS_IN_A_ROW_MAX.pow(2) / 2
+    {
+        format!("{MARKS_IN_A_ROW_MAX} combining marks in a row, and fewer if it has many such runs")
+    } else {
+        return Ok(text);
+    };
+    let message = format!("an ICU collation takes text of at most {most}");
+    Err(Error::new(rookery_value::SqlState::PROGRAM_LIMIT_EXCEEDED, message))
+}
+
+/// Those with nothing but marks between them.
+fn pairs_of_marks(text: &str) -> usize {
+    let (categories, mut run, mut pairs) = (CodePointMapData::<GeneralCategory>::new(), 0, 0);
+    for character in text.chars() {
+        let is_mark = GeneralCategoryGroup::Mark.contains(categories.get(character));
+        (run, pairs) = if is_mark { (run + 1, pairs + run) } else { (0, pairs) };
     }
-    Ok(text)
+    pairs
 }
 
 fn sort_key(value: &Value, locale: &str) -> Result<Vec<u8>> {

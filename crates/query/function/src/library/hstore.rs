@@ -5,6 +5,7 @@ use rookery_value::{Array, Error, Result, Settings, SqlState, Text, Type, Value,
 
 use super::{fallible_rows, rows};
 use crate::argument::{pure, with};
+use crate::limit;
 use crate::registry::Registry;
 
 pub fn register(r: &mut Registry) {
@@ -99,7 +100,13 @@ fn register_conversions(r: &mut Registry) {
         "hstore_to_array(hstore) -> text[]",
         pure!(|h: Hstore| texts(h.pairs().flat_map(|it| [Some(it.0), it.1]))),
     );
-    r.function("hstore_to_json(hstore) -> json", pure!(|h: Hstore| h.to_json().to_string()));
+    r.function(
+        "hstore_to_json(hstore) -> json",
+        pure!(|h: Hstore| {
+            let json = h.to_json().to_string();
+            limit::check_bytes(json.len()).map(|()| json)?
+        }),
+    );
     r.function("hstore_to_jsonb(hstore) -> jsonb", pure!(|h: Hstore| h.to_json().into_value()?));
     r.set("skeys(hstore) -> text", pure!(|h: Hstore| rows(h.pairs().map(|it| it.0.into()))));
     r.set("svals(hstore) -> text", pure!(|h: Hstore| rows(h.pairs().map(|it| it.1.into()))));

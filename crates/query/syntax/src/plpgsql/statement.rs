@@ -386,6 +386,7 @@ fn pieces_of(format: &str) -> Vec<String> {
     let (mut pieces, mut piece, mut characters) =
         (Vec::new(), String::new(), format.chars().peekable());
     while let Some(character) = characters.next() {
+        rookery_budget::checkpoint();
         match character {
             '%' if characters.next_if_eq(&'%').is_none() => pieces.push(std::mem::take(&mut piece)),
             _ => piece.push(character),

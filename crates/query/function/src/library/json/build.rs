@@ -1,5 +1,6 @@
 //! Making documents out of SQL values. Each is written as json, and parsed if jsonb is wanted.
 
+use rookery_value::hstore::Hstore;
 use rookery_value::{Array, Error, Json, Result, Settings, SqlState, Text, Type, Value, text};
 
 use super::node::Node;
@@ -87,6 +88,7 @@ fn to_text_with(comma: &str, value: &Value, ty: Type, settings: &Settings) -> Re
             format!("{{{}}}", limit::join(fields.iter().enumerate().map(pair), comma)?)
         }
         _ if matches!(ty, Type::Json | Type::Jsonb) => shown(),
+        Value::Text(pairs) if ty == Type::Hstore => Hstore::parse(pairs)?.to_json().to_string(),
         _ => quote(&shown()),
     })
 }
@@ -102,7 +104,9 @@ fn key_text(key: &Value, ty: Type, settings: &Settings) -> Result<String> {
     if key.is_null() {
         return Err(invalid_parameter("null value not allowed for object key"));
     }
-    if ty.element().is_some() || matches!(ty, Type::Json | Type::Jsonb | Type::Record) {
+    if ty.element().is_some()
+        || matches!(ty, Type::Json | Type::Jsonb | Type::Record | Type::Hstore)
+    {
         return Err(invalid_parameter("key value must be scalar, not array, composite, or json"));
     }
     let text = to_text(key, ty, settings)?;

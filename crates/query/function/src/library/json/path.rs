@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
+use rookery_budget::checkpoint;
 use rookery_value::json_path::{JsonPath, Path, STARTS_WITH, Step};
 use rookery_value::{Error, Json, Numeric, Result, Settings, SqlState, Value};
 
@@ -122,7 +123,7 @@ fn walk<T>(
     }
     let found = found
         .into_iter()
-        .inspect(|_| rookery_budget::checkpoint())
+        .inspect(|_| checkpoint())
         .map(|it| Datetime::unpack(&it).map_or_else(|| it.into_owned(), Datetime::to_json));
     conclude(found.collect(), outcome.is_ok(), path.is_strict)
 }
@@ -143,6 +144,21 @@ struct Walk<'d, 'e> {
 
 fn items_of(json: &Json) -> &[Json] {
     if let Json::Array(items) = json { items } else { std::slice::from_ref(json) }
+}
+
+fn borrowed(json: &Json) -> Cow<'_, Json> {
+    checkpoint();
+    Cow::Borrowed(json)
+}
+
+/// What it takes to read a scalar. A path can come by the same one any number of times.
+fn steps_over(json: &Json) -> usize {
+    ITEM_STEPS
+        + match json {
+            Json::String(text) => text.len(),
+            Json::Number(number) => Value::from(number.clone()).memory_bytes() - size_of::<Value>(),
+            _ => 0,
+        }
 }
 
 impl<'d> Walk<'d, '_> {
@@ -173,6 +189,7 @@ impl<'d> Walk<'d, '_> {
             }
             Path::Signed { is_negated, operand } => {
                 for item in self.operand(operand, current, true)? {
+                    self.effort.spend(steps_over(&item))?;
                     let Json::Number(number) = &*item else {
                         let message = "operand of unary jsonpath operator is not a numeric value";
                         return Err(Error::new(SqlState::SQL_JSON_NUMBER_NOT_FOUND, message));
@@ -213,10 +230,11 @@ impl<'d> Walk<'d, '_> {
         let (mut found, mut all) = (Vec::new(), Vec::new());
         self.items(path, current, &mut found)?;
         for item in found {
+            checkpoint();
             match item {
                 Cow::Borrowed(json) if unwraps && self.is_lax => {
                     self.effort.spend(items_of(json).len())?;
-                    all.extend(items_of(json).iter().map(Cow::Borrowed));
+                    all.extend(items_of(json).iter().map(borrowed));
                 }
                 other => all.push(other),
             }
@@ -250,7 +268,12 @@ impl<'d> Walk<'d, '_> {
             Cow::Owned(json) => {
                 let mut found = Vec::new();
                 let outcome = self.follow(steps, &json, current, &mut found);
-                out.extend(found.into_iter().map(|it| Cow::Owned(it.into_owned())));
+                out.extend(
+                    found
+                        .into_iter()
+                        .inspect(|_| checkpoint())
+                        .map(|it| Cow::Owned(it.into_owned())),
+                );
                 outcome
             }
         }
@@ -335,9 +358,12 @@ impl<'d> Walk<'d, '_> {
                 self.effort.spend(ITEM_STEPS * as_string(item).map_or(0, str::len))?;
                 return Ok(vec![Cow::Owned(Datetime::read(item, template.as_deref())?.pack())]);
             }
-            (Step::Method(name), _) => return Ok(vec![Cow::Owned(method(name, item)?)]),
+            (Step::Method(name), _) => {
+                self.effort.spend(steps_over(item))?;
+                return Ok(vec![Cow::Owned(method(name, item)?)]);
+            }
         }
-        Ok(found.into_iter().map(Cow::Borrowed).collect())
+        Ok(found.into_iter().map(borrowed).collect())
     }
 
     fn slice<'a>(
@@ -396,8 +422,8 @@ impl<'d> Walk<'d, '_> {
                     self.operand(&sides[1], current, *symbol != STARTS_WITH)?,
                 );
                 for a in &left {
-                    self.effort.spend(right.len() * ITEM_STEPS)?;
                     for b in &right {
+                        self.effort.spend(steps_over(a).min(steps_over(b)))?;
                         seen.push(compare(symbol, a, b, self.session.as_ref())?);
                     }
                     seen.sort_unstable();
@@ -428,6 +454,7 @@ impl<'d> Walk<'d, '_> {
 }
 
 fn descend<'a>(json: &'a Json, depth: u32, (first, last): (u32, u32), found: &mut Vec<&'a Json>) {
+    checkpoint();
     let is_leaf = !matches!(json, Json::Array(_) | Json::Object(_));
     found.extend((depth >= first || first == u32::MAX && is_leaf && depth > 0).then_some(json));
     match json {

@@ -32,8 +32,8 @@ mod slot;
 pub use allocator::Allocator;
 pub use budget::{Budget, Lease, Stop};
 pub use current::{
-    Reservation, STACK_BYTES, check, checkpoint, checkpoint_before, interruptible, interruptible_polls, pausable, reserve,
-    uncharged, uninterruptible,
+    Reservation, STACK_BYTES, check, checkpoint, checkpoint_before, interruptible,
+    interruptible_polls, pausable, reserve, uncharged, uninterruptible,
 };
 pub use lazy::Lazy;
 pub use limits::{NodeMemory, TenantMemory, is_memory_tight};

@@ -222,30 +222,37 @@ mod tests {
     #[test]
     #[allow(clippy::disallowed_methods, reason = "it looks at the real disk (R7)")]
     fn a_purge_is_finished_after_a_crash_at_any_of_its_steps() {
-        let (merge, disk, partition) = (rookery_kv::cells::merge, Default::default(), PartitionId(7));
-        let options = StorageOptions { merge, salt: [9; 16], disk, memory_bytes: 64 << 20, cores: 1 };
+        let (merge, disk, partition) =
+            (rookery_kv::cells::merge, Default::default(), PartitionId(7));
+        let options =
+            StorageOptions { merge, salt: [9; 16], disk, memory_bytes: 64 << 20, cores: 1 };
         for steps in 0..3 {
             let directory = tempfile::tempdir().unwrap();
             let disk = Storage::create(directory.path(), options).unwrap();
-            let (key, mut rows) = (Prefix::partition(partition).then(b"\0row"), StoreBatch::default());
+            let (key, mut rows) =
+                (Prefix::partition(partition).then(b"\0row"), StoreBatch::default());
             rows.push(StoreWrite::Put { key: key.bytes(), value: b"a secret" });
             disk.store.write(rows).and_then(|()| disk.store.flush()).unwrap();
             let mut tombstone = Record::default();
             tombstone.standing = Standing::Dropped;
             disk.log.write(tombstone.rewrite(partition).into()).unwrap();
             if steps > 0 {
-                crate::Job(crate::job::Work::Erase(partition)).run(&*disk.log, &*disk.store).unwrap();
+                crate::Job(crate::job::Work::Erase(partition))
+                    .run(&*disk.log, &*disk.store)
+                    .unwrap();
             }
             if steps > 1 {
                 disk.store.flush().unwrap();
                 std::fs::remove_file(directory.path().join("store/to-shred")).unwrap();
             }
             let crashed = tempfile::tempdir().unwrap();
-            let files = |of: &tempfile::TempDir, part| of.path().join(part).read_dir().unwrap().flatten();
+            let files =
+                |of: &tempfile::TempDir, part| of.path().join(part).read_dir().unwrap().flatten();
             for part in ["log", "store"] {
                 let copy = crashed.path().join(part);
                 std::fs::create_dir(&copy).unwrap();
-                files(&directory, part).for_each(|it| _ = std::fs::copy(it.path(), copy.join(it.file_name())));
+                files(&directory, part)
+                    .for_each(|it| _ = std::fs::copy(it.path(), copy.join(it.file_name())));
             }
             let disk = Storage::open(crashed.path(), options).unwrap();
             disk.reserve.shred().unwrap();

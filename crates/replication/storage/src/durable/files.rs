@@ -3,8 +3,8 @@
 
 use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
@@ -75,7 +75,8 @@ impl<F: FileSystem> FileSystem for Files<F> {
         let path = path.as_ref();
         let real = self.poison.guard(|| self.real.create(path))?;
         // A seal may name the file as soon as it is first synced.
-        self.poison.guard(|| self.disk.flush(0, || path.parent().map_or(Ok(()), sync_directory)))?;
+        self.poison
+            .guard(|| self.disk.flush(0, || path.parent().map_or(Ok(()), sync_directory)))?;
         self.wrap(path, real)
     }
 

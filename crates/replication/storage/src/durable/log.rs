@@ -97,7 +97,7 @@ impl MessageExt for RaftEntries {
     }
 }
 
-impl<F: FileSystem> DurableLog<F> {
+impl<F: FileSystem + 'static> DurableLog<F> {
     pub fn open(
         options: LogOptions,
         file_system: F,
@@ -184,7 +184,8 @@ impl<F: FileSystem> DurableLog<F> {
     fn change<T>(&self, call: impl FnOnce() -> Result<T>) -> Result<T> {
         self.files.poison.check()?;
         let outcome = contain_call(call);
-        let outcome = outcome.unwrap_or_else(|Panicked| Err(Error::Io("its engine gave up".into())));
+        let outcome =
+            outcome.unwrap_or_else(|Panicked| Err(Error::Io("its engine gave up".into())));
         if let Err(Error::Io(reason)) = &outcome {
             self.files.poison.set(reason);
         }
@@ -375,7 +376,7 @@ impl<F: FileSystem> DurableLog<F> {
         indexes: &Range<u64>,
         bytes_max: usize,
     ) -> raft_engine::Result<Vec<Entry>> {
-        use raft_engine::Error::{Corruption, EntryCompacted, EntryNotFound};
+        use raft_engine::Error::{Corruption, EntryCompacted, EntryNotFound, Other};
         loop {
             let held = self.held(group);
             let mut entries = Vec::new();
@@ -384,11 +385,18 @@ impl<F: FileSystem> DurableLog<F> {
             }
             let (start, end, limit) = (indexes.start, indexes.end.min(held.end), Some(bytes_max));
             let fetched = contain_call(|| {
-                self.engine.fetch_entries_to::<RaftEntries>(group.0, start, end, limit, &mut entries)
+                self.engine.fetch_entries_to::<RaftEntries>(
+                    group.0,
+                    start,
+                    end,
+                    limit,
+                    &mut entries,
+                )
             });
             // No checksum covers the bit that says whether a batch is compressed.
             match fetched.unwrap_or_else(|Panicked| Err(Corruption("a malformed batch".into()))) {
                 Err(EntryCompacted | EntryNotFound) => {} // A write came in between.
+                Err(Other(decompression)) => return Err(Corruption(decompression.to_string())),
                 outcome => return outcome.map(|_| entries),
             }
         }

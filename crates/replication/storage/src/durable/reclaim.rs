@@ -23,7 +23,11 @@ const RANGE_BYTES_MIN: u64 = 8 << 20;
 const RANGES_MAX: usize = 4096;
 
 /// Runs beside the automatic compactions, and blocks. It fails if any of them does meanwhile.
-pub fn compact(db: &DB, keys: Option<&Range<Vec<u8>>>, last_level: BottommostLevelCompaction) -> Result<()> {
+pub fn compact(
+    db: &DB,
+    keys: Option<&Range<Vec<u8>>>,
+    last_level: BottommostLevelCompaction,
+) -> Result<()> {
     let mut options = CompactOptions::default();
     options.set_exclusive_manual_compaction(false);
     options.set_bottommost_level_compaction(last_level);

@@ -41,7 +41,11 @@ struct Passes {
 }
 
 impl Scrubber {
-    pub(super) fn new(log: Arc<DurableLog<DefaultFileSystem>>, store: Arc<DurableStore>, reports: Receiver<Error>) -> Scrubber {
+    pub(super) fn new(
+        log: Arc<DurableLog<DefaultFileSystem>>,
+        store: Arc<DurableStore>,
+        reports: Receiver<Error>,
+    ) -> Scrubber {
         Scrubber { log, store, reports: reports.into(), passes: Mutex::default() }
     }
 

@@ -13,11 +13,20 @@ use crate::{DiskSpec, Entry, GroupId, Log, LogWrite, MemoryLog, Result};
 const GROUPS: u64 = 6;
 
 /// A log of tiny files, so that a few writes rotate and reclaim them.
-pub fn open<F: FileSystem>(directory: &Path, files: F, create: bool) -> Result<DurableLog<F>> {
+pub fn open<F: FileSystem + 'static>(
+    directory: &Path,
+    files: F,
+    create: bool,
+) -> Result<DurableLog<F>> {
     open_with(directory, files, create, 2 << 10)
 }
 
-pub fn open_with<F: FileSystem>(directory: &Path, files: F, create: bool, file_bytes: u64) -> Result<DurableLog<F>> {
+pub fn open_with<F: FileSystem + 'static>(
+    directory: &Path,
+    files: F,
+    create: bool,
+    file_bytes: u64,
+) -> Result<DurableLog<F>> {
     let options = LogOptions {
         directory: directory.to_owned(),
         create,

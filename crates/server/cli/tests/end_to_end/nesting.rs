@@ -4,7 +4,8 @@ use crate::harness::{Cluster, connect, pid};
 
 /// Runs `statement` at the bottom of as many calls as are allowed, and then in each call on the way back,
 /// until it has had the room to get through.
-const DESCEND: &str = "CREATE FUNCTION descend(n int, statement text) RETURNS bool LANGUAGE plpgsql AS $$
+const DESCEND: &str =
+    "CREATE FUNCTION descend(n int, statement text) RETURNS bool LANGUAGE plpgsql AS $$
     DECLARE is_done bool := false;
     BEGIN BEGIN BEGIN
         BEGIN is_done := descend(n + 1, statement); EXCEPTION WHEN statement_too_complex THEN END;

@@ -34,8 +34,8 @@ use crossbeam_deque::{Injector, Steal, Stealer, Worker};
 use crossbeam_utils::CachePadded;
 use futures::future::poll_fn;
 use futures::task::AtomicWaker;
-use rookery_budget::STACK_BYTES;
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use rookery_budget::STACK_BYTES;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::coop::has_budget_remaining;
 

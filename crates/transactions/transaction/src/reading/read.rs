@@ -374,8 +374,12 @@ impl Leader {
         const HANDOVER_MAX: std::time::Duration = std::time::Duration::from_secs(5);
         let now = self.env.now();
         match error {
-            storage::Error::Damaged(_) if now > *self.damaged_at.get_or_init(|| now) + HANDOVER_MAX => {
-                kv::Error::Disk("stored rows are damaged, and no other replica can serve them".into())
+            storage::Error::Damaged(_)
+                if now > *self.damaged_at.get_or_init(|| now) + HANDOVER_MAX =>
+            {
+                kv::Error::Disk(
+                    "stored rows are damaged, and no other replica can serve them".into(),
+                )
             }
             error => disk_error(error),
         }

@@ -1,8 +1,8 @@
 //! What bounds the bytes that a tenant makes a node store: the disk, its size, and its customer's quota.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::ops::ControlFlow;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -385,7 +385,10 @@ fn a_replica_with_no_room_for_two_copies_gives_up_the_old_one() {
                 bytes += row.len() as u64;
                 ControlFlow::Continue(())
             };
-            node.store.snapshot().scan(&[][..]..&[0xff], Order::Ascending, Reach::Disk, count).unwrap();
+            node.store
+                .snapshot()
+                .scan(&[][..]..&[0xff], Order::Ascending, Reach::Disk, count)
+                .unwrap();
             ((bytes > 2 * MB) == wanted).then_some(())
         };
         scene.fleet.insist("hold the rows", async || holds_rows(true).await).await;

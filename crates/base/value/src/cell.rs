@@ -4,7 +4,7 @@
 //! Integers of any width drop the high bytes that only repeat their sign, so widening a column
 //! rewrites nothing. Types too rare to deserve a form of their own keep their binary wire format.
 
-use rookery_budget::checkpoint_before;
+use rookery_budget::{checkpoint, checkpoint_before};
 
 use crate::binary::{self, take, take_framed, write_framed};
 use crate::types::{canonical_text, oid_alias};
@@ -54,10 +54,12 @@ pub fn encode(value: &Value, out: &mut Vec<u8>) {
         Value::Array(array) => {
             out.extend(array.lower_bound.to_be_bytes());
             for item in &array.items {
+                checkpoint();
                 write_framed(item, out, |out| encode(item, out));
             }
         }
         Value::Record(fields, names) => {
+            checkpoint();
             for (at, (ty, field)) in fields.iter().enumerate() {
                 if let Some(name) = names.as_ref().and_then(|names| names.get(at)) {
                     out.extend(FIELD_NAME.iter().chain(name.as_bytes()).chain(&[0]));

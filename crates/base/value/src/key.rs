@@ -6,6 +6,8 @@
 //! K3. NULL is the byte 0x00 or 0xff, and no other encoding starts with either.
 //! K4. Descending order is the same bytes inverted, which keeps K2 and K3.
 
+use rookery_budget::{checkpoint, checkpoint_before};
+
 use crate::cell::corrupt;
 use crate::types::{canonical_text, oid_alias};
 use crate::value::{folded, ordered_bits, unpadded};
@@ -106,7 +108,7 @@ fn push_value(value: &Value, out: &mut Vec<u8>) {
             out.extend(bytes);
         }
         Value::Bytea(bytes) => {
-            rookery_budget::checkpoint_before(bytes.len());
+            checkpoint_before(bytes.len());
             out.push(MORE);
             for &byte in bytes.iter() {
                 out.push(byte);
@@ -152,7 +154,7 @@ fn push_unsigned(unsigned: u64, out: &mut Vec<u8>) {
 }
 
 fn push_text(text: &str, out: &mut Vec<u8>) {
-    rookery_budget::checkpoint_before(text.len());
+    checkpoint_before(text.len());
     out.extend(text.bytes().map(|byte| byte + LIFT));
     out.push(END);
 }
@@ -180,6 +182,7 @@ fn push_numeric(numeric: &Numeric, out: &mut Vec<u8>) {
 
 fn push_sequence<'a>(items: impl Iterator<Item = &'a Value>, out: &mut Vec<u8>) {
     for item in items {
+        checkpoint();
         out.push(MORE);
         push_value(item, out);
     }
@@ -187,6 +190,7 @@ fn push_sequence<'a>(items: impl Iterator<Item = &'a Value>, out: &mut Vec<u8>) 
 }
 
 fn push_json(json: &Json, out: &mut Vec<u8>) {
+    checkpoint();
     out.push(LIFT + json.rank());
     match json {
         Json::Null => {}

@@ -2,17 +2,12 @@
 
 use crate::harness::{Cluster, connect, pid};
 
-/// Runs `statement` at the bottom of as many calls as are allowed, and then in each call on the way back,
-/// until it has had the room to get through.
-const DESCEND: &str =
-    "CREATE FUNCTION descend(n int, statement text) RETURNS bool LANGUAGE plpgsql AS $$
-    DECLARE is_done bool := false;
-    BEGIN BEGIN BEGIN
-        BEGIN is_done := descend(n + 1, statement); EXCEPTION WHEN statement_too_complex THEN END;
-        IF is_done OR n % 8 > 0 THEN RETURN is_done; END IF;
-        BEGIN EXECUTE statement; EXCEPTION WHEN statement_too_complex THEN RETURN false; END;
-        RETURN true;
-    END; END; END $$";
+/// Runs `statement` at the bottom of `n` calls, each of which takes much of the stack.
+const DESCEND: &str = "CREATE FUNCTION descend(n int, statement text) RETURNS int
+    LANGUAGE plpgsql AS $$ BEGIN BEGIN BEGIN BEGIN BEGIN BEGIN
+        IF n = 0 THEN EXECUTE statement; RETURN 0; END IF;
+        RETURN descend(n - 1, statement) + 1;
+    END; END; END; END; END; END $$";
 
 fn nested(open: &str, core: &str, close: &str, depth: usize) -> String {
     [&open.repeat(depth), core, &close.repeat(depth)].concat()
@@ -37,9 +32,14 @@ fn the_deepest_of_each_kind_can_be_read_in_the_deepest_call() {
         (false, "1 + ".repeat(24_000) + "1"),
         (false, nested("(SELECT ", "1", ")", 990)),
     ] {
-        let call = format!("SELECT descend(0, $q$SELECT {expression}$q$)");
-        let is_done = session.query_one(&call, &[]).map(|row| row.get::<_, bool>(0));
-        assert_eq!(is_done.map_err(|it| format!("{it:?}")), Ok(is_allowed), "{expression:.60}");
+        let statement = format!("SELECT {expression}");
+        let deepest = Vec::from_iter(0..512).partition_point(|depth: &i32| {
+            let outcome = session.execute("SELECT descend($1, $2)", &[depth, &statement]);
+            let state = outcome.as_ref().err().map(|it| it.code().map(|it| it.code()));
+            assert!(matches!(state, None | Some(Some("54001"))), "{expression:.60}: {outcome:?}");
+            outcome.is_ok()
+        });
+        assert_eq!(deepest > 0, is_allowed, "{expression:.60}");
     }
     assert_eq!(pids(), before);
 }

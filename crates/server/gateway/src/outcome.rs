@@ -533,7 +533,8 @@ impl RemoteTransaction {
                     Backlog { savepoints, savepoints_kept: savepoints, ..Backlog::default() };
                 State::Open { node, transaction: step.transaction.unwrap_or(step.id) }
             }
-            (TxnOutcome::RolledBack, _) if self.is_begun() => State::Lost,
+            (TxnOutcome::Committed, _) => State::Unbegun,
+            _ if self.is_begun() => State::Lost,
             _ => State::Unbegun,
         };
         self.in_flight = None;

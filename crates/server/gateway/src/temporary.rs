@@ -44,7 +44,10 @@ impl Session {
         let work = Work::Execute(query, wanted.of(self.portals.new_id()));
         let is_alone = last && !self.block.is_shared() && !self.remote.is_begun();
         self.step(work, if is_alone { Ending::Commit } else { Ending::Stay }).await?;
-        self.temporary_schema.take_if(|_| is_alone);
+        if is_alone {
+            self.commit().await?;
+            self.temporary_schema = None;
+        }
         Ok(())
     }
 
@@ -54,12 +57,11 @@ impl Session {
         self.settings = Layers::new(Default::default());
         self.seat.signal.forget_cancel();
         self.statement_deadline = Some(self.gateway.env.now() + CLEANING_LIMIT);
-        while self
-            .discard_temporary(true)
-            .await
-            .is_err_and(|error| error.state != SqlState::DATABASE_DROPPED)
-            && self.watch().check().is_ok()
-        {
+        while let Err(error) = self.discard_temporary(true).await {
+            self.remote.reset().await;
+            if error.state == SqlState::DATABASE_DROPPED || self.watch().check().is_err() {
+                return;
+            }
             self.gateway.env.sleep(CLEANING_PAUSE).await;
         }
     }

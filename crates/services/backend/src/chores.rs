@@ -11,7 +11,7 @@ use rookery_transaction::Leader;
 
 use crate::Backend;
 use crate::leftovers::is_passing;
-use crate::protocol::{DdlContinuation, Reply, TxnOutcome, Work};
+use crate::protocol::{DdlContinuation, Reply, Work};
 use crate::step::Attachment;
 
 const PAUSE: Duration = Duration::from_millis(20);
@@ -50,17 +50,17 @@ impl Backend {
         while let Some(part) = next.take().filter(|_| failures < FAILURES_MAX) {
             self.env.sleep(if failures == 0 { PAUSE } else { RETRY_PAUSE }).await;
             let step = self.own_step(None, Work::DdlContinuation(part.clone(), failures));
-            let Reply { result, fate, effects, .. } =
-                self.step(leader, &self.own_gateway, &account, &step).await;
+            let Reply { result, effects, .. } =
+                self.take_own_step(leader, &self.own_gateway, account, &step).await;
             (next, failures) = match result {
-                Ok(_) if fate == TxnOutcome::Committed => (effects.sequel, 0),
+                Ok(_) => (effects.sequel, 0),
                 Err(error)
                     if !is_passing(error.state) && !error.state.as_str().starts_with("55") =>
                 {
                     has_failed = true;
                     (part.after_failure(&error, self.coordinator.format()).map(Box::new), 0)
                 }
-                _ => (Some(part), failures + 1),
+                Err(_) => (Some(part), failures + 1),
             };
         }
         has_failed

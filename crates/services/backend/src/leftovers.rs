@@ -82,12 +82,26 @@ impl Backend {
         account: Account,
         step: Step<'_>,
     ) -> Option<Result<(), Error>> {
-        let Reply { result, fate, .. } = self.step(leader, caller, &account, &step).await;
-        match result {
-            Ok(_) if fate == TxnOutcome::Committed => Some(Ok(())),
-            Err(error) if !is_passing(error.state) => Some(Err(error)),
-            _ => None,
+        match self.take_own_step(leader, caller, account, &step).await.result {
+            Err(error) if is_passing(error.state) => None,
+            result => Some(result.map(drop)),
         }
+    }
+
+    /// Takes an [`Backend::own_step`]. It has committed if it succeeds, and leaves no lock either way.
+    pub(crate) async fn take_own_step(
+        &self,
+        leader: &Arc<Leader>,
+        caller: &Caller,
+        account: Account,
+        step: &Step<'_>,
+    ) -> Reply {
+        let reply = self.step(leader, caller, &account, step).await;
+        drop((self.withdraw(step.id), self.open_txns.take_locks(step.id.session)));
+        if reply.result.is_ok() && reply.fate != TxnOutcome::Committed {
+            return Error::internal("a transaction of one step did not end with it").into();
+        }
+        reply
     }
 
     /// One statement, of a session that has this temporary schema.

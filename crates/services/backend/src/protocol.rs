@@ -324,7 +324,8 @@ pub enum Then {
     /// End the transaction, which was begun only to read the catalog.
     Leave,
     /// Commit, if the work completes and its reply fits a receipt. Otherwise stay, as must a
-    /// transaction that has written and has no ticket.
+    /// transaction that has written and has no ticket, or whose step was slow or changed advisory
+    /// locks. So only [`Reply::fate`] says whether it has committed.
     Commit(Option<CommitToken>),
 }
 

@@ -367,6 +367,10 @@ impl Backend {
             let ends_block = matches!(step.following.last(), Some(Work::Nothing));
             return (!ends_block || draft.note().is_some()).then_some(None);
         }
+        // The backend's own step has no next one, and nobody reads its receipt.
+        if step.needs_consent == Need::Never {
+            return Some(Some(CommitRecord { ticket: ticket?, note: Vec::new() }));
+        }
         let is_slow = !matches!(step.work, Work::Nothing)
             && self.env.now() - draft.began > COMMITTING_STEP_MAX;
         let ticket = ticket.filter(|_| !advisory_locks.has_news() && !is_slow)?;

@@ -3,14 +3,13 @@
 //! BEGIN, SAVEPOINT and RELEASE cost no round trip: the leader hears of them with the next statement.
 
 use pgwire::messages::response::TransactionStatus;
-use rookery_backend::protocol::Work;
 use rookery_runtime::UnixMicros;
 use rookery_syntax::{Class, TransactionControl};
 use rookery_value::{Error, Notice, Result, SqlState};
 
-use crate::outcome::Ending;
 use crate::session::Session;
 use crate::settings::Snapshot;
+use crate::statements::commit::Committed;
 
 const SAVEPOINTS_MAX: usize = 1 << 16;
 
@@ -147,7 +146,7 @@ impl Session {
         if commits {
             self.end_implicit().await?;
         } else {
-            self.forget_transaction(false).await;
+            self.forget_transaction(None).await;
         }
         if let Some(modes) = modes {
             self.block = Block { state: State::Explicit, ..Block::default() };
@@ -165,16 +164,16 @@ impl Session {
         if self.remote.is_begun() {
             // The last statement's limits ended with it.
             self.start_statement();
-            self.step(Work::Nothing, Ending::Commit).await?;
         }
-        self.forget_transaction(true).await;
+        let committed = self.commit().await?;
+        self.forget_transaction(Some(committed)).await;
         Ok(())
     }
 
     /// After an error. Locks are freed at once, as far back as the last savepoint.
     pub async fn abort(&mut self) {
         if !self.block.is_explicit() {
-            return self.forget_transaction(false).await;
+            return self.forget_transaction(None).await;
         }
         self.block.state = State::Failed;
         match self.block.depth().checked_sub(1) {
@@ -183,7 +182,9 @@ impl Session {
         }
     }
 
-    async fn forget_transaction(&mut self, committed: bool) {
+    /// Rolls it back, unless it has committed.
+    async fn forget_transaction(&mut self, committed: Option<Committed>) {
+        let committed = committed.is_some();
         self.remote.reset().await;
         self.block = Block::default();
         self.portals.end_transaction(committed);

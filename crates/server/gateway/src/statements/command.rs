@@ -312,9 +312,8 @@ impl Session {
         if self.sequel.is_some() {
             Box::pin(self.follow_sequels()).await?;
         }
-        // The reply was too large for a receipt.
-        if commits && self.remote.is_begun() {
-            Box::pin(self.step(Work::Nothing, Ending::Commit)).await?;
+        if commits {
+            self.commit().await?;
         }
         self.rows = row_count(&progress);
         if let Progress::Done { tag, .. } = progress {
@@ -350,9 +349,7 @@ impl Session {
     /// Commits what the last step has left open, and returns that step's sequel.
     async fn commit_part(&mut self) -> Result<Option<Box<DdlContinuation>>> {
         let sequel = self.sequel.take();
-        if self.remote.is_begun() {
-            self.step(Work::Nothing, Ending::Commit).await?;
-        }
+        self.commit().await?;
         Ok(sequel)
     }
 

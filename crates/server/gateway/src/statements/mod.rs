@@ -3,6 +3,7 @@
 pub mod block;
 pub mod by_name;
 pub mod command;
+mod commit;
 pub mod extended;
 pub mod held;
 pub mod parsing;

@@ -447,7 +447,7 @@ impl RemoteTransaction {
         }
         let was_lost = matches!(answer, Err(RouteError::Lost));
         let (node, mut reply) = self.read_answer(answer, step, is_too_large);
-        reply.unpack_draws();
+        reply.tie_writes_to_anchor();
         if reply.fate == TxnOutcome::Unknown {
             let if_aborted = match reply.result {
                 Err(error) if reply.effects.refused => {

@@ -229,7 +229,7 @@ pub enum Work<'a> {
     ClaimIdempotencyKey(&'a str),
     /// With the number of times that it has failed.
     DdlContinuation(Box<DdlContinuation>, u32),
-    /// From format 6, and only in a [`ReplayedStep`]: what the transaction had drawn by its end.
+    /// Only builds of formats 6 and 7 send it, in a [`ReplayedStep`] that wrote. That is refused.
     Inherit(Box<Draws>),
     /// From format 6.
     ImportSnapshot(&'a str),
@@ -351,7 +351,7 @@ pub enum Progress {
     BatchFull,
     AwaitsCopyData,
     Described(Description),
-    /// From format 6, on the way to the gateway: a transaction that is adrift, and has written.
+    /// Only builds of formats 6 and 7 send it, for a transaction that has written.
     Adrift(Box<(Progress, Draws)>),
 }
 
@@ -398,9 +398,6 @@ pub struct Effects {
     pub sequel: Option<Box<DdlContinuation>>,
     /// The statements of the step that came before this one.
     pub finished: Vec<Finished>,
-    /// At the gateway, from [`Progress::Adrift`].
-    #[serde(skip)]
-    pub draws: Option<Box<Draws>>,
 }
 
 /// A statement that succeeded, and was not the last of its step.

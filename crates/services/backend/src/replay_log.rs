@@ -9,64 +9,42 @@
 //!     second transaction, under its own locks, and the first can be rolled back.
 //! P2. The first stays open until then. If the second fails in a way that applied nothing, the
 //!     first goes on, so the client sees no error that it would not have seen anyway.
-//!
-//! Others begin by inserting a header that names no owner, and so goes where it is made. Such a transaction is
-//! still adrift, and the second makes the row again at its own anchor.
-//!
-//! P3. The second gets the first's values from its sequences, all of them and no others.
-//! P4. The first now has write locks, and never gives way. The second could be waiting for those, directly or
-//!     not, and no search for deadlocks would know. So it soon gives up any wait, and the first goes on.
+//! P3. Only a statement that has done nothing but send rows is taken again. No bytes show what
+//!     else one did, so a write, a notice or any change of the session ties the transaction to its anchor.
 
 use std::pin::pin;
-use std::time::Duration;
 
 use futures::FutureExt;
 use rookery_budget::interruptible_polls;
 use rookery_kv as kv;
 use rookery_runtime::{Env, format};
 use rookery_sql::kv_error;
-use rookery_value::{Result, SqlState};
+use rookery_value::Result;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::Backend;
 use crate::advisory::AdvisoryLocks;
-use crate::protocol::{Progress, Reply, Step, Then, Work};
+use crate::protocol::{Progress, Reply, Step, Then};
 use crate::session::Session;
 use crate::step::Open;
 use crate::work::Worker;
 
-/// P4.
-pub(crate) const SUCCESSOR_LOCK_WAIT_MAX: Duration = Duration::from_millis(100);
-
-impl Open {
-    /// P4: makes the end of a wait in its first step an error after which the first transaction goes on.
-    pub fn yield_to_predecessor(&mut self, result: Result<Progress>) -> Result<Progress> {
-        let has_given_up =
-            result.as_ref().is_err_and(|it| it.state == SqlState::LOCK_NOT_AVAILABLE);
-        match std::mem::take(&mut self.has_writing_predecessor) && has_given_up {
-            true => Err(kv_error(kv::Error::StaleRead(None))),
-            false => result,
-        }
+impl Worker<'_, '_, '_> {
+    /// P3, for a query. Its functions may have done what its plan does not show.
+    pub fn has_only_sent_rows(&self) -> bool {
+        !self.open.kv.has_writes()
+            && !self.open.state.asked_for_lock
+            && self.open.state.notifications.is_empty()
+            && self.session.is_untouched()
     }
 }
 
 impl Reply {
-    /// P3: has the draws of a transaction that is adrift go along to its gateway.
-    pub(crate) fn pack_draws(&mut self, open: &Open) {
-        if self.effects.is_relocatable
-            && open.kv.has_writes()
-            && let (Ok(progress), Some(draws)) = (&mut self.result, open.kv.draws())
-        {
-            *progress = Progress::Adrift(Box::new((progress.clone(), draws.clone())));
-        }
-    }
-
-    /// Call it before looking at the result.
-    pub fn unpack_draws(&mut self) {
+    /// P3, which a leader from before format 8 does not keep. Call it before looking at the result.
+    pub fn tie_writes_to_anchor(&mut self) {
         if let Ok(Progress::Adrift(adrift)) = &self.result {
-            let (progress, draws) = (**adrift).clone();
-            (self.result, self.effects.draws) = (Ok(progress), Some(Box::new(draws)));
+            (self.result, self.effects.is_relocatable) = (Ok(adrift.0.clone()), false);
         }
     }
 }
@@ -81,8 +59,7 @@ pub struct ReplayedStep {
 impl ReplayedStep {
     /// A step that leaves its transaction adrift has done only its first work.
     pub fn new(step: &mut Step<'_>, reply: &Reply) -> ReplayedStep {
-        let draws = Vec::from_iter(reply.effects.draws.clone().map(Work::Inherit));
-        let following = std::mem::replace(&mut step.following, draws);
+        let following = std::mem::take(&mut step.following);
         let encoded = format::encode(&*step);
         step.following = following;
         ReplayedStep { step: encoded.into(), wire: reply.wire.to_vec().into() }
@@ -124,12 +101,9 @@ async fn agrees(
     env: &dyn Env,
     advisory_locks: &mut AdvisoryLocks<'_>,
 ) -> Option<()> {
-    let last: Step<'_> = format::decode(&replay_log.last()?.step).ok()?;
-    let draws = if let [Work::Inherit(draws)] = &last.following[..] { Some(draws) } else { None };
-    draws.inspect(|&draws| open.kv.inherit((**draws).clone()));
-    open.has_writing_predecessor = draws.is_some();
     for (earlier, number) in replay_log.iter().zip(0..) {
-        let step: Step<'_> = format::decode(&earlier.step).ok()?;
+        // What follows is a `Work::Inherit`, which marks a write.
+        let step = format::decode(&earlier.step).ok().filter(|it: &Step| it.following.is_empty())?;
         let (mut session, mut wire) =
             (Session::new(env, &step.session, advisory_locks).ok()?, Vec::new());
         let mut worker = Worker {
@@ -142,7 +116,8 @@ async fn agrees(
         };
         worker.catch_up(&step.backlog).ok()?;
         let progress = worker.work(&step.work, Some(Then::Stay)).await;
-        (matches!(progress, Ok(Progress::Done { .. })) && wire == *earlier.wire).then_some(())?;
+        let is_done = matches!(progress, Ok(Progress::Done { .. }));
+        (is_done && session.effects.is_relocatable && wire == *earlier.wire).then_some(())?;
     }
-    draws.is_none_or(|draws| open.kv.has_drawn(draws)).then_some(())
+    Some(())
 }

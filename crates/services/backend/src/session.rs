@@ -104,6 +104,14 @@ impl<'a, 'k> Session<'a, 'k> {
         self.advisory_locks.holds_any().is_some()
     }
 
+    /// Whether the statement has raised no notice, and left settings, sequences and locks alone.
+    pub fn is_untouched(&self) -> bool {
+        self.effects.notices.is_empty()
+            && !self.effects.changes_settings()
+            && self.drawn.is_none()
+            && !self.has_held_locks()
+    }
+
     pub fn prolonged(&mut self) -> &mut Prolonged {
         &mut self.advisory_locks.prolonged
     }

@@ -117,8 +117,6 @@ pub(crate) struct Open {
     /// The statement that is midway, if one is.
     pub stream: Option<Stream>,
     pub prolonged: Prolonged,
-    /// During its first step: see P4 in [`crate::replay_log`].
-    pub has_writing_predecessor: bool,
 }
 
 pub(crate) struct Savepoint {
@@ -339,7 +337,6 @@ impl Backend {
         };
         reply.fate = if stays { TxnOutcome::Open } else { TxnOutcome::RolledBack };
         if stays {
-            reply.pack_draws(&open);
             self.open_txns.put(step.transaction.unwrap_or(id), open);
         } else if reply.result.is_err() {
             Box::pin(self.roll_back(open)).await;
@@ -444,7 +441,7 @@ impl Backend {
             let effects = Effects { hint: session.into_effects().hint, ..Effects::default() };
             return Err(Box::new(Reply { effects, ..Reply::elsewhere(partition) }));
         }
-        match open.yield_to_predecessor(result) {
+        match result {
             Err(error) if begins && is_short_of_memory(&error) => {
                 Box::pin(self.make_room(step.id, open)).await?;
                 Err(error.into())
@@ -531,7 +528,6 @@ impl Backend {
             portals: BTreeMap::new(),
             stream: None,
             prolonged: Prolonged::new(),
-            has_writing_predecessor: false,
         });
         if !step.replay_log.is_empty() {
             Box::pin(self.replay(step, &mut open, advisory_locks)).await?;

@@ -11,7 +11,6 @@ use crate::hint::{Hint, Recipe};
 use crate::protocol::{
     self, Arguments, Backlog, Description, Encoded, Output, PortalId, Progress, Query, Then, Work,
 };
-use crate::replay_log::SUCCESSOR_LOCK_WAIT_MAX;
 use crate::rows::{Portal, Stream};
 use crate::session::Session;
 use crate::step::{Open, Savepoint};
@@ -45,8 +44,6 @@ impl Worker<'_, '_, '_> {
         // The gateway times such a step's waits, and would miss one that ends at once.
         let is_timed_here = !matches!(work, Work::DdlContinuation(..));
         let lock_timeout = self.session.summary.lock_timeout;
-        let patience = self.open.has_writing_predecessor.then_some(SUCCESSOR_LOCK_WAIT_MAX);
-        let lock_timeout = lock_timeout.into_iter().chain(patience).min();
         self.open.kv.set_lock_timeout(lock_timeout.filter(|_| is_timed_here));
         self.open.kv.open_statement().await.map_err(kv_error)?;
         // Under a savepoint, READ ONLY could still be undone.
@@ -104,12 +101,7 @@ impl Worker<'_, '_, '_> {
             }
             (Work::Execute(query, output), _) => {
                 let progress = self.execute(query, output, matches!(then, Then::Commit(_))).await;
-                // Whether its writes tie it to its anchor is for the transaction to say.
-                self.session.effects.is_relocatable |= self.open.kv.has_writes()
-                    && self.open.kv.is_split()
-                    && !self.open.state.asked_for_lock
-                    && !self.session.has_held_locks()
-                    && !self.session.effects.changes_settings();
+                self.session.effects.is_relocatable &= self.has_only_sent_rows();
                 if self.open.kv.has_detour() {
                     self.session.effects.hint = Box::pin(self.hint(query)).await;
                 }

@@ -28,8 +28,6 @@ use crate::two_phase::site::CoordinatorState;
 const SINGLE_DRAWS: u32 = 4;
 const SPARE_VALUES_MAX: u32 = 1024;
 const CACHED_SEQUENCES_MAX: usize = 1024;
-/// A transaction that has drawn more stays at its anchor.
-const CARRIED_MAX: usize = 16;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Draw {
@@ -38,17 +36,11 @@ pub(crate) struct Draw {
     pub spare: u32,
 }
 
-/// What a transaction has drawn and registered. One that takes its place at another anchor gets the same.
+/// What a transaction has drawn and registered. Builds of formats 6 and 7 send it, and nothing reads it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Draws {
-    pub(crate) values: VecDeque<(SequenceId, Drawn)>,
-    pub(crate) keys: Vec<(ByteBuf, MapGeneration)>,
-}
-
-impl Draws {
-    pub(crate) fn is_full(&self) -> bool {
-        self.values.len() + self.keys.len() >= CARRIED_MAX
-    }
+    values: VecDeque<(SequenceId, Drawn)>,
+    keys: Vec<(ByteBuf, MapGeneration)>,
 }
 
 type Outcome = kv::Result<Option<Drawn>>;

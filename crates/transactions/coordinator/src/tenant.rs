@@ -19,7 +19,7 @@ use crate::route::split::SplitTransaction;
 use crate::two_phase::branches::Branches;
 use crate::two_phase::op::{Answer, Mark, Op};
 use crate::two_phase::participant::Request;
-use crate::{Coordinator, Draws, SEARCH_MAX};
+use crate::{Coordinator, SEARCH_MAX};
 
 /// Dropping it rolls it back. The methods are those of [`LocalTransaction`].
 pub struct TenantTransaction(Kind);
@@ -202,26 +202,6 @@ impl TenantTransaction {
     pub fn drift(&mut self) -> bool {
         let Kind::Split(split) = &mut self.0 else { return false };
         split.is_unattached().then(|| split.set_adrift()).is_some()
-    }
-
-    /// For a transaction that is adrift, what its successor must [inherit](TenantTransaction::inherit).
-    pub fn draws(&self) -> Option<&Draws> {
-        if let Kind::Split(split) = &self.0 { Some(split.draws()) } else { None }
-    }
-
-    /// Has its next draws give these values again. Call it before any statement.
-    pub fn inherit(&mut self, draws: Draws) {
-        if let Kind::Split(split) = &mut self.0 {
-            split.inherit(draws);
-        }
-    }
-
-    /// Whether it has drawn just the values that it inherited.
-    pub fn has_drawn(&self, draws: &Draws) -> bool {
-        let Kind::Split(split) = &self.0 else { return false };
-        split.has_drawn_all_inherited()
-            && split.draws().values.len() == draws.values.len()
-            && split.is_unattached()
     }
 
     pub fn has_detour(&self) -> bool {

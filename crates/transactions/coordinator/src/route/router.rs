@@ -19,7 +19,7 @@ use crate::route::parents::Parents;
 use crate::route::prefetch::{Found, Prefetch, Wanted};
 use crate::two_phase::branches::Branches;
 use crate::two_phase::op::{Lookup, Op};
-use crate::{Draws, Redirect};
+use crate::Redirect;
 
 pub(crate) const WHEREABOUTS_MAX: usize = 4096;
 
@@ -46,8 +46,6 @@ pub(crate) struct Router {
     pub claims: Claims,
     /// For their key maps to hear of, if it commits.
     pub new_keys: Vec<(IndexId, Key, PartitionId)>,
-    /// While its anchor is open.
-    pub draws: Draws,
     /// It has inserted a row that goes [where it was made](rookery_layout::Placement::WhereMade).
     pub has_made_rows: bool,
 }
@@ -232,9 +230,6 @@ impl Router {
         let proved = branches.register(index, keys).await?;
         for &(key, generation) in &proved {
             self.vouchers.add(key.to_vec(), Origin::Registered(generation));
-            if self.mooring.is_open() && !self.draws.is_full() {
-                self.draws.keys.push((key.to_vec().into(), generation));
-            }
         }
         Ok(!proved.is_empty())
     }

@@ -29,7 +29,7 @@ use crate::two_phase::op::{Answer, Lookup, Mark, Op};
 use crate::two_phase::participant::Request;
 use crate::two_phase::site::CoordinatorState;
 use crate::two_phase::snapshot::SharedBranches;
-use crate::{Coordinator, Draws, Redirect};
+use crate::{Coordinator, Redirect};
 
 const LOCKED_SCAN_ROWS_MAX: i64 = 10_000;
 
@@ -44,10 +44,6 @@ pub(crate) struct SplitTransaction {
     spares: Spares,
     /// See [`Spread::allow_cache`].
     cache: Option<(SequenceId, u32)>,
-    /// What the transaction drew whose place this one takes, and it has yet to draw again.
-    inherited: VecDeque<(SequenceId, Drawn)>,
-    /// It has made a key that could not be made again.
-    used_chance: bool,
     /// It has drawn at its anchor. A home that is asked from elsewhere confirms each draw itself.
     drew_here: bool,
     pub(crate) growth: Growth,
@@ -117,7 +113,6 @@ impl SplitTransaction {
             parents,
             claims: Default::default(),
             new_keys: Vec::new(),
-            draws: Draws::default(),
             has_made_rows: false,
         };
         SplitTransaction {
@@ -134,8 +129,6 @@ impl SplitTransaction {
             savepoints: 0,
             spares: Spares::default(),
             cache: None,
-            inherited: VecDeque::new(),
-            used_chance: false,
             drew_here: false,
             borrowed: None,
             id: None,
@@ -159,30 +152,13 @@ impl SplitTransaction {
         std::mem::replace(&mut self.router.mooring, AnchorChoice::Fast)
     }
 
-    /// Whether it has so far needed only copies and its own new rows, and so could as well be anchored anywhere.
+    /// Whether it has so far needed only to read copies, and so could as well be anchored anywhere.
     pub fn is_unattached(&self) -> bool {
-        let Router { mooring, has_made_rows, draws, .. } = &self.router;
-        mooring.is_open()
-            && (!self.wrote || *has_made_rows && !draws.is_full() && !self.used_chance)
+        self.router.mooring.is_open() && !self.wrote
     }
 
     pub fn set_adrift(&mut self) {
-        (self.router.mooring, self.router.drawn) = (AnchorChoice::Adrift, None);
-    }
-
-    pub fn draws(&self) -> &Draws {
-        &self.router.draws
-    }
-
-    pub fn inherit(&mut self, draws: Draws) {
-        for (key, generation) in &draws.keys {
-            self.router.vouchers.add(key.to_vec(), Origin::Registered(*generation));
-        }
-        (self.inherited, self.router.draws) = (draws.values.clone(), draws);
-    }
-
-    pub fn has_drawn_all_inherited(&self) -> bool {
-        self.inherited.is_empty()
+        self.router.mooring = AnchorChoice::Adrift;
     }
 
     async fn draw(&mut self, id: SequenceId, rule: &SequenceRule) -> kv::Result<Option<Drawn>> {
@@ -196,11 +172,7 @@ impl SplitTransaction {
             Some((_, count)) => self.coordinator.draw_cached(&self.site, (id, rule), count).await?,
             None => self.spares.draw((&self.coordinator, &self.site), id, rule).await?,
         };
-        let Router { mooring, drawn: last, draws, .. } = &mut self.router;
-        *last = drawn.map(|drawn| (id, drawn)).or(*last);
-        if mooring.is_open() && !draws.is_full() {
-            draws.values.extend(drawn.map(|drawn| (id, drawn)));
-        }
+        self.router.drawn = drawn.map(|drawn| (id, drawn)).or(self.router.drawn);
         Ok(drawn)
     }
 
@@ -604,7 +576,6 @@ impl Transaction for SplitTransaction {
     }
 
     fn declare_random(&mut self, key: &[u8]) {
-        self.used_chance = true;
         self.router.vouchers.add(key.to_vec(), Origin::Chance);
     }
 
@@ -847,11 +818,7 @@ impl Transaction for SplitTransaction {
         id: SequenceId,
         rule: &SequenceRule,
     ) -> kv::Result<Option<i64>> {
-        let drawn = match self.inherited.pop_front_if(|it| (it.0, it.1.rule) == (id, *rule)) {
-            Some((_, drawn)) => Some(drawn),
-            None => self.draw(id, rule).await?,
-        };
-        let Some(drawn) = drawn else { return Ok(None) };
+        let Some(drawn) = self.draw(id, rule).await? else { return Ok(None) };
         self.router.vouchers.add(fresh::key_of(drawn.value), Origin::Sequence(drawn.streak));
         Ok(Some(drawn.value))
     }

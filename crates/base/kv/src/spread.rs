@@ -60,6 +60,10 @@ pub trait Spread: Send {
     /// Brings [`Transaction::size`] up to date, as far as the partitions answer in a moment.
     async fn recount(&mut self);
 
+    /// Waits for the writes that are still on their way to other partitions. Until then, any call may fail
+    /// for one of those. It must come between a write and a [`Transaction::savepoint`].
+    async fn flush_writes(&mut self) -> Result<()>;
+
     /// Announces reads that the statement is about to make, so that they share their round trips.
     /// It may take their locks, but waits for none, and changes no answer.
     async fn prefetch_reads(&mut self, reads: Vec<Read>) -> Result<()>;

@@ -195,13 +195,18 @@ impl Context<'_> {
         if self.state.searches.is_empty() { Ok(()) } else { Box::pin(self.tend_searches()).await }
     }
 
-    /// Checks the deferred constraints. The transaction may commit only if this succeeds.
-    pub async fn before_commit(&mut self) -> Result<()> {
+    /// Checks the deferred constraints, and fires the deferred triggers.
+    pub async fn run_deferred(&mut self) -> Result<()> {
         if !self.state.duties.is_empty() {
             // The last statement may have been a query, and these checks are not.
             self.kv.set_plain_read(false);
             Box::pin(self.set_constraints(None, false)).await?;
         }
+        Ok(())
+    }
+
+    /// Call it after [`Context::run_deferred`]. The transaction may commit only if both succeed.
+    pub async fn before_commit(&mut self) -> Result<()> {
         if (self.state.has_written || self.state.private.is_some())
             && self.search_path().iter().any(|schema| is_temporary(schema))
         {

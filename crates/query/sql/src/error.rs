@@ -5,6 +5,9 @@ use rookery_memory::Shortage;
 use rookery_value::{Abort, AbortCause, Error, Result, SqlState};
 
 pub(crate) const SEARCH_HELD_UP: &str = "search_held_up";
+/// The routine of an error that comes of how Rookery runs a statement, and not of what that says.
+/// PostgreSQL would have raised none, so no handler may act on it.
+pub const UNCATCHABLE: &str = "execution_limit";
 const DEPENDENCIES: &str =
     "could not serialize access due to read/write dependencies among transactions";
 
@@ -49,7 +52,10 @@ pub fn kv_error(error: kv::Error) -> Error {
         }
         kv::Error::TooLarge(_) => SqlState::PROGRAM_LIMIT_EXCEEDED,
         kv::Error::AlreadyCommitted => SqlState::ALREADY_COMMITTED,
-        kv::Error::ReadOnly => SqlState::READ_ONLY_SQL_TRANSACTION,
+        kv::Error::ReadOnly => {
+            return Error::new(SqlState::READ_ONLY_SQL_TRANSACTION, error.to_string())
+                .with_routine(UNCATCHABLE);
+        }
         kv::Error::Panicked => SqlState::INTERNAL_ERROR,
         kv::Error::Evicted => SqlState::OUT_OF_MEMORY,
         kv::Error::WrongTenant => SqlState::INTERNAL_ERROR,
@@ -57,6 +63,14 @@ pub fn kv_error(error: kv::Error) -> Error {
         kv::Error::OutcomeUnknown => SqlState::STATEMENT_COMPLETION_UNKNOWN,
     };
     Error::new(state, error.to_string())
+}
+
+/// For a call that only reads, where it is no row of the client's that is too large.
+pub(crate) fn read_error(error: kv::Error) -> Error {
+    match error {
+        kv::Error::TooLarge(_) => kv_error(error).with_routine(UNCATCHABLE),
+        _ => kv_error(error),
+    }
 }
 
 fn conflict(cause: AbortCause, message: &str, other: Option<kv::QueryId>) -> Error {

@@ -30,7 +30,7 @@ impl Worker<'_, '_, '_> {
     ) -> Result<Progress> {
         let (env, mut wire_bytes, mut following) = (self.session.env, 0, following.iter());
         let mut began = env.now();
-        let cutoff = began + latest_start(self.session.summary.statement_timeout);
+        let cutoff = began + latest_start(self.session.undoable.summary.statement_timeout);
         loop {
             let next = following.next();
             let progress = self.work(work, next.is_none().then_some(then)).await;

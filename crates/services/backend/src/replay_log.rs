@@ -103,7 +103,8 @@ async fn agrees(
 ) -> Option<()> {
     for (earlier, number) in replay_log.iter().zip(0..) {
         // What follows is a `Work::Inherit`, which marks a write.
-        let step = format::decode(&earlier.step).ok().filter(|it: &Step| it.following.is_empty())?;
+        let step =
+            format::decode(&earlier.step).ok().filter(|it: &Step| it.following.is_empty())?;
         let (mut session, mut wire) =
             (Session::new(env, &step.session, advisory_locks).ok()?, Vec::new());
         let mut worker = Worker {

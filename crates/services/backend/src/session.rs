@@ -28,11 +28,7 @@ pub(crate) struct Session<'a, 'k> {
     advisory_locks: &'a mut AdvisoryLocks<'k>,
     pub env: &'a dyn Env,
     view: &'a SessionView<'a>,
-    /// The settings, if `set_config` has changed them.
-    changed: Option<Settings>,
-    /// Of [`Session::settings`].
-    pub summary: Summary,
-    search_path: Option<Arc<[String]>>,
+    pub undoable: Undoable,
     /// The view's, once the step has used them.
     drawn: Option<Drawn>,
     statement_start: UnixMicros,
@@ -44,19 +40,22 @@ pub(crate) struct Session<'a, 'k> {
     /// These two are surveyed when the step first needs them.
     activity: Option<Arc<Activity>>,
     statements: Option<Arc<[StatementStatistics]>>,
-    pub for_values: value::Settings,
     /// Set while a statement begins whose gateway keeps it: its reading, if it has one yet.
     pub prepared: Option<Option<Box<Reading>>>,
-    /// To be claimed before the step ends.
-    pub idempotency_key: Option<String>,
     pub effects: Effects,
 }
 
-struct SavedSettings {
+/// All that `set_config` changes, and a caught error puts back, but for the changes that the gateway is to hear of.
+#[derive(Clone)]
+pub(crate) struct Undoable {
+    /// The settings, if they have been changed.
     changed: Option<Settings>,
+    /// Of [`Session::settings`].
+    pub summary: Summary,
     search_path: Option<Arc<[String]>>,
-    for_values: value::Settings,
-    changes: Vec<Change>,
+    pub for_values: value::Settings,
+    /// To be claimed before the step ends.
+    pub idempotency_key: Option<String>,
 }
 
 impl<'a, 'k> Session<'a, 'k> {
@@ -66,14 +65,16 @@ impl<'a, 'k> Session<'a, 'k> {
         advisory_locks: &'a mut AdvisoryLocks<'k>,
     ) -> Result<Self> {
         let summary = view.settings.summary();
+        let now = Timestamp::from_unix_micros(view.transaction_start.0);
         Ok(Session {
             advisory_locks,
-            for_values: view
-                .settings
-                .for_values(Timestamp::from_unix_micros(view.transaction_start.0))?,
-            search_path: search_path(view, view.settings, summary.has_role),
-            changed: None,
-            summary,
+            undoable: Undoable {
+                changed: None,
+                summary,
+                search_path: search_path(view, view.settings, summary.has_role),
+                for_values: view.settings.for_values(now)?,
+                idempotency_key: None,
+            },
             drawn: None,
             statement_start: view.statement_start,
             is_reading_ahead: false,
@@ -82,7 +83,6 @@ impl<'a, 'k> Session<'a, 'k> {
             activity: None,
             statements: None,
             prepared: None,
-            idempotency_key: None,
             effects: Effects::default(),
             env,
             view,
@@ -90,7 +90,7 @@ impl<'a, 'k> Session<'a, 'k> {
     }
 
     pub fn settings(&self) -> Settings<&str> {
-        self.changed.as_ref().map_or(self.view.settings, Settings::borrowed)
+        self.undoable.changed.as_ref().map_or(self.view.settings, Settings::borrowed)
     }
 
     /// After one of the same step, which `took` this long.
@@ -227,7 +227,7 @@ impl Session<'_, '_> {
 
 impl rookery_sql::Session for Session<'_, '_> {
     fn search_path(&self) -> &Arc<[String]> {
-        self.search_path.as_ref().unwrap_or(&PUBLIC)
+        self.undoable.search_path.as_ref().unwrap_or(&PUBLIC)
     }
 
     fn search_path_of(&self, role: Option<&str>) -> Arc<[String]> {
@@ -244,11 +244,12 @@ impl rookery_sql::Session for Session<'_, '_> {
 
     fn identity(&self) -> Option<rookery_sql::Identity<'_>> {
         let get = |name| {
-            self.changed
+            self.undoable
+                .changed
                 .as_ref()
                 .map_or_else(|| self.view.settings.explicit(name), |it| it.explicit(name))
         };
-        self.summary.has_role.then(|| rookery_sql::Identity {
+        self.undoable.summary.has_role.then(|| rookery_sql::Identity {
             login: get(settings::LOGIN)
                 .map(|oid| rookery_sql::catalog::Oid(oid.parse().unwrap_or_default())),
             authorization: get("session_authorization"),
@@ -269,7 +270,7 @@ impl rookery_sql::Session for Session<'_, '_> {
             Some(_) => self.note_reading(basis),
             None => {}
         }
-        Ok(self.for_values.clone())
+        Ok(self.undoable.for_values.clone())
     }
 
     fn setting_value(&self, name: &str, values: &[String]) -> Result<String> {
@@ -278,22 +279,16 @@ impl rookery_sql::Session for Session<'_, '_> {
     }
 
     fn save_settings(&self) -> Box<dyn Any + Send> {
-        Box::new(SavedSettings {
-            changed: self.changed.clone(),
-            search_path: self.search_path.clone(),
-            for_values: self.for_values.clone(),
-            changes: self.effects.settings.clone(),
-        })
+        Box::new((self.undoable.clone(), self.effects.settings.clone()))
     }
 
     fn restore_settings(&mut self, saved: Box<dyn Any + Send>) {
-        let saved: SavedSettings = *saved.downcast().expect("`save_settings` made it");
-        (self.changed, self.search_path) = (saved.changed, saved.search_path);
-        (self.for_values, self.effects.settings) = (saved.for_values, saved.changes);
+        (self.undoable, self.effects.settings) =
+            *saved.downcast().expect("`save_settings` made it");
     }
 
     fn is_read_only(&self) -> bool {
-        self.summary.is_read_only && !self.is_committing
+        self.undoable.summary.is_read_only && !self.is_committing
     }
 
     fn format(&self) -> rookery_runtime::format::Format {
@@ -331,7 +326,7 @@ impl rookery_sql::Session for Session<'_, '_> {
     }
 
     fn lock(&mut self, lock: AdvisoryLock, wait: Wait) -> BoxFuture<'_, Result<bool>> {
-        let limit = self.summary.lock_timeout;
+        let limit = self.undoable.summary.lock_timeout;
         Box::pin(async move {
             self.refuse_if_reading_ahead()?;
             self.advisory_locks.lock(lock, wait, limit).await
@@ -393,7 +388,7 @@ impl Sessions for Session<'_, '_> {
 
 impl rookery_function::Context for Session<'_, '_> {
     fn settings(&self) -> &value::Settings {
-        &self.for_values
+        &self.undoable.for_values
     }
 
     fn effort(&mut self) -> &mut Effort {
@@ -436,7 +431,12 @@ impl rookery_function::Context for Session<'_, '_> {
         self.refuse_if_reading_ahead()?;
         if name == IDEMPOTENCY_KEY {
             let key = settings::check_idempotency_key(value, local)?;
-            if self.idempotency_key.replace(key.to_owned()).is_some_and(|other| other != key) {
+            if self
+                .undoable
+                .idempotency_key
+                .replace(key.to_owned())
+                .is_some_and(|other| other != key)
+            {
                 return Err(Error::unsupported("setting two idempotency keys in one statement"));
             }
         }
@@ -444,14 +444,15 @@ impl rookery_function::Context for Session<'_, '_> {
             self.settings().admit(name, value, self.user(), rookery_sql::Session::format(self))?;
         let changed = self.settings().with(name, value.as_deref())?;
         let shown = changed.get(name).unwrap_or_default().to_owned();
-        self.for_values = changed.for_values(self.for_values.now)?;
+        self.undoable.for_values = changed.for_values(self.undoable.for_values.now)?;
         if matches!(name, "search_path" | "role" | "session_authorization") {
-            self.search_path =
+            self.undoable.search_path =
                 search_path(self.view, changed.borrowed(), changed.summary().has_role);
         }
         // A new default is for later transactions.
-        self.summary = Summary { is_read_only: self.summary.is_read_only, ..changed.summary() };
-        self.changed = Some(changed);
+        self.undoable.summary =
+            Summary { is_read_only: self.undoable.summary.is_read_only, ..changed.summary() };
+        self.undoable.changed = Some(changed);
         // Only the last change of each kind counts, which bounds them as the settings are bounded.
         self.effects.settings.retain(|change| change.name != name || change.local != local);
         self.effects.settings.push(Change { name: name.to_owned(), value, local });

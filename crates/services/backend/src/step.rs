@@ -655,7 +655,7 @@ fn is_deadlock(error: &Error) -> bool {
 }
 
 fn is_short_of_memory(error: &Error) -> bool {
-    error.message == sql::memory_error(Shortage::ForNow).message
+    error.abort_cause().is_some() && error.message == sql::memory_error(Shortage::ForNow).message
 }
 
 /// B4. The ticket of a commit that had begun tells the gateway whether this error is true.

@@ -43,20 +43,20 @@ impl Worker<'_, '_, '_> {
         let commits = matches!(then, Then::Commit(_));
         // The gateway times such a step's waits, and would miss one that ends at once.
         let is_timed_here = !matches!(work, Work::DdlContinuation(..));
-        let lock_timeout = self.session.summary.lock_timeout;
+        let lock_timeout = self.session.undoable.summary.lock_timeout;
         self.open.kv.set_lock_timeout(lock_timeout.filter(|_| is_timed_here));
         self.open.kv.open_statement().await.map_err(kv_error)?;
         // Under a savepoint, READ ONLY could still be undone.
         // And an idempotency key is a row, which a transaction on a snapshot could not write.
         if self.begins
             && self.open.savepoints.is_empty()
-            && self.session.summary.is_read_only
+            && self.session.undoable.summary.is_read_only
             && !matches!(work, Work::ClaimIdempotencyKey(_))
         {
             self.open.kv.declare_read_only();
         }
         let mut progress = self.perform(work, then).await;
-        if self.session.summary.has_role
+        if self.session.undoable.summary.has_role
             && !matches!(work, Work::Nothing)
             && progress.as_ref().err().is_none_or(sql::may_show_catalog)
         {
@@ -65,15 +65,11 @@ impl Worker<'_, '_, '_> {
         self.sql().0.lock_lookups(progress.as_ref().err()).await?;
         self.confirm_again(&progress).await?;
         let progress = progress?;
-        if let Some(key) = self.session.idempotency_key.take() {
-            if self.begins && commits && !self.open.kv.has_writes() {
-                let message = "an idempotency key can only be used in transaction blocks";
-                return Err(Error::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
-            }
-            Box::pin(self.open.kv.claim_idempotency_key(&key)).await.map_err(kv_error)?;
-        }
+        self.claim_idempotency_key(commits).await?;
         if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
             self.session.is_committing = true;
+            self.sql().0.run_deferred().await?;
+            self.claim_idempotency_key(commits).await?;
             if self.open.state.session_has_waited {
                 self.open.kv.note_session_wait();
             }
@@ -89,6 +85,16 @@ impl Worker<'_, '_, '_> {
             self.open.kv.scheduling = None;
         }
         Ok(progress)
+    }
+
+    /// If one has been set, and not undone since.
+    async fn claim_idempotency_key(&mut self, commits: bool) -> Result<()> {
+        let Some(key) = self.session.undoable.idempotency_key.take() else { return Ok(()) };
+        if self.begins && commits && !self.open.kv.has_writes() {
+            let message = "an idempotency key can only be used in transaction blocks";
+            return Err(Error::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
+        }
+        Box::pin(self.open.kv.claim_idempotency_key(&key)).await.map_err(kv_error)
     }
 
     async fn perform(&mut self, work: &Work<'_>, then: Then) -> Result<Progress> {
@@ -123,7 +129,7 @@ impl Worker<'_, '_, '_> {
             }
             (Work::ImportSnapshot(id), _) => Box::pin(self.import_snapshot(id)).await?,
             (Work::ClaimIdempotencyKey(key), _) => {
-                self.session.idempotency_key = Some((*key).to_owned());
+                self.session.undoable.idempotency_key = Some((*key).to_owned());
                 done("")
             }
             (Work::Continue | Work::Copy { .. }, _) => {
@@ -273,14 +279,22 @@ impl Worker<'_, '_, '_> {
             }
             Outcome::CopyIn(copy) => {
                 if copy.is_binary() {
-                    self.session.for_values.encoding.require_utf8("COPY in the binary format")?;
+                    self.session
+                        .undoable
+                        .for_values
+                        .encoding
+                        .require_utf8("COPY in the binary format")?;
                 }
                 wire::start_copy(self.wire, b'G', copy.is_binary(), copy.width());
                 Stream::CopyIn(copy)
             }
             Outcome::CopyOut(copy) => {
                 if copy.is_binary() {
-                    self.session.for_values.encoding.require_utf8("COPY in the binary format")?;
+                    self.session
+                        .undoable
+                        .for_values
+                        .encoding
+                        .require_utf8("COPY in the binary format")?;
                 }
                 wire::start_copy(self.wire, b'H', copy.is_binary(), copy.width());
                 Stream::CopyOut(copy)
@@ -330,11 +344,12 @@ impl Worker<'_, '_, '_> {
         let (mut arguments, mut earlier) = (&query.arguments, None);
         while let Arguments::Prepared(_, inner) | Arguments::BoundUnder(_, inner) = arguments {
             if let Arguments::BoundUnder(settings, _) = arguments {
-                earlier = Some(Box::new(settings.for_values(self.session.for_values.now)?));
+                earlier =
+                    Some(Box::new(settings.for_values(self.session.undoable.for_values.now)?));
             }
             arguments = inner;
         }
-        let settings = earlier.as_deref().unwrap_or(&self.session.for_values);
+        let settings = earlier.as_deref().unwrap_or(&self.session.undoable.for_values);
         match arguments {
             Arguments::Prepared(..) | Arguments::BoundUnder(..) => {
                 unreachable!("they were opened above")
@@ -415,7 +430,7 @@ impl Worker<'_, '_, '_> {
     ) -> Result<Progress> {
         let encoding = copy
             .encoding()
-            .or(Some(self.session.for_values.encoding))
+            .or(Some(self.session.undoable.for_values.encoding))
             .filter(|it| *it != value::Encoding::Utf8);
         let converted = encoding.map(|it| it.decode(data)).transpose()?;
         let mut data = converted.as_ref().map_or(data, |it| it.as_bytes());

@@ -86,7 +86,12 @@ impl<'a, 'c> Editor<'a, 'c> {
         if !self.has_written && may_show_catalog(&error) {
             error = self.secure(&BTreeSet::new()).await.err().unwrap_or(error);
         }
-        if self.has_written || ![OVERTAKEN, OUT_OF_IDS].contains(&&*error.message) {
+        // RAISE can give any message, but neither of these states.
+        let signals = [
+            (SqlState::SERIALIZATION_FAILURE, OVERTAKEN),
+            (SqlState::PROGRAM_LIMIT_EXCEEDED, OUT_OF_IDS),
+        ];
+        if self.has_written || !signals.contains(&(error.state, &*error.message)) {
             return Err(error);
         }
         self.context.refresh().await?;

@@ -191,7 +191,11 @@ async fn attainable(
     }
     // L6.
     let row = KeyRange::only(key);
-    let held = context.kv.claims(table.rows, &row, Duration::ZERO).await.sql()?;
+    let held = context
+        .kv
+        .claims(table.rows, &row, Duration::ZERO)
+        .await
+        .map_err(crate::error::read_error)?;
     let is_unclaimed = match held.is_empty() {
         // It is held for reading, or its holder has committed meanwhile.
         true => context.kv.lock(table.rows, key, access, Wait::No).await.sql()?,

@@ -15,7 +15,6 @@ use super::parallel::Parallel;
 use super::pipeline::{Morsel, Pipeline, Reduction};
 use super::pushdown::Packer;
 use crate::context::Context;
-use crate::error::KvResult;
 use crate::expr::Slot;
 use crate::plan::{Consumer, Scan, SortKey};
 
@@ -126,7 +125,11 @@ impl Partitions {
             }
             scan.limit = None;
             let fragment = format::encode(&self.fragment);
-            self.answers = spread.fold(scan, &fragment, &mut self.rests).await.sql()?.into();
+            self.answers = spread
+                .fold(scan, &fragment, &mut self.rests)
+                .await
+                .map_err(crate::error::read_error)?
+                .into();
         }
         let Some((_, answer)) = self.answers.pop_front() else {
             scan.range = KeyRange::EMPTY;

@@ -357,7 +357,9 @@ impl Scanning {
                 let is_search =
                     self.snapshot.is_none() && self.plan.begin_range_search(scan, context);
                 let batch = match self.fragment.as_ref().zip(context.kv.spread()) {
-                    Some((fragment, spread)) => spread.sift(scan, fragment).await.sql(),
+                    Some((fragment, spread)) => {
+                        spread.sift(scan, fragment).await.map_err(crate::error::read_error)
+                    }
                     None => match &self.snapshot {
                         Some(snapshot) => Box::pin(snapshot.scan(context.kv, scan)).await,
                         None => context.kv.scan(scan).await.sql(),

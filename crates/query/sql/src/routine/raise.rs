@@ -6,6 +6,7 @@ use rookery_value::{Error, Notice, Report, Result, Severity, SqlState, Type, Val
 use super::Datum;
 use super::interpreter::{Flow, Interpreter};
 use crate::catalog::{Language, Oid};
+use crate::error::{KvResult, UNCATCHABLE};
 
 /// The routine of an error that RAISE gave, as in PostgreSQL.
 const RAISED: &str = "exec_stmt_raise";
@@ -15,11 +16,16 @@ const CONTEXT_BYTES_MAX: usize = 8 << 10;
 impl<'a> Interpreter<'a, '_> {
     /// Runs a block that has handlers, under a savepoint unless it can have nothing to undo.
     pub async fn attempt(&mut self, block: &'a Block) -> Result<Flow> {
+        self.await_writes().await?;
         let settings = self.context.session.save_settings();
         let count = usize::from(self.context.state.nesting.admits_writes());
         let savepoint = self.context.savepoints(count, None).pop();
         let began = self.context.state.routine_work;
-        let masked = match self.steps(&block.body).await {
+        let mut outcome = self.steps(&block.body).await;
+        if outcome.is_ok() {
+            outcome = self.await_writes().await.and(outcome);
+        }
+        let masked = match outcome {
             Ok(flow) => {
                 savepoint.inspect(|savepoint| self.context.release(savepoint));
                 return Ok(flow);
@@ -54,9 +60,20 @@ impl<'a> Interpreter<'a, '_> {
         flow
     }
 
+    /// At both ends of a block, so that its handlers get the errors of its own writes, and of no others.
+    async fn await_writes(&mut self) -> Result<()> {
+        match self.context.kv.spread() {
+            Some(spread) if !self.context.state.nesting.never_waits => {
+                spread.flush_writes().await.sql()
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// A conflict, a fault, a cancellation or the end of a budget ends the whole statement.
     fn can_go_on_after(&self, error: &Error) -> bool {
         let is_fatal = error.abort_cause().is_some()
+            || error.routine.as_deref() == Some(UNCATCHABLE)
             || matches!(error.state.class(), "08" | "40" | "53" | "57" | "58" | "RK" | "XX")
             || error.state == SqlState::LOCK_NOT_AVAILABLE
                 && self.context.state.nesting.is_read_only;

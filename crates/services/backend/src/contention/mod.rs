@@ -108,10 +108,10 @@ impl Worker<'_, '_, '_> {
         is_alone: bool,
     ) -> Result<()> {
         let (statement, is_plain_read) = (Some(prepared.id()), prepared.is_pure_read());
-        let lock_timeout = self.session.summary.lock_timeout;
+        let lock_timeout = self.session.undoable.summary.lock_timeout;
         let mut advice = Advice { statement, is_plain_read, lock_timeout, ..Advice::default() };
         let mut to_sort = Vec::new();
-        if !is_alone && !self.session.summary.is_read_only {
+        if !is_alone && !self.session.undoable.summary.is_read_only {
             let (owner, predictor) = (self.open.kv.owner(), &self.open.attachment.predictor);
             let new =
                 || Box::new(Scheduling::new(predictor.clone(), self.session.surroundings(), owner));

@@ -157,6 +157,10 @@ impl Spread for Traced {
         self.inner_spread().recount().await;
     }
 
+    async fn flush_writes(&mut self) -> Result<()> {
+        self.inner_spread().flush_writes().await
+    }
+
     async fn prefetch_reads(&mut self, reads: Vec<rookery_kv::Read>) -> Result<()> {
         self.inner_spread().prefetch_reads(reads).await
     }

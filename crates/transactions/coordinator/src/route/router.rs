@@ -12,6 +12,7 @@ use rookery_layout::{Destination, Layout, Owners, PartitionId, Placement};
 use rookery_transaction::Drawn;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::Redirect;
 use crate::route::claims::Claims;
 use crate::route::fresh::{self, FreshKeys, Origin};
 use crate::route::merge::Merge;
@@ -19,7 +20,6 @@ use crate::route::parents::Parents;
 use crate::route::prefetch::{Found, Prefetch, Wanted};
 use crate::two_phase::branches::Branches;
 use crate::two_phase::op::{Lookup, Op};
-use crate::Redirect;
 
 pub(crate) const WHEREABOUTS_MAX: usize = 4096;
 

@@ -780,6 +780,7 @@ impl Transaction for SplitTransaction {
         (*whereabouts, *parents, *vouchers, *fresh) = Default::default();
         self.savepoints = savepoint.0;
         self.growth.restore(savepoint);
+        self.abandon_writes();
         self.mark(Mark::RollbackTo(savepoint));
         self.unsent.push_back(Unsent::Undo);
     }
@@ -921,6 +922,10 @@ impl Spread for SplitTransaction {
 
     async fn recount(&mut self) {
         self.site.recount(&self.coordinator).await;
+    }
+
+    async fn flush_writes(&mut self) -> kv::Result<()> {
+        self.branches().await?.flush().await
     }
 
     async fn prefetch_reads(&mut self, reads: Vec<Read>) -> kv::Result<()> {

@@ -2,6 +2,9 @@
 //!
 //! An op that has no answer waits in its member's queue and leaves with the next that has. All
 //! queues are emptied before a statement's result goes out, so an error never outlives its statement.
+//!
+//! QUEUE-1. No write is queued when a savepoint is made. A member skips all writes behind one that
+//!          fails, and a rollback to the latest savepoint then undoes no less than was skipped.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -58,6 +61,12 @@ pub(crate) enum Mode {
     Reading,
     Writing,
     Snapshot,
+}
+
+impl Branch {
+    fn is_flush_due(&self) -> bool {
+        self.queue.len() >= QUEUE_MARKS_MAX || self.has_queued_writes()
+    }
 }
 
 impl Branches {
@@ -155,7 +164,10 @@ impl Branches {
                 self.update_lock_waits = Duration::ZERO;
                 self.members.values_mut().for_each(|it| it.visited = false);
             }
-            Mark::Savepoint => self.savepoints += 1,
+            Mark::Savepoint => {
+                assert!(self.members.values().all(|it| it.queue_bytes == 0), "QUEUE-1");
+                self.savepoints += 1;
+            }
             Mark::RollbackTo(savepoint) => self.savepoints = savepoint.0,
             Mark::KeepLocks(_) | Mark::WaitedForUpdateLocks(_) => {}
             Mark::Release(savepoint) => self.savepoints = savepoint.0 - 1,
@@ -395,9 +407,7 @@ impl Branches {
 
     /// Sends the queued writes, so that all locks are held.
     pub async fn flush(&mut self) -> kv::Result<()> {
-        self.broadcast(&self.members_that(|_, it| it.has_queued_writes()), Op::Flush)
-            .await
-            .map(drop)
+        self.broadcast(&self.members_that(|_, it| it.is_flush_due()), Op::Flush).await.map(drop)
     }
 
     /// OVERTAKE-2. Call it after [`Branches::flush`].
@@ -430,7 +440,10 @@ impl Branches {
 
     /// Drops the queued writes of a statement that has failed, which could only wait or fail too.
     pub fn abandon_writes(&mut self) {
-        self.members.values_mut().for_each(|member| member.queue.retain(|op| !op.writes()));
+        for member in self.members.values_mut().filter(|it| it.queue_bytes > 0) {
+            member.queue.retain(|op| !op.writes());
+            member.queue_bytes = 0;
+        }
     }
 
     /// Asks every member whether its locks still stand.
@@ -454,8 +467,7 @@ impl Branches {
             if locking && member.read && !member.confirmed {
                 return Some((partition, Op::Reconfirm));
             }
-            let due = member.has_queued_writes() || member.queue.len() >= QUEUE_MARKS_MAX;
-            due.then_some((partition, Op::Flush))
+            member.is_flush_due().then_some((partition, Op::Flush))
         });
         let ops: Vec<_> = ops.collect();
         if !ops.is_empty() {

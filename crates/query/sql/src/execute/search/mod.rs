@@ -398,7 +398,11 @@ impl Look {
         context: &mut Context<'_>,
     ) -> Result<()> {
         for range in &ranges {
-            let claims = context.kv.claims(self.plan.index(), range, delay).await.sql()?;
+            let claims = context
+                .kv
+                .claims(self.plan.index(), range, delay)
+                .await
+                .map_err(crate::error::read_error)?;
             let is_of_one_entry = |range: &KeyRange| *range == KeyRange::only(&range.start);
             let claims = claims.into_iter().filter(|it| it.1.is_claim());
             let entries = claims.map(|it| it.0).filter(is_of_one_entry);

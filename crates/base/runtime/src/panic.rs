@@ -20,7 +20,7 @@ use std::thread;
 
 use bytes::Bytes;
 
-/// What a node that is ending of a panic tells every gateway, lest one send the cause to the next leader.
+/// What a node that is ending of a panic or a crash tells every gateway, lest one send the cause to the next leader.
 pub static FATAL_PANIC: Bytes = Bytes::from_static(b"fatal panic");
 
 thread_local! {

@@ -14,7 +14,7 @@
 //!     the transaction, so nothing that it has seen can change.
 //!     One that was lost with its leader is sent again once, marked, and gets a small budget.
 //!     One that panicked is not sent again, nor is one that may have done what no rollback undoes.
-//!     Nor is one that was under way when a node said that a panic was ending it: it may be the cause.
+//!     Nor is one that was under way when a node said that a panic or a crash was ending it: it may be the cause.
 //! O6. A request is never abandoned. To stop a step, the node that has it is asked to, though that may
 //!     no longer lead, and its answer is awaited. One that has yet to leave this node is taken back.
 //! O7. A node that is cut off from the replicas still tries once, since it may be mistaken, but then

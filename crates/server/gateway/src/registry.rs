@@ -257,7 +257,11 @@ type Cancellation = (i32, i32, bool);
 
 #[async_trait]
 impl Service for SessionRegistry {
-    async fn answer(&self, _caller: Caller, request: Bytes) -> Bytes {
+    async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
+        if request == FATAL_PANIC {
+            self.receive(caller.node, request);
+            return Bytes::new();
+        }
         let was_found = match format::decode::<Cancellation>(&request) {
             Ok((pid, secret, true)) => self.cancel_nearby(pid, secret).await,
             Ok((pid, offered, false)) => {

@@ -8,6 +8,7 @@
 mod audit;
 mod backup_store;
 mod config;
+mod crash;
 mod credentials;
 mod cutter;
 mod disk;

@@ -119,6 +119,14 @@ impl TcpNetwork {
         peers.iter().for_each(|peer| peer.send(service, message.clone()));
     }
 
+    /// [`TcpNetwork::broadcast`], which blocks until every peer has answered or is lost.
+    pub fn broadcast_and_wait(&self, service: ServiceId, message: &Bytes) {
+        self.broadcast(service, message);
+        let peers = Vec::from_iter(self.peers.read().values().cloned());
+        let answers = peers.iter().flat_map(|peer| peer.call(service, message.clone()));
+        futures::executor::block_on(futures::future::join_all(answers));
+    }
+
     fn this(&self) -> Arc<TcpNetwork> {
         self.this.upgrade().expect("a network is only ever used through its Arc")
     }

@@ -484,7 +484,10 @@ impl Backend {
         Lines::of(&*open).prefetch_to_write();
         open.budget.resume();
         open.last_step = step.id;
-        open.resent.take_if(|_| !matches!(step.work, Work::Continue));
+        if !matches!(step.work, Work::Continue) {
+            // It was lost while it tried another anchor.
+            open.resent = step.is_resent.then(Resent::new);
+        }
         Ok(open)
     }
 

@@ -32,8 +32,10 @@ impl Wire {
         let names = ["user", config.get_user().unwrap(), "database", config.get_dbname().unwrap()];
         let mut wire = Wire::dial(url);
         wire.send_opening(3 << 16, &strings(&[&names, parameters, &[""]].concat()));
-        let mut scram =
-            ScramSha256::new(config.get_password().unwrap(), ChannelBinding::unsupported());
+        let mut scram = ScramSha256::new(
+            config.get_password().unwrap_or_default(),
+            ChannelBinding::unsupported(),
+        );
         loop {
             let (tag, body) = wire.receive().ok_or("closed")?;
             match (tag, &body[..]) {

@@ -360,6 +360,7 @@ impl Session {
         let lock_timeout = self.settings.summary().lock_timeout;
         let (mut blockers, mut last_wait) = (Blockers::default(), None::<Duration>);
         loop {
+            let fatal_panics = self.gateway.registry.fatal_panics();
             self.remote.reset().await;
             self.watch().check()?;
             let (began, work) =
@@ -375,6 +376,10 @@ impl Session {
             let error = match attempt {
                 Ok(_) => return Ok(()),
                 Err(error) if !PASSING.contains(&error.state) => return Err(error),
+                // O5.
+                Err(error) if is_retryable(&error) && fatal_panics != self.gateway.registry.fatal_panics() => {
+                    return Err(error);
+                }
                 Err(error) => error,
             };
             let has_waited = error.state == SqlState::LOCK_NOT_AVAILABLE;

@@ -1,8 +1,8 @@
-//! A transaction that has inserted a header, and then follows the rest of its rows to another anchor.
+//! A transaction that has inserted a header, and then finds the rest of its rows at another partition.
 
 use futures::future::join;
 use rookery_control::api::Cut;
-use tokio_postgres::Client;
+use tokio_postgres::{Client, SimpleQueryMessage};
 
 use super::{Story, ask, number, play};
 
@@ -11,6 +11,9 @@ const SCRIPT: &str = "
     CREATE TABLE posting (id serial PRIMARY KEY, at timestamptz DEFAULT now());
     CREATE TABLE entry (id serial PRIMARY KEY, posting int REFERENCES posting, account int REFERENCES account);
     CREATE INDEX ON entry (posting);
+    CREATE FUNCTION credit(who int, OUT has int) LANGUAGE plpgsql AS $$
+        BEGIN UPDATE account SET coins = coins + 1 WHERE id = who RETURNING coins INTO has;
+        EXCEPTION WHEN others THEN has := -1; END $$;
     INSERT INTO account SELECT generate_series(1000, 1039)";
 const HEADER: &str = "BEGIN; INSERT INTO posting DEFAULT VALUES RETURNING id, at";
 
@@ -33,6 +36,21 @@ async fn post(client: &Client, turns: std::ops::Range<i64>) {
     }
 }
 
+/// Each header would be written otherwise if its statement were run again.
+async fn told_is_stored(it: &Story, client: &Client) {
+    for (turn, (comparison, rows)) in (1000..1016).zip([("<", 1), (">", 0)].into_iter().cycle()) {
+        let is_timely = format!("clock_timestamp() {comparison} now() + interval '1 s'");
+        ask(client, "BEGIN").await.unwrap();
+        let insert = format!("INSERT INTO posting (id) SELECT {turn} WHERE {is_timely}");
+        let told = client.simple_query(&insert).await.unwrap();
+        assert!(matches!(told[..], [SimpleQueryMessage::CommandComplete(count)] if count == rows));
+        it.wait(2000).await;
+        number(client, &pay(turn, "coins + 1")).await;
+        let stored = format!("COMMIT; DELETE FROM posting WHERE id = {turn} RETURNING id");
+        assert_eq!(ask(client, &stored).await.unwrap().len() as u64, rows, "{insert}");
+    }
+}
+
 async fn headers(it: Story) {
     let (client, other) = (it.connect().await, it.connect().await);
     ask(&client, SCRIPT).await.unwrap();
@@ -41,29 +59,34 @@ async fn headers(it: Story) {
     // Its leader may have changed, which skips values.
     ask(&client, "SELECT setval('posting_id_seq', 399)").await.unwrap();
     post(&client, 400..420).await;
-    assert_eq!(it.crossing(post(&client, 420..460)).await, 0.0);
-    // P4: this would wait at the first anchor for its own header.
+    assert!(it.crossing(post(&client, 420..460)).await > 0.0);
+    // It sees its own header, and does not wait for that.
     for turn in 460..468 {
         assert_eq!(number(&client, HEADER).await, turn);
         let count = pay(turn, "(SELECT count(*) FROM posting WHERE posting.id > -account.id)");
         assert_eq!(number(&client, &format!("{count}; COMMIT")).await, turn);
     }
-    // And a long wait for another's lock is no error.
-    for turn in 468..472 {
+    // A long wait for another's lock is no error, for the client or for a handler.
+    for turn in 468..484 {
+        let credit = match turn % 2 {
+            0 => pay(turn, "coins + 1"),
+            _ => format!("SELECT credit({})", 1000 + turn * 7 % 40),
+        };
         number(&other, &format!("BEGIN; {}", pay(turn, "0"))).await;
         number(&client, HEADER).await;
         let release = async {
             it.wait(1000).await;
             ask(&other, "COMMIT").await.unwrap();
         };
-        assert_eq!(join(number(&client, &pay(turn, "coins + 1")), release).await.0, 1);
+        assert_eq!(join(number(&client, &credit), release).await.0, 1);
         ask(&client, "ROLLBACK").await.unwrap();
     }
+    told_is_stored(&it, &client).await;
     it.split(Cut::Hash).await;
     assert_eq!(number(&client, "SELECT count(*) FROM posting").await, 467);
 }
 
 #[test]
-fn a_header_goes_along_to_its_entries_with_the_id_that_its_client_was_given() {
+fn a_header_is_committed_as_its_client_was_told_wherever_its_entries_are() {
     play(0, headers);
 }

@@ -235,7 +235,7 @@ impl Command {
     }
 }
 
-fn set_locale(name: &str, url: &str, locale: &str) -> Result<()> {
+pub fn set_locale(name: &str, url: &str, locale: &str) -> Result<()> {
     let statement = format!("ALTER DATABASE \"{name}\" SET rookery.locale = '{locale}'");
     let server = crate::import::connection::Server::parse(url)?;
     let set = || anyhow::Ok(server.connect()?.batch_execute(&statement)?);

@@ -38,7 +38,8 @@ fn insert(table: &Table, row: &[Value]) -> String {
     }
 }
 
-/// Without a key, rows are compared as text, since not every type has an equality.
+/// Without a key, rows are compared as text, since not every type has an equality. That can
+/// find too many: `(,)` is null, and a cast drops the blanks that end a `bpchar`.
 fn condition(table: &Table, row: &[Value]) -> String {
     let identifying = table.columns.iter().zip(row).filter(|it| it.0.is_key || !table.has_key);
     let test = |(Column { name, ty, is_key, .. }, value): (&Column, &Value)| match value {
@@ -92,7 +93,7 @@ impl<'a> Script<'a> {
         }
     }
 
-    /// For what no UPDATE or DELETE can do. Rows that are equal all go, and all but one are put back.
+    /// For what no UPDATE or DELETE can do. All rows that are found go, and all but the one that is meant are put back.
     fn replace(
         &mut self,
         target: &mut Client,
@@ -108,13 +109,13 @@ impl<'a> Script<'a> {
             table.name,
             condition(table, old)
         );
-        let mut is_first = true;
+        let mut is_missing = true;
         for message in target.simple_query(&removal)? {
             let SimpleQueryMessage::Row(row) = message else { continue };
             let mut row = Vec::from_iter(
                 (0..table.columns.len()).map(|it| row.get(it).map_or(Value::Null, Value::Text)),
             );
-            if std::mem::take(&mut is_first) {
+            if (table.has_key || row == old) && std::mem::take(&mut is_missing) {
                 let Some(new) = new else { continue };
                 row.iter_mut()
                     .zip(new)
@@ -123,8 +124,15 @@ impl<'a> Script<'a> {
             }
             self.push(target, table, &insert(table, &row))?;
         }
-        ensure!(!is_first, missing(table));
+        ensure!(!is_missing, missing(table));
         Ok(())
+    }
+
+    pub fn empty(&mut self, target: &mut Client, table: &Table) -> Result<()> {
+        self.run(target)?;
+        // TRUNCATE is refused while checks are pending, as those of earlier commits may be.
+        let command = if table.has_deferrable_constraint { "DELETE FROM" } else { "TRUNCATE" };
+        Ok(target.batch_execute(&format!("{command} {}", table.name))?)
     }
 
     fn push(&mut self, target: &mut Client, table: &'a Table, statement: &str) -> Result<()> {

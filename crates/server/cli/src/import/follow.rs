@@ -2,9 +2,10 @@
 //!
 //! They are only peeked at in the slot, which is advanced once they have been committed here (IMPORT-2).
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use postgres::Client;
 use postgres::fallible_iterator::FallibleIterator;
 use postgres::types::{PgLsn, ToSql};
@@ -13,9 +14,9 @@ use postgres_protocol::escape::escape_identifier;
 use super::changes::Script;
 use super::connection::Server;
 use super::pgoutput::Message;
-use super::progress::{Progress, SCHEMA, SCHEMA_CHANGED};
-use super::rows::differing;
-use super::schema::{Phase, Schema};
+use super::progress::{COMMITTED_LATE, Phase, Progress, SCHEMA, SCHEMA_CHANGED};
+use super::rows::{Checksums, compare};
+use super::schema::{Schema, Stage};
 use super::source::{Snapshot, Source, Table};
 use crate::output::{size, spinner};
 
@@ -59,6 +60,8 @@ impl<'a, 'b> Follower<'a, 'b> {
         let (mut script, mut commit, mut last, mut count) =
             (Script::default(), None, progress.lsn, 0);
         let find = |oid| tables.iter().find(|it| it.oid == oid).context(SCHEMA_CHANGED);
+        // By table, which of the columns that are sent are not generated.
+        let mut written = BTreeMap::<u32, Vec<bool>>::new();
         while let Some(row) = rows.next()? {
             let is_new = |table| {
                 commit.is_some_and(|(xid, lsn)| {
@@ -75,16 +78,20 @@ impl<'a, 'b> Follower<'a, 'b> {
                 }
                 Message::Commit { end_lsn } => last = last.max(end_lsn),
                 Message::Relation { table, columns } => {
-                    let known = find(table)?.columns.iter().map(|it| it.name.clone());
-                    ensure!(known.eq(columns.into_iter().map(escape_identifier)), SCHEMA_CHANGED);
+                    let Table { columns: known, generated, .. } = find(table)?;
+                    let sent = columns.into_iter().map(escape_identifier);
+                    let is_written = |name: &String| !generated.contains(name);
+                    written.insert(table, sent.clone().map(|it| is_written(&it)).collect());
+                    let known = known.iter().map(|it| it.name.clone());
+                    ensure!(known.eq(sent.filter(is_written)), SCHEMA_CHANGED);
                 }
-                Message::Change { table, change } if is_new(table) => {
+                Message::Change { table, mut change } if is_new(table) => {
+                    change.keep_columns(written.get(&table).context(SCHEMA_CHANGED)?);
                     script.add(target, find(table)?, change)?
                 }
                 Message::Truncate(emptied) => {
-                    script.run(target)?;
                     for table in emptied.into_iter().filter(|&it| is_new(it)) {
-                        target.batch_execute(&format!("TRUNCATE {}", find(table)?.name))?;
+                        script.empty(target, find(table)?)?;
                     }
                 }
                 Message::Change { .. } | Message::Other => {}
@@ -104,7 +111,7 @@ impl<'a, 'b> Follower<'a, 'b> {
                 format!("UPDATE {SCHEMA}.progress SET lsn = lsn WHERE lsn = {}", self.progress.lsn);
             ensure!(
                 self.target.execute(&claim, &[])? == 1,
-                "an earlier attempt has committed late; run the command again"
+                COMMITTED_LATE
             );
             let (lsn, has_more) = self.apply(end, None)?;
             self.target
@@ -157,10 +164,10 @@ impl<'a, 'b> Follower<'a, 'b> {
         }
     }
 
-    /// The comparison is made once, while the source is still in use. The new database takes just the commits of
+    /// The first comparison is made while the source is still in use. The new database takes just the commits of
     /// one snapshot there, in a transaction that it then rolls back.
     pub fn catch_up_and_compare(&mut self, server: &Server) -> Result<()> {
-        if !self.progress.is_compared {
+        if self.progress.phase == Phase::Copying {
             let copied_by = self.flush()?;
             let catching_up = spinner("catching up".into());
             self.advance_to(copied_by)?;
@@ -170,28 +177,23 @@ impl<'a, 'b> Follower<'a, 'b> {
             let (snapshot, end) = (Snapshot::take(self.tables, &mut reader)?, self.flush()?);
             self.target.batch_execute("BEGIN; SET CONSTRAINTS ALL DEFERRED")?;
             self.apply(end, Some(&snapshot))?;
-            if let Some(tables) = differing(&mut reader, self.target, self.tables)? {
-                bail!(
-                    "the rows of {tables} are not as the source has them; give --cancel, and begin again"
-                );
-            }
-            self.target.batch_execute("ROLLBACK")?;
-            self.target
-                .batch_execute(&format!("UPDATE {SCHEMA}.progress SET is_compared = true"))?;
+            compare(&mut reader, self.target, self.tables)?;
+            self.target.batch_execute("ROLLBACK; BEGIN")?;
+            self.progress.advance(self.target, Phase::Following)?;
         }
         self.catch_up()
     }
 
-    /// After this, clients may use the new database.
-    pub fn take_the_rest(&mut self, server: &Server) -> Result<()> {
+    /// After this, clients may use the new database. Returns the rows that both sides then have.
+    pub fn take_the_rest(&mut self, server: &Server) -> Result<Checksums> {
         self.source.refuse_writes()?; // IMPORT-4
         let (schema, end) = (Schema::dump(server)?, self.flush()?);
         self.progress.check_schema(&schema)?;
         self.advance_to(end)?;
+        let checksums = compare(&mut self.source.client, self.target, self.tables)?; // IMPORT-5
         self.target.batch_execute(&format!("BEGIN; {}", self.source.sequences()?.concat()))?;
-        schema.create(Phase::Last, self.target)?;
-        Ok(self
-            .target
-            .batch_execute(&format!("UPDATE {SCHEMA}.progress SET is_finished = true; COMMIT"))?)
+        schema.create(Stage::Last, self.target)?;
+        self.progress.advance(self.target, Phase::Switched(checksums.clone()))?;
+        Ok(checksums)
     }
 }

@@ -9,10 +9,16 @@
 //!           same command goes on after any failure, from any machine.
 //! IMPORT-3. Foreign keys and triggers are created last, since the source's changes hold their effects.
 //! IMPORT-4. The source is read-only before its last changes are taken.
+//! IMPORT-5. Clients are sent to the new database only once all its rows have been compared with those
+//!           of the read-only source. Its phase records that, and never goes back.
+//! IMPORT-6. The new database is dropped, or the source made writable again, only on proof that no
+//!           client was sent there: by that phase, or because the database is empty.
+//! IMPORT-7. Until then the source takes every statement that it took before, and none waits long.
 
 mod changes;
 pub mod connection;
 mod follow;
+mod footprint;
 mod pgoutput;
 mod progress;
 mod rows;
@@ -29,13 +35,14 @@ use serde_json::json;
 use ureq::http::{Method, StatusCode};
 
 use crate::client::Client;
-use crate::db::{dropped, parse_size};
+use crate::db::{dropped, parse_size, set_locale};
 use crate::output::{Output, spinner};
 use connection::{Server, is_transient};
 use follow::Follower;
-use progress::Progress;
+use progress::{Phase, Progress};
+use rows::Checksums;
 use schema::Schema;
-use source::Source;
+use source::{Locale, Source};
 
 /// So long a server may be away before the command gives up.
 const OUTAGE_MAX: Duration = Duration::from_secs(120);
@@ -56,6 +63,9 @@ pub struct Import {
     /// Give the import up: drop the new database, and the source's replication slot
     #[arg(long, conflicts_with = "finish")]
     cancel: bool,
+    /// Only take the import's slot and publication from the source. Both databases stay as they are
+    #[arg(long, conflicts_with_all = ["finish", "cancel"])]
+    detach: bool,
     /// How large it may grow [default: twice the source's size]
     #[arg(long, value_parser = parse_size)]
     size: Option<u64>,
@@ -72,10 +82,10 @@ impl Import {
         let server = Server::parse(&self.from)
             .context("--from looks like postgres://user:password@host/database")?;
         drop(server.connect().context("cannot connect to the source")?);
-        let mut failing_since = Instant::now();
+        let (mut failing_since, mut outcome) = (Instant::now(), None);
         loop {
             let began = Instant::now();
-            match self.attempt(api, &server) {
+            match self.attempt(api, &server, &mut outcome) {
                 Err(error) if is_transient(&error) => {
                     if began.elapsed() > OUTAGE_MAX / 2 {
                         failing_since = Instant::now();
@@ -87,52 +97,92 @@ impl Import {
                     eprintln!("trying again, after: {error:#}");
                     sleep(RETRY_PAUSE);
                 }
-                outcome => return outcome,
+                ended => return ended,
             }
         }
     }
 
-    fn attempt(&self, api: &Client, server: &Server) -> Result<Output> {
+    /// `outcome` is kept for the next attempt, since the source forgets the import when that leaves it.
+    fn attempt(&self, api: &Client, server: &Server, outcome: &mut Option<Output>) -> Result<Output> {
         let (name, mut source) = (&self.name, Source::open(server, &self.name)?);
-        let key = match source.import_key()? {
-            Some(key) => key,
-            None if self.cancel => bail!("that database is not being imported as {name:?}"),
-            None => self.begin(api, &mut source)?,
-        };
-        if self.cancel {
-            return self.cancel(api, &mut source, &key);
+        let report = |text: String| Output::new(&json!({ "name": name }), text);
+        if outcome.is_none() {
+            let key = match source.import_key()? {
+                Some(key) => key,
+                None if self.cancel || self.detach => {
+                    bail!("that database is not being imported as {name:?}")
+                }
+                None => self.begin(api, &mut source)?,
+            };
+            *outcome = Some(if self.detach {
+                report(format!("{name} is detached from its source"))
+            } else if self.cancel {
+                self.cancel(api, &mut source, &key)?;
+                report(format!("the import of {name} is called off"))
+            } else {
+                let ended = self.go_on(api, &mut source, &key);
+                let Some(created) = ended.map_err(|error| with_advice(error, &mut source))? else {
+                    return Ok(report(format!("another command has taken the import of {name} over")));
+                };
+                Output::new(&created, &created.url)
+            });
         }
-        let created = self.create(api, &mut source, &key)?;
+        source.leave()?;
+        Ok(outcome.take().expect("it was set above"))
+    }
+
+    /// From whichever phase the import is in. `None` if it has left the rest to another command.
+    fn go_on(&self, api: &Client, source: &mut Source, key: &str) -> Result<Option<CreatedDatabase>> {
+        let (server, created) = (source.server, self.create(api, source, key)?);
         let destination = Server::parse(&created.url)?;
         let (mut target, schema) = (destination.connect()?, Schema::dump(server)?);
         let progress = match Progress::read(&mut target)? {
-            Some(progress) => Some(progress).filter(|it| !it.is_finished),
-            None if source.is_finished()? => None,
-            None => Some(self.prepare(api, &created, (&mut source, &mut target), &schema)?),
+            Some(progress) => progress,
+            None if source.is_finished()? => return Ok(Some(created)),
+            None => self.prepare(api, &created, (source, &mut target), &schema)?,
         };
-        if let Some(progress) = progress {
+        let checksums = if let Phase::Switched(checksums) = progress.phase {
+            // A standby that has taken the source's place may not have heard.
+            if !source.refuses_writes()? {
+                source.refuse_writes()?;
+                check_unchanged(source, &checksums)?;
+            }
+            checksums
+        } else {
+            source.allow_writes()?;
             progress.check_schema(&schema)?;
             let tables = source.tables()?;
+            source.check_published(&tables)?;
             rows::copy((server, &destination), &tables, &progress)?;
             schema.create_indexes(&mut target)?;
-            let mut follower = Follower::new(&mut source, &mut target, &tables)?;
+            let mut follower = Follower::new(source, &mut target, &tables)?;
             follower.catch_up_and_compare(server)?;
             if !self.finish {
-                return self.follow(follower);
+                return self.follow(follower).map(|()| None);
             }
-            self.switch_over(follower, (server, &destination), &created)?;
-        }
-        schema.validate_foreign_keys(&mut target)?;
+            follower.take_the_rest(server).or_else(|error| {
+                // Any other error may have hidden the commit of the switch.
+                if !is_transient(&error) {
+                    follower.source.allow_writes()?;
+                }
+                Err(error)
+            })?
+        };
+        eprintln!("the source is read-only, and clients can now use {}", created.url);
+        let unchanged = check_unchanged(source, &checksums);
+        schema.validate_foreign_keys(&mut target).and(unchanged)?;
         source.note_finished()?;
         Progress::remove(&mut target)?;
-        source.leave()?;
-        Ok(Output::new(&created, &created.url))
+        Ok(Some(created))
     }
 
     fn begin(&self, api: &Client, source: &mut Source) -> Result<String> {
         source.check_replication()?;
         match api.get::<Database>(&["databases", &self.name, "state"]) {
-            Ok(_) => bail!("database {:?} already exists; choose another name", self.name),
+            Ok(_) => bail!(
+                "database {:?} already exists; unless its import has just ended, choose another name",
+                self.name
+            ),
             Err(error) if error.has_status(StatusCode::NOT_FOUND) => {}
             Err(error) => return Err(error.into()),
         }
@@ -154,23 +204,42 @@ impl Import {
         Ok(api.call_with_key(key, Method::POST, &["databases"], &order)?)
     }
 
-    fn cancel(&self, api: &Client, source: &mut Source, key: &str) -> Result<Output> {
-        let name = &self.name;
-        // One of that name that the key does not open is somebody else's.
-        match self.create(api, source, key) {
-            Ok(created) => {
-                let progress = Progress::read(&mut Server::parse(&created.url)?.connect()?)?;
-                let is_finished =
-                    source.is_finished()? || progress.is_some_and(|it| it.is_finished);
-                ensure!(!is_finished, "{name} is in use already; give --finish to tidy up");
-                dropped::drop_database(api, name)?;
-            }
+    /// IMPORT-6.
+    fn cancel(&self, api: &Client, source: &mut Source, key: &str) -> Result<()> {
+        let in_use = format!("{} is in use already; give --finish to tidy up", self.name);
+        ensure!(!source.is_finished()?, in_use);
+        let created = match self.create(api, source, key) {
+            Ok(created) => created,
             Err(error) if is_transient(&error) => return Err(error),
-            Err(error) => eprintln!("no database is dropped: {error:#}"),
+            Err(error) if source.refuses_writes()? => {
+                let doubt = "cannot tell whether the new database is in use, so nothing is changed";
+                return Err(with_advice(error.context(doubt), source));
+            }
+            // One of that name that the key does not open may be somebody else's.
+            Err(error) => {
+                eprintln!("no database is dropped: {error:#}");
+                return Ok(());
+            }
+        };
+        let mut target = Server::parse(&created.url)?.connect()?;
+        match Progress::read(&mut target)? {
+            Some(progress) => ensure!(!matches!(progress.phase, Phase::Switched(_)), in_use),
+            None => Progress::check_unused(&mut target)?,
         }
         source.allow_writes()?;
-        source.leave()?;
-        Ok(Output::new(&json!({ "name": name }), format!("the import of {name} is called off")))
+        dropped::drop_database(api, &self.name).map(drop)
+    }
+
+    /// Has the new database order text as the source does. Returns the fault, if it cannot.
+    fn adopt_locale(&self, source: &mut Source, url: &str) -> Result<Option<String>> {
+        let Some(Locale { tag, is_icu }) = source.locale()? else { return Ok(None) };
+        if let Err(error) = rookery_function::check_locale(&tag) {
+            return Ok(Some(format!("locale {tag}: {}", error.message)));
+        }
+        if !is_icu {
+            eprintln!("text will be ordered by ICU's locale {tag}, which differs from the source's in details such as punctuation");
+        }
+        set_locale(&self.name, url, &tag).map(|()| None)
     }
 
     /// If anything would not work, it lists all that, and leaves nothing on either side.
@@ -181,7 +250,9 @@ impl Import {
         (source, target): (&mut Source, &mut postgres::Client),
         schema: &Schema,
     ) -> Result<Progress> {
-        let mut faults = [source.faults()?, schema.faults(target)?].concat();
+        Progress::check_unused(target)?;
+        let mut faults = Vec::from_iter(self.adopt_locale(source, &created.url)?);
+        faults.extend([source.faults()?, schema.faults(target)?].concat());
         if faults.is_empty() {
             match source.publish() {
                 Ok(()) => return Progress::begin(target, schema),
@@ -195,7 +266,7 @@ impl Import {
         bail!("nothing was imported, since the {} thing(s) above would not work", faults.len())
     }
 
-    fn follow(&self, mut follower: Follower) -> Result<Output> {
+    fn follow(&self, mut follower: Follower) -> Result<()> {
         let name = &self.name;
         eprintln!(
             "{name} has all that the source has, and follows it; to switch over, run this again with --finish"
@@ -205,35 +276,27 @@ impl Import {
             follower.catch_up()?;
             sleep(FOLLOW_PAUSE);
         }
-        Ok(Output::new(
-            &json!({ "name": name }),
-            format!("another command has taken the import of {name} over"),
-        ))
-    }
-
-    fn switch_over(
-        &self,
-        mut follower: Follower,
-        (server, destination): (&Server, &Server),
-        created: &CreatedDatabase,
-    ) -> Result<()> {
-        if let Err(error) = follower.take_the_rest(server) {
-            if !is_transient(&error) {
-                follower.source.allow_writes()?;
-            }
-            return Err(error);
-        }
-        // The last comparison reads a snapshot, so that clients need not wait for it.
-        let mut snapshot = destination.connect()?;
-        snapshot.batch_execute(&format!("BEGIN READ ONLY; TABLE {}.progress", progress::SCHEMA))?;
-        eprintln!("the source is read-only, and clients can now use {}", created.url);
-        if let Some(tables) =
-            rows::differing(&mut server.connect()?, &mut snapshot, follower.tables)?
-        {
-            bail!(
-                "the last comparison finds that {tables} differ from the source, which stays read-only"
-            );
-        }
         Ok(())
     }
+}
+
+/// The new database may have changed since the switch, so the source is compared with what both then had.
+fn check_unchanged(source: &mut Source, at_switch: &Checksums) -> Result<()> {
+    let tables = source.tables()?;
+    let now = rows::checksums("reading the source once more", &mut source.client, &tables)?;
+    if let Some(tables) = rows::differing(at_switch, &now) {
+        bail!("the last comparison finds that the source's rows of {tables} differ from those that were imported");
+    }
+    Ok(())
+}
+
+/// Says what a failure has left at the source, if it has left anything.
+fn with_advice(error: anyhow::Error, source: &mut Source) -> anyhow::Error {
+    if is_transient(&error) || source.import_key().is_ok_and(|it| it.is_none()) {
+        return error;
+    }
+    error.context(match source.refuses_writes() {
+        Ok(true) => "the source stays read-only, and keeps its log until --finish succeeds or you give --detach",
+        _ => "the source keeps its log until the import goes on or you give --cancel",
+    })
 }

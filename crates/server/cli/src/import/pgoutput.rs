@@ -34,6 +34,20 @@ pub enum Change<'a> {
     Delete(Vec<Value<'a>>),
 }
 
+impl Change<'_> {
+    /// `wanted` has a flag for each column.
+    pub fn keep_columns(&mut self, wanted: &[bool]) {
+        let (row, other) = match self {
+            Change::Insert(row) | Change::Delete(row) => (row, None),
+            Change::Update { old, new } => (new, old.as_mut()),
+        };
+        for row in other.into_iter().chain([row]) {
+            let mut wanted = wanted.iter();
+            row.retain(|_| wanted.next() == Some(&true));
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Value<'a> {
     Null,

@@ -1,10 +1,11 @@
 //! Copying tables, and comparing them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, Write};
 use std::sync::Mutex;
 use std::thread;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
 use postgres::Client;
 use xxhash_rust::xxh3::xxh3_128;
@@ -26,12 +27,12 @@ fn bar_for<'a>(doing: &str, tables: impl Iterator<Item = &'a Table>) -> Progress
 /// Each as a line of COPY's text.
 fn each_row(
     client: &mut Client,
-    table: &Table,
+    table_or_query: &str,
     bar: &ProgressBar,
     mut take: impl FnMut(&[u8]) -> Result<()>,
 ) -> Result<()> {
     let (mut rows, mut row) =
-        (client.copy_out(&format!("{} TO STDOUT", table.copy()))?, Vec::new());
+        (client.copy_out(&format!("COPY {table_or_query} TO STDOUT"))?, Vec::new());
     for count in 1u64.. {
         row.clear();
         if rows.read_until(b'\n', &mut row)? == 0 {
@@ -77,39 +78,52 @@ fn copy_table(
     let snapshot = Snapshot::take(std::slice::from_ref(table), source)?;
     target.batch_execute("BEGIN")?;
     Progress::note_copied(target, table, &snapshot)?;
-    let mut rows = target.copy_in(&format!("{} FROM STDIN", table.copy()))?;
-    each_row(source, table, bar, |row| Ok(rows.write_all(row)?))?;
+    let written = format!("{} {}", table.name, table.written_columns());
+    let mut rows = target.copy_in(&format!("COPY {written} FROM STDIN"))?;
+    each_row(source, &written, bar, |row| Ok(rows.write_all(row)?))?;
     rows.finish()?;
     target.batch_execute("COMMIT")?;
     Ok(source.batch_execute("COMMIT")?)
 }
 
-/// It does not depend on the order of the rows.
+/// It covers generated columns too, and does not depend on the order of the rows.
 fn checksum(client: &mut Client, table: &Table, bar: &ProgressBar) -> Result<u128> {
     let mut sum = 0u128;
     let add = |row: &[u8]| {
         sum = sum.wrapping_add(xxh3_128(row));
         Ok(())
     };
-    each_row(client, table, bar, add).map(|()| sum)
+    each_row(client, &format!("(TABLE {})", table.name), bar, add).map(|()| sum)
 }
 
-/// The names of the tables whose rows are not the same, as these two sessions see them.
-pub fn differing(
-    source: &mut Client,
-    target: &mut Client,
-    tables: &[Table],
-) -> Result<Option<String>> {
-    let checksums = |client: &mut Client, bar: ProgressBar| -> Result<Vec<_>> {
-        tables.iter().map(|table| checksum(client, table, &bar)).collect()
-    };
+/// By the name of each table.
+pub type Checksums = BTreeMap<String, u128>;
+
+fn checksums_under(bar: &ProgressBar, client: &mut Client, tables: &[Table]) -> Result<Checksums> {
+    tables.iter().map(|table| Ok((table.name.clone(), checksum(client, table, bar)?))).collect()
+}
+
+pub fn checksums(doing: &str, client: &mut Client, tables: &[Table]) -> Result<Checksums> {
+    checksums_under(&bar_for(doing, tables.iter()), client, tables)
+}
+
+/// The names of the tables that are not the same in both.
+pub fn differing(one: &Checksums, other: &Checksums) -> Option<String> {
+    let names = BTreeSet::from_iter(one.keys().chain(other.keys()).map(String::as_str));
+    let names = Vec::from_iter(names.into_iter().filter(|&it| one.get(it) != other.get(it)));
+    (!names.is_empty()).then(|| names.join(", "))
+}
+
+/// Fails unless these two sessions see the same rows.
+pub fn compare(source: &mut Client, target: &mut Client, tables: &[Table]) -> Result<Checksums> {
     let (theirs, ours) = thread::scope(|scope| {
-        let theirs = scope.spawn(|| checksums(source, ProgressBar::hidden()));
-        let ours = checksums(target, bar_for("comparing both sides", tables.iter()));
+        let theirs = scope.spawn(|| checksums_under(&ProgressBar::hidden(), source, tables));
+        let ours = checksums("comparing both sides", target, tables);
         (theirs.join().expect("it does not panic"), ours)
     });
-    let pairs = tables.iter().zip(theirs?.into_iter().zip(ours?));
-    let names =
-        Vec::from_iter(pairs.filter(|(_, (theirs, ours))| theirs != ours).map(|it| &*it.0.name));
-    Ok((!names.is_empty()).then(|| names.join(", ")))
+    let (theirs, ours) = (theirs?, ours?);
+    if let Some(tables) = differing(&theirs, &ours) {
+        bail!("the rows of {tables} are not as the source has them; give --cancel, and begin again");
+    }
+    Ok(ours)
 }

@@ -21,13 +21,13 @@ struct Object {
     /// Such as `table public.account`.
     title: String,
     sql: String,
-    phase: Phase,
+    stage: Stage,
     /// Checks a foreign key against the rows, which `sql` leaves out.
     validation: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Phase {
+pub enum Stage {
     BeforeRows,
     AfterRows,
     /// IMPORT-3.
@@ -39,7 +39,7 @@ impl Object {
     fn filling(&self) -> Option<Object> {
         let name = self.sql.strip_prefix("CREATE MATERIALIZED VIEW ")?.lines().next()?;
         let sql = format!("REFRESH MATERIALIZED VIEW {}", name.strip_suffix(" AS").unwrap_or(name));
-        Some(Object { title: self.title.clone(), sql, phase: Phase::Last, validation: None })
+        Some(Object { title: self.title.clone(), sql, stage: Stage::Last, validation: None })
     }
 
     fn parse(text: &str) -> Option<Object> {
@@ -54,17 +54,17 @@ impl Object {
             |it: &str| it.starts_with("ALTER TABLE ONLY ") && it.contains(" REPLICA IDENTITY ");
         let sql = String::from_iter(sql.split_inclusive('\n').filter(|it| !is_identity(it)));
         let sql = sql.trim();
-        let phase = match kind {
+        let stage = match kind {
             // A table's rows are stored under its primary key.
-            "CONSTRAINT" if sql.contains(" PRIMARY KEY (") => Phase::BeforeRows,
-            "CONSTRAINT" | "INDEX" => Phase::AfterRows,
-            "FK CONSTRAINT" | "CHECK CONSTRAINT" | "TRIGGER" | "COMMENT" => Phase::Last,
-            _ => Phase::BeforeRows,
+            "CONSTRAINT" if sql.contains(" PRIMARY KEY (") => Stage::BeforeRows,
+            "CONSTRAINT" | "INDEX" => Stage::AfterRows,
+            "FK CONSTRAINT" | "CHECK CONSTRAINT" | "TRIGGER" | "ROW SECURITY" | "COMMENT" => Stage::Last,
+            _ => Stage::BeforeRows,
         };
         let mut object = Object {
             title: format!("{} {place}{name}", kind.to_lowercase()),
             sql: sql.into(),
-            phase,
+            stage,
             validation: None,
         };
         if kind == "FK CONSTRAINT" && !sql.ends_with(" NOT VALID;") {
@@ -96,17 +96,23 @@ impl Schema {
             "--encoding=UTF8",
         ]);
         command.envs(source.config.get_password().map(|it| ("PGPASSWORD", OsStr::from_bytes(it))));
+        let options = std::env::var("PGOPTIONS").unwrap_or_default();
+        command.env("PGOPTIONS", options + " -c standard_conforming_strings=on");
         let dumped = command.arg("--dbname").arg(&source.url_without_password).output();
         let dumped = dumped.context("cannot run pg_dump; install PostgreSQL's client programs")?;
         ensure!(dumped.status.success(), "{}", String::from_utf8_lossy(&dumped.stderr));
         let text = String::from_utf8(dumped.stdout)?;
+        ensure!(
+            text.contains("\nSET standard_conforming_strings = on;\n"),
+            "pg_dump has doubled backslashes; add -cstandard_conforming_strings=on to the URL's options"
+        );
         let text = text
             .rsplit_once("\n--\n-- PostgreSQL database dump complete")
             .map_or(&*text, |it| it.0);
         let objects: Option<Vec<_>> = text.split(HEADING).skip(1).map(Object::parse).collect();
         let mut objects = objects.context("cannot follow what pg_dump wrote")?;
         objects.extend(Vec::from_iter(objects.iter().filter_map(Object::filling)));
-        objects.sort_by_key(|it| it.phase);
+        objects.sort_by_key(|it| it.stage);
         Ok(Schema(objects))
     }
 
@@ -136,8 +142,8 @@ impl Schema {
         Ok(trial.rollback().map(|()| faults)?)
     }
 
-    pub fn create(&self, phase: Phase, target: &mut Client) -> Result<()> {
-        for object in self.0.iter().filter(|it| it.phase == phase) {
+    pub fn create(&self, stage: Stage, target: &mut Client) -> Result<()> {
+        for object in self.0.iter().filter(|it| it.stage == stage) {
             target.batch_execute(&object.sql).with_context(|| object.title.clone())?;
         }
         Ok(())
@@ -147,7 +153,7 @@ impl Schema {
     pub fn create_indexes(&self, target: &mut Client) -> Result<()> {
         let done: i32 =
             target.query_one(&format!("SELECT indexes FROM {SCHEMA}.progress"), &[])?.get(0);
-        for object in self.0.iter().filter(|it| it.phase == Phase::AfterRows).skip(done as usize) {
+        for object in self.0.iter().filter(|it| it.stage == Stage::AfterRows).skip(done as usize) {
             let _spinner = spinner(format!("building {}", object.title));
             let script =
                 format!("{};\nUPDATE {SCHEMA}.progress SET indexes = indexes + 1", object.sql);

@@ -1,9 +1,6 @@
-//! The PostgreSQL database that is imported, and all that an import changes there.
+//! The PostgreSQL database that is imported, and what an import reads of it.
 
-use std::thread::sleep;
-use std::time::Duration;
-
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use postgres::Client;
 use postgres::types::PgLsn;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
@@ -13,10 +10,14 @@ use serde::{Deserialize, Serialize};
 use super::connection::Server;
 
 const VERSION_MIN: i32 = 120_000;
-const EXIT_POLL: Duration = Duration::from_millis(20);
-const RELATIONS: &str = "pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+pub const RELATIONS: &str = "pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
     AND n.nspname !~ '^pg_' AND n.nspname <> 'information_schema'";
-const NAME: &str = "format('%I.%I', n.nspname, c.relname)";
+pub const NAME: &str = "format('%I.%I', n.nspname, c.relname)";
+/// The index by which replication names a row of the table `c`. It does not send generated columns.
+pub const KEY: &str = "pg_index WHERE indrelid = c.oid AND indimmediate
+    AND CASE c.relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END
+    AND NOT EXISTS (SELECT FROM pg_attribute g WHERE g.attrelid = c.oid AND g.attgenerated <> ''
+        AND g.attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1]))";
 
 pub struct Source<'a> {
     pub server: &'a Server,
@@ -31,9 +32,12 @@ pub struct Table {
     pub name: String,
     /// Without those that are generated.
     pub columns: Vec<Column>,
+    pub generated: Vec<String>,
     pub estimated_rows: u64,
     /// Whether no two rows have the same values in the columns that identify them.
     pub has_key: bool,
+    /// Apart from foreign keys.
+    pub has_deferrable_constraint: bool,
 }
 
 pub struct Column {
@@ -42,6 +46,12 @@ pub struct Column {
     pub is_key: bool,
     /// No UPDATE may name it.
     pub is_always_identity: bool,
+}
+
+pub struct Locale {
+    pub tag: String,
+    /// Only then does the tag say all about the order.
+    pub is_icu: bool,
 }
 
 /// The transactions that a snapshot has.
@@ -53,25 +63,11 @@ pub struct Snapshot {
     running: Vec<u32>,
 }
 
-/// What an import keeps at the source, as its publication's comment.
-#[derive(Default, Serialize, Deserialize)]
-struct Note {
-    key: String,
-    /// The tables that it gave `REPLICA IDENTITY FULL`, each with what it had.
-    identities: Vec<(String, String)>,
-    refuses_writes: bool,
-    is_finished: bool,
-}
-
 impl Table {
-    /// For a statement that goes on with `TO` or `FROM`.
-    pub fn copy(&self) -> String {
+    /// The list of columns for a COPY of what can be written.
+    pub fn written_columns(&self) -> String {
         let columns = Vec::from_iter(self.columns.iter().map(|it| &*it.name)).join(", ");
-        format!(
-            "COPY {} {}",
-            self.name,
-            if columns.is_empty() { columns } else { format!("({columns})") }
-        )
+        if columns.is_empty() { columns } else { format!("({columns})") }
     }
 }
 
@@ -148,7 +144,7 @@ impl Source<'_> {
             .get::<_, i64>(0) as u64)
     }
 
-    fn texts(&mut self, query: &str) -> Result<Vec<String>> {
+    pub fn texts(&mut self, query: &str) -> Result<Vec<String>> {
         Ok(self.client.query(query, &[])?.iter().map(|row| row.get(0)).collect())
     }
 
@@ -159,21 +155,43 @@ impl Source<'_> {
                  FROM {RELATIONS} WHERE relkind = 'r' AND relpersistence = 'u'
              UNION ALL SELECT {NAME} || ': it belongs to ' || relowner::regrole || '; connect as a member of that role'
                  FROM {RELATIONS} WHERE relkind IN ('r', 'S') AND NOT pg_has_role(relowner, 'USAGE')
+             UNION ALL SELECT 'table ' || {NAME} || ': its row security is forced; connect as a role with BYPASSRLS'
+                 FROM {RELATIONS} WHERE relkind = 'r' AND relforcerowsecurity AND row_security_active(c.oid)
+             UNION ALL SELECT 'function ' || p.oid::regprocedure || ': it has a backslash, and standard_conforming_strings is off'
+                 FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace, pg_settings s
+                 WHERE nspname !~ '^pg_' AND nspname <> 'information_schema' AND strpos(prosrc, chr(92)) > 0
+                     AND s.name = 'standard_conforming_strings' AND s.reset_val = 'off'
              UNION ALL SELECT 'large objects: there are ' || count(*) || '; keep them in bytea columns'
                  FROM pg_largeobject_metadata HAVING count(*) > 0"
         ))
     }
 
+    /// As a language tag, unless it orders text by its bytes.
+    pub fn locale(&mut self) -> Result<Option<Locale>> {
+        // These columns come and go with the version.
+        let query = "SELECT coalesce(d ->> 'datlocale', d ->> 'daticulocale', d ->> 'datcollate'),
+                d ->> 'datlocprovider' IS NOT DISTINCT FROM 'i' AND d ->> 'daticurules' IS NULL
+            FROM pg_database, to_jsonb(pg_database) d WHERE datname = current_database()";
+        let row = self.client.query_one(query, &[])?;
+        let name = row.get::<_, &str>(0).split('.').next().unwrap_or_default();
+        let is_by_bytes = ["C", "POSIX", "PG_UNICODE_FAST"].contains(&name);
+        Ok((!is_by_bytes).then(|| Locale { tag: name.replace('_', "-"), is_icu: row.get(1) }))
+    }
+
     /// The largest comes first.
     pub fn tables(&mut self) -> Result<Vec<Table>> {
         let query = format!(
-            "SELECT c.oid, {NAME}, reltuples FROM {RELATIONS} WHERE relkind = 'r' ORDER BY relpages DESC"
+            "SELECT c.oid, {NAME}, reltuples,
+                 EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND NOT indimmediate),
+                 array(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '')
+             FROM {RELATIONS} WHERE relkind = 'r' ORDER BY relpages DESC"
         );
-        let columns = "SELECT attname::text, format_type(atttypid, atttypmod), attidentity = 'a', EXISTS (
-                SELECT FROM pg_index JOIN pg_class c ON c.oid = indrelid WHERE indrelid = attrelid AND indimmediate
-                    AND CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END
-                    AND attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1]))
-            FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum";
+        let columns = &format!(
+            "SELECT attname::text, format_type(atttypid, atttypmod), attidentity = 'a',
+                 EXISTS (SELECT FROM {KEY} AND attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1]))
+             FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+             WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum"
+        );
         let column = |row: postgres::Row| Column {
             name: escape_identifier(row.get(0)),
             ty: row.get(1),
@@ -190,7 +208,9 @@ impl Source<'_> {
                 name,
                 has_key: columns.iter().any(|it| it.is_key),
                 columns,
+                generated: row.get::<_, Vec<&str>>(4).into_iter().map(escape_identifier).collect(),
                 estimated_rows,
+                has_deferrable_constraint: row.get(3),
             });
         }
         Ok(tables)
@@ -209,130 +229,6 @@ impl Source<'_> {
             ))
         };
         names.into_iter().map(set).collect()
-    }
-
-    fn note(&mut self) -> Result<Option<Note>> {
-        let query =
-            "SELECT obj_description(oid, 'pg_publication') FROM pg_publication WHERE pubname = $1";
-        let row = self.client.query_opt(query, &[&self.slot])?;
-        let note =
-            row.map(|it| serde_json::from_str(it.get::<_, Option<&str>>(0).unwrap_or_default()));
-        note.transpose()
-            .with_context(|| format!("the comment on publication {} has been changed", self.slot))
-    }
-
-    /// Runs `statements`, and changes the note in the same transaction.
-    fn change(&mut self, statements: &str, amend: impl FnOnce(&mut Note)) -> Result<()> {
-        let mut note = self.note()?.unwrap_or_default();
-        amend(&mut note);
-        let (slot, note) = (&self.slot, escape_literal(&serde_json::to_string(&note)?));
-        // A statement that waits for a lock keeps the source's clients waiting behind it.
-        let script = format!(
-            "SET LOCAL lock_timeout = '3s'; {statements}; COMMENT ON PUBLICATION {slot} IS {note}"
-        );
-        Ok(self.client.batch_execute(&script)?)
-    }
-
-    /// Tells this import from every other, if it has begun.
-    pub fn import_key(&mut self) -> Result<Option<String>> {
-        Ok(self.note()?.map(|it| it.key))
-    }
-
-    /// Begins an import, and returns its key.
-    pub fn enter(&mut self) -> Result<String> {
-        let key = format!("{:032x}", rand::random::<u128>());
-        let created =
-            self.change(&format!("CREATE PUBLICATION {}", self.slot), |it| it.key = key.clone());
-        created
-            .map(|()| key)
-            .context("cannot create a publication at the source; connect as the database's owner")
-    }
-
-    /// IMPORT-1.
-    pub fn publish(&mut self) -> Result<()> {
-        // Otherwise the source would refuse every UPDATE and DELETE there.
-        let keyless = format!(
-            "SELECT {NAME}, CASE relreplident WHEN 'n' THEN 'NOTHING' ELSE 'DEFAULT' END FROM {RELATIONS}
-             WHERE relkind = 'r' AND relreplident <> 'f' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid
-                 AND indimmediate AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident))"
-        );
-        let keyless = Vec::<(String, String)>::from_iter(
-            self.client.query(&keyless, &[])?.iter().map(|it| (it.get(0), it.get(1))),
-        );
-        let mut script = String::from_iter(
-            keyless.iter().map(|it| format!("ALTER TABLE {} REPLICA IDENTITY FULL;", it.0)),
-        );
-        let names = Vec::from_iter(self.tables()?.into_iter().map(|it| it.name));
-        if !names.is_empty() {
-            script += &format!("ALTER PUBLICATION {} SET TABLE {}", self.slot, names.join(", "));
-        }
-        self.change(&script, |it| it.identities.extend(keyless))?;
-        self.drop_slot()?;
-        let created = self
-            .client
-            .execute("SELECT pg_create_logical_replication_slot($1, 'pgoutput')", &[&self.slot]);
-        created.map(drop).context("cannot create a slot, which needs `ALTER ROLE ... REPLICATION` and room in max_replication_slots")
-    }
-
-    /// Returns once no session is left that could write by default.
-    pub fn refuse_writes(&mut self) -> Result<()> {
-        self.alter_database("SET default_transaction_read_only = on", true)?;
-        let end = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()
-            AND pid <> pg_backend_pid() AND usesysid IS NOT NULL AND coalesce(backend_type = 'client backend', true)
-            AND (backend_start <= $1::text::timestamptz OR backend_start IS NULL)";
-        let now = self.texts("SELECT clock_timestamp()::text")?.concat();
-        let advice = "cannot end the source's sessions; stop its clients, or grant this role pg_signal_backend";
-        while self.client.execute(end, &[&now]).context(advice)? > 0 {
-            sleep(EXIT_POLL);
-        }
-        let prepared =
-            self.texts("SELECT gid FROM pg_prepared_xacts WHERE database = current_database()")?;
-        ensure!(
-            prepared.is_empty(),
-            "the source has prepared transactions; commit them or roll them back"
-        );
-        Ok(())
-    }
-
-    pub fn allow_writes(&mut self) -> Result<()> {
-        match self.note()?.is_some_and(|it| it.refuses_writes) {
-            true => self.alter_database("RESET default_transaction_read_only", false),
-            false => Ok(()),
-        }
-    }
-
-    fn alter_database(&mut self, action: &str, refuses_writes: bool) -> Result<()> {
-        let database = self.texts("SELECT quote_ident(current_database())")?.concat();
-        self.change(&format!("ALTER DATABASE {database} {action}"), |it| {
-            it.refuses_writes = refuses_writes
-        })
-    }
-
-    pub fn is_finished(&mut self) -> Result<bool> {
-        Ok(self.note()?.is_some_and(|it| it.is_finished))
-    }
-
-    pub fn note_finished(&mut self) -> Result<()> {
-        self.change("", |it| it.is_finished = true)
-    }
-
-    fn drop_slot(&mut self) -> Result<()> {
-        let query = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1";
-        Ok(self.client.execute(query, &[&self.slot]).map(drop)?)
-    }
-
-    /// Takes away all that the import has added.
-    pub fn leave(&mut self) -> Result<()> {
-        self.drop_slot()?;
-        let identities = self.note()?.unwrap_or_default().identities.into_iter();
-        let resets = identities.map(|(table, former)| {
-            format!("ALTER TABLE IF EXISTS {table} REPLICA IDENTITY {former};")
-        });
-        Ok(self.client.batch_execute(&format!(
-            "DROP PUBLICATION {}; {}",
-            self.slot,
-            String::from_iter(resets)
-        ))?)
     }
 }
 

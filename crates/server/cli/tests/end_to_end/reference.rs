@@ -63,8 +63,11 @@ impl Drop for Postgres {
     }
 }
 
-/// One of PostgreSQL's programs, from the oldest version that Debian has installed.
+/// One of PostgreSQL's programs, from `$REFERENCE_BIN` or the oldest version that Debian has installed.
 pub fn program(name: &str) -> Command {
+    if let Some(dir) = std::env::var_os("REFERENCE_BIN") {
+        return Command::new(Path::new(&dir).join(name));
+    }
     let versions = fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten();
     let paths = versions.map(|version| version.path().join("bin").join(name));
     Command::new(paths.filter(|path| path.exists()).min().unwrap_or(PathBuf::from(name)))

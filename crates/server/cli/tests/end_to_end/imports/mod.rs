@@ -1,5 +1,8 @@
 //! `rookery db import`, from a real PostgreSQL. `scripts/import-under-load` does it at scale.
 
+mod interrupted;
+mod sources;
+
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
@@ -54,6 +57,12 @@ fn follow(cluster: &Cluster, import: &str) -> Child {
     importer
 }
 
+/// Kills it once it has caught up.
+fn follow_once(cluster: &Cluster, import: &str) {
+    let mut importer = follow(cluster, import);
+    importer.kill().and_then(|()| importer.wait()).unwrap();
+}
+
 #[test]
 fn a_database_is_imported_while_it_changes_and_the_importer_and_a_node_are_killed() {
     let (cluster, (postgres, old)) = (Cluster::start(), source());
@@ -76,8 +85,7 @@ fn a_database_is_imported_while_it_changes_and_the_importer_and_a_node_are_kille
             eventually("changes", || (rounds.load(SeqCst) > before + 5).then_some(()));
         };
         await_changes();
-        let mut killed = follow(&cluster, &import);
-        killed.kill().and_then(|()| killed.wait()).unwrap();
+        follow_once(&cluster, &import);
         await_changes();
         let (mut follower, leader) = (follow(&cluster, &import), cluster.leader("shop"));
         cluster.kill(leader);
@@ -131,8 +139,7 @@ fn an_import_that_cannot_work_says_why_and_leaves_nothing() {
     );
 
     sql(&old, "DROP TABLE cache, shapes");
-    let mut importer = follow(&cluster, &import);
-    importer.kill().and_then(|()| importer.wait()).unwrap();
+    follow_once(&cluster, &import);
     sql(&old, "CREATE TABLE later (n int)");
     cluster.refuses(&format!("{import} --finish"), "schema has changed");
     cluster.run(&format!("{import} --cancel"));

@@ -1,0 +1,196 @@
+//! Schemas, settings and changes of a source that an import must carry over, or refuse, and never harm.
+
+use std::process::Stdio;
+
+use super::{LEFT_BEHIND, allow_replication, follow_once, source};
+use crate::harness::{Cluster, connect, eventually, open_write, sql, try_sql};
+use crate::reference::Postgres;
+
+const MEMBERS: &str = "CREATE TABLE t (org int NOT NULL, email text, folded text NOT NULL GENERATED ALWAYS AS (lower(email)) STORED, n int);
+    INSERT INTO t (org, email) VALUES (1, 'Ann'), (1, 'Bob'), (1, 'Cy')";
+const RENAME: &str =
+    "UPDATE t SET email = 'Rob', n = 1 WHERE email = 'Bob'; DELETE FROM t WHERE email = 'Cy'";
+/// Each schema has a table `t`, and comes with what happens to it during the import.
+const FOLLOWED: [(&str, &str); 10] = [
+    ("$MEMBERS", RENAME),
+    ("$MEMBERS; ALTER TABLE t ADD PRIMARY KEY (org, email)", RENAME),
+    ("$MEMBERS; ALTER TABLE t ADD PRIMARY KEY (org, folded)", RENAME),
+    ("$MEMBERS; ALTER TABLE t ADD PRIMARY KEY (folded)", RENAME),
+    (
+        "$MEMBERS; CREATE UNIQUE INDEX u ON t (folded); ALTER TABLE t REPLICA IDENTITY USING INDEX u",
+        RENAME,
+    ),
+    ("$MEMBERS; ALTER TABLE t ADD PRIMARY KEY (email), REPLICA IDENTITY NOTHING", RENAME),
+    (
+        "CREATE TYPE p AS (x int, y int); CREATE TABLE t (a p); INSERT INTO t VALUES ('(,)'), (NULL)",
+        "DELETE FROM t WHERE a::text IS NULL",
+    ),
+    (
+        "CREATE TABLE t (a bpchar); INSERT INTO t VALUES ('a'), ('a ')",
+        "DELETE FROM t WHERE octet_length(a) = 2",
+    ),
+    (
+        "CREATE TABLE t (id int PRIMARY KEY, during int4range, EXCLUDE USING gist (during WITH &&) DEFERRABLE)",
+        "INSERT INTO t VALUES (1, '[1,2]'); COMMIT; TRUNCATE t; INSERT INTO t VALUES (2, '[1,2]')",
+    ),
+    (
+        r"CREATE TABLE t (phone text, digits text GENERATED ALWAYS AS (regexp_replace(phone, '\D', '', 'g')) STORED);
+          ALTER DATABASE $NAME SET standard_conforming_strings = off",
+        "INSERT INTO t VALUES ('555-01')",
+    ),
+];
+const ROWS: &str = "SELECT t::text FROM t ORDER BY 1";
+const IDENTITY: &str = "SELECT relreplident FROM pg_class WHERE relname = 't'";
+const KEYLESS: &str = "CREATE TABLE t (n int); INSERT INTO t VALUES (1)";
+
+fn start(schema: &str) -> (Cluster, Postgres, String, String) {
+    let (cluster, (postgres, old)) = (Cluster::start(), source());
+    allow_replication(&postgres);
+    sql(&old, schema);
+    let import = format!("db import shop --from {old}");
+    (cluster, postgres, old, import)
+}
+
+fn failure(cluster: &Cluster, words: &str) -> String {
+    let output = cluster.command(words).output().unwrap();
+    assert!(!output.status.success(), "{output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+fn is_read_only(url: &str) -> bool {
+    sql(url, "SHOW transaction_read_only") == "on"
+}
+
+#[test]
+fn each_change_reaches_the_row_that_it_was_made_to() {
+    let (cluster, postgres, ..) = start("");
+    for (number, (schema, change)) in FOLLOWED.into_iter().enumerate() {
+        let name = format!("case{number}");
+        let old = postgres.create(&name);
+        sql(&old, &schema.replace("$MEMBERS", MEMBERS).replace("$NAME", &name));
+        let (identity, import) = (sql(&old, IDENTITY), format!("db import {name} --from {old}"));
+        follow_once(&cluster, &import);
+        sql(&old, change);
+        let new = cluster.run(&format!("{import} --finish"));
+        assert_eq!((sql(&new, ROWS), sql(&old, IDENTITY)), (sql(&old, ROWS), identity), "{schema}");
+    }
+}
+
+#[test]
+fn the_new_database_has_the_locale_of_its_source() {
+    let (cluster, postgres, ..) = start("");
+    let create =
+        "CREATE DATABASE en OWNER tenant LOCALE_PROVIDER icu ICU_LOCALE 'en-US' TEMPLATE template0";
+    sql(&postgres.url("postgres", "postgres"), create);
+    let old = postgres.url("tenant", "en");
+    sql(
+        &old,
+        "CREATE TABLE t (name text PRIMARY KEY); INSERT INTO t VALUES ('adam'), ('Bob'), ('cy')",
+    );
+    let new = cluster.run(&format!("db import shop --from {old} --finish"));
+    assert_eq!(sql(&new, "TABLE t ORDER BY 1"), "adam\nBob\ncy");
+}
+
+#[test]
+fn forced_row_security_is_carried_over_by_a_role_that_sees_all_rows() {
+    let (cluster, postgres, old, import) = start(
+        "CREATE TABLE t (id int PRIMARY KEY, parent int REFERENCES t); INSERT INTO t VALUES (1, 2), (2, 1);
+         CREATE POLICY own ON t USING (id = 1); ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+    );
+    assert!(failure(&cluster, &import).contains("BYPASSRLS"));
+    assert_eq!(sql(&old, LEFT_BEHIND), "0");
+    let new =
+        cluster.run(&format!("db import shop --finish --from {}", postgres.url("postgres", "old")));
+    let counts =
+        "SELECT count(*) FROM t; ALTER TABLE t NO FORCE ROW LEVEL SECURITY; SELECT count(*) FROM t";
+    assert_eq!(sql(&new, counts), "1\n2");
+}
+
+#[test]
+fn no_client_is_sent_to_a_table_that_was_rewritten_meanwhile() {
+    let (cluster, _postgres, old, import) = start(KEYLESS);
+    for (change, reason) in [
+        (&*format!("DROP TABLE t; {KEYLESS}"), "schema has changed"),
+        ("ALTER TABLE t ALTER n TYPE int USING n * 100", "not as the source has them"),
+    ] {
+        follow_once(&cluster, &import);
+        sql(&old, change);
+        cluster.refuses(&format!("{import} --finish"), reason);
+        assert!(!is_read_only(&old));
+        cluster.run(&format!("{import} --cancel"));
+        assert_eq!(sql(&old, LEFT_BEHIND), "0");
+    }
+}
+
+#[test]
+fn calling_an_import_off_stops_no_statement_at_the_source() {
+    let (cluster, _postgres, old, import) = start(KEYLESS);
+    let rehearsal = import.replace("shop", "trial");
+    follow_once(&cluster, &rehearsal);
+    follow_once(&cluster, &import);
+    cluster.run(&format!("{rehearsal} --cancel"));
+    let write = "SET statement_timeout = '30s'; UPDATE t SET n = n + 1";
+    sql(&old, write);
+
+    let reader = open_write(&old, "TABLE t");
+    let mut cancel = cluster.command(&format!("{import} --cancel")).spawn().unwrap();
+    eventually("the command to wait", || {
+        (sql(&old, "SELECT count(*) FROM pg_locks WHERE NOT granted") != "0").then_some(())
+    });
+    sql(&old, write);
+    drop(reader);
+    assert!(cancel.wait().unwrap().success());
+    assert_eq!(sql(&old, LEFT_BEHIND), "0");
+}
+
+/// Switches over, and fails when it first writes to the source after that. Returns the new URL.
+fn switch_and_fail(cluster: &Cluster, postgres: &Postgres, import: &str) -> String {
+    let url = postgres.url("postgres", "old") + "?options=-cdefault_transaction_read_only%3Doff";
+    sql(
+        &url,
+        "CREATE FUNCTION pg_catalog.fail() RETURNS event_trigger LANGUAGE plpgsql AS $$
+             BEGIN ASSERT current_query() !~ '^SET.*is_finished.:true'; END $$;
+         CREATE EVENT TRIGGER fail ON ddl_command_end EXECUTE FUNCTION fail();
+         ALTER EXTENSION plpgsql ADD EVENT TRIGGER fail",
+    );
+    let said = failure(cluster, &format!("{import} --finish"));
+    sql(&url, "ALTER EVENT TRIGGER fail DISABLE");
+    said.split_once("can now use ").expect(&said).1.lines().next().unwrap().into()
+}
+
+#[test]
+fn after_the_switch_no_command_drops_the_new_database_or_reopens_the_old() {
+    let (cluster, postgres, old, import) = start(KEYLESS);
+    let new = switch_and_fail(&cluster, &postgres, &import);
+    sql(&new, "INSERT INTO t VALUES (2)");
+    let cancel = format!("{import} --cancel");
+    cluster.refuses(&cancel, "in use already");
+    let stranger =
+        cluster.command(&cancel).env("ROOKERY_TOKEN", "wrong").stderr(Stdio::null()).status();
+    assert!(!stranger.unwrap().success());
+    // As if the import had ended, and the source had then lost its last commits.
+    sql(&new, "DROP SCHEMA rookery_import CASCADE");
+    for option in ["", "--finish", "--cancel"] {
+        cluster.refuses(&format!("{import} {option}"), "may be in use");
+    }
+    cluster.run("db password shop");
+    cluster.refuses(&cancel, "cannot tell");
+    cluster.run(&format!("{import} --detach"));
+    assert_eq!((&*sql(&new, ROWS), &*sql(&old, LEFT_BEHIND)), ("(1)\n(2)", "0"));
+    assert!(is_read_only(&old));
+}
+
+#[test]
+fn a_write_at_the_source_after_the_switch_is_reported_by_every_finish() {
+    let (cluster, postgres, old, import) = start(KEYLESS);
+    let new = switch_and_fail(&cluster, &postgres, &import);
+    try_sql(&new, "INSERT INTO t VALUES (2)").unwrap();
+    let write =
+        |it| connect(&old).unwrap().batch_execute(&format!("BEGIN READ WRITE; {it}; COMMIT"));
+    write("INSERT INTO t VALUES (3)").unwrap();
+    for _ in 0..2 {
+        assert!(failure(&cluster, &format!("{import} --finish")).contains("public.t differ"));
+    }
+    write("DELETE FROM t WHERE n = 3").unwrap();
+    assert_eq!(cluster.run(&format!("{import} --finish")), new);
+}

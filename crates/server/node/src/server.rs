@@ -250,7 +250,9 @@ fn start_network(
     let links = network.clone();
     process::exit_at_fatal_panic(move || links.broadcast(ServiceId::Gateway, &FATAL_PANIC));
     let links = network.clone();
-    crate::crash::warn_of_crash(move || links.broadcast_and_wait(ServiceId::Gateway, &FATAL_PANIC))?;
+    crate::crash::warn_of_crash(move || {
+        links.broadcast_and_wait(ServiceId::Gateway, &FATAL_PANIC)
+    })?;
     Ok(network)
 }
 

@@ -109,10 +109,7 @@ impl<'a, 'b> Follower<'a, 'b> {
             // It waits for an earlier attempt's commit, whose outcome may not have been known.
             let claim =
                 format!("UPDATE {SCHEMA}.progress SET lsn = lsn WHERE lsn = {}", self.progress.lsn);
-            ensure!(
-                self.target.execute(&claim, &[])? == 1,
-                COMMITTED_LATE
-            );
+            ensure!(self.target.execute(&claim, &[])? == 1, COMMITTED_LATE);
             let (lsn, has_more) = self.apply(end, None)?;
             self.target
                 .batch_execute(&format!("UPDATE {SCHEMA}.progress SET lsn = {lsn}; COMMIT"))?;

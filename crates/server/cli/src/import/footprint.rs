@@ -105,7 +105,11 @@ impl Source<'_> {
             if names.is_empty() {
                 return Ok(());
             }
-            source.commit(&format!("ALTER PUBLICATION {} SET TABLE {}", source.slot, names.join(", ")))
+            source.commit(&format!(
+                "ALTER PUBLICATION {} SET TABLE {}",
+                source.slot,
+                names.join(", ")
+            ))
         })?;
         self.drop_slot()?;
         let created = self
@@ -119,7 +123,10 @@ impl Source<'_> {
         let query = "SELECT $2 <@ array(SELECT prrelid FROM pg_publication_rel
             JOIN pg_publication p ON p.oid = prpubid WHERE pubname = $1)";
         let oids = Vec::from_iter(tables.iter().map(|it| it.oid));
-        ensure!(self.client.query_one(query, &[&self.slot, &oids])?.get::<_, bool>(0), SCHEMA_CHANGED);
+        ensure!(
+            self.client.query_one(query, &[&self.slot, &oids])?.get::<_, bool>(0),
+            SCHEMA_CHANGED
+        );
         Ok(())
     }
 

@@ -103,7 +103,12 @@ impl Import {
     }
 
     /// `outcome` is kept for the next attempt, since the source forgets the import when that leaves it.
-    fn attempt(&self, api: &Client, server: &Server, outcome: &mut Option<Output>) -> Result<Output> {
+    fn attempt(
+        &self,
+        api: &Client,
+        server: &Server,
+        outcome: &mut Option<Output>,
+    ) -> Result<Output> {
         let (name, mut source) = (&self.name, Source::open(server, &self.name)?);
         let report = |text: String| Output::new(&json!({ "name": name }), text);
         if outcome.is_none() {
@@ -122,7 +127,9 @@ impl Import {
             } else {
                 let ended = self.go_on(api, &mut source, &key);
                 let Some(created) = ended.map_err(|error| with_advice(error, &mut source))? else {
-                    return Ok(report(format!("another command has taken the import of {name} over")));
+                    return Ok(report(format!(
+                        "another command has taken the import of {name} over"
+                    )));
                 };
                 Output::new(&created, &created.url)
             });
@@ -132,7 +139,12 @@ impl Import {
     }
 
     /// From whichever phase the import is in. `None` if it has left the rest to another command.
-    fn go_on(&self, api: &Client, source: &mut Source, key: &str) -> Result<Option<CreatedDatabase>> {
+    fn go_on(
+        &self,
+        api: &Client,
+        source: &mut Source,
+        key: &str,
+    ) -> Result<Option<CreatedDatabase>> {
         let (server, created) = (source.server, self.create(api, source, key)?);
         let destination = Server::parse(&created.url)?;
         let (mut target, schema) = (destination.connect()?, Schema::dump(server)?);
@@ -237,7 +249,9 @@ impl Import {
             return Ok(Some(format!("locale {tag}: {}", error.message)));
         }
         if !is_icu {
-            eprintln!("text will be ordered by ICU's locale {tag}, which differs from the source's in details such as punctuation");
+            eprintln!(
+                "text will be ordered by ICU's locale {tag}, which differs from the source's in details such as punctuation"
+            );
         }
         set_locale(&self.name, url, &tag).map(|()| None)
     }
@@ -285,7 +299,9 @@ fn check_unchanged(source: &mut Source, at_switch: &Checksums) -> Result<()> {
     let tables = source.tables()?;
     let now = rows::checksums("reading the source once more", &mut source.client, &tables)?;
     if let Some(tables) = rows::differing(at_switch, &now) {
-        bail!("the last comparison finds that the source's rows of {tables} differ from those that were imported");
+        bail!(
+            "the last comparison finds that the source's rows of {tables} differ from those that were imported"
+        );
     }
     Ok(())
 }

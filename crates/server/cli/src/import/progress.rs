@@ -76,7 +76,9 @@ impl Progress {
     fn add_phase(target: &mut Client, has_switched: bool) -> Result<Phase> {
         let phase = if has_switched { Phase::Switched(Checksums::new()) } else { Phase::Copying };
         let text = serde_json::to_string(&phase)?;
-        target.batch_execute(&format!("ALTER TABLE {SCHEMA}.progress ADD phase text DEFAULT '{text}'"))?;
+        target.batch_execute(&format!(
+            "ALTER TABLE {SCHEMA}.progress ADD phase text DEFAULT '{text}'"
+        ))?;
         Ok(phase)
     }
 

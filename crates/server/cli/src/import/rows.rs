@@ -123,7 +123,9 @@ pub fn compare(source: &mut Client, target: &mut Client, tables: &[Table]) -> Re
     });
     let (theirs, ours) = (theirs?, ours?);
     if let Some(tables) = differing(&theirs, &ours) {
-        bail!("the rows of {tables} are not as the source has them; give --cancel, and begin again");
+        bail!(
+            "the rows of {tables} are not as the source has them; give --cancel, and begin again"
+        );
     }
     Ok(ours)
 }

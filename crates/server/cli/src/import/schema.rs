@@ -58,7 +58,9 @@ impl Object {
             // A table's rows are stored under its primary key.
             "CONSTRAINT" if sql.contains(" PRIMARY KEY (") => Stage::BeforeRows,
             "CONSTRAINT" | "INDEX" => Stage::AfterRows,
-            "FK CONSTRAINT" | "CHECK CONSTRAINT" | "TRIGGER" | "ROW SECURITY" | "COMMENT" => Stage::Last,
+            "FK CONSTRAINT" | "CHECK CONSTRAINT" | "TRIGGER" | "ROW SECURITY" | "COMMENT" => {
+                Stage::Last
+            }
             _ => Stage::BeforeRows,
         };
         let mut object = Object {

@@ -54,7 +54,8 @@ fn commit(url: &str, schema: &str, way: &str) {
             assert!(!heard.starts_with("ERROR") && heard != "closed", "{schema}: {way}: {heard}");
         }
     }
-    let taken = format!("WITH gone AS (DELETE FROM {schema}.t RETURNING 1) SELECT count(*) FROM gone");
+    let taken =
+        format!("WITH gone AS (DELETE FROM {schema}.t RETURNING 1) SELECT count(*) FROM gone");
     assert_eq!(sql(url, &taken), "2", "{schema}: {way}");
 }
 

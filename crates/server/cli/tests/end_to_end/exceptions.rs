@@ -47,7 +47,8 @@ fn a_block_catches_the_errors_of_its_own_writes_and_of_no_others() {
             .replace("$CATCH", "EXCEPTION WHEN others THEN RAISE NOTICE USING ERRCODE = SQLSTATE");
         for i in 0..4 {
             let block = format!("DO $$ DECLARE i int := {i}; BEGIN {body}; END $$");
-            let [peer, whole, split] = wires.each_mut().map(|it| (it.query(&block), it.query(STATE)));
+            let [peer, whole, split] =
+                wires.each_mut().map(|it| (it.query(&block), it.query(STATE)));
             assert_eq!((&whole, &split), (&peer, &peer), "{block}");
         }
     }
@@ -58,7 +59,8 @@ fn a_block_does_not_catch_the_lock_timeout_of_an_earlier_write() {
     let cluster = Cluster::start();
     let url = cluster.create_split("split");
     sql(&url, SCHEMA);
-    let _reader = open_write(&url, "INSERT INTO page VALUES (-1, 'a'); SELECT FROM page WHERE url = 'held'");
+    let _reader =
+        open_write(&url, "INSERT INTO page VALUES (-1, 'a'); SELECT FROM page WHERE url = 'held'");
     let mut wire = Wire::open_with(&url, &["lock_timeout", "50"]).unwrap();
     for id in 0..8 {
         let block = format!(

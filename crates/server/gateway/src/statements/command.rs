@@ -377,7 +377,10 @@ impl Session {
                 Ok(_) => return Ok(()),
                 Err(error) if !PASSING.contains(&error.state) => return Err(error),
                 // O5.
-                Err(error) if is_retryable(&error) && fatal_panics != self.gateway.registry.fatal_panics() => {
+                Err(error)
+                    if is_retryable(&error)
+                        && fatal_panics != self.gateway.registry.fatal_panics() =>
+                {
                     return Err(error);
                 }
                 Err(error) => error,

@@ -11,7 +11,8 @@ use std::thread;
 use super::{LEFT_BEHIND, allow_replication, follow_once, source};
 use crate::harness::{Cluster, sql, text, try_sql};
 
-const SCHEMA: &str = "CREATE TABLE parent (id serial PRIMARY KEY); INSERT INTO parent DEFAULT VALUES;
+const SCHEMA: &str =
+    "CREATE TABLE parent (id serial PRIMARY KEY); INSERT INTO parent DEFAULT VALUES;
     CREATE TABLE keyless (parent int REFERENCES parent, n int); CREATE INDEX ON keyless (n);
     INSERT INTO keyless VALUES (1, 0)";
 const WRITE: &str = "UPDATE keyless SET n = n + 1";
@@ -42,10 +43,7 @@ fn pump(
 }
 
 /// Returns an address whose connections `join` gets, each with one to `address`, twice over.
-fn proxy(
-    address: &str,
-    join: impl Fn([TcpStream; 2], [TcpStream; 2]) + Send + 'static,
-) -> String {
+fn proxy(address: &str, join: impl Fn([TcpStream; 2], [TcpStream; 2]) + Send + 'static) -> String {
     let (listener, address) = (TcpListener::bind("127.0.0.1:0").unwrap(), address.to_owned());
     let own = listener.local_addr().unwrap().to_string();
     let twice = |stream: TcpStream| [stream.try_clone().unwrap(), stream];
@@ -108,7 +106,8 @@ fn interrupt(
         let (target, stand_in) = (target.clone(), stand_in.clone());
         pump(requests, to_server, |_| true);
         pump(answers, to_client, move |answer| {
-            while let Some(at) = answer.windows(target.len()).position(|it| it == target.as_bytes()) {
+            while let Some(at) = answer.windows(target.len()).position(|it| it == target.as_bytes())
+            {
                 answer[at..][..target.len()].copy_from_slice(stand_in.as_bytes());
             }
             true

@@ -19,7 +19,7 @@ const TABLES: &str = "
     CREATE TABLE u (n int); CREATE INDEX ON u USING gin ((ARRAY[1 / n])); INSERT INTO u VALUES (0)";
 const SEARCH: &str = "SELECT id FROM t WHERE tags @> '{7}' ORDER BY id + 0";
 
-async fn fill(fleet: Arc<Fleet>, stack: SqlStack, partitions: usize) {
+async fn fill(fleet: Arc<Fleet>, stack: SqlStack, partitions: usize, is_held_up: bool) {
     run::start(&fleet).await;
     fleet.stack.found(&fleet).await;
     let mut session = SqlSession::new(&fleet, &stack.listing, 0);
@@ -43,6 +43,18 @@ async fn fill(fleet: Arc<Fleet>, stack: SqlStack, partitions: usize) {
             stack.control(&fleet, |it| async move { it.split_database(&name(0), order).await });
         split.await.unwrap().unwrap();
         fleet.insist("split", || stack.settled(&fleet, 0)).await;
+    }
+    if is_held_up {
+        let mut other = SqlSession::new(&fleet, &stack.listing, 0);
+        other
+            .run_script("BEGIN; DELETE FROM u WHERE n = 1; SELECT count(*) FROM pg_class")
+            .await
+            .unwrap();
+        for _ in 0..2 {
+            session.state_after(&format!("SET LOCAL statement_timeout = 100; {SEARCH}")).await;
+        }
+        fleet.outside.sleep(Duration::from_secs(3)).await;
+        other.run_script("COMMIT").await.unwrap();
     }
 
     let mut writes = 0;
@@ -70,12 +82,21 @@ async fn fill(fleet: Arc<Fleet>, stack: SqlStack, partitions: usize) {
 
 #[test]
 fn an_old_gin_index_is_filled_under_writes_unless_a_row_fails() {
+    play(false);
+}
+
+#[test]
+fn an_old_gin_index_is_filled_though_a_step_of_that_has_waited_long() {
+    play(true);
+}
+
+fn play(is_held_up: bool) {
     for partitions in [1, 3] {
         let (world, stack) =
             (World::new(0), SqlStack::new(1, MACHINES).in_format(Format::FIVE, MACHINES));
         let outside = Process::new(&world, String::new());
         let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
-        world.block_on(&outside, fill(fleet.clone(), stack, partitions));
+        world.block_on(&outside, fill(fleet.clone(), stack, partitions, is_held_up));
         run::end(&fleet);
     }
 }

@@ -8,11 +8,11 @@ undone was kept, and one that a deferred trigger set was dropped. An undone `loc
 **Cause.** Writes for other partitions waited in a queue until the statement ended, so their errors came out of any later read. Undoing settings put
 back only some of what `set_config` changes. Keys were claimed before the deferred triggers ran.
 
-**Fix.** The queues are emptied at both ends of a block, a rollback drops what is left, and a savepoint asserts that nothing is queued. What
+**Fix.** The queues are emptied before a block and after each statement in it, a rollback drops what is left, and a savepoint asserts that nothing is queued. What
 `set_config` changes is one value. Keys are claimed after deferred triggers too. No handler gets an error that only comes of how Rookery runs a
 statement, and RAISE cannot pass for a signal by its message.
 
 **Test.** The five tests of `exceptions.rs`. The first holds each kind of failing write against each place in or around a block, and compares with
 PostgreSQL.
 
-**Cost.** Up to two more round trips for a block, if rows are written at other partitions.
+**Cost.** One more round trip for a block, and for each statement in it, if rows are written at other partitions.

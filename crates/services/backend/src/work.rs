@@ -268,6 +268,7 @@ impl Worker<'_, '_, '_> {
         // Not the plan's columns: the schema may have changed while the statement waited for it.
         let columns = if let Outcome::Rows(rows) = &outcome { Some(rows.columns()) } else { None };
         preface(self.wire, columns, query.shape, output)?;
+        let encoding = self.session.undoable.for_values.encoding;
         let stream = match outcome {
             Outcome::Done(tag) => return Ok(done(tag)),
             Outcome::Aside(rows) => return Ok(done(rows.tag(0))),
@@ -279,22 +280,14 @@ impl Worker<'_, '_, '_> {
             }
             Outcome::CopyIn(copy) => {
                 if copy.is_binary() {
-                    self.session
-                        .undoable
-                        .for_values
-                        .encoding
-                        .require_utf8("COPY in the binary format")?;
+                    encoding.require_utf8("COPY in the binary format")?;
                 }
                 wire::start_copy(self.wire, b'G', copy.is_binary(), copy.width());
                 Stream::CopyIn(copy)
             }
             Outcome::CopyOut(copy) => {
                 if copy.is_binary() {
-                    self.session
-                        .undoable
-                        .for_values
-                        .encoding
-                        .require_utf8("COPY in the binary format")?;
+                    encoding.require_utf8("COPY in the binary format")?;
                 }
                 wire::start_copy(self.wire, b'H', copy.is_binary(), copy.width());
                 Stream::CopyOut(copy)

@@ -38,6 +38,8 @@ pub struct Nesting {
     pub(crate) running: Option<Weak<Snapshot>>,
     /// It takes no lock, reads no table and gives no other task a turn.
     pub never_waits: bool,
+    /// An error may be caught, so each statement's must come before the next begins.
+    pub(super) has_handler: bool,
     /// Among the transaction's statements that write, the number of the one that is running.
     pub statement: u64,
     /// Those of what the latest call returned, once any has returned a `record` whose fields have some.
@@ -100,6 +102,16 @@ impl Context<'_> {
     pub(super) fn leave(&mut self, Outer(nesting, due): Outer) {
         (self.state.nesting, self.state.duties.due) = (nesting, due);
         self.follow_search_path();
+    }
+
+    /// In a split tenant, a write's error may come only with a later call.
+    pub(super) async fn await_writes(&mut self) -> Result<()> {
+        match self.kv.spread() {
+            Some(spread) if !self.state.nesting.never_waits => {
+                spread.flush_writes().await.map_err(crate::kv_error)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Whether a nested statement has written since the running one began.

@@ -204,7 +204,11 @@ impl Context<'_> {
                 self.refuse_if_restricted("create temporary table")?;
             }
             self.state.nesting.returned = None;
-            Ok(match self.execute(plan, values).await? {
+            let outcome = self.execute(plan, values).await?;
+            if self.state.nesting.has_handler {
+                self.await_writes().await?;
+            }
+            Ok(match outcome {
                 Outcome::Done(tag) => Rows { count: tag.rows, ..Rows::default() },
                 Outcome::Rows(portal) => Rows {
                     portal: Some(portal),

@@ -6,7 +6,7 @@ use rookery_value::{Error, Notice, Report, Result, Severity, SqlState, Type, Val
 use super::Datum;
 use super::interpreter::{Flow, Interpreter};
 use crate::catalog::{Language, Oid};
-use crate::error::{KvResult, UNCATCHABLE};
+use crate::error::UNCATCHABLE;
 
 /// The routine of an error that RAISE gave, as in PostgreSQL.
 const RAISED: &str = "exec_stmt_raise";
@@ -16,14 +16,17 @@ const CONTEXT_BYTES_MAX: usize = 8 << 10;
 impl<'a> Interpreter<'a, '_> {
     /// Runs a block that has handlers, under a savepoint unless it can have nothing to undo.
     pub async fn attempt(&mut self, block: &'a Block) -> Result<Flow> {
-        self.await_writes().await?;
+        // Its handlers must get the errors of its own writes, and of no others.
+        self.context.await_writes().await?;
         let settings = self.context.session.save_settings();
         let count = usize::from(self.context.state.nesting.admits_writes());
         let savepoint = self.context.savepoints(count, None).pop();
         let began = self.context.state.routine_work;
+        let had_handler = std::mem::replace(&mut self.context.state.nesting.has_handler, true);
         let mut outcome = self.steps(&block.body).await;
+        self.context.state.nesting.has_handler = had_handler;
         if outcome.is_ok() {
-            outcome = self.await_writes().await.and(outcome);
+            outcome = self.context.await_writes().await.and(outcome);
         }
         let masked = match outcome {
             Ok(flow) => {
@@ -58,16 +61,6 @@ impl<'a> Interpreter<'a, '_> {
         let flow = self.steps(&handler.body).await;
         self.caught = outer;
         flow
-    }
-
-    /// At both ends of a block, so that its handlers get the errors of its own writes, and of no others.
-    async fn await_writes(&mut self) -> Result<()> {
-        match self.context.kv.spread() {
-            Some(spread) if !self.context.state.nesting.never_waits => {
-                spread.flush_writes().await.sql()
-            }
-            _ => Ok(()),
-        }
     }
 
     /// A conflict, a fault, a cancellation or the end of a budget ends the whole statement.

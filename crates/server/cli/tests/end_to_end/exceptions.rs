@@ -23,7 +23,7 @@ const WRITES: [&str; 6] = [
 const PLACES: [&str; 7] = [
     "$WRITE; BEGIN $OTHER; $CATCH; END",
     "$WRITE; PERFORM peek(i)",
-    "BEGIN $WRITE; $CATCH; END",
+    "BEGIN $WRITE; RAISE WARNING 'written'; $CATCH; END",
     "$OTHER; BEGIN $WRITE; $OTHER; $CATCH; END; $OTHER",
     "BEGIN $WRITE; RAISE 'never mind'; EXCEPTION WHEN others THEN $OTHER; END",
     "BEGIN $WRITE; BEGIN $OTHER; $CATCH; END; EXCEPTION WHEN others THEN RAISE WARNING 'outer'; END",

@@ -45,9 +45,10 @@ async fn fill(fleet: Arc<Fleet>, stack: SqlStack, partitions: usize, is_held_up:
         fleet.insist("split", || stack.settled(&fleet, 0)).await;
     }
     if is_held_up {
+        session.run_script("CREATE TABLE w (n int)").await.unwrap();
         let mut other = SqlSession::new(&fleet, &stack.listing, 0);
         other
-            .run_script("BEGIN; DELETE FROM u WHERE n = 1; SELECT count(*) FROM pg_class")
+            .run_script("BEGIN; INSERT INTO w VALUES (1); SELECT count(*) FROM pg_class")
             .await
             .unwrap();
         for _ in 0..2 {
